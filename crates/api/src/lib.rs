@@ -1,0 +1,1 @@
+//! The OpenAI protocol, cluster status and the dashboard.

@@ -1,0 +1,1 @@
+//! Raft voters and the plan lifecycle.

@@ -1,0 +1,1 @@
+//! Fleet files: machines, budgets and links described in TOML.

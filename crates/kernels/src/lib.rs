@@ -1,0 +1,1 @@
+//! Exact arithmetic: a scalar definition and SIMD versions that equal it bit for bit.

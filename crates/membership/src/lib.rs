@@ -1,0 +1,1 @@
+//! Discovery, gossip and link probing.

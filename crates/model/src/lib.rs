@@ -1,0 +1,1 @@
+//! Model files, synthetic models, the tokenizer and the chat template.

@@ -1,0 +1,1 @@
+//! The stage worker, the chain scheduler and request routing.

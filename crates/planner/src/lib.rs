@@ -1,0 +1,1 @@
+//! Memory accounting, the cost model, placement search and the replan policy.

@@ -1,0 +1,1 @@
+//! Operating system calls, with one version for each of Linux, macOS and Windows.

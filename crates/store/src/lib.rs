@@ -1,0 +1,1 @@
+//! The verified shard cache and shard transfer.

@@ -1,0 +1,1 @@
+//! Shaped network namespaces, load, faults and benchmarks.

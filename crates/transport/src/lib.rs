@@ -1,0 +1,1 @@
+//! Cluster identity, authenticated connections and datagrams.

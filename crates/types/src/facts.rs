@@ -1,0 +1,33 @@
+//! What each node declares about itself through gossip.
+
+use crate::{ComputeSpeed, ContentHash, ShardSet};
+use serde::{Deserialize, Serialize};
+
+/// Every change reaches every member, so only slowly changing values belong here.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeFacts {
+    pub name: String,
+    pub version: String,
+    pub budget_bytes: u64,
+    pub disk_budget_bytes: u64,
+    /// `None` until measured, and on a node whose kernels failed their self-test.
+    pub speed: Option<ComputeSpeed>,
+    pub availability: Availability,
+    /// Verified shards that this node can serve from its disk, by manifest hash.
+    pub holdings: Vec<(ContentHash, ShardSet)>,
+}
+
+/// Whether the machine's owner lets the cluster use it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Availability {
+    #[default]
+    Available,
+    /// Keeps its layers and takes no new ones.
+    OnBattery,
+    /// Serves until other nodes have taken its layers.
+    Draining,
+    /// Has freed its memory at the owner's request, which earns no penalty.
+    Paused,
+    /// Has freed its memory because the machine ran short, which earns a penalty.
+    MemoryPressure,
+}

@@ -1,0 +1,96 @@
+//! A validated, tokenized request and the events that answer it.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SamplingParameters {
+    pub seed: u64,
+    /// Zero selects the largest logit.
+    pub temperature: f32,
+    /// Zero disables the filter.
+    pub top_k: u32,
+    pub top_p: f32,
+    pub min_p: f32,
+    /// Penalties count generated tokens only.
+    pub presence_penalty: f32,
+    pub frequency_penalty: f32,
+    pub logit_bias: Vec<(u32, f32)>,
+    /// `Some(n)` reports each token's log-probability with the `n` most likely alternatives.
+    pub top_logprob_count: Option<u8>,
+}
+
+impl Default for SamplingParameters {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            temperature: 1.0,
+            top_k: 0,
+            top_p: 1.0,
+            min_p: 0.0,
+            presence_penalty: 0.0,
+            frequency_penalty: 0.0,
+            logit_bias: Vec::new(),
+            top_logprob_count: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GenerationRequest {
+    /// Not empty.
+    pub prompt: Vec<u32>,
+    /// At least one, and `prompt.len() + max_tokens` is within the context.
+    pub max_tokens: u32,
+    /// Sampling one of these ends the stream. That token is delivered and counted.
+    pub stop_tokens: Vec<u32>,
+    pub sampling: SamplingParameters,
+    /// Requests with equal keys share one turn in the queue.
+    pub user_key: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SampledToken {
+    pub id: u32,
+    pub logprob: Option<f32>,
+    pub top_logprobs: Vec<(u32, f32)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FinishReason {
+    StopToken,
+    Length,
+}
+
+/// A stream is `Queued* Started Token+ Finished`, and `Failed` may end it at any point. A stream that closes
+/// without `Finished` or `Failed` has failed. Dropping the receiver cancels the request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GenerationEvent {
+    /// The request was accepted and has `position` requests ahead of it.
+    Queued {
+        position: u32,
+    },
+    /// Directly precedes the first token; from here on the request cannot move to another chain.
+    Started {
+        epoch: u64,
+        cached_tokens: u32,
+    },
+    Token(SampledToken),
+    Finished(FinishReason),
+    Failed(GenerationError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum GenerationError {
+    /// Retrying later can help.
+    #[error("the request queue is full")]
+    QueueFull,
+    /// Retrying later can help.
+    #[error("no complete chain is serving: {0}")]
+    Unavailable(String),
+    /// Retrying with the same seed reproduces the text.
+    #[error("the chain failed: {0}")]
+    ChainFailed(String),
+    /// Retrying cannot help.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}

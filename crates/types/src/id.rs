@@ -1,0 +1,56 @@
+//! Fixed-size identifiers, displayed and parsed as hexadecimal.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+macro_rules! define_id {
+    ($(#[$doc:meta])* $name:ident, $length:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{self:.8}")
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+    };
+}
+
+define_id!(
+    /// A node's Ed25519 public key.
+    NodeId, 32
+);
+define_id!(
+    /// A cluster's random, permanent identifier.
+    ClusterId, 16
+);
+define_id!(
+    /// A BLAKE3 hash.
+    ContentHash, 32
+);
+
+impl ContentHash {
+    pub fn hash_bytes(bytes: &[u8]) -> Self {
+        Self(*blake3::hash(bytes).as_bytes())
+    }
+
+    /// Hashes the postcard encoding of `value`.
+    pub fn hash_value(value: &impl Serialize) -> Self {
+        Self::hash_bytes(&postcard::to_stdvec(value).expect("plain data always serializes"))
+    }
+}

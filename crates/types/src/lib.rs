@@ -1,0 +1,17 @@
+//! Identifiers and plain data that several crates exchange. Nothing here performs I/O.
+
+mod facts;
+mod generation;
+mod id;
+mod manifest;
+mod plan;
+mod profile;
+mod report;
+
+pub use facts::*;
+pub use generation::*;
+pub use id::*;
+pub use manifest::*;
+pub use plan::*;
+pub use profile::*;
+pub use report::*;

@@ -1,0 +1,88 @@
+//! Chains: immutable assignments of every layer to nodes.
+
+use crate::{ContentHash, NodeId, PAGE_TOKENS, ShardKey};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageMemory {
+    pub weight_bytes: u64,
+    pub cache_bytes: u64,
+    /// Working memory, network buffers and transfer buffers.
+    pub scratch_bytes: u64,
+}
+
+impl StageMemory {
+    pub fn get_total_bytes(&self) -> u64 {
+        self.weight_bytes + self.cache_bytes + self.scratch_bytes
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stage {
+    pub node: NodeId,
+    pub first_layer: u32,
+    /// At least one.
+    pub layer_count: u32,
+    pub memory: StageMemory,
+}
+
+impl Stage {
+    pub fn get_layers(&self) -> Range<u32> {
+        self.first_layer..self.first_layer + self.layer_count
+    }
+
+    /// The weight shards of this stage in a model of `model_layer_count` layers.
+    pub fn list_shards(&self, model_layer_count: u32) -> impl Iterator<Item = ShardKey> + use<> {
+        let embedding = (self.first_layer == 0).then_some(ShardKey::Embedding);
+        let head = (self.get_layers().end == model_layer_count).then_some(ShardKey::Head);
+        embedding.into_iter().chain(self.get_layers().map(ShardKey::Layer)).chain(head)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChainId {
+    pub epoch: u64,
+    pub hash: ContentHash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain {
+    /// The epoch of the plan that created this chain.
+    pub epoch: u64,
+    /// The hash of the model's manifest.
+    pub model: ContentHash,
+    pub slot_count: u32,
+    pub context_tokens: u32,
+    /// In layer order. A node may appear more than once.
+    pub stages: Vec<Stage>,
+}
+
+impl Chain {
+    pub fn compute_id(&self) -> ChainId {
+        ChainId { epoch: self.epoch, hash: ContentHash::hash_value(self) }
+    }
+
+    pub fn get_layer_count(&self) -> u32 {
+        self.stages.last().map_or(0, |stage| stage.get_layers().end)
+    }
+
+    pub fn get_page_count(&self) -> u32 {
+        count_pages(self.slot_count, self.context_tokens)
+    }
+}
+
+/// KV pages that each stage reserves for `slot_count` sessions of `context_tokens` positions.
+pub fn count_pages(slot_count: u32, context_tokens: u32) -> u32 {
+    slot_count * context_tokens.div_ceil(PAGE_TOKENS)
+}
+
+/// Where a committed chain is in its lifecycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChainPhase {
+    /// Stages fetch and load. The chain takes no request.
+    Pending,
+    Active,
+    /// Open streams finish. The chain takes no new request.
+    Draining,
+}

@@ -1,0 +1,68 @@
+//! What a model costs and what a machine delivers, as the planner sees them.
+
+use serde::{Deserialize, Serialize};
+
+/// Positions in one KV page.
+pub const PAGE_TOKENS: u32 = 64;
+
+/// A chain has at most this many batches of `ModelProfile::max_batch_rows` rows in flight.
+pub const WINDOW_BATCH_COUNT: u32 = 6;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardProfile {
+    pub disk_bytes: u64,
+    /// Memory that the loaded shard occupies.
+    pub resident_bytes: u64,
+    /// Weight bytes that every batch reads once.
+    pub shared_read_bytes: u64,
+    /// Weight bytes of all routed experts together; a batch reads only those that its rows select.
+    pub expert_bytes: u64,
+    /// Multiplications plus additions in the matrix products of one token.
+    pub matrix_operations: u64,
+    /// Multiplications plus additions in attention, for one token and one cached position.
+    pub attention_operations: u64,
+    pub kv_bytes_per_token: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelProfile {
+    pub name: String,
+    pub embedding: ShardProfile,
+    pub layers: Vec<ShardProfile>,
+    pub head: ShardProfile,
+    pub metadata_bytes: u64,
+    /// Zero for a dense model.
+    pub expert_count: u32,
+    pub active_expert_count: u32,
+    /// Bytes that one token occupies between two stages.
+    pub activation_bytes_per_token: u64,
+    /// The most rows that one forward pass takes.
+    pub max_batch_rows: u32,
+    /// Working memory of one stage, including the buffers used while it loads.
+    pub scratch_bytes: u64,
+    /// Further working memory of the stage that holds the head.
+    pub head_scratch_bytes: u64,
+    pub context_limit: u32,
+}
+
+/// A node's speed with all its compute threads, measured on the real kernels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeSpeed {
+    /// Single-row matrix products over cold memory.
+    pub read_bytes_per_second: u64,
+    /// Batched matrix products.
+    pub matrix_operations_per_second: u64,
+    pub attention_operations_per_second: u64,
+    /// Fixed cost of one layer's pass: thread synchronization, norms, routing.
+    pub layer_overhead_nanoseconds: u64,
+}
+
+/// One direction of a path, or a node's access link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkEstimate {
+    /// A pessimistic quantile.
+    pub bits_per_second: u64,
+    /// A pessimistic quantile.
+    pub round_trip_microseconds: u32,
+    pub loss_per_million: u32,
+}

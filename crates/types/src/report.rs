@@ -1,0 +1,34 @@
+//! What a worker tells the leader about the chains that it is part of.
+
+use crate::{ChainId, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+pub type WorkerReport = BTreeMap<ChainId, ChainReport>;
+
+/// The state of all of one node's stages in one chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChainReport {
+    Fetching {
+        done_bytes: u64,
+        total_bytes: u64,
+    },
+    /// Shards are on disk, and an older chain still holds the memory.
+    WaitingForMemory,
+    Loading {
+        done_bytes: u64,
+        total_bytes: u64,
+    },
+    Loaded {
+        /// Heartbeats travel around the whole chain.
+        is_linked: bool,
+        /// The next stage's node, while this node cannot reach it.
+        unreachable_node: Option<NodeId>,
+        /// Whether requests are running. Only the first stage reports it, and only while the chain drains.
+        has_requests: bool,
+    },
+    /// This node cannot hold its part: a lower budget, a full disk, a paused node.
+    Refused {
+        reason: String,
+    },
+}
