@@ -46,6 +46,8 @@ pub struct GenerationRequest {
     pub sampling: SamplingParameters,
     /// Requests with equal keys share one turn in the queue.
     pub user_key: u64,
+    /// Equal for all turns of one conversation, so that routing can send them to the chain that caches their prefix.
+    pub conversation_key: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,47 @@
+//! Commands that need the administration key.
+
+use serde::{Deserialize, Serialize};
+
+/// The body of `POST /admin/command`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
+pub enum AdminCommand {
+    /// Replies with the join code alone.
+    Invite,
+    /// Admits the machine that displays the pairing code `code`.
+    Approve { code: String },
+    /// Changes the model, the session count or the context. `None` keeps the current value.
+    SetModel { source: Option<String>, sessions: Option<u32>, context_tokens: Option<u32> },
+    /// Frees this node's memory at once, until `Resume` or for `duration_seconds`.
+    Pause { duration_seconds: Option<u64> },
+    /// Ends a pause or a drain.
+    Resume,
+    /// Changes this node's memory budget.
+    SetMemory { budget_bytes: u64 },
+    /// Moves this node's layers to other nodes, and replies when it holds none.
+    Drain,
+    /// Drains this node, removes it from the cluster and ends its process.
+    Leave,
+    /// Revokes the node whose name or id prefix is `node`, and rotates the cluster's secrets.
+    Remove { node: String },
+    /// Forms a new voter set after the permanent loss of a quorum.
+    Recover,
+    /// Replies with a diagnosis of this node's network and memory.
+    Doctor,
+}
+
+/// The body of a successful reply to an administration request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminReply {
+    pub message: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    /// Retrying the same command cannot help.
+    #[error("{0}")]
+    Refused(String),
+    /// Retrying later can help.
+    #[error("{0}")]
+    Unavailable(String),
+}

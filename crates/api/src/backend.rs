@@ -1,0 +1,36 @@
+//! What the HTTP layer needs from the node behind it.
+
+use crate::{AdminCommand, AdminError, ClusterStatus, PlanRecord};
+use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// A source of tokens and of cluster state. The synchronous methods must not block.
+#[async_trait::async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// The model that new requests are tokenized for. The error explains why there is none yet.
+    fn get_model(&self) -> Result<Arc<ServedModel>, String>;
+
+    /// Starts a request that was tokenized for the model whose manifest hash is `model`.
+    ///
+    /// The response's status line waits for the first event, so a first `Failed` becomes an HTTP error. The
+    /// receiver is always drained promptly, however slowly the client reads; dropping it cancels the request.
+    fn generate(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent>;
+
+    /// Whether a complete chain is serving.
+    fn is_serving(&self) -> bool;
+
+    fn get_status(&self) -> ClusterStatus;
+
+    /// Committed plans, oldest first.
+    fn list_plans(&self) -> Vec<PlanRecord>;
+
+    /// Runs a command whose caller presented the administration key, and returns the text to show to that caller.
+    async fn run_command(&self, command: AdminCommand) -> Result<String, AdminError>;
+}
+
+/// A model's tokenizer, chat template and limits. Building one takes time, so a backend keeps it.
+pub struct ServedModel {
+    pub hash: ContentHash,
+    pub context_tokens: u32,
+}

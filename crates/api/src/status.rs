@@ -1,0 +1,172 @@
+//! The JSON of `/cluster/status` and `/cluster/plans`. Nodes are referred to by their unique display names.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub cluster_id: String,
+    pub state: ClusterState,
+    /// One sentence on what the cluster is doing or waiting for.
+    pub explanation: String,
+    /// Memory that the pool lacks for the model; zero when it fits.
+    pub shortfall_bytes: u64,
+    /// The newest plan that has activated; zero before the first.
+    pub epoch: u64,
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    pub model: Option<ModelStatus>,
+    pub members: Vec<MemberStatus>,
+    /// Chains that have activated.
+    pub chains: Vec<ChainStatus>,
+    /// Committed chains that are still fetching or loading.
+    pub pending_chains: Vec<ChainStatus>,
+    /// Chain members without which the remaining machines could not hold the model.
+    pub indispensable_nodes: Vec<String>,
+    /// Other clusters heard on the LAN.
+    pub foreign_clusters: Vec<String>,
+    /// Names of machines that are waiting for `approve`.
+    pub pairing_requests: Vec<String>,
+    /// Problems that need a person: a blocked port, an incompatible version.
+    pub warnings: Vec<String>,
+    pub local: LocalStatus,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClusterState {
+    #[default]
+    Waiting,
+    Loading,
+    Serving,
+    Repairing,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ModelStatus {
+    pub name: String,
+    pub layer_count: u32,
+    pub weight_bytes: u64,
+    /// The requested number of concurrent sessions; chains may offer fewer slots after a failure.
+    pub sessions: u32,
+    pub context_tokens: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub id: String,
+    /// Unique in the cluster.
+    pub name: String,
+    pub state: MemberState,
+    pub budget_bytes: u64,
+    /// Weights, cache and scratch of all stages on this node.
+    pub assigned_bytes: u64,
+    /// Why the node is or is not used.
+    pub reason: String,
+    pub version: String,
+    pub availability: AvailabilityStatus,
+    pub disk_budget_bytes: u64,
+    /// Measured weight read rate of the compute threads.
+    pub read_bytes_per_second: Option<u64>,
+    /// The measured access link.
+    pub link: Option<LinkStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    #[default]
+    Alive,
+    Suspect,
+    Dead,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AvailabilityStatus {
+    #[default]
+    Available,
+    OnBattery,
+    Draining,
+    Paused,
+    MemoryPressure,
+}
+
+impl From<layerpool_types::Availability> for AvailabilityStatus {
+    fn from(availability: layerpool_types::Availability) -> Self {
+        use layerpool_types::Availability;
+        match availability {
+            Availability::Available => Self::Available,
+            Availability::OnBattery => Self::OnBattery,
+            Availability::Draining => Self::Draining,
+            Availability::Paused => Self::Paused,
+            Availability::MemoryPressure => Self::MemoryPressure,
+        }
+    }
+}
+
+pub type LinkStatus = layerpool_types::LinkEstimate;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChainStatus {
+    pub epoch: u64,
+    pub state: ChainState,
+    pub slot_count: u32,
+    pub context_tokens: u32,
+    pub stages: Vec<StageStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChainState {
+    #[default]
+    Loading,
+    Serving,
+    Draining,
+    Broken,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StageStatus {
+    pub node: String,
+    pub first_layer: u32,
+    pub layer_count: u32,
+    pub weight_bytes: u64,
+    pub cache_bytes: u64,
+    pub scratch_bytes: u64,
+    /// The hop to the next stage; for the last stage, back to the first.
+    pub link: Option<LinkStatus>,
+    /// Present while the stage's node fetches or loads, where the answering node knows it.
+    pub progress: Option<Progress>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// A present participle, such as `fetching`, `loading` or `downloading`.
+    pub activity: String,
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+}
+
+/// The node that answered.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LocalStatus {
+    pub name: String,
+    pub probe_count: u64,
+    pub probe_bytes_sent: u64,
+    pub gossip_bytes_sent: u64,
+    pub shard_bytes_received: u64,
+    pub shard_bytes_sent: u64,
+    /// Present while this node downloads or hashes a model source.
+    pub progress: Option<Progress>,
+}
+
+/// One entry of `/cluster/plans`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlanRecord {
+    pub epoch: u64,
+    pub unix_seconds: u64,
+    /// Why this plan was made.
+    pub reason: String,
+    /// The chains that this plan created, as far as they are still known.
+    pub chains: Vec<ChainStatus>,
+}

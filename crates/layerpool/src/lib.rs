@@ -1,1 +1,0 @@
-//! Pools the memory of machines on a LAN to serve one language model.
