@@ -7,6 +7,7 @@ mod manifest;
 mod plan;
 mod profile;
 mod report;
+mod size;
 
 pub use facts::*;
 pub use generation::*;
@@ -15,3 +16,4 @@ pub use manifest::*;
 pub use plan::*;
 pub use profile::*;
 pub use report::*;
+pub use size::*;
