@@ -1,0 +1,68 @@
+//! Anonymous memory for weights and caches.
+
+use memmap2::MmapMut;
+use std::io;
+use std::ops::{Deref, DerefMut};
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Zeroed, page-aligned memory that returns to the operating system when dropped.
+///
+/// On Linux every whole 2 MiB of it is eligible for a transparent huge page. The remainder uses base pages, so the
+/// resident size never exceeds the length rounded up to a base page. macOS and Windows use base pages throughout.
+pub struct HugePageBuffer {
+    mapping: MmapMut,
+    offset: usize,
+    length: usize,
+}
+
+impl HugePageBuffer {
+    pub fn allocate(length: usize) -> io::Result<Self> {
+        let has_huge_pages = cfg!(target_os = "linux") && length >= HUGE_PAGE_BYTES;
+        // The alignment padding is never touched, so it occupies address space only.
+        let mapping = MmapMut::map_anon(length.saturating_add(if has_huge_pages { HUGE_PAGE_BYTES } else { 0 }))?;
+        let offset = if has_huge_pages { mapping.as_ptr().align_offset(HUGE_PAGE_BYTES) } else { 0 };
+        #[cfg(target_os = "linux")]
+        if has_huge_pages {
+            // Both calls fail on a kernel without transparent huge pages, where base pages are correct.
+            let _ = mapping.advise(memmap2::Advice::NoHugePage);
+            let _ = mapping.advise_range(memmap2::Advice::HugePage, offset, length - length % HUGE_PAGE_BYTES);
+        }
+        Ok(Self { mapping, offset, length })
+    }
+}
+
+impl Deref for HugePageBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.mapping[self.offset..self.offset + self.length]
+    }
+}
+
+impl DerefMut for HugePageBuffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.mapping[self.offset..self.offset + self.length]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buffers_are_zeroed_aligned_and_writable() {
+        for length in [0, 1, 5000, HUGE_PAGE_BYTES, 2 * HUGE_PAGE_BYTES + 1] {
+            let mut buffer = HugePageBuffer::allocate(length).unwrap();
+            assert_eq!(buffer.len(), length);
+            assert_eq!(buffer.as_ptr().align_offset(4096), 0);
+            assert!(buffer.iter().all(|&byte| byte == 0));
+            buffer.fill(1);
+        }
+    }
+
+    #[test]
+    fn an_impossible_length_is_an_error() {
+        assert!(HugePageBuffer::allocate(usize::MAX).is_err());
+    }
+}

@@ -1,0 +1,41 @@
+//! Scheduling priority of compute threads.
+
+use std::io;
+
+/// Makes the calling thread yield to the owner's programs and to this process's network threads. An unprivileged
+/// thread cannot undo it.
+pub fn lower_thread_priority() -> io::Result<()> {
+    // SAFETY: the call takes no pointer. On Linux, process id 0 selects the calling thread only.
+    #[cfg(target_os = "linux")]
+    let is_lowered = unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 19) } == 0;
+
+    // The background class would confine the thread to efficiency cores even on an idle machine.
+    // SAFETY: the call takes no pointer and affects the calling thread only.
+    #[cfg(target_os = "macos")]
+    let is_lowered = unsafe { libc::pthread_set_qos_class_self_np(libc::qos_class_t::QOS_CLASS_UTILITY, 0) } == 0;
+
+    #[cfg(windows)]
+    let is_lowered = {
+        use windows_sys::Win32::System::Threading::{GetCurrentThread, SetThreadPriority, THREAD_PRIORITY_IDLE};
+        // SAFETY: `GetCurrentThread` returns a pseudo-handle that is always valid and needs no closing.
+        unsafe { SetThreadPriority(GetCurrentThread(), THREAD_PRIORITY_IDLE) != 0 }
+    };
+
+    if is_lowered { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    fn get_nice_value() -> i32 {
+        // SAFETY: the call takes no pointer.
+        unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) }
+    }
+
+    #[test]
+    fn only_the_calling_thread_is_lowered() {
+        let initial_value = get_nice_value();
+        let thread = std::thread::spawn(|| super::lower_thread_priority().map(|()| get_nice_value()));
+        assert_eq!(thread.join().unwrap().unwrap(), 19);
+        assert_eq!(get_nice_value(), initial_value);
+    }
+}
