@@ -1,1 +1,43 @@
 //! Exact arithmetic: a scalar definition and SIMD versions that equal it bit for bit.
+//!
+//! Every function is single-threaded and allocates nothing; the caller splits the work. No result depends on the
+//! instruction set, on the other rows of a batch, or on how the work is split. A slice of the wrong length is a
+//! programming error and panics.
+#![allow(unused_variables, dead_code)]
+
+mod attention;
+mod elementwise;
+mod input;
+mod isa;
+mod matrix;
+mod output;
+mod rope;
+mod self_test;
+mod tensor_type;
+
+pub use attention::{
+    AttentionQueries, CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS, compute_attention, compute_attention_chunks,
+    merge_attention_chunks, store_position,
+};
+pub use elementwise::{add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp};
+pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, quantize_input};
+pub use isa::{Isa, IsaError};
+pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};
+pub use output::OutputRows;
+pub use rope::{RopeStyle, apply_rope, fill_rope_table};
+pub use self_test::{SelfTestError, run_self_test};
+pub use tensor_type::TensorType;
+
+/// Incremented whenever any result bit changes. All nodes of a cluster must have the same value.
+pub const NUMERICS_VERSION: u32 = 1;
+
+/// A tensor or head shape that the kernels do not support.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ShapeError {
+    #[error("column_count {column_count} is not a positive multiple of the {tensor_type} block size")]
+    ColumnCount { tensor_type: TensorType, column_count: usize },
+    #[error("a matrix of {row_count} x {column_count} is empty or exceeds the address space")]
+    MatrixSize { row_count: usize, column_count: usize },
+    #[error("attention head width {width} is not a multiple of 16 in 16..=1024")]
+    HeadWidth { width: usize },
+}

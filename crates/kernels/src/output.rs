@@ -1,0 +1,34 @@
+//! A strided destination, so that threads can write disjoint columns of one row-major buffer.
+
+use std::marker::PhantomData;
+
+/// Rows of `f32` results. Row `r`, column `c` is at index `r * row_stride + c`.
+pub struct OutputRows<'a> {
+    start: *mut f32,
+    length: usize,
+    row_stride: usize,
+    borrow: PhantomData<&'a mut [f32]>,
+}
+
+impl<'a> OutputRows<'a> {
+    pub fn new(values: &'a mut [f32], row_stride: usize) -> OutputRows<'a> {
+        OutputRows { start: values.as_mut_ptr(), length: values.len(), row_stride, borrow: PhantomData }
+    }
+
+    /// A destination inside a buffer that other threads write at the same time.
+    ///
+    /// # Safety
+    /// `start..start + length` is one allocation that outlives `'a`, and during `'a` nothing else accesses the
+    /// elements that the kernel is documented to write. The kernel touches no other element.
+    pub unsafe fn from_raw_parts(start: *mut f32, length: usize, row_stride: usize) -> OutputRows<'a> {
+        OutputRows { start, length, row_stride, borrow: PhantomData }
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_columns(&mut self, row: usize, first_column: usize, column_count: usize) -> &mut [f32] {
+        let offset = row * self.row_stride + first_column;
+        assert!(offset + column_count <= self.length, "output row {row} exceeds the output length {}", self.length);
+        // SAFETY: the range is in bounds, and both constructors grant exclusive access to what a kernel writes.
+        unsafe { std::slice::from_raw_parts_mut(self.start.add(offset), column_count) }
+    }
+}

@@ -1,0 +1,89 @@
+//! The supported GGUF tensor types and their block sizes.
+
+use std::fmt;
+
+/// A tensor's storage type. The discriminant is its ggml type id.
+#[allow(non_camel_case_types)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum TensorType {
+    F32 = 0,
+    F16 = 1,
+    Q4_0 = 2,
+    Q4_1 = 3,
+    Q5_0 = 6,
+    Q5_1 = 7,
+    Q8_0 = 8,
+    Q2_K = 10,
+    Q3_K = 11,
+    Q4_K = 12,
+    Q5_K = 13,
+    Q6_K = 14,
+    IQ4_NL = 20,
+    IQ4_XS = 23,
+    BF16 = 30,
+}
+
+use TensorType::*;
+
+impl TensorType {
+    pub const ALL: [TensorType; 15] =
+        [F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q5_0, Q5_1, Q2_K, Q3_K, Q4_K, Q5_K, Q6_K, IQ4_NL, IQ4_XS];
+
+    pub fn from_ggml_id(id: u32) -> Option<TensorType> {
+        TensorType::ALL.into_iter().find(|tensor_type| tensor_type.get_ggml_id() == id)
+    }
+
+    pub const fn get_ggml_id(self) -> u32 {
+        self as u32
+    }
+
+    /// Whether products with this type read quantized input blocks instead of `f32` values.
+    pub const fn is_quantized(self) -> bool {
+        !matches!(self, F32 | F16 | BF16)
+    }
+
+    /// Values in one block of the file format.
+    pub const fn get_block_columns(self) -> usize {
+        match self {
+            F32 | F16 | BF16 => 1,
+            Q4_0 | Q4_1 | Q5_0 | Q5_1 | Q8_0 | IQ4_NL => 32,
+            Q2_K | Q3_K | Q4_K | Q5_K | Q6_K | IQ4_XS => 256,
+        }
+    }
+
+    /// Bytes in one block of the file format.
+    pub const fn get_block_bytes(self) -> usize {
+        match self {
+            F32 => 4,
+            F16 | BF16 => 2,
+            Q4_0 | IQ4_NL => 18,
+            Q4_1 => 20,
+            Q5_0 => 22,
+            Q5_1 => 24,
+            Q8_0 => 34,
+            Q2_K => 84,
+            Q3_K => 110,
+            Q4_K => 144,
+            Q5_K => 176,
+            Q6_K => 210,
+            IQ4_XS => 136,
+        }
+    }
+
+    /// File bytes of a row, or `None` if `column_count` is not a whole number of blocks or the size overflows.
+    pub fn get_row_bytes(self, column_count: usize) -> Option<usize> {
+        let is_whole = column_count.is_multiple_of(self.get_block_columns());
+        (column_count / self.get_block_columns()).checked_mul(self.get_block_bytes()).filter(|_| is_whole)
+    }
+
+    /// Converts whole blocks in the file format (any alignment) to `output.len()` values.
+    pub fn dequantize_row(self, source: &[u8], output: &mut [f32]) {
+        todo!()
+    }
+}
+
+impl fmt::Display for TensorType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}"))
+    }
+}
