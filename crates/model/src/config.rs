@@ -1,0 +1,112 @@
+//! Hyperparameters, reduced to the operations of one decoder layer.
+//!
+//! The forward pass needs no knowledge of architecture names or file formats. With `x` the residual stream:
+//!
+//! ```text
+//! x = embedding_scale * token_embd[token]
+//! each layer:  x += residual_scale * attn_output(attention(norm(x, attn_norm)))
+//!              x += residual_scale * feed_forward(norm(x, ffn_norm))
+//! logits = logit_scale * output(norm(x, output_norm))
+//! ```
+//!
+//! The tensors that a layer has select the optional steps. Matrices are given as `[columns, rows]`.
+//!
+//! | Tensors (`.weight` unless stated) | Step |
+//! | --- | --- |
+//! | `attn_q`, `attn_k`, `attn_v` | grouped-query attention; query head `h` uses KV head `h / group size` |
+//! | `attn_q.bias`, `attn_k.bias`, `attn_v.bias`, `attn_output.bias` | added after the projection |
+//! | `attn_q_norm`, `attn_k_norm` `[key_size]` | RMS norm of each head before RoPE |
+//! | `ffn_gate`, `ffn_up`, `ffn_down` | `down(silu(gate(x)) * up(x))` |
+//! | `ffn_gate_inp`, `ffn_{gate,up,down}_exps` `[columns, rows, experts]` | routed experts, see [`ExpertConfig`] |
+//! | `exp_probs_b.bias` | added to the router's scores for selection only |
+//! | `ffn_{gate,up,down}_shexp` | a dense feed-forward network added to the routed experts |
+//! | `attn_kv_a_mqa` and others | latent attention, see [`LatentAttentionConfig`] |
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelConfig {
+    /// The GGUF name of the architecture, for display.
+    pub architecture: String,
+    pub layer_count: usize,
+    pub hidden_size: usize,
+    pub vocabulary_size: usize,
+    pub context_limit: u32,
+    pub head_count: usize,
+    /// One with latent attention.
+    pub kv_head_count: usize,
+    /// Width of one head's query and key. With latent attention: before compression, rotary part included.
+    pub key_size: usize,
+    /// Width of one head's value. With latent attention: after decompression.
+    pub value_size: usize,
+    /// Width of the dense feed-forward network. Unused if every layer has experts.
+    pub feed_forward_size: usize,
+    pub norm_epsilon: f32,
+    pub rope: RopeConfig,
+    /// Multiplies query-key products before the softmax. Includes the usual `1 / sqrt(key_size)`.
+    pub attention_scale: f32,
+    pub embedding_scale: f32,
+    pub residual_scale: f32,
+    pub logit_scale: f32,
+    pub experts: Option<ExpertConfig>,
+    pub latent_attention: Option<LatentAttentionConfig>,
+}
+
+/// Rotary position embedding: pair `i` of a head is rotated by `position * frequencies[i]` radians.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RopeConfig {
+    pub layout: RopeLayout,
+    /// One per pair, with linear, Llama 3 or YaRN scaling applied. The first `2 * len` elements of a head are rotated.
+    pub frequencies: Vec<f32>,
+    /// Multiplies the sine and the cosine. It differs from one only with YaRN.
+    pub magnitude: f32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RopeLayout {
+    /// Pair `i` is elements `2 * i` and `2 * i + 1`.
+    Interleaved,
+    /// Pair `i` is elements `i` and `i + frequencies.len()`.
+    Halves,
+}
+
+/// Routing: `scores = gating(ffn_gate_inp(x))`. The `active_count` experts with the highest `scores + exp_probs_b`
+/// are selected, and their outputs are weighted by `scores`, normalized if required, times `weight_scale`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExpertConfig {
+    pub count: usize,
+    pub active_count: usize,
+    pub feed_forward_size: usize,
+    /// Width of the shared experts together, or zero.
+    pub shared_feed_forward_size: usize,
+    /// The layers below this index have a dense feed-forward network.
+    pub first_layer: usize,
+    pub gating: ExpertGating,
+    /// Whether the selected weights are divided by their sum.
+    pub normalizes_weights: bool,
+    pub weight_scale: f32,
+    /// Above one, selection is limited to the `active_group_count` best of this many equal runs of experts.
+    /// A group's score is the sum of its two highest biased scores.
+    pub group_count: usize,
+    pub active_group_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExpertGating {
+    Softmax,
+    Sigmoid,
+}
+
+/// Multi-head latent attention. With `rotary = 2 * rope.frequencies.len()` and `plain = key_size - rotary`:
+///
+/// - The query is `attn_q(x)`, or `attn_q_b(norm(attn_q_a(x), attn_q_a_norm))`. Each head has `plain` elements and
+///   then `rotary` rotated ones. `attn_k_b` `[plain, kv_rank, heads]` maps the plain part to the latent space.
+/// - `attn_kv_a_mqa(x)` has `kv_rank` elements, normalized with `attn_kv_a_norm`, and then `rotary` rotated ones.
+///   Together they are the cached key of all heads, and the first part is the value.
+/// - `attn_v_b` `[kv_rank, value_size, heads]` expands each head's attention result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatentAttentionConfig {
+    /// Zero if the query is not compressed.
+    pub query_rank: usize,
+    pub kv_rank: usize,
+}

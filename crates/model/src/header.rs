@@ -1,0 +1,66 @@
+//! The description of a model without its weights.
+
+use crate::{ModelConfig, ModelError, Result, Vocabulary};
+use layerpool_kernels::TensorType;
+use layerpool_types::ShardKey;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A validated model: every tensor that `config` requires is present with the right shape, and there is no other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelHeader {
+    pub name: String,
+    pub config: ModelConfig,
+    /// The tensors of every weight shard, in byte order and without padding. `Embedding` has `token_embd.weight`;
+    /// `Head` has `output_norm.weight` and `output.weight`, which repeats the embedding if the two are tied.
+    pub shards: BTreeMap<ShardKey, Vec<TensorInfo>>,
+    /// An upper bound on the size of the metadata shard.
+    pub metadata_bytes: u64,
+}
+
+impl ModelHeader {
+    /// Empty for `Metadata` and for layers that the model does not have.
+    pub fn get_tensors(&self, key: ShardKey) -> &[TensorInfo] {
+        self.shards.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    /// The size of a weight shard.
+    pub fn count_shard_bytes(&self, key: ShardKey) -> u64 {
+        self.get_tensors(key).iter().map(|tensor| tensor.byte_count).sum()
+    }
+
+    /// The size of all weight shards.
+    pub fn count_weight_bytes(&self) -> u64 {
+        self.shards.keys().map(|&key| self.count_shard_bytes(key)).sum()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TensorInfo {
+    /// The GGUF name without the `blk.N.` prefix, such as `attn_q.weight`.
+    pub name: String,
+    /// Vectors and routers can have any float type too.
+    pub tensor_type: TensorType,
+    /// Innermost dimension first: `[length]`, `[columns, rows]` or `[columns, rows, matrices]`.
+    pub shape: Vec<usize>,
+    pub byte_count: u64,
+}
+
+/// The content of the metadata shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelMetadata {
+    pub header: ModelHeader,
+    pub vocabulary: Vocabulary,
+    /// Jinja source. A base model has none.
+    pub chat_template: Option<String>,
+}
+
+impl ModelMetadata {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data always serializes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes).map_err(|error| ModelError::Invalid(format!("metadata shard: {error}")))
+    }
+}
