@@ -40,6 +40,7 @@ pub struct TensorInfo {
     /// The GGUF name without the `blk.N.` prefix, such as `attn_q.weight`.
     pub name: String,
     /// Vectors and routers can have any float type too.
+    #[serde(with = "ggml_id")]
     pub tensor_type: TensorType,
     /// Innermost dimension first: `[length]`, `[columns, rows]` or `[columns, rows, matrices]`.
     pub shape: Vec<usize>,
@@ -62,5 +63,20 @@ impl ModelMetadata {
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         postcard::from_bytes(bytes).map_err(|error| ModelError::Invalid(format!("metadata shard: {error}")))
+    }
+}
+
+/// Serializes a tensor type as its ggml id.
+mod ggml_id {
+    use super::*;
+    use serde::{Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(tensor_type: &TensorType, serializer: S) -> Result<S::Ok, S::Error> {
+        tensor_type.get_ggml_id().serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<TensorType, D::Error> {
+        let id = u32::deserialize(deserializer)?;
+        TensorType::from_ggml_id(id).ok_or_else(|| D::Error::custom(format!("unknown tensor type {id}")))
     }
 }
