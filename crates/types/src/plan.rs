@@ -86,3 +86,14 @@ pub enum ChainPhase {
     /// Open streams finish. The chain takes no new request.
     Draining,
 }
+
+/// Shard uploads that a node serves at once, each with one transfer buffer.
+pub const MAX_UPLOAD_COUNT: usize = 8;
+
+/// Shard downloads that a node runs at once, each with one transfer buffer.
+pub const MAX_DOWNLOAD_COUNT: usize = 4;
+
+/// The size of one transfer buffer for a model whose largest layer has `largest_layer_bytes` on disk.
+pub fn get_transfer_buffer_bytes(largest_layer_bytes: u64) -> u64 {
+    (largest_layer_bytes / 128).clamp(4 << 10, 512 << 10)
+}

@@ -1,0 +1,89 @@
+//! What the planner answers.
+
+use crate::{Hop, Workload};
+use layerpool_types::{Chain, NodeId, ShardKey, Stage, format_size};
+use serde::{Deserialize, Serialize};
+
+/// A chain that has no epoch yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainLayout {
+    pub slot_count: u32,
+    pub stages: Vec<Stage>,
+}
+
+impl ChainLayout {
+    pub fn into_chain(self, epoch: u64, workload: &Workload) -> Chain {
+        let Self { slot_count, stages } = self;
+        Chain { epoch, model: workload.model, slot_count, context_tokens: workload.context_tokens, stages }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChangeKind {
+    /// The first chains of a workload.
+    Formation,
+    /// Replaces a broken chain.
+    Repair,
+    /// Moves layers off a draining node while their chain still serves.
+    Drain,
+    /// Brings back slots that a repair gave up.
+    Restoration,
+    /// A voluntary replan for speed.
+    Improvement,
+}
+
+/// A proposal. The changes of one decision use different nodes, so any subset of them can be committed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Change {
+    pub kind: ChangeKind,
+    /// Indexes into `Inputs::chains`.
+    pub replaced: Vec<usize>,
+    pub added: Vec<ChainLayout>,
+    /// Shard bytes that the added chains' nodes do not have on disk.
+    pub transfer_bytes: u64,
+    pub transfer_seconds: f64,
+    /// Hops of the added chains that were never measured. Measure them and decide again before committing.
+    pub unmeasured_hops: Vec<Hop>,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Decision {
+    /// Empty to keep the plan.
+    pub changes: Vec<Change>,
+    /// Hops to measure again, because a possible improvement depends on them.
+    pub stale_hops: Vec<Hop>,
+    /// Why the workload, or some of its slots, cannot be placed.
+    pub error: Option<PlacementError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum PlacementError {
+    #[error("the pool's memory is {} short", format_size(*missing_bytes))]
+    Memory {
+        /// One more node with this budget makes the workload fit.
+        missing_bytes: u64,
+        /// Absent or paused nodes that would close the gap, or all of them if they only narrow it.
+        helpful_nodes: Vec<NodeId>,
+    },
+    #[error("the pool's disks are {} short", format_size(*missing_bytes))]
+    Disk { missing_bytes: u64, helpful_nodes: Vec<NodeId> },
+    #[error("no present node has the model's shard {shard:?}")]
+    NoSource { shard: ShardKey, helpful_nodes: Vec<NodeId> },
+    #[error("the pool has enough memory, but every chain needs a connection that failed")]
+    Unreachable,
+    #[error("the forced placement is not possible: {0}")]
+    Forced(String),
+}
+
+impl PlacementError {
+    /// The machines to switch on or resume.
+    pub fn get_helpful_nodes(&self) -> &[NodeId] {
+        match self {
+            Self::Memory { helpful_nodes, .. }
+            | Self::Disk { helpful_nodes, .. }
+            | Self::NoSource { helpful_nodes, .. } => helpful_nodes,
+            Self::Unreachable | Self::Forced(_) => &[],
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! What the planner is given: the workload, the pool of nodes and the committed chains.
+
+use layerpool_types::{
+    Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeId, ShardSet,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// What the cluster is asked to serve.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Workload {
+    /// The hash of the model's manifest.
+    pub model: ContentHash,
+    pub profile: Arc<ModelProfile>,
+    pub session_count: u32,
+    pub context_tokens: u32,
+    /// One chain in layer order that replaces the search. It is still checked against the budgets.
+    pub forced_placement: Option<Vec<ForcedStage>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForcedStage {
+    /// A node's name.
+    pub node: String,
+    pub layer_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PoolNode {
+    pub name: String,
+    /// An absent node gets no layers. Its last known facts tell which machine to switch on.
+    pub is_present: bool,
+    pub availability: Availability,
+    pub budget_bytes: u64,
+    pub disk_budget_bytes: u64,
+    /// A node without a measured speed gets no layers.
+    pub speed: Option<ComputeSpeed>,
+    /// The access link away from the node. `None` selects a pessimistic prior.
+    pub uplink: Option<LinkEstimate>,
+    /// The access link towards the node. `None` selects a pessimistic prior.
+    pub downlink: Option<LinkEstimate>,
+    /// The shards of the workload's model that the node can serve.
+    pub shards: ShardSet,
+}
+
+/// The latest direct measurement of one direction between two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HopMeasurement {
+    /// `None` if the connection failed.
+    pub link: Option<LinkEstimate>,
+    /// On the clock that `Planner::decide` is given.
+    pub measured_at_ms: u64,
+}
+
+/// A direction between two nodes: `(from, to)`.
+pub type Hop = (NodeId, NodeId);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Pool {
+    pub nodes: BTreeMap<NodeId, PoolNode>,
+    pub hops: BTreeMap<Hop, HopMeasurement>,
+}
+
+/// A committed chain that is pending or active.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CurrentChain {
+    pub chain: Chain,
+    pub phase: ChainPhase,
+    /// Set for a failed hop or a refusal. A chain with an absent or paused node is broken in any case.
+    pub is_broken: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Inputs<'a> {
+    pub workload: &'a Workload,
+    pub pool: &'a Pool,
+    /// Leave out draining chains, and chains whose replacement is already pending.
+    pub chains: &'a [CurrentChain],
+}

@@ -1,0 +1,90 @@
+//! Memory accounting. The planner places by these figures and a node's allocations are charged against them.
+
+use layerpool_types::{
+    Chain, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS, ShardKey, ShardProfile, ShardSet,
+    StageMemory, WINDOW_BATCH_COUNT, get_transfer_buffer_bytes,
+};
+use std::ops::Range;
+
+const USABLE_PERCENT: u128 = 97;
+
+/// The part of a declared budget that plans may assign.
+pub fn get_usable_bytes(budget_bytes: u64) -> u64 {
+    (u128::from(budget_bytes) * USABLE_PERCENT / 100) as u64
+}
+
+/// The smallest budget of which `assigned_bytes` are usable.
+pub fn get_required_budget_bytes(assigned_bytes: u64) -> u64 {
+    (u128::from(assigned_bytes) * 100).div_ceil(USABLE_PERCENT).try_into().unwrap_or(u64::MAX)
+}
+
+/// The memory of a stage that holds `layers` for `slot_count` sessions of `context_tokens` positions.
+pub fn compute_stage_memory(
+    profile: &ModelProfile,
+    layers: Range<u32>,
+    slot_count: u32,
+    context_tokens: u32,
+) -> StageMemory {
+    let shards = &profile.layers[layers.start as usize..layers.end as usize];
+    let cached_tokens =
+        u64::from(slot_count) * u64::from(context_tokens.div_ceil(PAGE_TOKENS)) * u64::from(PAGE_TOKENS);
+    let mut memory = StageMemory {
+        weight_bytes: shards.iter().map(|layer| layer.resident_bytes).sum(),
+        cache_bytes: shards.iter().map(|layer| layer.kv_bytes_per_token).sum::<u64>() * cached_tokens,
+        scratch_bytes: compute_stage_overhead_bytes(profile),
+    };
+    if layers.start == 0 {
+        memory.weight_bytes += profile.embedding.resident_bytes;
+    }
+    if layers.end as usize == profile.layers.len() {
+        memory.weight_bytes += profile.head.resident_bytes;
+        memory.scratch_bytes += profile.head_scratch_bytes;
+    }
+    memory
+}
+
+/// The memory that every stage needs whatever its layers: working memory, pipeline buffers and transfer buffers.
+pub fn compute_stage_overhead_bytes(profile: &ModelProfile) -> u64 {
+    let batch_bytes = u64::from(profile.max_batch_rows) * profile.activation_bytes_per_token;
+    let largest_layer_bytes = profile.layers.iter().map(|layer| layer.disk_bytes).max().unwrap_or(0);
+    let transfer_bytes =
+        (MAX_UPLOAD_COUNT + MAX_DOWNLOAD_COUNT) as u64 * get_transfer_buffer_bytes(largest_layer_bytes);
+    profile.scratch_bytes + 2 * u64::from(WINDOW_BATCH_COUNT) * batch_bytes + transfer_bytes
+}
+
+/// The memory of `node` while it runs all of `chains`. Chains of the model that `profile` describes, which must be
+/// that of the last chain, share their resident weights.
+pub fn compute_node_bytes(profile: &ModelProfile, chains: &[&Chain], node: NodeId) -> u64 {
+    let mut resident = ShardSet::new();
+    let mut byte_count = 0;
+    for chain in chains {
+        for stage in chain.stages.iter().filter(|stage| stage.node == node) {
+            byte_count += stage.memory.get_total_bytes();
+            if chains.last().is_some_and(|last| last.model == chain.model) {
+                let shared = stage.list_shards(chain.get_layer_count()).filter(|&key| !resident.insert(key));
+                byte_count -= shared.filter_map(|key| get_shard(profile, key)).map(|s| s.resident_bytes).sum::<u64>();
+            }
+        }
+    }
+    byte_count
+}
+
+/// The size of a shard on disk and on the wire.
+pub fn get_shard_disk_bytes(profile: &ModelProfile, key: ShardKey) -> u64 {
+    get_shard(profile, key).map_or(profile.metadata_bytes, |shard| shard.disk_bytes)
+}
+
+/// All weight shards of the model, in layer order.
+pub fn list_weight_shards(profile: &ModelProfile) -> impl Iterator<Item = ShardKey> + use<> {
+    let layers = (0..profile.layers.len() as u32).map(ShardKey::Layer);
+    [ShardKey::Embedding].into_iter().chain(layers).chain([ShardKey::Head])
+}
+
+fn get_shard(profile: &ModelProfile, key: ShardKey) -> Option<&ShardProfile> {
+    match key {
+        ShardKey::Metadata => None,
+        ShardKey::Embedding => Some(&profile.embedding),
+        ShardKey::Head => Some(&profile.head),
+        ShardKey::Layer(index) => profile.layers.get(index as usize),
+    }
+}
