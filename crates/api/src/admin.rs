@@ -1,6 +1,7 @@
 //! Commands that need the administration key.
 
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 
 /// The body of `POST /admin/command`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +31,22 @@ pub enum AdminCommand {
     Doctor,
 }
 
-/// The body of a successful reply to an administration request.
+/// The body of `POST /admin/share`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShareRequest {
+    /// `None` closes the shared listener and replaces the chat key.
+    pub listen: Option<SocketAddr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareReply {
+    /// The bound address of the shared listener, if there is one.
+    pub address: Option<SocketAddr>,
+    pub chat_key: String,
+}
+
+/// The body of a successful reply to `POST /admin/command`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdminReply {
     pub message: String,

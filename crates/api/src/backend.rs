@@ -1,6 +1,7 @@
 //! What the HTTP layer needs from the node behind it.
 
 use crate::{AdminCommand, AdminError, ClusterStatus, PlanRecord};
+use layerpool_model::{ChatTemplate, ModelError, ModelMetadata, Tokenizer};
 use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest};
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -32,5 +33,21 @@ pub trait Backend: Send + Sync + 'static {
 /// A model's tokenizer, chat template and limits. Building one takes time, so a backend keeps it.
 pub struct ServedModel {
     pub hash: ContentHash,
+    pub name: String,
     pub context_tokens: u32,
+    pub(crate) tokenizer: Tokenizer,
+    /// The error explains why chat requests are refused; raw completions still work.
+    pub(crate) template: Result<ChatTemplate, String>,
+}
+
+impl ServedModel {
+    /// `hash` is the manifest hash. Blocks while it builds the tokenizer.
+    pub fn new(hash: ContentHash, metadata: &ModelMetadata, context_tokens: u32) -> Result<Self, ModelError> {
+        let template = match &metadata.chat_template {
+            Some(source) => ChatTemplate::new(source).map_err(|error| error.to_string()),
+            None => Err("the model has no chat template; use /v1/completions".to_owned()),
+        };
+        let tokenizer = Tokenizer::new(&metadata.vocabulary)?;
+        Ok(Self { hash, name: metadata.header.name.clone(), context_tokens, tokenizer, template })
+    }
 }

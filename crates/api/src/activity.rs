@@ -1,0 +1,183 @@
+//! Counts of the requests that enter through this node: totals for `/metrics`, recent samples for the dashboard.
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use serde::Serialize;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use tokio::time::Instant;
+
+/// One for each second.
+const SAMPLE_COUNT: usize = 300;
+/// Requests beyond this many get a 429 before their bodies are read.
+pub const MAX_OPEN_REQUESTS: usize = 1024;
+
+pub struct Activity {
+    pub requests: Family<[(&'static str, &'static str); 1], Counter>,
+    pub prompt_tokens: Counter,
+    pub cached_tokens: Counter,
+    pub output_tokens: Counter,
+    pub first_token_seconds: Histogram,
+    pub token_gap_seconds: Histogram,
+    start_time: Instant,
+    recent: Mutex<RecentActivity>,
+}
+
+/// One second of `/cluster/activity`.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Sample {
+    token_count: u32,
+    /// The longest time to first token that ended in this second.
+    first_token_seconds: Option<f64>,
+    /// Requests that had no token yet at the end of this second.
+    pub waiting_count: usize,
+    pub running_count: usize,
+}
+
+#[derive(Default)]
+struct RecentActivity {
+    finished_samples: VecDeque<Sample>,
+    current_sample: Sample,
+    current_second: u64,
+}
+
+impl Default for Activity {
+    fn default() -> Self {
+        Self {
+            requests: Family::default(),
+            prompt_tokens: Counter::default(),
+            cached_tokens: Counter::default(),
+            output_tokens: Counter::default(),
+            first_token_seconds: Histogram::new(exponential_buckets(0.02, 2.0, 16)),
+            token_gap_seconds: Histogram::new(exponential_buckets(0.002, 2.0, 13)),
+            start_time: Instant::now(),
+            recent: Mutex::default(),
+        }
+    }
+}
+
+impl Activity {
+    /// Returns `None` while `MAX_OPEN_REQUESTS` are open.
+    pub fn open_request(self: &Arc<Self>) -> Option<RequestTracker> {
+        let is_admitted = self.update_sample(|sample| {
+            let is_admitted = sample.waiting_count + sample.running_count < MAX_OPEN_REQUESTS;
+            sample.waiting_count += usize::from(is_admitted);
+            is_admitted
+        });
+        is_admitted.then(|| RequestTracker {
+            activity: self.clone(),
+            previous_time: Instant::now(),
+            has_token: false,
+            outcome: "cancelled",
+        })
+    }
+
+    pub fn get_current_sample(&self) -> Sample {
+        self.update_sample(|sample| *sample)
+    }
+
+    pub fn count_open_requests(&self) -> usize {
+        let sample = self.get_current_sample();
+        sample.waiting_count + sample.running_count
+    }
+
+    /// Whole seconds, oldest first.
+    pub fn list_samples(&self) -> Vec<Sample> {
+        self.update_sample(|_| ());
+        self.recent.lock().finished_samples.iter().copied().collect()
+    }
+
+    /// Closes the seconds that have passed before it calls `update`, so that an idle node needs no timer.
+    fn update_sample<T>(&self, update: impl FnOnce(&mut Sample) -> T) -> T {
+        let recent = &mut *self.recent.lock();
+        let second = self.start_time.elapsed().as_secs();
+        for _ in 0..(second - recent.current_second).min(SAMPLE_COUNT as u64 + 1) {
+            if recent.finished_samples.len() == SAMPLE_COUNT {
+                recent.finished_samples.pop_front();
+            }
+            recent.finished_samples.push_back(recent.current_sample);
+            recent.current_sample = Sample { token_count: 0, first_token_seconds: None, ..recent.current_sample };
+        }
+        recent.current_second = second;
+        update(&mut recent.current_sample)
+    }
+}
+
+/// One open request. Dropping it counts the request under `outcome`.
+pub struct RequestTracker {
+    activity: Arc<Activity>,
+    /// Of the arrival, then of the latest token.
+    previous_time: Instant,
+    has_token: bool,
+    pub outcome: &'static str,
+}
+
+impl RequestTracker {
+    pub fn record_prompt(&self, prompt_token_count: usize, cached_token_count: u32) {
+        self.activity.prompt_tokens.inc_by(prompt_token_count as u64);
+        self.activity.cached_tokens.inc_by(cached_token_count.into());
+    }
+
+    pub fn record_token(&mut self) {
+        let now = Instant::now();
+        let seconds = (now - std::mem::replace(&mut self.previous_time, now)).as_secs_f64();
+        let is_first = !std::mem::replace(&mut self.has_token, true);
+        let activity = &self.activity;
+        activity.output_tokens.inc();
+        (if is_first { &activity.first_token_seconds } else { &activity.token_gap_seconds }).observe(seconds);
+        activity.update_sample(|sample| {
+            sample.token_count += 1;
+            if is_first {
+                sample.first_token_seconds = Some(seconds.max(sample.first_token_seconds.unwrap_or_default()));
+                sample.waiting_count -= 1;
+                sample.running_count += 1;
+            }
+        });
+    }
+}
+
+impl Drop for RequestTracker {
+    fn drop(&mut self) {
+        self.activity.requests.get_or_create(&[("outcome", self.outcome)]).inc();
+        self.activity.update_sample(|sample| match self.has_token {
+            true => sample.running_count -= 1,
+            false => sample.waiting_count -= 1,
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[tokio::test(start_paused = true)]
+    async fn samples_follow_a_request_and_stay_bounded() {
+        let activity = Arc::new(Activity::default());
+        let mut tracker = activity.open_request().unwrap();
+        tokio::time::advance(Duration::from_millis(2500)).await;
+        tracker.record_token();
+        tracker.record_token();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        let summarize = |sample: &Sample| (sample.token_count, sample.first_token_seconds, sample.waiting_count);
+        let summaries: Vec<_> = activity.list_samples().iter().map(summarize).collect();
+        assert_eq!(summaries, [(0, None, 1), (0, None, 1), (2, Some(2.5), 0)]);
+
+        drop(tracker);
+        tokio::time::advance(Duration::from_secs(86_400)).await;
+        let samples = activity.list_samples();
+        assert_eq!(samples.len(), SAMPLE_COUNT);
+        assert!(samples.iter().all(|sample| sample.token_count == 0 && sample.running_count == 0));
+    }
+
+    #[test]
+    fn open_requests_are_limited() {
+        let activity = Arc::new(Activity::default());
+        let mut trackers: Vec<_> = (0..MAX_OPEN_REQUESTS).map(|_| activity.open_request().unwrap()).collect();
+        assert!(activity.open_request().is_none());
+        trackers.pop();
+        assert!(activity.open_request().is_some());
+    }
+}

@@ -1,0 +1,56 @@
+//! `/metrics` for Prometheus. No label holds text from a user.
+
+use crate::MemberState;
+use crate::server::ApiState;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
+use prometheus_client::registry::Registry;
+use std::sync::Arc;
+
+pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoResponse {
+    let mut registry = Registry::with_prefix("layerpool");
+    let activity = &state.activity;
+    registry.register("requests", "Completion requests that have ended", activity.requests.clone());
+    registry.register("prompt_tokens", "Prompt tokens of started requests", activity.prompt_tokens.clone());
+    registry.register("cached_tokens", "Prompt tokens found in the prefix cache", activity.cached_tokens.clone());
+    registry.register("output_tokens", "Generated tokens", activity.output_tokens.clone());
+    registry.register("first_token_seconds", "Time to the first token", activity.first_token_seconds.clone());
+    registry.register("token_gap_seconds", "Time between two tokens", activity.token_gap_seconds.clone());
+
+    let status = state.backend.get_status();
+    let sample = activity.get_current_sample();
+    let count_members = |state| status.members.iter().filter(|member| member.state == state).count() as u64;
+    let local_member = status.members.iter().find(|member| member.name == status.local.name);
+    let gauges = [
+        ("serving", "1 while a complete chain serves", u64::from(state.backend.is_serving())),
+        ("epoch", "The newest plan that has activated", status.epoch),
+        ("slots", "Session slots of all chains", status.chains.iter().map(|chain| u64::from(chain.slot_count)).sum()),
+        ("shortfall_bytes", "Memory that the pool lacks for the model", status.shortfall_bytes),
+        ("alive_members", "Members that answer", count_members(MemberState::Alive)),
+        ("suspect_members", "Members that have missed a probe", count_members(MemberState::Suspect)),
+        ("dead_members", "Members that are down", count_members(MemberState::Dead)),
+        ("budget_bytes", "This node's memory budget", local_member.map_or(0, |member| member.budget_bytes)),
+        ("assigned_bytes", "Memory assigned to this node", local_member.map_or(0, |member| member.assigned_bytes)),
+        ("waiting_requests", "Open requests that have no token yet", sample.waiting_count as u64),
+        ("running_requests", "Open requests that have a token", sample.running_count as u64),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let counters = [
+        ("probes", "Bandwidth probes by this node", status.local.probe_count),
+        ("probe_sent_bytes", "Bytes sent in bandwidth probes", status.local.probe_bytes_sent),
+        ("gossip_sent_bytes", "Bytes sent in gossip", status.local.gossip_bytes_sent),
+        ("shard_received_bytes", "Shard bytes received from peers", status.local.shard_bytes_received),
+        ("shard_sent_bytes", "Shard bytes sent to peers", status.local.shard_bytes_sent),
+    ];
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}

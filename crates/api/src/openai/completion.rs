@@ -1,0 +1,189 @@
+//! Turns a backend's tokens into text, reasoning and tool calls, and checks that the stream is whole.
+
+use super::relay::{RelayedEvents, relay_events};
+use super::request::ValidRequest;
+use super::stop::StopFilter;
+use crate::activity::RequestTracker;
+use crate::error::ApiError;
+use layerpool_model::{OutputEvent, StreamDecoder};
+use layerpool_types::{FinishReason, GenerationError, GenerationEvent, SampledToken};
+use tokio::sync::mpsc;
+
+/// A running request. Dropping it cancels the request.
+pub struct Completion {
+    pub request: ValidRequest,
+    pub id: String,
+    pub created_unix_seconds: u64,
+    /// Known from `Update::Started` on.
+    pub epoch: Option<u64>,
+    pub cached_token_count: u32,
+    pub output_token_count: u32,
+    events: RelayedEvents,
+    tracker: RequestTracker,
+    decoder: StreamDecoder,
+    stop_filter: StopFilter,
+    /// Characters that the tokens so far have decoded to.
+    text_offset: usize,
+    tool_call_count: usize,
+    has_stop_token: bool,
+}
+
+pub enum Update {
+    Queued { position: u32 },
+    Started,
+    Output(Output),
+}
+
+/// What one token adds to the response, or what several have added.
+#[derive(Default)]
+pub struct Output {
+    pub text: String,
+    pub reasoning: String,
+    pub tool_calls: Vec<ToolCall>,
+    /// Only with log-probabilities: each token but the stop token, and the `text_offset` at which it was sampled.
+    pub tokens: Vec<(SampledToken, usize)>,
+    /// Nothing follows an output that has one.
+    pub finish_reason: Option<&'static str>,
+}
+
+pub struct ToolCall {
+    pub index: usize,
+    pub name: String,
+    pub arguments: String,
+}
+
+impl Output {
+    pub fn append_output(&mut self, other: Self) {
+        self.text += &other.text;
+        self.reasoning += &other.reasoning;
+        self.tool_calls.extend(other.tool_calls);
+        self.tokens.extend(other.tokens);
+        self.finish_reason = other.finish_reason;
+    }
+
+    pub fn has_content(&self) -> bool {
+        !(self.text.is_empty() && self.reasoning.is_empty() && self.tool_calls.is_empty() && self.tokens.is_empty())
+    }
+}
+
+impl Completion {
+    pub fn new(mut request: ValidRequest, events: mpsc::Receiver<GenerationEvent>, tracker: RequestTracker) -> Self {
+        Self {
+            id: hex::encode(rand::random::<[u8; 12]>()),
+            created_unix_seconds: crate::get_unix_seconds(),
+            epoch: None,
+            cached_token_count: 0,
+            output_token_count: 0,
+            events: relay_events(events),
+            tracker,
+            decoder: StreamDecoder::default(),
+            stop_filter: StopFilter::new(std::mem::take(&mut request.stop_strings)),
+            text_offset: 0,
+            tool_call_count: 0,
+            has_stop_token: false,
+            request,
+        }
+    }
+
+    /// Waits for the next event. It is safe to cancel, and must not be called after an error or a finish reason.
+    pub async fn receive_update(&mut self) -> Result<Update, ApiError> {
+        let event = self.events.recv().await.unwrap_or_else(|| Err(build_chain_error("the stream closed early")));
+        let update = event.and_then(|event| self.handle_event(event));
+        match &update {
+            Ok(Update::Output(Output { finish_reason: Some(_), .. })) => self.end_request("completed"),
+            Ok(_) => {}
+            Err(error) => self.end_request(error.code),
+        }
+        update.map_err(|error| ApiError { seed: Some(self.request.seed.clone()), ..error })
+    }
+
+    /// Frees the slot now, since the client may be slow to take the rest of the response.
+    fn end_request(&mut self, outcome: &'static str) {
+        self.events.close();
+        self.tracker.outcome = outcome;
+    }
+
+    fn handle_event(&mut self, event: GenerationEvent) -> Result<Update, ApiError> {
+        let is_started = self.epoch.is_some();
+        let is_at_limit = self.output_token_count == self.request.generation.max_tokens;
+        match event {
+            GenerationEvent::Failed(error) => Err(error.into()),
+            GenerationEvent::Queued { position } if !is_started => Ok(Update::Queued { position }),
+            GenerationEvent::Started { epoch, cached_tokens } if !is_started => {
+                (self.epoch, self.cached_token_count) = (Some(epoch), cached_tokens);
+                self.tracker.record_prompt(self.request.generation.prompt.len(), cached_tokens);
+                Ok(Update::Started)
+            }
+            GenerationEvent::Token(token) if is_started && !is_at_limit && !self.has_stop_token => {
+                Ok(Update::Output(self.handle_token(token)))
+            }
+            GenerationEvent::Finished(FinishReason::StopToken) if self.has_stop_token => {
+                Ok(Update::Output(self.finish_output()))
+            }
+            GenerationEvent::Finished(FinishReason::Length) if is_at_limit => Ok(Update::Output(self.finish_output())),
+            _ => Err(build_chain_error(&format!("an event is out of order after {} tokens", self.output_token_count))),
+        }
+    }
+
+    fn handle_token(&mut self, token: SampledToken) -> Output {
+        self.output_token_count += 1;
+        self.tracker.record_token();
+        let mut output = Output::default();
+        self.has_stop_token = self.request.generation.stop_tokens.contains(&token.id);
+        if !self.has_stop_token {
+            let text = self.decoder.push_token(&self.request.model.tokenizer, token.id);
+            if token.logprob.is_some() {
+                output.tokens.push((token, self.text_offset));
+            }
+            self.text_offset += text.chars().count();
+            let events = self.parse_text(text);
+            self.apply_events(events, &mut output);
+        }
+        output
+    }
+
+    fn finish_output(&mut self) -> Output {
+        let text = self.decoder.finish_text();
+        let mut events = self.parse_text(text);
+        events.extend(self.request.output_parser.iter_mut().flat_map(|parser| parser.finish_output()));
+        let mut output = Output::default();
+        self.apply_events(events, &mut output);
+        output.text += &self.stop_filter.flush_text();
+        output.finish_reason.get_or_insert(if self.has_stop_token { self.get_stop_reason() } else { "length" });
+        output
+    }
+
+    fn parse_text(&mut self, text: String) -> Vec<OutputEvent> {
+        match &mut self.request.output_parser {
+            Some(parser) => parser.push_text(&text),
+            None => vec![OutputEvent::Text(text)],
+        }
+    }
+
+    /// Stop strings apply to the answer only: a match in reasoning or in a call's arguments would leave no answer.
+    fn apply_events(&mut self, events: Vec<OutputEvent>, output: &mut Output) {
+        for event in events {
+            match event {
+                OutputEvent::Text(text) => output.text += &self.stop_filter.push_text(&text),
+                OutputEvent::Reasoning(text) => output.reasoning += &text,
+                OutputEvent::ToolCall { name, arguments } => {
+                    output.text += &self.stop_filter.flush_text();
+                    output.tool_calls.push(ToolCall { index: self.tool_call_count, name, arguments });
+                    self.tool_call_count += 1;
+                }
+            }
+            if self.stop_filter.is_stopped() || (self.tool_call_count > 0 && !self.request.allows_parallel_tool_calls) {
+                output.finish_reason = Some(self.get_stop_reason());
+                return;
+            }
+        }
+    }
+
+    fn get_stop_reason(&self) -> &'static str {
+        if self.tool_call_count > 0 { "tool_calls" } else { "stop" }
+    }
+}
+
+fn build_chain_error(reason: &str) -> ApiError {
+    GenerationError::ChainFailed(reason.to_owned()).into()
+}

@@ -1,0 +1,88 @@
+//! The route table, and the handlers that only pass data through.
+
+use crate::access::{Exposure, check_origin, require_admin_key, require_chat_key};
+use crate::error::ApiError;
+use crate::server::ApiState;
+use crate::{AdminCommand, AdminReply, ShareReply, ShareRequest, dashboard, metrics, openai};
+use axum::extract::State;
+use axum::extract::rejection::JsonRejection;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::from_fn_with_state;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use layerpool_types::GenerationError;
+use serde_json::json;
+use std::sync::Arc;
+
+type SharedState = State<Arc<ApiState>>;
+
+pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
+    let mut router = Router::new()
+        .route("/v1/chat/completions", post(openai::create_chat_completion))
+        .route("/v1/completions", post(openai::create_text_completion))
+        .route("/v1/models", get(openai::list_models))
+        .route("/v1/models/{*name}", get(openai::get_model))
+        .route("/cluster/status", get(async |State(state): SharedState| Json(state.backend.get_status())))
+        .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
+        .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))
+        .route("/metrics", get(metrics::get_metrics));
+    if exposure != Exposure::Loopback {
+        router = router.route_layer(from_fn_with_state(state.clone(), require_chat_key));
+    }
+    if exposure != Exposure::Shared {
+        let admin_router = Router::new()
+            .route("/admin/command", post(run_command))
+            .route("/admin/share", post(set_sharing))
+            .route_layer(from_fn_with_state(state.clone(), require_admin_key));
+        router = router.merge(admin_router);
+    }
+    router
+        .route("/health", get(get_health))
+        .merge(dashboard::build_router())
+        .fallback(async |method: Method, uri: Uri| refuse_route(StatusCode::NOT_FOUND, &method, &uri))
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            refuse_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
+        })
+        .layer(from_fn_with_state(exposure, check_origin))
+        .with_state(state.clone())
+}
+
+fn refuse_route(status: StatusCode, method: &Method, uri: &Uri) -> ApiError {
+    ApiError::new(status, "unknown_route", format!("this server has no route {method} {}", uri.path()))
+}
+
+/// Needs no key, so it reveals nothing else.
+async fn get_health(State(state): SharedState) -> Result<impl IntoResponse, ApiError> {
+    match state.backend.is_serving() {
+        true => Ok(Json(json!({"status": "ok"}))),
+        false => Err(GenerationError::Unavailable("see /cluster/status".to_owned()).into()),
+    }
+}
+
+async fn run_command(
+    State(state): SharedState,
+    command: Result<Json<AdminCommand>, JsonRejection>,
+) -> Result<Json<AdminReply>, ApiError> {
+    let Json(command) = command.map_err(convert_rejection)?;
+    // A separate task, so that a caller who disconnects does not leave the command half done.
+    let task = tokio::spawn(async move { state.backend.run_command(command).await });
+    Ok(Json(AdminReply { message: task.await.map_err(convert_failure)?? }))
+}
+
+async fn set_sharing(
+    State(state): SharedState,
+    request: Result<Json<ShareRequest>, JsonRejection>,
+) -> Result<Json<ShareReply>, ApiError> {
+    let Json(request) = request.map_err(convert_rejection)?;
+    let task = tokio::task::spawn_blocking(move || state.set_sharing(request.listen));
+    task.await.map_err(convert_failure)?.map(Json).map_err(convert_failure)
+}
+
+fn convert_rejection(rejection: JsonRejection) -> ApiError {
+    ApiError::new(rejection.status(), "invalid_json", rejection.body_text())
+}
+
+pub fn convert_failure(error: impl std::error::Error) -> ApiError {
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal_error", error.to_string())
+}
