@@ -96,3 +96,10 @@ pub enum GenerationError {
     #[error("invalid request: {0}")]
     Invalid(String),
 }
+
+impl GenerationEvent {
+    /// Whether this event ends its stream.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Finished(_) | Self::Failed(_))
+    }
+}
