@@ -1,1 +1,32 @@
 //! The forward pass over a layer range, the paged KV cache, the sampler and the reference.
+//!
+//! No result depends on the thread count, the instruction set, the other rows of a batch, the chunking of a prompt
+//! or the split into stages: threads divide outputs, and every sum has an order fixed by position or index.
+
+mod arena;
+mod batch;
+mod error;
+mod head;
+mod kv_cache;
+mod layer;
+mod layout;
+mod pool;
+mod product;
+mod profile;
+mod reference;
+mod rows;
+mod sampler;
+mod shard;
+mod speed;
+mod stage;
+
+pub use batch::Segment;
+pub use error::EngineError;
+pub use layerpool_kernels::Isa;
+pub use pool::{ComputePool, MAX_THREAD_COUNT};
+pub use profile::{MAX_CONCURRENT_LOAD_COUNT, build_profile};
+pub use reference::{Reference, load_all_shards};
+pub use sampler::Sampler;
+pub use shard::{LoadedShard, load_shard};
+pub use speed::measure_speed;
+pub use stage::StageModel;

@@ -1,0 +1,111 @@
+//! The paged keys and values of a stage.
+
+use crate::arena::reserve_buffer;
+use crate::batch::BatchRow;
+use crate::rows::{ROWS_PER_TASK, Rows};
+use crate::{ComputePool, EngineError};
+use layerpool_kernels::{KvPages, KvShape, PAGE_POSITIONS, store_position};
+use layerpool_model::ModelConfig;
+use layerpool_platform::HugePageBuffer;
+
+const _: () = assert!(PAGE_POSITIONS == layerpool_types::PAGE_TOKENS as usize);
+
+/// What one layer caches for each position, and how many query heads read it.
+#[derive(Clone, Copy)]
+pub(crate) struct KvGeometry {
+    pub shape: KvShape,
+    pub key_width: usize,
+    pub value_width: usize,
+    pub kv_head_count: usize,
+    pub heads_per_kv_head: usize,
+}
+
+impl KvGeometry {
+    pub fn from_config(config: &ModelConfig) -> Result<Self, EngineError> {
+        let (key_width, value_width) = match &config.latent_attention {
+            Some(latent) => (latent.kv_rank + 2 * config.rope.frequencies.len(), latent.kv_rank),
+            None => (config.key_size, config.value_size),
+        };
+        Ok(Self {
+            shape: KvShape::new(key_width, value_width)?,
+            key_width,
+            value_width,
+            kv_head_count: config.kv_head_count,
+            heads_per_kv_head: config.head_count / config.kv_head_count,
+        })
+    }
+
+    pub fn count_heads(&self) -> usize {
+        self.kv_head_count * self.heads_per_kv_head
+    }
+
+    /// Bytes of one page in one layer.
+    pub fn count_page_bytes(&self) -> usize {
+        self.kv_head_count * self.shape.get_page_bytes()
+    }
+}
+
+/// Ordered by layer, KV head and page, so that attention over consecutive pages reads consecutive addresses.
+pub(crate) struct KvCache {
+    memory: HugePageBuffer,
+    geometry: KvGeometry,
+    page_count: usize,
+}
+
+impl KvCache {
+    pub fn new(geometry: KvGeometry, layer_count: usize, page_count: usize) -> Result<Self, EngineError> {
+        let memory =
+            reserve_buffer(geometry.count_page_bytes().saturating_mul(layer_count).saturating_mul(page_count))?;
+        Ok(Self { memory, geometry, page_count })
+    }
+
+    /// `layer_index` counts from the stage's first layer.
+    pub fn get_layer(&mut self, layer_index: usize) -> LayerCache<'_> {
+        let head_bytes = self.page_count * self.geometry.shape.get_page_bytes();
+        let layer_bytes = self.geometry.kv_head_count * head_bytes;
+        let memory = &mut self.memory[layer_index * layer_bytes..][..layer_bytes];
+        LayerCache { heads: Rows::new(memory, self.geometry.kv_head_count, head_bytes), geometry: self.geometry }
+    }
+
+    pub fn copy_page(&mut self, source_page: usize, destination_page: usize) {
+        let page_bytes = self.geometry.shape.get_page_bytes();
+        for head in self.memory.chunks_exact_mut(self.page_count * page_bytes) {
+            head.copy_within(source_page * page_bytes..(source_page + 1) * page_bytes, destination_page * page_bytes);
+        }
+    }
+}
+
+pub(crate) struct LayerCache<'a> {
+    /// One row of all pages for each KV head.
+    heads: Rows<'a, u8>,
+    pub geometry: KvGeometry,
+}
+
+impl LayerCache<'_> {
+    /// Stores every row's keys and values. A row of `values` may be wider than its heads.
+    pub fn store_rows(&mut self, pool: &mut ComputePool, rows: &[BatchRow], keys: &Rows<f32>, values: &Rows<f32>) {
+        let (isa, heads) = (pool.get_isa(), &self.heads);
+        let KvGeometry { shape, key_width, value_width, kv_head_count, .. } = self.geometry;
+        let page_bytes = shape.get_page_bytes();
+        let store_head = |kv_head: usize| {
+            // SAFETY: the cache is borrowed exclusively, and this closure is called once for each KV head.
+            let pages = unsafe { heads.get_part(kv_head, 0..heads.get_width()) };
+            for (row_index, row) in rows.iter().enumerate() {
+                let key = &keys.get_row(row_index)[kv_head * key_width..][..key_width];
+                let value = &values.get_row(row_index)[kv_head * value_width..][..value_width];
+                let page = &mut pages[row.page as usize * page_bytes..][..page_bytes];
+                store_position(isa, shape, page, row.position as usize, key, value);
+            }
+        };
+        if rows.len() * kv_head_count <= ROWS_PER_TASK {
+            (0..kv_head_count).for_each(store_head);
+        } else {
+            pool.run_tasks(kv_head_count, &store_head);
+        }
+    }
+
+    pub fn get_pages<'b>(&'b self, kv_head: usize, page_table: &'b [u32]) -> KvPages<'b> {
+        let shape = self.geometry.shape;
+        KvPages { shape, memory: self.heads.get_row(kv_head), page_stride: shape.get_page_bytes(), page_table }
+    }
+}

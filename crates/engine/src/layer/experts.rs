@@ -1,0 +1,104 @@
+//! A mixture of experts. Rows are grouped by expert, so that a batch reads each selected expert once.
+
+use super::LayerContext;
+use super::feed_forward::{Assignments, ExpertRun, FeedForward};
+use super::routing::{Selection, count_temporary_values, select_experts};
+use crate::EngineError;
+use crate::arena::Arena;
+use crate::layout::{Matrix, ShardLayout, Vector};
+use crate::product::{InputRows, multiply_matrices};
+use crate::rows::Rows;
+use layerpool_kernels::add_scaled;
+use layerpool_model::ExpertConfig;
+
+pub(super) struct RoutedExperts {
+    config: ExpertConfig,
+    router: Matrix,
+    selection_bias: Option<Vector>,
+    networks: FeedForward,
+}
+
+pub(super) struct ExpertBuffers<'a> {
+    scores: Rows<'a, f32>,
+    temporary: Rows<'a, f32>,
+    selections: Rows<'a, Selection>,
+    counters: Rows<'a, u32>,
+    runs: Rows<'a, ExpertRun>,
+    input_rows: Rows<'a, u32>,
+    hidden: InputRows<'a>,
+    outputs: Rows<'a, f32>,
+}
+
+impl RoutedExperts {
+    pub fn new(config: &ExpertConfig, layout: &ShardLayout, router: Matrix) -> Result<Self, EngineError> {
+        let networks = FeedForward::new(layout, "_exps")?;
+        Ok(Self { config: config.clone(), router, selection_bias: layout.find_vector("exp_probs_b.bias"), networks })
+    }
+
+    pub fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> ExpertBuffers<'a> {
+        let assignment_count = row_count * self.config.active_count;
+        ExpertBuffers {
+            scores: arena.take_rows(row_count, self.config.count),
+            temporary: arena.take_rows(row_count, count_temporary_values(&self.config)),
+            selections: arena.take_rows(row_count, self.config.active_count),
+            counters: arena.take_rows(self.config.count, 1),
+            runs: arena.take_rows(self.config.count, 1),
+            input_rows: arena.take_rows(assignment_count, 1),
+            hidden: self.networks.take_hidden(arena, assignment_count),
+            outputs: arena.take_rows(assignment_count, self.router.shape.get_column_count()),
+        }
+    }
+
+    /// Adds each row's weighted expert outputs to the residual stream, in the order of their selection.
+    pub fn add_outputs(&self, context: &mut LayerContext, mut arena: Arena, input: &InputRows) {
+        let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
+        let residual_scale = context.config.residual_scale;
+        let mut buffers = self.take_buffers(&mut arena, row_count);
+        multiply_matrices(context.pool, weights, input.select_all(), [(&self.router, &mut buffers.scores)]);
+        let bias = self.selection_bias.map(|bias| bias.get_values(weights));
+        let rows = (&mut buffers.scores, &mut buffers.temporary, &mut buffers.selections);
+        context.pool.map_rows(row_count, rows, |_, (scores, temporary, selections)| {
+            select_experts(isa, &self.config, bias, scores, temporary, selections);
+        });
+        let run_count = buffers.group_by_expert();
+
+        let ExpertBuffers { selections, runs, input_rows, mut hidden, mut outputs, .. } = buffers;
+        let assignments = Assignments { runs: runs.get_rows(0..run_count), input_rows: Some(input_rows.as_slice()) };
+        self.networks.run_assignments(context.pool, weights, input, &assignments, &mut hidden, &mut outputs);
+        context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
+            for selection in selections.get_row(row) {
+                add_scaled(
+                    isa,
+                    residual,
+                    outputs.get_row(selection.assignment as usize),
+                    selection.weight * residual_scale,
+                );
+            }
+        });
+    }
+}
+
+impl ExpertBuffers<'_> {
+    /// Sorts the selections by expert into assignments, with a counting sort. Returns the number of runs.
+    fn group_by_expert(&mut self) -> usize {
+        let (counters, runs) = (self.counters.as_mut_slice(), self.runs.as_mut_slice());
+        counters.fill(0);
+        self.selections.as_slice().iter().for_each(|selection| counters[selection.expert as usize] += 1);
+        let (mut run_count, mut first_assignment) = (0, 0);
+        for (expert, counter) in counters.iter_mut().enumerate() {
+            let assignment_count = std::mem::replace(counter, first_assignment);
+            runs[run_count] = ExpertRun { expert: expert as u32, first_assignment, assignment_count };
+            run_count += usize::from(assignment_count > 0);
+            first_assignment += assignment_count;
+        }
+        let active_count = self.selections.get_width();
+        for (row, selections) in self.selections.as_mut_slice().chunks_exact_mut(active_count).enumerate() {
+            for selection in selections {
+                selection.assignment = counters[selection.expert as usize];
+                counters[selection.expert as usize] += 1;
+                self.input_rows.as_mut_slice()[selection.assignment as usize] = row as u32;
+            }
+        }
+        run_count
+    }
+}

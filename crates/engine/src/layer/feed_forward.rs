@@ -1,0 +1,158 @@
+//! The gated feed-forward network `down(silu(gate(x)) * up(x))`, alone or as a stack of experts.
+
+use crate::arena::Arena;
+use crate::layout::{Matrix, ShardLayout};
+use crate::product::{InputRows, StackProduct, multiply_stack};
+use crate::rows::Rows;
+use crate::{ComputePool, EngineError};
+use bytemuck::{Pod, Zeroable};
+use layerpool_kernels::{
+    GROUP_ROWS, INPUT_BLOCK_COLUMNS, MatrixInput, OutputRows, apply_silu_gate, multiply_matrix, quantize_input,
+};
+use std::ops::Range;
+
+// One group of gate and up outputs is one input block of the down matrix, so a task can quantize its own results.
+const _: () = assert!(GROUP_ROWS == INPUT_BLOCK_COLUMNS);
+
+/// Gate and up outputs stay on the stack, in tiles of this many input rows.
+const TILE_ROWS: usize = 48;
+
+#[repr(align(64))]
+struct Tile([f32; TILE_ROWS * GROUP_ROWS]);
+
+pub(super) struct FeedForward {
+    gate: Matrix,
+    up: Matrix,
+    down: Matrix,
+}
+
+/// The consecutive assignments (pairs of an input row and an expert) that one expert processes.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct ExpertRun {
+    pub expert: u32,
+    pub first_assignment: u32,
+    pub assignment_count: u32,
+}
+
+impl ExpertRun {
+    fn get_assignments(&self) -> Range<usize> {
+        self.first_assignment as usize..(self.first_assignment + self.assignment_count) as usize
+    }
+}
+
+/// The work of a stack of experts.
+pub(super) struct Assignments<'a> {
+    /// Disjoint.
+    pub runs: &'a [ExpertRun],
+    /// The input row of each assignment. `None` if assignment `i` reads row `i`.
+    pub input_rows: Option<&'a [u32]>,
+}
+
+impl FeedForward {
+    pub fn new(layout: &ShardLayout, suffix: &str) -> Result<Self, EngineError> {
+        let [gate, up, down] =
+            ["gate", "up", "down"].map(|name| layout.require_matrix(&format!("ffn_{name}{suffix}.weight")));
+        Ok(Self { gate: gate?, up: up?, down: down? })
+    }
+
+    /// The input of the down matrix, in the one form that it reads.
+    pub fn take_hidden<'a>(&self, arena: &mut Arena<'a>, assignment_count: usize) -> InputRows<'a> {
+        let width = self.down.shape.get_column_count();
+        let is_quantized = self.down.shape.get_tensor_type().is_quantized();
+        InputRows {
+            values: arena.take_rows(assignment_count, if is_quantized { 0 } else { width }),
+            blocks: arena.take_rows(assignment_count, if is_quantized { width / INPUT_BLOCK_COLUMNS } else { 0 }),
+        }
+    }
+
+    /// Runs a dense network on every row.
+    pub fn run_rows(
+        &self,
+        pool: &mut ComputePool,
+        weights: &[u8],
+        mut arena: Arena,
+        input: &InputRows,
+        output: &mut Rows<f32>,
+    ) {
+        let row_count = output.get_row_count();
+        let runs = &[ExpertRun { expert: 0, first_assignment: 0, assignment_count: row_count as u32 }];
+        let mut hidden = self.take_hidden(&mut arena, row_count);
+        self.run_assignments(pool, weights, input, &Assignments { runs, input_rows: None }, &mut hidden, output);
+    }
+
+    /// Writes one row of `output` for each assignment, in two phases.
+    pub fn run_assignments(
+        &self,
+        pool: &mut ComputePool,
+        weights: &[u8],
+        input: &InputRows,
+        assignments: &Assignments,
+        hidden: &mut InputRows,
+        output: &mut Rows<f32>,
+    ) {
+        let runs = assignments.runs;
+        assert!(runs.windows(2).all(|pair| pair[0].get_assignments().end <= pair[1].get_assignments().start));
+        assert_eq!(output.get_width(), self.down.shape.get_row_count());
+        self.compute_hidden(pool, weights, input, assignments, hidden);
+        let get_product = |run_index: usize| StackProduct {
+            matrix_index: runs[run_index].expert as usize,
+            input: hidden.select_range(runs[run_index].get_assignments()),
+            first_row: runs[run_index].first_assignment as usize,
+            first_column: 0,
+        };
+        // SAFETY: each product writes the whole rows of its run, and runs are disjoint, as asserted above.
+        unsafe { multiply_stack(pool, weights, &self.down, output, runs.len(), get_product) };
+    }
+
+    /// One task computes one group of gate and up outputs of one expert, combines them and quantizes the result.
+    fn compute_hidden(
+        &self,
+        pool: &mut ComputePool,
+        weights: &[u8],
+        input: &InputRows,
+        assignments: &Assignments,
+        hidden: &mut InputRows,
+    ) {
+        let (isa, group_count, hidden) = (pool.get_isa(), self.gate.shape.get_group_count(), &*hidden);
+        pool.run_tasks(assignments.runs.len() * group_count, &|task_index| {
+            let (run, group) = (assignments.runs[task_index / group_count], task_index % group_count);
+            let columns = group * GROUP_ROWS..self.gate.shape.get_row_count().min((group + 1) * GROUP_ROWS);
+            let [mut gate, mut up] = [const { Tile([0.0; TILE_ROWS * GROUP_ROWS]) }; 2];
+            for tile_start in run.get_assignments().step_by(TILE_ROWS) {
+                let tile = tile_start..run.get_assignments().end.min(tile_start + TILE_ROWS);
+                let tile_input = match assignments.input_rows {
+                    Some(rows) => MatrixInput { row_indices: Some(&rows[tile.clone()]), ..input.select_all() },
+                    None => input.select_range(tile.clone()),
+                };
+                let [gate, up] = [(&self.gate, &mut gate), (&self.up, &mut up)].map(|(matrix, output)| {
+                    let output = &mut output.0[..tile.len() * GROUP_ROWS];
+                    let packed = matrix.get_packed(weights, run.expert as usize);
+                    multiply_matrix(
+                        isa,
+                        &matrix.shape,
+                        packed,
+                        group..group + 1,
+                        tile_input,
+                        OutputRows::new(output, GROUP_ROWS),
+                    );
+                    output
+                });
+                apply_silu_gate(isa, gate, up);
+                for (assignment, values) in tile.zip(gate.chunks_exact(GROUP_ROWS)) {
+                    // SAFETY: `hidden` is borrowed exclusively, and only this task has this assignment and group.
+                    unsafe {
+                        if hidden.blocks.get_width() > 0 {
+                            quantize_input(isa, values, hidden.blocks.get_part(assignment, group..group + 1));
+                        } else {
+                            hidden
+                                .values
+                                .get_part(assignment, columns.clone())
+                                .copy_from_slice(&values[..columns.len()]);
+                        }
+                    }
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,82 @@
+//! Grouped-query attention, with optional biases and norms of each head.
+
+use super::{LayerContext, attention};
+use crate::EngineError;
+use crate::arena::Arena;
+use crate::layout::{Matrix, ShardLayout, Vector};
+use crate::product::multiply_matrices;
+use crate::rows::Rows;
+use layerpool_kernels::{Isa, MatrixInput, add_scaled, apply_rms_norm};
+
+pub(super) struct GroupedQueryAttention {
+    query: Projection,
+    key: Projection,
+    value: Projection,
+}
+
+struct Projection {
+    matrix: Matrix,
+    bias: Option<Vector>,
+    head_norm: Option<Vector>,
+}
+
+impl Projection {
+    fn new(layout: &ShardLayout, name: &str) -> Result<Self, EngineError> {
+        Ok(Self {
+            matrix: layout.require_matrix(&format!("{name}.weight"))?,
+            bias: layout.find_vector(&format!("{name}.bias")),
+            head_norm: layout.find_vector(&format!("{name}_norm.weight")),
+        })
+    }
+
+    /// Applies the bias and the norm to one row of the product. `temporary` is as wide as a head.
+    fn finish_row(&self, isa: Isa, weights: &[u8], epsilon: f32, row: &mut [f32], temporary: &mut [f32]) {
+        if let Some(bias) = self.bias {
+            add_scaled(isa, row, bias.get_values(weights), 1.0);
+        }
+        if let Some(norm) = self.head_norm {
+            for head in row.chunks_exact_mut(norm.length) {
+                temporary.copy_from_slice(head);
+                apply_rms_norm(isa, temporary, norm.get_values(weights), epsilon, head);
+            }
+        }
+    }
+}
+
+impl GroupedQueryAttention {
+    pub fn new(layout: &ShardLayout) -> Result<Self, EngineError> {
+        Ok(Self {
+            query: Projection::new(layout, "attn_q")?,
+            key: Projection::new(layout, "attn_k")?,
+            value: Projection::new(layout, "attn_v")?,
+        })
+    }
+
+    /// Queries, keys and values.
+    pub fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> [Rows<'a, f32>; 3] {
+        [&self.query, &self.key, &self.value].map(|part| arena.take_rows(row_count, part.matrix.shape.get_row_count()))
+    }
+
+    pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena, input: MatrixInput, output: &mut Rows<f32>) {
+        let (isa, weights, rope, rows) =
+            (context.pool.get_isa(), context.weights, context.rope, context.batch.get_rows());
+        let (epsilon, head_width) = (context.config.norm_epsilon, context.config.key_size);
+        let [mut queries, mut keys, mut values] = self.take_buffers(&mut arena, rows.len());
+        let products =
+            [(&self.query.matrix, &mut queries), (&self.key.matrix, &mut keys), (&self.value.matrix, &mut values)];
+        multiply_matrices(context.pool, weights, input, products);
+        context.pool.map_rows(rows.len(), (&mut queries, &mut keys, &mut values), |row, (query, key, value)| {
+            let temporary = &mut [0.0; MAX_HEAD_WIDTH][..head_width];
+            self.query.finish_row(isa, weights, epsilon, query, temporary);
+            self.key.finish_row(isa, weights, epsilon, key, temporary);
+            self.value.finish_row(isa, weights, epsilon, value, temporary);
+            rope.rotate_heads(isa, row, head_width, query);
+            rope.rotate_heads(isa, row, head_width, key);
+        });
+        context.cache.store_rows(context.pool, rows, &keys, &values);
+        attention::attend_rows(context, arena, &queries, output);
+    }
+}
+
+/// The limit of `KvShape`.
+const MAX_HEAD_WIDTH: usize = 1024;

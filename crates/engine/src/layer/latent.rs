@@ -1,0 +1,149 @@
+//! Multi-head latent attention. The cache holds one compressed vector per position, which all heads read as key and
+//! as value: the key expansion is applied to the queries, and the value expansion to the results.
+
+use super::{LayerContext, attention};
+use crate::arena::Arena;
+use crate::kv_cache::KvGeometry;
+use crate::layout::{Matrix, ShardLayout, Vector};
+use crate::product::{InputRows, StackProduct, multiply_matrices, multiply_stack};
+use crate::rows::Rows;
+use crate::{ComputePool, EngineError};
+use layerpool_kernels::{MatrixInput, apply_rms_norm};
+
+pub(super) struct LatentAttention {
+    /// Gives the queries, or their compressed form if there is a `query_expansion`.
+    query: Matrix,
+    query_expansion: Option<(Vector, Matrix)>,
+    compression: Matrix,
+    compression_norm: Vector,
+    key_expansion: Matrix,
+    value_expansion: Matrix,
+}
+
+pub(super) struct LatentBuffers<'a> {
+    projected_queries: Rows<'a, f32>,
+    normalized_queries: InputRows<'a>,
+    expanded_queries: Rows<'a, f32>,
+    /// The part of each head's query that is not rotated.
+    plain_queries: InputRows<'a>,
+    latent_queries: Rows<'a, f32>,
+    compressed: Rows<'a, f32>,
+    keys: Rows<'a, f32>,
+    latent_results: InputRows<'a>,
+    head_rows: Rows<'a, u32>,
+}
+
+impl LatentAttention {
+    pub fn new(layout: &ShardLayout) -> Result<Self, EngineError> {
+        let (query, query_expansion) = match layout.find_matrix("attn_q_a.weight") {
+            Some(query) => (
+                query,
+                Some((layout.require_vector("attn_q_a_norm.weight")?, layout.require_matrix("attn_q_b.weight")?)),
+            ),
+            None => (layout.require_matrix("attn_q.weight")?, None),
+        };
+        Ok(Self {
+            query,
+            query_expansion,
+            compression: layout.require_matrix("attn_kv_a_mqa.weight")?,
+            compression_norm: layout.require_vector("attn_kv_a_norm.weight")?,
+            key_expansion: layout.require_matrix("attn_k_b.weight")?,
+            value_expansion: layout.require_matrix("attn_v_b.weight")?,
+        })
+    }
+
+    pub fn take_buffers<'a>(
+        &self,
+        arena: &mut Arena<'a>,
+        geometry: &KvGeometry,
+        row_count: usize,
+    ) -> LatentBuffers<'a> {
+        let head_count = geometry.count_heads();
+        let (query_rank, expanded_width) =
+            self.query_expansion.map_or((0, 0), |(norm, matrix)| (norm.length, matrix.shape.get_row_count()));
+        LatentBuffers {
+            projected_queries: arena.take_rows(row_count, self.query.shape.get_row_count()),
+            normalized_queries: InputRows::take(arena, row_count, query_rank),
+            expanded_queries: arena.take_rows(row_count, expanded_width),
+            plain_queries: InputRows::take(arena, row_count, head_count * self.key_expansion.shape.get_column_count()),
+            latent_queries: arena.take_rows(row_count, head_count * geometry.key_width),
+            compressed: arena.take_rows(row_count, geometry.key_width),
+            keys: arena.take_rows(row_count, geometry.key_width),
+            latent_results: InputRows::take(arena, row_count, head_count * geometry.value_width),
+            head_rows: arena.take_rows(head_count, row_count),
+        }
+    }
+
+    pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena, input: MatrixInput, output: &mut Rows<f32>) {
+        let (isa, weights, rope, rows) =
+            (context.pool.get_isa(), context.weights, context.rope, context.batch.get_rows());
+        let (epsilon, geometry) = (context.config.norm_epsilon, context.cache.geometry);
+        let (kv_rank, plain_width) = (geometry.value_width, self.key_expansion.shape.get_column_count());
+        let mut buffers = self.take_buffers(&mut arena, &geometry, rows.len());
+        for (index, input_row) in buffers.head_rows.as_mut_slice().iter_mut().enumerate() {
+            *input_row = (index % rows.len() * geometry.count_heads() + index / rows.len()) as u32;
+        }
+
+        let products = [(&self.query, &mut buffers.projected_queries), (&self.compression, &mut buffers.compressed)];
+        multiply_matrices(context.pool, weights, input, products);
+        let outputs = (&mut buffers.keys, &mut buffers.normalized_queries);
+        context.pool.map_rows(rows.len(), outputs, |row, (key, mut query)| {
+            let (latent, rotary) = buffers.compressed.get_row(row).split_at(kv_rank);
+            apply_rms_norm(isa, latent, self.compression_norm.get_values(weights), epsilon, &mut key[..kv_rank]);
+            key[kv_rank..].copy_from_slice(rotary);
+            rope.rotate_heads(isa, row, rotary.len(), &mut key[kv_rank..]);
+            if let Some((norm, _)) = self.query_expansion {
+                query.store_normalized(isa, buffers.projected_queries.get_row(row), norm.get_values(weights), epsilon);
+            }
+        });
+        context.cache.store_rows(context.pool, rows, &buffers.keys, &buffers.keys);
+
+        let queries = match &self.query_expansion {
+            Some((_, expansion)) => {
+                let input = buffers.normalized_queries.select_all();
+                multiply_matrices(context.pool, weights, input, [(expansion, &mut buffers.expanded_queries)]);
+                &buffers.expanded_queries
+            }
+            None => &buffers.projected_queries,
+        };
+        let outputs = (&mut buffers.plain_queries, &mut buffers.latent_queries);
+        context.pool.map_rows(rows.len(), outputs, |row, (mut plain_row, latent_row)| {
+            let heads = queries.get_row(row).chunks_exact(plain_width + rope.get_width());
+            let plain_heads = plain_row.values.chunks_exact_mut(plain_width);
+            for ((head, plain), latent) in heads.zip(plain_heads).zip(latent_row.chunks_exact_mut(geometry.key_width)) {
+                plain.copy_from_slice(&head[..plain_width]);
+                latent[kv_rank..].copy_from_slice(&head[plain_width..]);
+                rope.rotate_heads(isa, row, rope.get_width(), &mut latent[kv_rank..]);
+            }
+            plain_row.quantize_values(isa);
+        });
+
+        let LatentBuffers { plain_queries, mut latent_queries, mut latent_results, head_rows, .. } = buffers;
+        multiply_heads(context.pool, weights, &self.key_expansion, &head_rows, &plain_queries, &mut latent_queries);
+        attention::attend_rows(context, arena, &latent_queries, &mut latent_results.values);
+        latent_results.quantize_rows(context.pool);
+        multiply_heads(context.pool, weights, &self.value_expansion, &head_rows, &latent_results, output);
+    }
+}
+
+/// Multiplies each head of `input` with that head's matrix, into the start of that head in `output`. Row `h` of
+/// `head_rows` holds the indexes of head `h` when `input` is read as one row per token and head.
+fn multiply_heads(
+    pool: &mut ComputePool,
+    weights: &[u8],
+    stack: &Matrix,
+    head_rows: &Rows<u32>,
+    input: &InputRows,
+    output: &mut Rows<f32>,
+) {
+    let head_width = output.get_width() / stack.count;
+    assert!(stack.shape.get_row_count() <= head_width);
+    let get_product = |head| StackProduct {
+        matrix_index: head,
+        input: MatrixInput { row_indices: Some(head_rows.get_row(head)), ..input.select_all() },
+        first_row: 0,
+        first_column: head * head_width,
+    };
+    // SAFETY: each product writes at most `head_width` columns, starting at its own head.
+    unsafe { multiply_stack(pool, weights, stack, output, stack.count, get_product) };
+}

@@ -1,0 +1,147 @@
+//! One decoder layer: an attention block and a feed-forward block, each added to the residual stream.
+//!
+//! A block is a sequence of phases. A matrix phase splits output columns over the pool. A row phase (norms, rotation,
+//! routing) splits rows, and for a few rows runs on the caller alone.
+
+pub(crate) mod attention;
+mod experts;
+mod feed_forward;
+mod grouped_query;
+mod latent;
+pub(crate) mod rope;
+mod routing;
+
+use crate::arena::Arena;
+use crate::batch::Batch;
+use crate::kv_cache::{KvGeometry, LayerCache};
+use crate::layout::{Matrix, ShardLayout, Vector};
+use crate::product::{InputRows, multiply_matrices};
+use crate::rows::Rows;
+use crate::{ComputePool, EngineError};
+use experts::RoutedExperts;
+use feed_forward::FeedForward;
+use grouped_query::GroupedQueryAttention;
+use latent::LatentAttention;
+use layerpool_kernels::add_scaled;
+use layerpool_model::ModelConfig;
+use rope::RopeTables;
+
+/// What every step of a layer uses.
+pub(crate) struct LayerContext<'a, 'b> {
+    pub pool: &'a mut ComputePool,
+    pub config: &'a ModelConfig,
+    pub weights: &'a [u8],
+    pub batch: &'a mut Batch<'b>,
+    pub cache: LayerCache<'a>,
+    pub rope: &'a RopeTables,
+}
+
+/// The locations of a layer's tensors in its shard.
+pub(crate) struct Layer {
+    attention_norm: Vector,
+    attention: Attention,
+    attention_output: Matrix,
+    attention_output_bias: Option<Vector>,
+    feed_forward_norm: Vector,
+    /// The whole network of a dense layer, or the shared experts.
+    dense: Option<FeedForward>,
+    experts: Option<RoutedExperts>,
+}
+
+enum Attention {
+    GroupedQuery(GroupedQueryAttention),
+    Latent(LatentAttention),
+}
+
+struct LayerBuffers<'a> {
+    normalized: InputRows<'a>,
+    attended: InputRows<'a>,
+    update: Rows<'a, f32>,
+}
+
+impl Layer {
+    pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
+        let attention = match config.latent_attention {
+            Some(_) => Attention::Latent(LatentAttention::new(layout)?),
+            None => Attention::GroupedQuery(GroupedQueryAttention::new(layout)?),
+        };
+        let experts = match (&config.experts, layout.find_matrix("ffn_gate_inp.weight")) {
+            (Some(expert_config), Some(router)) => Some(RoutedExperts::new(expert_config, layout, router)?),
+            _ => None,
+        };
+        let dense = match experts {
+            Some(_) => FeedForward::new(layout, "_shexp").ok(),
+            None => Some(FeedForward::new(layout, "")?),
+        };
+        Ok(Self {
+            attention_norm: layout.require_vector("attn_norm.weight")?,
+            attention,
+            attention_output: layout.require_matrix("attn_output.weight")?,
+            attention_output_bias: layout.find_vector("attn_output.bias"),
+            feed_forward_norm: layout.require_vector("ffn_norm.weight")?,
+            dense,
+            experts,
+        })
+    }
+
+    fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> LayerBuffers<'a> {
+        let shape = self.attention_output.shape;
+        LayerBuffers {
+            normalized: InputRows::take(arena, row_count, shape.get_row_count()),
+            attended: InputRows::take(arena, row_count, shape.get_column_count()),
+            update: arena.take_rows(row_count, shape.get_row_count()),
+        }
+    }
+
+    /// The arena that `run_rows` needs for up to `row_count` rows.
+    pub fn count_scratch_bytes(&self, config: &ModelConfig, geometry: &KvGeometry, row_count: usize) -> usize {
+        let attention_bytes = Arena::measure_bytes(|arena| {
+            match &self.attention {
+                Attention::GroupedQuery(block) => drop(block.take_buffers(arena, row_count)),
+                Attention::Latent(block) => drop(block.take_buffers(arena, geometry, row_count)),
+            }
+            attention::take_partials(arena, geometry, config.context_limit)
+        });
+        let dense_bytes =
+            Arena::measure_bytes(|arena| self.dense.as_ref().map(|dense| dense.take_hidden(arena, row_count)));
+        let expert_bytes =
+            Arena::measure_bytes(|arena| self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count)));
+        Arena::measure_bytes(|arena| self.take_buffers(arena, row_count))
+            + attention_bytes.max(dense_bytes).max(expert_bytes)
+    }
+
+    pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) {
+        let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
+        let &ModelConfig { norm_epsilon, residual_scale, .. } = context.config;
+        let LayerBuffers { mut normalized, mut attended, mut update } = self.take_buffers(&mut arena, row_count);
+
+        context.pool.map_rows(row_count, (context.batch.get_residuals(), &mut normalized), |_, (residual, mut row)| {
+            row.store_normalized(isa, residual, self.attention_norm.get_values(weights), norm_epsilon);
+        });
+        let (input, output) = (normalized.select_all(), &mut attended.values);
+        match &self.attention {
+            Attention::GroupedQuery(block) => block.run_rows(context, arena.open_scope(), input, output),
+            Attention::Latent(block) => block.run_rows(context, arena.open_scope(), input, output),
+        }
+        attended.quantize_rows(context.pool);
+        multiply_matrices(context.pool, weights, attended.select_all(), [(&self.attention_output, &mut update)]);
+
+        let rows = (context.batch.get_residuals(), &mut update, &mut normalized);
+        context.pool.map_rows(row_count, rows, |_, (residual, update, mut row)| {
+            if let Some(bias) = self.attention_output_bias {
+                add_scaled(isa, update, bias.get_values(weights), 1.0);
+            }
+            add_scaled(isa, residual, update, residual_scale);
+            row.store_normalized(isa, residual, self.feed_forward_norm.get_values(weights), norm_epsilon);
+        });
+        if let Some(dense) = &self.dense {
+            dense.run_rows(context.pool, weights, arena.open_scope(), &normalized, &mut update);
+            context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
+                add_scaled(isa, residual, update.get_row(row), residual_scale);
+            });
+        }
+        if let Some(experts) = &self.experts {
+            experts.add_outputs(context, arena, &normalized);
+        }
+    }
+}

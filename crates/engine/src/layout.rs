@@ -1,0 +1,141 @@
+//! Where each tensor of a shard lies in memory. A layout is computed from the header alone.
+
+use crate::EngineError;
+use crate::arena::ALIGNMENT_BYTES;
+use layerpool_kernels::MatrixShape;
+use layerpool_model::{ModelHeader, TensorInfo};
+use layerpool_types::ShardKey;
+
+/// A layer's matrices in the order of their use, so that a pass reads ascending addresses. Vectors precede them.
+const MATRIX_ORDER: [&str; 20] = [
+    "attn_q",
+    "attn_q_a",
+    "attn_k",
+    "attn_v",
+    "attn_kv_a_mqa",
+    "attn_q_b",
+    "attn_k_b",
+    "attn_v_b",
+    "attn_output",
+    "ffn_gate",
+    "ffn_up",
+    "ffn_down",
+    "ffn_gate_inp",
+    "ffn_gate_shexp",
+    "ffn_up_shexp",
+    "ffn_down_shexp",
+    "ffn_gate_exps",
+    "ffn_up_exps",
+    "ffn_down_exps",
+    "output",
+];
+
+/// A vector, converted to `f32`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Vector {
+    pub offset: usize,
+    pub length: usize,
+}
+
+impl Vector {
+    pub fn get_values<'a>(&self, weights: &'a [u8]) -> &'a [f32] {
+        bytemuck::cast_slice(&weights[self.offset..][..self.length * size_of::<f32>()])
+    }
+}
+
+/// `count` packed matrices of one shape, one after another: one for each expert or head, or just one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Matrix {
+    pub offset: usize,
+    pub shape: MatrixShape,
+    pub count: usize,
+}
+
+impl Matrix {
+    pub fn get_packed<'a>(&self, weights: &'a [u8], index: usize) -> &'a [u8] {
+        let packed_bytes = self.shape.get_packed_bytes();
+        &weights[self.offset + index * packed_bytes..][..packed_bytes]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Storage {
+    Vector(Vector),
+    Matrix(Matrix),
+    /// The embedding table keeps the file format, because it is read one row at a time.
+    Table,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct ShardLayout {
+    pub key: ShardKey,
+    /// In the order of the shard's bytes.
+    pub tensors: Vec<(TensorInfo, Storage)>,
+    pub byte_count: usize,
+}
+
+impl ShardLayout {
+    pub fn new(header: &ModelHeader, key: ShardKey) -> Result<Self, EngineError> {
+        let mut tensors: Vec<_> = header.get_tensors(key).iter().map(|info| (info.clone(), Storage::Table)).collect();
+        if tensors.is_empty() {
+            return Err(EngineError::InvalidArgument(format!("model {} has no weight shard {key:?}", header.name)));
+        }
+        let mut memory_order: Vec<_> = tensors.iter_mut().collect();
+        memory_order.sort_by_key(|(info, _)| {
+            MATRIX_ORDER.iter().position(|&name| info.name.strip_suffix(".weight") == Some(name))
+        });
+        let mut offset = 0;
+        for (info, storage) in memory_order {
+            let byte_count = match *info.shape {
+                [_, _] if key == ShardKey::Embedding => info.byte_count as usize,
+                [length] => {
+                    *storage = Storage::Vector(Vector { offset, length });
+                    length * size_of::<f32>()
+                }
+                [column_count, row_count] | [column_count, row_count, _] => {
+                    let shape = MatrixShape::new(info.tensor_type, row_count, column_count)?;
+                    let count = info.shape.get(2).copied().unwrap_or(1);
+                    *storage = Storage::Matrix(Matrix { offset, shape, count });
+                    shape.get_packed_bytes() * count
+                }
+                _ => return Err(EngineError::UnsupportedModel(format!("{} has shape {:?}", info.name, info.shape))),
+            };
+            offset += byte_count.next_multiple_of(ALIGNMENT_BYTES);
+        }
+        Ok(Self { key, tensors, byte_count: offset })
+    }
+
+    fn find_storage(&self, name: &str) -> Option<Storage> {
+        self.tensors.iter().find(|(info, _)| info.name == name).map(|(_, storage)| *storage)
+    }
+
+    pub fn find_vector(&self, name: &str) -> Option<Vector> {
+        if let Storage::Vector(vector) = self.find_storage(name)? { Some(vector) } else { None }
+    }
+
+    pub fn find_matrix(&self, name: &str) -> Option<Matrix> {
+        if let Storage::Matrix(matrix) = self.find_storage(name)? { Some(matrix) } else { None }
+    }
+
+    pub fn require_vector(&self, name: &str) -> Result<Vector, EngineError> {
+        self.find_vector(name).ok_or_else(|| self.describe_missing_tensor(name))
+    }
+
+    pub fn require_matrix(&self, name: &str) -> Result<Matrix, EngineError> {
+        self.find_matrix(name).ok_or_else(|| self.describe_missing_tensor(name))
+    }
+
+    fn describe_missing_tensor(&self, name: &str) -> EngineError {
+        EngineError::UnsupportedModel(format!("shard {:?} has no tensor {name}", self.key))
+    }
+
+    /// The size of the buffer through which the shard is read.
+    pub fn count_read_buffer_bytes(&self) -> usize {
+        let sizes = self.tensors.iter().map(|(info, storage)| match storage {
+            Storage::Vector(_) => info.byte_count as usize,
+            Storage::Matrix(matrix) => matrix.shape.get_source_row_bytes() * layerpool_kernels::GROUP_ROWS,
+            Storage::Table => 0,
+        });
+        sizes.max().unwrap_or(0)
+    }
+}

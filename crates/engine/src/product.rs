@@ -1,0 +1,157 @@
+//! Matrix products, split over the pool by output columns.
+
+use crate::ComputePool;
+use crate::arena::Arena;
+use crate::layout::Matrix;
+use crate::rows::{RowSet, Rows};
+use layerpool_kernels::{
+    GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, apply_rms_norm, multiply_matrix,
+    quantize_input,
+};
+use std::ops::Range;
+
+/// A task reads about this many weight bytes: a microsecond or two, which bounds the imbalance at a phase's end.
+const TASK_BYTES: usize = 32 << 10;
+
+/// The rows that a matrix is multiplied with, as values for float matrices and as blocks for quantized ones.
+pub(crate) struct InputRows<'a> {
+    pub values: Rows<'a, f32>,
+    /// Empty rows if the width is not a whole number of blocks, in which case no quantized matrix fits.
+    pub blocks: Rows<'a, InputBlock>,
+}
+
+impl<'a> InputRows<'a> {
+    pub fn take(arena: &mut Arena<'a>, row_count: usize, width: usize) -> Self {
+        let block_count = if width.is_multiple_of(INPUT_BLOCK_COLUMNS) { width / INPUT_BLOCK_COLUMNS } else { 0 };
+        Self { values: arena.take_rows(row_count, width), blocks: arena.take_rows(row_count, block_count) }
+    }
+
+    pub fn select_all(&self) -> MatrixInput<'_> {
+        MatrixInput { values: self.values.as_slice(), blocks: self.blocks.as_slice(), row_indices: None }
+    }
+
+    pub fn select_range(&self, rows: Range<usize>) -> MatrixInput<'_> {
+        MatrixInput {
+            values: self.values.get_rows(rows.clone()),
+            blocks: self.blocks.get_rows(rows),
+            row_indices: None,
+        }
+    }
+
+    /// Makes the blocks equal the values.
+    pub fn quantize_rows(&mut self, pool: &mut ComputePool) {
+        let isa = pool.get_isa();
+        pool.map_rows(self.values.get_row_count(), self, |_, mut row| row.quantize_values(isa));
+    }
+}
+
+pub(crate) struct InputRow<'a> {
+    pub values: &'a mut [f32],
+    blocks: &'a mut [InputBlock],
+}
+
+impl InputRow<'_> {
+    pub fn quantize_values(&mut self, isa: Isa) {
+        if !self.blocks.is_empty() {
+            quantize_input(isa, self.values, self.blocks);
+        }
+    }
+
+    /// Sets the row to the RMS norm of `source`.
+    pub fn store_normalized(&mut self, isa: Isa, source: &[f32], norm_weights: &[f32], epsilon: f32) {
+        apply_rms_norm(isa, source, norm_weights, epsilon, self.values);
+        self.quantize_values(isa);
+    }
+}
+
+impl<'b> RowSet for &'b mut InputRows<'_> {
+    type Row = InputRow<'b>;
+
+    unsafe fn take_row(&self, row: usize) -> Self::Row {
+        let InputRows { values, blocks } = &**self;
+        // SAFETY: both buffers are borrowed exclusively for `'b`, and the caller takes each row once.
+        unsafe {
+            InputRow {
+                values: values.get_part(row, 0..values.get_width()),
+                blocks: blocks.get_part(row, 0..blocks.get_width()),
+            }
+        }
+    }
+}
+
+/// The division of one matrix into tasks.
+#[derive(Clone, Copy)]
+pub(crate) struct TaskSplit {
+    group_count: usize,
+    groups_per_task: usize,
+    pub task_count: usize,
+}
+
+impl TaskSplit {
+    pub fn new(shape: &MatrixShape) -> Self {
+        let group_count = shape.get_group_count();
+        let groups_per_task = (TASK_BYTES / shape.get_group_bytes()).max(1);
+        Self { group_count, groups_per_task, task_count: group_count.div_ceil(groups_per_task) }
+    }
+
+    pub fn get_groups(&self, task_index: usize) -> Range<usize> {
+        task_index * self.groups_per_task..self.group_count.min((task_index + 1) * self.groups_per_task)
+    }
+}
+
+/// Multiplies each matrix with `input` into its own output, in one phase.
+pub(crate) fn multiply_matrices<const N: usize>(
+    pool: &mut ComputePool,
+    weights: &[u8],
+    input: MatrixInput<'_>,
+    products: [(&Matrix, &mut Rows<'_, f32>); N],
+) {
+    let isa = pool.get_isa();
+    let products = products.map(|(matrix, output)| {
+        assert_eq!(matrix.shape.get_row_count(), output.get_width());
+        (matrix.shape, matrix.get_packed(weights, 0), TaskSplit::new(&matrix.shape), &*output)
+    });
+    let task_count = products.iter().map(|(_, _, split, _)| split.task_count).sum();
+    pool.run_tasks(task_count, &|mut task_index| {
+        for (shape, packed, split, output) in &products {
+            if task_index < split.task_count {
+                let groups = split.get_groups(task_index);
+                // SAFETY: the output is borrowed exclusively, and only this task writes the columns of `groups`.
+                let output = unsafe { output.get_output(0, groups.start * GROUP_ROWS) };
+                return multiply_matrix(isa, shape, packed, groups, input, output);
+            }
+            task_index -= split.task_count;
+        }
+    });
+}
+
+/// One matrix of a stack, with its input rows and the corner of its output.
+pub(crate) struct StackProduct<'a> {
+    pub matrix_index: usize,
+    pub input: MatrixInput<'a>,
+    pub first_row: usize,
+    pub first_column: usize,
+}
+
+/// Computes `product_count` products with matrices of one stack, in one phase.
+///
+/// # Safety
+/// The outputs of different products do not overlap, and none extends past the end of an output row.
+pub(crate) unsafe fn multiply_stack<'a>(
+    pool: &mut ComputePool,
+    weights: &[u8],
+    stack: &Matrix,
+    output: &mut Rows<'_, f32>,
+    product_count: usize,
+    get_product: impl Fn(usize) -> StackProduct<'a> + Sync,
+) {
+    let (isa, split, output) = (pool.get_isa(), TaskSplit::new(&stack.shape), &*output);
+    pool.run_tasks(product_count * split.task_count, &|task_index| {
+        let product = get_product(task_index / split.task_count);
+        let groups = split.get_groups(task_index % split.task_count);
+        // SAFETY: products do not overlap, and within one only this task writes the columns of `groups`.
+        let output = unsafe { output.get_output(product.first_row, product.first_column + groups.start * GROUP_ROWS) };
+        let packed = stack.get_packed(weights, product.matrix_index);
+        multiply_matrix(isa, &stack.shape, packed, groups, product.input, output);
+    });
+}

@@ -1,0 +1,254 @@
+//! Selects a token as a pure function of logits, parameters, earlier selections, seed and position.
+//!
+//! The steps are: bias and penalties, temperature, `top_k`, `top_p` among the remaining tokens, `min_p`. Of equal
+//! values, the lower token id ranks first. Log-probabilities are those of the unmodified logits.
+
+use layerpool_kernels::{Isa, apply_softmax};
+use layerpool_types::{SampledToken, SamplingParameters};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+/// Independent accumulators, so that the compiler vectorizes a reduction without changing its order.
+const LANE_COUNT: usize = 16;
+
+/// Scans skip or sum this many values at a time.
+const BLOCK_LENGTH: usize = 256;
+
+/// The exponential of this is zero in `f32`.
+const MIN_EXPONENT: f32 = -200.0;
+
+/// Each round of the search for candidates lowers its threshold by this factor, for this many rounds.
+const THRESHOLD_STEP: f32 = 1.0 / 32.0;
+const THRESHOLD_ROUND_COUNT: usize = 5;
+
+/// Shared by all samplers of a thread, so that memory does not grow with sessions times vocabulary.
+#[derive(Default)]
+struct Workspace {
+    values: Vec<f32>,
+    candidates: Vec<(u32, f32)>,
+}
+
+thread_local! {
+    static WORKSPACE: RefCell<Workspace> = RefCell::default();
+}
+
+pub(crate) fn count_workspace_bytes(vocabulary_size: usize) -> usize {
+    vocabulary_size * (size_of::<f32>() + size_of::<(u32, f32)>())
+}
+
+/// The sampling state of one request.
+pub struct Sampler {
+    parameters: SamplingParameters,
+    /// How often each token was selected. Empty without penalties.
+    token_counts: BTreeMap<u32, u32>,
+    /// Every instruction set gives the same bits.
+    isa: Isa,
+}
+
+impl Sampler {
+    pub fn new(parameters: SamplingParameters) -> Self {
+        Self { parameters, token_counts: BTreeMap::new(), isa: Isa::detect_best() }
+    }
+
+    /// Selects the token that will occupy `position`, and counts it for the penalties. For the first generated
+    /// token, `position` is the length of the prompt. `logits` is not empty.
+    pub fn sample_token(&mut self, logits: &[f32], position: u32) -> SampledToken {
+        WORKSPACE.with_borrow_mut(|workspace| {
+            workspace.candidates.clear();
+            workspace.candidates.reserve_exact(logits.len());
+            let id = self.select_token(logits, position, workspace);
+            if self.parameters.presence_penalty != 0.0 || self.parameters.frequency_penalty != 0.0 {
+                *self.token_counts.entry(id).or_default() += 1;
+            }
+            match self.parameters.top_logprob_count {
+                Some(count) => self.report_logprobs(logits, id, count.into(), workspace),
+                None => SampledToken { id, logprob: None, top_logprobs: Vec::new() },
+            }
+        })
+    }
+
+    fn select_token(&self, logits: &[f32], position: u32, workspace: &mut Workspace) -> u32 {
+        let SamplingParameters { seed, temperature, top_k, top_p, min_p, .. } = self.parameters;
+        let Workspace { values, candidates } = workspace;
+        logits.clone_into(values);
+        self.adjust_logits(values);
+        let best_token = find_largest(values);
+        if temperature <= 0.0 || top_k == 1 {
+            return best_token as u32;
+        }
+        self.convert_to_probabilities(values, best_token, temperature);
+        let uniform = draw_uniform(seed, position);
+        let has_top_k = top_k > 0 && (top_k as usize) < values.len();
+        let (best_probability, min_probability) = (values[best_token], values[best_token] * min_p.min(1.0));
+        if has_top_k {
+            collect_largest(values, best_probability, top_k as usize, candidates);
+            truncate_to_mass(candidates, f64::from(top_p) * sum_candidates(candidates));
+        } else if top_p < 1.0 {
+            let mass = f64::from(top_p);
+            collect_until(values, best_probability, min_probability, candidates, |found| sum_candidates(found) >= mass);
+            sort_candidates(candidates);
+            truncate_to_mass(candidates, mass);
+        } else if min_p > 0.0 {
+            collect_above(values, min_probability, candidates);
+        } else {
+            return select_from_all(values, uniform) as u32;
+        }
+        candidates.retain(|&(_, probability)| probability >= min_probability);
+        let weights = candidates.iter().map(|&(_, probability)| f64::from(probability));
+        let (index, _) = find_quantile(weights, uniform * sum_candidates(candidates));
+        candidates[index].0
+    }
+
+    fn adjust_logits(&self, logits: &mut [f32]) {
+        let SamplingParameters { presence_penalty, frequency_penalty, ref logit_bias, .. } = self.parameters;
+        let penalties =
+            self.token_counts.iter().map(|(&id, &count)| (id, -presence_penalty - count as f32 * frequency_penalty));
+        for (id, adjustment) in logit_bias.iter().copied().chain(penalties) {
+            if let Some(logit) = logits.get_mut(id as usize) {
+                *logit += adjustment;
+            }
+        }
+    }
+
+    /// The result is finite for any logits.
+    fn convert_to_probabilities(&self, logits: &mut [f32], best_token: usize, temperature: f32) {
+        let largest = logits[best_token];
+        for logit in logits.iter_mut() {
+            let exponent = (*logit - largest) / temperature;
+            *logit = if exponent > MIN_EXPONENT { exponent } else { MIN_EXPONENT };
+        }
+        apply_softmax(self.isa, logits);
+    }
+
+    fn report_logprobs(&self, logits: &[f32], id: u32, top_count: usize, workspace: &mut Workspace) -> SampledToken {
+        let Workspace { values, candidates } = workspace;
+        let best_token = find_largest(logits);
+        logits.clone_into(values);
+        self.convert_to_probabilities(values, best_token, 1.0);
+        let best_logprob = libm::logf(values[best_token]);
+        let get_logprob = |id: u32| (logits[id as usize] - logits[best_token] + best_logprob).max(f32::MIN);
+        collect_largest(values, values[best_token], top_count, candidates);
+        let top_logprobs = candidates.iter().map(|&(id, _)| (id, get_logprob(id))).collect();
+        SampledToken { id, logprob: Some(get_logprob(id)), top_logprobs }
+    }
+}
+
+/// A uniform number in `[0, 1)`: output `position` of a SplitMix64 generator whose state is the hashed seed.
+fn draw_uniform(seed: u64, position: u32) -> f64 {
+    let mix_bits = |bits: u64| {
+        let bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        bits ^ (bits >> 31)
+    };
+    let state = mix_bits(seed).wrapping_add((u64::from(position) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    (mix_bits(state) >> 11) as f64 / (1u64 << 53) as f64
+}
+
+fn reduce_lanes(values: &[f32], identity: f32, combine: impl Fn(f32, f32) -> f32) -> f32 {
+    let (chunks, remainder) = values.as_chunks::<LANE_COUNT>();
+    let mut lanes = [identity; LANE_COUNT];
+    for chunk in chunks {
+        lanes = std::array::from_fn(|lane| combine(lanes[lane], chunk[lane]));
+    }
+    lanes.iter().chain(remainder).copied().fold(identity, combine)
+}
+
+/// Ignores NaN.
+fn compute_maximum(values: &[f32]) -> f32 {
+    reduce_lanes(values, f32::NEG_INFINITY, |maximum, value| if value > maximum { value } else { maximum })
+}
+
+/// The first index of the largest value that is not NaN, or zero if there is none.
+pub(crate) fn find_largest(values: &[f32]) -> usize {
+    let (mut largest, mut block_start) = (f32::NEG_INFINITY, 0);
+    for (block_index, maximum) in values.chunks(BLOCK_LENGTH).map(compute_maximum).enumerate() {
+        if maximum > largest {
+            (largest, block_start) = (maximum, block_index * BLOCK_LENGTH);
+        }
+    }
+    values[block_start..].iter().position(|&value| value == largest).map_or(0, |offset| block_start + offset)
+}
+
+/// The first index at which the cumulative weight exceeds `target`, with the part of `target` that falls on it. If
+/// rounding leaves none, the last index with a positive weight.
+fn find_quantile(weights: impl Iterator<Item = f64>, mut target: f64) -> (usize, f64) {
+    let mut last = (0, 0.0);
+    for (index, weight) in weights.enumerate().filter(|&(_, weight)| weight > 0.0) {
+        last = (index, target);
+        if target < weight {
+            break;
+        }
+        target -= weight;
+    }
+    last
+}
+
+fn select_from_all(probabilities: &[f32], uniform: f64) -> usize {
+    let sum_block = |block| f64::from(reduce_lanes(block, 0.0, |sum, value| sum + value));
+    let block_sums = probabilities.chunks(BLOCK_LENGTH).map(sum_block);
+    let (block_index, target) = find_quantile(block_sums.clone(), uniform * block_sums.sum::<f64>());
+    let block = probabilities[block_index * BLOCK_LENGTH..].iter().take(BLOCK_LENGTH);
+    block_index * BLOCK_LENGTH + find_quantile(block.map(|&probability| probability.into()), target).0
+}
+
+/// Replaces `candidates` with the tokens whose probability is at least `threshold`, in order of id.
+fn collect_above(probabilities: &[f32], threshold: f32, candidates: &mut Vec<(u32, f32)>) {
+    candidates.clear();
+    for (block_index, block) in probabilities.chunks(BLOCK_LENGTH).enumerate() {
+        if compute_maximum(block) >= threshold {
+            let tokens = ((block_index * BLOCK_LENGTH) as u32..).zip(block.iter().copied());
+            candidates.extend(tokens.filter(|&(_, probability)| probability >= threshold));
+        }
+    }
+}
+
+/// Lowers a threshold from `largest` to `floor` until the tokens above it suffice, so that few need sorting.
+fn collect_until(
+    probabilities: &[f32],
+    largest: f32,
+    floor: f32,
+    candidates: &mut Vec<(u32, f32)>,
+    is_sufficient: impl Fn(&[(u32, f32)]) -> bool,
+) {
+    let thresholds =
+        std::iter::successors(Some(largest * THRESHOLD_STEP), |threshold| Some(threshold * THRESHOLD_STEP));
+    for threshold in thresholds.take(THRESHOLD_ROUND_COUNT).take_while(|&threshold| threshold > floor).chain([floor]) {
+        collect_above(probabilities, threshold, candidates);
+        if is_sufficient(candidates) {
+            return;
+        }
+    }
+}
+
+/// Replaces `candidates` with the `count` most probable tokens, in order.
+fn collect_largest(probabilities: &[f32], largest: f32, count: usize, candidates: &mut Vec<(u32, f32)>) {
+    collect_until(probabilities, largest, 0.0, candidates, |found| found.len() >= count);
+    if count < candidates.len() {
+        candidates.select_nth_unstable_by_key(count, compute_rank_key);
+        candidates.truncate(count);
+    }
+    sort_candidates(candidates);
+}
+
+/// Ascending for descending probability, then ascending id. The bits of non-negative floats order like the floats.
+fn compute_rank_key(&(id, probability): &(u32, f32)) -> u64 {
+    (u64::from(!probability.to_bits()) << 32) | u64::from(id)
+}
+
+fn sort_candidates(candidates: &mut [(u32, f32)]) {
+    candidates.sort_unstable_by_key(compute_rank_key);
+}
+
+fn sum_candidates(candidates: &[(u32, f32)]) -> f64 {
+    candidates.iter().map(|&(_, probability)| f64::from(probability)).sum()
+}
+
+/// Keeps the shortest non-empty prefix whose probabilities add up to `mass`.
+fn truncate_to_mass(candidates: &mut Vec<(u32, f32)>, mass: f64) {
+    let mut sum = 0.0;
+    let last_index = candidates.iter().position(|&(_, probability)| {
+        sum += f64::from(probability);
+        sum >= mass
+    });
+    candidates.truncate(last_index.map_or(usize::MAX, |index| index + 1));
+}
