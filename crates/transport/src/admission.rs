@@ -1,0 +1,66 @@
+//! Which node keys belong to the cluster.
+
+use crate::credentials::Token;
+use crate::{ClusterCredentials, ClusterSecret, Incompatibility};
+use layerpool_types::NodeId;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Committed cluster state. To expel a node, add it to `revoked` and replace `secret`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// Accepted whichever secret they hold, so that a node that is off during a rotation can return.
+    pub admitted: BTreeSet<NodeId>,
+    /// Never accepted.
+    pub revoked: BTreeSet<NodeId>,
+    /// The secret of the current join code.
+    pub secret: ClusterSecret,
+}
+
+/// The current [`Admission`], shared by the endpoint and its connections.
+pub(crate) struct AccessControl {
+    initial_credentials: ClusterCredentials,
+    admission: RwLock<Admission>,
+    /// Incremented by each change, so that an open connection checks its peer again only then.
+    revision: AtomicU64,
+}
+
+impl AccessControl {
+    pub fn new(credentials: ClusterCredentials) -> Self {
+        let admission = Admission { admitted: BTreeSet::new(), revoked: BTreeSet::new(), secret: credentials.secret };
+        Self { initial_credentials: credentials, admission: RwLock::new(admission), revision: AtomicU64::new(1) }
+    }
+
+    pub fn set_admission(&self, admission: Admission) {
+        *self.admission.write() = admission;
+        self.revision.fetch_add(1, Ordering::Release);
+    }
+
+    pub fn get_revision(&self) -> u64 {
+        self.revision.load(Ordering::Acquire)
+    }
+
+    pub fn get_credentials(&self) -> ClusterCredentials {
+        ClusterCredentials { secret: self.admission.read().secret, ..self.initial_credentials }
+    }
+
+    pub fn get_revoked(&self) -> BTreeSet<NodeId> {
+        self.admission.read().revoked.clone()
+    }
+
+    pub fn check_member(&self, node: NodeId, token: &Token) -> Result<(), Incompatibility> {
+        let expected_token = self.get_credentials().compute_token(node);
+        // `blake3::Hash` compares in constant time.
+        let has_secret = blake3::hash(token) == blake3::hash(&expected_token);
+        let admission = self.admission.read();
+        if admission.revoked.contains(&node) {
+            Err(Incompatibility::PeerRevoked)
+        } else if has_secret || admission.admitted.contains(&node) {
+            Ok(())
+        } else {
+            Err(Incompatibility::Secret)
+        }
+    }
+}

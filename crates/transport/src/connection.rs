@@ -1,0 +1,119 @@
+//! An authenticated, encrypted byte stream to one member.
+
+use crate::admission::AccessControl;
+use crate::credentials::Token;
+use crate::service::TrafficCounter;
+use layerpool_types::NodeId;
+use std::io::{self, IoSlice};
+use std::task::{Context, Poll, ready};
+use std::{fmt, net::SocketAddr, pin::Pin, sync::Arc};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+
+pub(crate) type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+
+/// Reads are buffered, and `TCP_NODELAY` is set. Call `flush` after the last write of a message: TLS may hold its end.
+///
+/// Once the peer is revoked, every read and write fails with `PermissionDenied`.
+pub struct Connection {
+    pub(crate) stream: Box<TlsStream>,
+    pub(crate) peer: NodeId,
+    pub(crate) peer_token: Token,
+    pub(crate) local_address: SocketAddr,
+    pub(crate) peer_address: SocketAddr,
+    pub(crate) access: Arc<AccessControl>,
+    pub(crate) checked_revision: u64,
+    pub(crate) counter: Arc<TrafficCounter>,
+}
+
+impl Connection {
+    /// The authenticated node at the other end.
+    pub fn get_peer(&self) -> NodeId {
+        self.peer
+    }
+
+    pub fn get_peer_address(&self) -> SocketAddr {
+        self.peer_address
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// The underlying socket, for setting options.
+    pub fn get_socket(&self) -> socket2::SockRef<'_> {
+        self.stream.get_ref().0.get_ref().into()
+    }
+
+    /// Makes writes wait while about `byte_count` bytes are unsent, so that the writer can still reorder what follows.
+    /// The kernel's part of the queue is limited on Linux only.
+    pub fn limit_unsent_bytes(&mut self, byte_count: u32) -> io::Result<()> {
+        let limit = Some(byte_count as usize);
+        match &mut *self.stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
+        }
+        #[cfg(target_os = "linux")]
+        self.get_socket().set_tcp_notsent_lowat(byte_count)?;
+        Ok(())
+    }
+
+    fn check_admission(&mut self) -> io::Result<()> {
+        let revision = self.access.get_revision();
+        if revision != self.checked_revision {
+            let result = self.access.check_member(self.peer, &self.peer_token);
+            result.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
+            self.checked_revision = revision;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Connection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Connection({:?} at {})", self.peer, self.peer_address)
+    }
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.check_admission()?;
+        let previous_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.counter.add_received(buffer.filled().len() - previous_length);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.check_admission()?;
+        let byte_count = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        self.counter.add_sent(byte_count);
+        Poll::Ready(Ok(byte_count))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,335 @@
+//! The sockets of a node.
+
+use crate::address_book::AddressBook;
+use crate::admission::AccessControl;
+use crate::datagram::DatagramCipher;
+use crate::handshake::Handshaker;
+use crate::service::{Inbox, SERVICE_COUNT};
+use crate::*;
+use futures::stream::{FuturesUnordered, StreamExt};
+use layerpool_types::{ClusterId, NodeId};
+use parking_lot::{Mutex, RwLock};
+use socket2::SockRef;
+use std::collections::{BTreeSet, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
+use std::{io, sync::Arc};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+/// Covers TCP and TLS, with two retransmissions of a lost SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one path is tried alone before the next is tried beside it.
+const NEXT_PATH_DELAY: Duration = Duration::from_millis(300);
+const MAX_PENDING_HANDSHAKES: usize = 256;
+const LISTEN_BACKLOG: u32 = 1024;
+const MAX_HINT_COUNT: usize = 3;
+const MAX_INCOMPATIBLE_PEER_COUNT: usize = 32;
+const INCOMPATIBLE_PEER_LIFETIME: Duration = Duration::from_secs(120);
+
+/// TCP and UDP on one port. The sockets close when the last clone is dropped; open connections stay.
+#[derive(Clone)]
+pub struct Transport {
+    state: Arc<State>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+struct State {
+    node_id: NodeId,
+    local_address: SocketAddr,
+    handshaker: Handshaker,
+    udp_socket: UdpSocket,
+    cipher: Mutex<DatagramCipher>,
+    book: RwLock<AddressBook>,
+    connections: [Inbox<Connection>; SERVICE_COUNT],
+    datagrams: [Inbox<Datagram>; SERVICE_COUNT],
+    incompatible_peers: Mutex<VecDeque<(IpAddr, Incompatibility, Instant)>>,
+}
+
+impl Transport {
+    /// Listens on `listen_address`. Port 0 picks a port that is free for both protocols.
+    pub async fn bind(
+        identity: Identity,
+        credentials: ClusterCredentials,
+        listen_address: SocketAddr,
+    ) -> io::Result<Self> {
+        let (listener, udp_socket) = bind_sockets(listen_address)
+            .await
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {listen_address}: {error}")))?;
+        udp_socket.writable().await?;
+        let book = AddressBook { interfaces: list_interfaces(listen_address.ip())?, ..Default::default() };
+        let state = Arc::new(State {
+            node_id: identity.get_node_id(),
+            local_address: listener.local_addr()?,
+            handshaker: Handshaker::new(&identity, AccessControl::new(credentials))?,
+            udp_socket,
+            cipher: Mutex::new(DatagramCipher::new(identity)),
+            book: RwLock::new(book),
+            connections: Default::default(),
+            datagrams: Default::default(),
+            incompatible_peers: Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(accept_connections(state.clone(), listener));
+        tasks.spawn(receive_datagrams(state.clone()));
+        Ok(Self { state, _tasks: Arc::new(tasks) })
+    }
+
+    pub fn get_node_id(&self) -> NodeId {
+        self.state.node_id
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.get_credentials().cluster_id
+    }
+
+    /// With the secret of the last [`Self::set_admission`].
+    pub fn get_credentials(&self) -> ClusterCredentials {
+        self.state.handshaker.access.get_credentials()
+    }
+
+    /// The bound address, whose IP may be unspecified.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.state.local_address
+    }
+
+    /// The addresses at which others can reach this node, fastest first.
+    pub fn list_local_addresses(&self) -> Vec<SocketAddr> {
+        let port = self.state.local_address.port();
+        self.list_interfaces().iter().map(|interface| SocketAddr::new(interface.address, port)).collect()
+    }
+
+    /// The current join code, with this node's addresses as hints.
+    pub fn create_join_code(&self) -> JoinCode {
+        let mut hints = self.list_local_addresses();
+        hints.truncate(MAX_HINT_COUNT);
+        JoinCode { credentials: self.get_credentials(), hints }
+    }
+
+    /// Takes effect at once, on open connections too. Until the first call, exactly the holders of the secret are members.
+    pub fn set_admission(&self, admission: Admission) {
+        self.state.handshaker.access.set_admission(admission);
+    }
+
+    pub fn get_revoked(&self) -> BTreeSet<NodeId> {
+        self.state.handshaker.access.get_revoked()
+    }
+
+    /// Replaces the addresses of `node`, fastest first. An empty list removes the entry.
+    pub fn set_addresses(&self, node: NodeId, addresses: Vec<SocketAddr>) {
+        let mut book = self.state.book.write();
+        if addresses.is_empty() {
+            book.addresses.remove(&node);
+        } else {
+            book.addresses.insert(node, addresses);
+        }
+    }
+
+    /// Replaces the local interfaces, fastest first.
+    pub fn set_interfaces(&self, interfaces: Vec<Interface>) {
+        self.state.book.write().interfaces = interfaces;
+    }
+
+    pub fn list_interfaces(&self) -> Vec<Interface> {
+        self.state.book.read().interfaces.clone()
+    }
+
+    /// The paths that [`Self::connect`] tries, in order.
+    pub fn list_paths(&self, node: NodeId) -> Vec<Path> {
+        if node != self.state.node_id {
+            return self.state.book.read().list_paths(node);
+        }
+        let mut address = self.state.local_address;
+        if address.ip().is_unspecified() {
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        vec![address.into()]
+    }
+
+    /// Connects to `node`, which may be this one, over the best path that answers. Each path has a timeout of 5 s.
+    pub async fn connect(&self, node: NodeId, service: Service) -> Result<Connection, ConnectError> {
+        let mut paths = self.list_paths(node).into_iter().peekable();
+        let mut attempts = FuturesUnordered::new();
+        let mut first_error = None;
+        loop {
+            attempts.extend(paths.next().map(|path| self.connect_path(path, Some(node), service)));
+            tokio::select! {
+                result = attempts.next() => match result {
+                    Some(Ok(connection)) => return Ok(connection),
+                    Some(Err(error)) => first_error = first_error.or(Some(error)),
+                    None => return Err(first_error.unwrap_or(ConnectError::NoAddress(node))),
+                },
+                () = sleep(NEXT_PATH_DELAY), if paths.peek().is_some() => {}
+            }
+        }
+    }
+
+    /// Connects over `path` alone. With `expected` of `None`, any member may answer, as in a first contact.
+    pub async fn connect_path(
+        &self,
+        path: Path,
+        expected: Option<NodeId>,
+        service: Service,
+    ) -> Result<Connection, ConnectError> {
+        let address = path.destination;
+        let attempt = async {
+            let socket = self.open_socket(&path).await.map_err(|error| ConnectError::Io { address, error })?;
+            self.state.handshaker.initiate(socket, address, expected, service).await
+        };
+        let result = timeout(CONNECT_TIMEOUT, Box::pin(attempt)).await;
+        let result =
+            result.unwrap_or_else(|_| Err(ConnectError::Io { address, error: io::ErrorKind::TimedOut.into() }));
+        if let Err(ConnectError::Incompatible { reason, .. }) = &result {
+            self.record_incompatible_peer(address.ip(), *reason);
+        }
+        result
+    }
+
+    async fn open_socket(&self, path: &Path) -> io::Result<TcpStream> {
+        let socket = create_tcp_socket(path.destination)?;
+        let listen_ip = self.state.local_address.ip();
+        if let Some(interface) = &path.interface {
+            bind_to_interface(SockRef::from(&socket), interface);
+            socket.bind(SocketAddr::new(interface.address, 0))?;
+        } else if !(listen_ip.is_unspecified() || listen_ip.is_loopback() && path.destination.ip().is_loopback()) {
+            // A node with a specific listen address uses no other interface.
+            socket.bind(SocketAddr::new(listen_ip, 0))?;
+        }
+        socket.connect(path.destination).await
+    }
+
+    /// Incoming connections of `service`, including those since `bind`. A second call closes the first receiver.
+    pub fn listen(&self, service: Service) -> mpsc::Receiver<Connection> {
+        self.state.connections[service as usize].take_receiver()
+    }
+
+    /// Incoming datagrams of `service`, each at most once. A second call closes the first receiver.
+    pub fn listen_datagrams(&self, service: Service) -> mpsc::Receiver<Datagram> {
+        self.state.datagrams[service as usize].take_receiver()
+    }
+
+    /// Sends on the best path without waiting. Like the network, it drops what cannot be sent.
+    ///
+    /// # Panics
+    /// If `payload` exceeds [`MAX_DATAGRAM_PAYLOAD_BYTES`].
+    pub fn send_datagram(&self, node: NodeId, service: Service, payload: &[u8]) {
+        if let Some(path) = self.list_paths(node).first() {
+            self.send_datagram_to(node, path.destination, service, payload);
+        }
+    }
+
+    /// Like [`Self::send_datagram`], to one `address` of `node`.
+    pub fn send_datagram_to(&self, node: NodeId, address: SocketAddr, service: Service, payload: &[u8]) {
+        assert!(payload.len() <= MAX_DATAGRAM_PAYLOAD_BYTES, "datagram payload of {} bytes", payload.len());
+        let state = &self.state;
+        let Some(packet) = state.cipher.lock().seal(&state.handshaker.access, node, service, payload) else { return };
+        match state.udp_socket.try_send_to(&packet, address) {
+            Ok(byte_count) => state.handshaker.counters[service as usize].add_sent(byte_count),
+            Err(error) => tracing::trace!(%address, %error, "datagram dropped"),
+        }
+    }
+
+    pub fn get_traffic(&self, service: Service) -> TrafficCounts {
+        self.state.handshaker.counters[service as usize].get_counts()
+    }
+
+    /// Notes a node that was seen at `address` and cannot be used.
+    pub fn record_incompatible_peer(&self, address: IpAddr, reason: Incompatibility) {
+        self.state.record_incompatible_peer(address, reason);
+    }
+
+    /// Nodes of other clusters, of other wire versions or with invalid credentials, seen in the last two minutes.
+    pub fn list_incompatible_peers(&self) -> Vec<(IpAddr, Incompatibility)> {
+        let peers = self.state.incompatible_peers.lock();
+        let recent = peers.iter().filter(|(_, _, time)| time.elapsed() < INCOMPATIBLE_PEER_LIFETIME);
+        recent.map(|&(address, reason, _)| (address, reason)).collect()
+    }
+}
+
+impl State {
+    fn record_incompatible_peer(&self, address: IpAddr, reason: Incompatibility) {
+        let mut peers = self.incompatible_peers.lock();
+        if !peers.iter().any(|entry| entry.1 == reason) {
+            tracing::warn!("ignoring the node at {address}: {reason}");
+        }
+        // One entry stands for a whole foreign cluster.
+        let is_cluster = matches!(reason, Incompatibility::Cluster(_));
+        peers.retain(|entry| entry.1 != reason || (entry.0 != address && !is_cluster));
+        peers.truncate(MAX_INCOMPATIBLE_PEER_COUNT - 1);
+        peers.push_front((address, reason, Instant::now()));
+    }
+}
+
+fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+/// Makes `socket` send through `interface` even if another one on the same subnet has the better route.
+fn bind_to_interface(socket: SockRef<'_>, interface: &Interface) {
+    // Windows already sends through the interface that owns the source address.
+    #[cfg(any(target_os = "linux", target_os = "macos"))]
+    if let Err(error) = socket.bind_device_by_index_v4(interface.index) {
+        tracing::debug!(interface = interface.name, %error, "the routing table chooses the interface");
+    }
+}
+
+async fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
+    let mut remaining_attempts = if address.port() == 0 { 20 } else { 1 };
+    loop {
+        let socket = create_tcp_socket(address)?;
+        socket.set_reuseaddr(cfg!(unix))?;
+        socket.bind(address)?;
+        let listener = socket.listen(LISTEN_BACKLOG)?;
+        remaining_attempts -= 1;
+        match UdpSocket::bind(listener.local_addr()?).await {
+            Err(_) if remaining_attempts > 0 => {}
+            result => return Ok((listener, result?)),
+        }
+    }
+}
+
+async fn accept_connections(state: Arc<State>, listener: TcpListener) {
+    let mut handshakes = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(_) = handshakes.join_next() => {}
+            result = listener.accept(), if handshakes.len() < MAX_PENDING_HANDSHAKES => match result {
+                Ok((socket, address)) => drop(handshakes.spawn(accept_connection(state.clone(), socket, address))),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            },
+        }
+    }
+}
+
+async fn accept_connection(state: Arc<State>, socket: TcpStream, address: SocketAddr) {
+    if let (Ok(local_address), interfaces @ [_, _, ..]) = (socket.local_addr(), &state.book.read().interfaces[..])
+        && let Some(interface) = interfaces.iter().find(|interface| interface.address == local_address.ip())
+        && interface.is_in_subnet(address.ip())
+        && interfaces.iter().all(|interface| interface.address != address.ip())
+    {
+        bind_to_interface(SockRef::from(&socket), interface);
+    }
+    match timeout(CONNECT_TIMEOUT, state.handshaker.respond(socket)).await.unwrap_or_else(|error| Err(error.into())) {
+        Ok(Ok((service, connection))) => state.connections[service as usize].push(connection),
+        Ok(Err(reason)) => state.record_incompatible_peer(address.ip(), reason),
+        Err(error) => tracing::debug!(%address, %error, "handshake failed"),
+    }
+}
+
+async fn receive_datagrams(state: Arc<State>) {
+    let mut buffer = [0; 1500];
+    loop {
+        // An error concerns one packet: some systems report an earlier send's ICMP reply here.
+        let Ok((length, source_address)) = state.udp_socket.recv_from(&mut buffer).await else { continue };
+        let opened = state.cipher.lock().open(&state.handshaker.access, &buffer[..length]);
+        if let Some((sender, service, payload)) = opened {
+            state.handshaker.counters[service as usize].add_received(length);
+            state.datagrams[service as usize].push(Datagram { sender, source_address, payload });
+        }
+    }
+}

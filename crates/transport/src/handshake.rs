@@ -1,0 +1,162 @@
+//! Turns a TCP stream into a [`Connection`]: TLS, then one `Hello` from each side.
+
+use crate::admission::AccessControl;
+use crate::connection::TlsStream;
+use crate::credentials::Token;
+use crate::service::{SERVICE_COUNT, TrafficCounter};
+use crate::tls::{build_tls, get_peer_id};
+use crate::{ConnectError, Connection, Identity, Incompatibility, Service, WIRE_VERSION, read_message, write_message};
+use layerpool_types::{ClusterId, NodeId};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{io::BufReader, net::TcpStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+const MAX_HELLO_BYTES: usize = 256;
+/// rustls reads 4 KiB at a time, which would cost a system call each.
+const READ_BUFFER_BYTES: usize = 32 * 1024;
+/// Closes connections whose peer vanished, for services without a heartbeat.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(5));
+
+/// This layout never changes, so that any two releases can report each other's version.
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    wire_version: u8,
+    cluster_id: ClusterId,
+    token: Token,
+    /// The dialer's encoded [`Service`], or the acceptor's encoded [`Verdict`].
+    body: Vec<u8>,
+}
+
+type Verdict = Result<(), Incompatibility>;
+
+pub(crate) struct Handshaker {
+    node_id: NodeId,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    pub access: Arc<AccessControl>,
+    pub counters: [Arc<TrafficCounter>; SERVICE_COUNT],
+}
+
+impl Handshaker {
+    pub fn new(identity: &Identity, access: AccessControl) -> io::Result<Self> {
+        let (connector, acceptor) = build_tls(identity).map_err(io::Error::other)?;
+        Ok(Self {
+            node_id: identity.get_node_id(),
+            connector,
+            acceptor,
+            access: access.into(),
+            counters: Default::default(),
+        })
+    }
+
+    /// The dialer's side. With `expected`, another node at `address` is an error, and its service sees nothing.
+    pub async fn initiate(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+        expected: Option<NodeId>,
+        service: Service,
+    ) -> Result<Connection, ConnectError> {
+        let handshake = async {
+            let mut stream =
+                TlsStream::from(self.connector.connect(address.ip().into(), prepare_socket(socket)?).await?);
+            let peer = get_peer_id(stream.get_ref().1)?;
+            if let Some(expected) = expected.filter(|expected| *expected != peer) {
+                return Ok(Err(ConnectError::WrongNode { address, expected, actual: peer }));
+            }
+            self.send_hello(&mut stream, &service).await?;
+            let hello: Hello = read_message(&mut stream, MAX_HELLO_BYTES).await?;
+            let reason = match self.check_hello(peer, &hello) {
+                Err(reason) => reason,
+                Ok(()) => match postcard::from_bytes::<Verdict>(&hello.body).map_err(io::Error::other)? {
+                    Ok(()) => return self.build_connection(stream, peer, hello.token, service).map(Ok),
+                    Err(Incompatibility::PeerRevoked) => Incompatibility::LocalRevoked,
+                    Err(reason) => reason,
+                },
+            };
+            Ok(Err(ConnectError::Incompatible { address, reason }))
+        };
+        handshake.await.map_err(|error| ConnectError::Io { address, error })?
+    }
+
+    /// The acceptor's side.
+    pub async fn respond(&self, socket: TcpStream) -> io::Result<Result<(Service, Connection), Incompatibility>> {
+        let mut stream = TlsStream::from(self.acceptor.accept(prepare_socket(socket)?).await?);
+        let peer = get_peer_id(stream.get_ref().1)?;
+        let hello: Hello = read_message(&mut stream, MAX_HELLO_BYTES).await?;
+        let verdict = self.check_hello(peer, &hello);
+        self.send_hello(&mut stream, &verdict).await?;
+        if let Err(reason) = verdict {
+            return Ok(Err(reason));
+        }
+        let service = postcard::from_bytes(&hello.body).map_err(io::Error::other)?;
+        Ok(Ok((service, self.build_connection(stream, peer, hello.token, service)?)))
+    }
+
+    async fn send_hello(&self, stream: &mut TlsStream, body: &impl Serialize) -> io::Result<()> {
+        let credentials = self.access.get_credentials();
+        let hello = Hello {
+            wire_version: WIRE_VERSION,
+            cluster_id: credentials.cluster_id,
+            token: credentials.compute_token(self.node_id),
+            body: postcard::to_stdvec(body).map_err(io::Error::other)?,
+        };
+        write_message(stream, &hello).await
+    }
+
+    fn check_hello(&self, peer: NodeId, hello: &Hello) -> Verdict {
+        if hello.cluster_id != self.access.get_credentials().cluster_id {
+            Err(Incompatibility::Cluster(hello.cluster_id))
+        } else if hello.wire_version != WIRE_VERSION {
+            Err(Incompatibility::WireVersion(hello.wire_version))
+        } else {
+            self.access.check_member(peer, &hello.token)
+        }
+    }
+
+    fn build_connection(
+        &self,
+        stream: TlsStream,
+        peer: NodeId,
+        peer_token: Token,
+        service: Service,
+    ) -> io::Result<Connection> {
+        let socket = stream.get_ref().0.get_ref();
+        Ok(Connection {
+            local_address: socket.local_addr()?,
+            peer_address: socket.peer_addr()?,
+            stream: Box::new(stream),
+            peer,
+            peer_token,
+            access: self.access.clone(),
+            // No revision is 0, so the first read or write sees a change that raced with the handshake.
+            checked_revision: 0,
+            counter: self.counters[service as usize].clone(),
+        })
+    }
+}
+
+fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClusterCredentials;
+
+    #[test]
+    fn member_with_another_wire_version_is_named() {
+        let credentials = ClusterCredentials::generate();
+        let handshaker = Handshaker::new(&Identity::generate(), AccessControl::new(credentials)).unwrap();
+        let peer = Identity::generate().get_node_id();
+        let token = credentials.compute_token(peer);
+        let hello = Hello { wire_version: WIRE_VERSION + 1, cluster_id: credentials.cluster_id, token, body: vec![] };
+        assert_eq!(handshaker.check_hello(peer, &hello), Err(Incompatibility::WireVersion(WIRE_VERSION + 1)));
+    }
+}

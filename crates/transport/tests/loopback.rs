@@ -1,0 +1,94 @@
+use layerpool_transport::testing::{bind_loopback, create_loopback_cluster};
+use layerpool_transport::*;
+use std::io::ErrorKind;
+
+fn get_reason(result: Result<Connection, ConnectError>) -> Incompatibility {
+    match result {
+        Err(ConnectError::Incompatible { reason, .. }) => reason,
+        other => panic!("expected an incompatibility, got {other:?}"),
+    }
+}
+
+async fn connect_by_address(from: &Transport, to: &Transport) -> Result<Connection, ConnectError> {
+    from.connect_path(to.get_local_address().into(), None, Service::Control).await
+}
+
+#[tokio::test]
+async fn members_exchange_messages_and_datagrams() {
+    let nodes = create_loopback_cluster(2).await;
+    for peer in &nodes {
+        let mut dialer = nodes[0].connect(peer.get_node_id(), Service::Shards).await.unwrap();
+        let mut acceptor = peer.listen(Service::Shards).recv().await.unwrap();
+        assert_eq!((dialer.get_peer(), acceptor.get_peer()), (peer.get_node_id(), nodes[0].get_node_id()));
+        let message = vec![7u8; 1 << 20];
+        let (written, read) = tokio::join!(write_message(&mut dialer, &message), read_message(&mut acceptor, 2 << 20));
+        written.unwrap();
+        assert_eq!(read.ok(), Some(message));
+
+        let payload = [3; MAX_DATAGRAM_PAYLOAD_BYTES];
+        nodes[0].send_datagram(peer.get_node_id(), Service::Gossip, &payload);
+        let datagram = peer.listen_datagrams(Service::Gossip).recv().await.unwrap();
+        assert_eq!((datagram.sender, &datagram.payload[..]), (nodes[0].get_node_id(), &payload[..]));
+    }
+    assert!(nodes[1].get_traffic(Service::Shards).received_bytes > 1 << 20);
+}
+
+#[tokio::test]
+async fn connect_skips_an_address_that_another_node_took() {
+    let nodes = create_loopback_cluster(3).await;
+    let target = nodes[1].get_node_id();
+    nodes[0].set_addresses(target, vec![nodes[2].get_local_address()]);
+    assert!(matches!(nodes[0].connect(target, Service::Control).await, Err(ConnectError::WrongNode { .. })));
+    nodes[0].set_addresses(target, vec![nodes[2].get_local_address(), nodes[1].get_local_address()]);
+    assert_eq!(nodes[0].connect(target, Service::Control).await.unwrap().get_peer(), target);
+    assert!(nodes[2].listen(Service::Control).try_recv().is_err());
+}
+
+#[tokio::test]
+async fn another_cluster_is_refused_and_named() {
+    let first = bind_loopback(ClusterCredentials::generate()).await;
+    let second = bind_loopback(ClusterCredentials::generate()).await;
+    let expected = Incompatibility::Cluster(second.get_cluster_id());
+    assert_eq!(get_reason(connect_by_address(&first, &second).await), expected);
+    assert_eq!(first.list_incompatible_peers()[0].1, expected);
+    assert!(second.listen(Service::Control).try_recv().is_err());
+}
+
+#[tokio::test]
+async fn removal_ends_connections_and_invalidates_the_old_join_code() {
+    let nodes = create_loopback_cluster(3).await;
+    let (member, absent, removed) = (&nodes[0], &nodes[1], &nodes[2]);
+    let old_credentials = member.get_credentials();
+    let mut open_connection = connect_by_address(member, removed).await.unwrap();
+    let admitted: std::collections::BTreeSet<_> = nodes.iter().map(Transport::get_node_id).collect();
+    absent.set_admission(Admission { admitted: admitted.clone(), revoked: [].into(), secret: old_credentials.secret });
+    member.set_admission(Admission {
+        admitted,
+        revoked: [removed.get_node_id()].into(),
+        secret: ClusterSecret::generate(),
+    });
+
+    assert_eq!(write_message(&mut open_connection, &1).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
+    assert_eq!(get_reason(connect_by_address(member, removed).await), Incompatibility::PeerRevoked);
+    assert!(connect_by_address(removed, member).await.is_err());
+    let with_old_code = bind_loopback(old_credentials).await;
+    assert_eq!(get_reason(connect_by_address(&with_old_code, member).await), Incompatibility::Secret);
+    assert!(member.listen(Service::Control).try_recv().is_err());
+
+    connect_by_address(absent, member).await.unwrap();
+    connect_by_address(&bind_loopback(member.create_join_code().credentials).await, member).await.unwrap();
+}
+
+#[test]
+fn identity_and_credentials_survive_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let load_id = || Identity::load_or_create(directory.path()).map(|identity| identity.get_node_id());
+    assert_eq!(load_id().unwrap(), load_id().unwrap());
+    assert_eq!(ClusterCredentials::load(directory.path()).unwrap(), None);
+    let credentials = ClusterCredentials::generate();
+    credentials.save(directory.path()).unwrap();
+    assert_eq!(ClusterCredentials::load(directory.path()).unwrap(), Some(credentials));
+
+    std::fs::write(directory.path().join("identity"), [9, 9]).unwrap();
+    assert!(load_id().unwrap_err().to_string().contains("format version 9"));
+}
