@@ -1,57 +1,35 @@
 //! Memory accounting, the cost model, placement search and the replan policy. Nothing here performs I/O or reads a clock.
-#![allow(unused)]
+//!
+//! [`Planner::decide`] is the entry point. `policy` and `improvement` decide when to search; `replicas` and `repair`
+//! choose the hosts of a chain; `search` orders them; `cuts` picks the subset and the layer ranges; `cost` predicts
+//! the speed. `docs/placement.md` describes the behavior.
 
+mod backup;
+mod capacity;
+mod context;
+mod cost;
+mod cuts;
 mod decision;
+mod explain;
+mod forced;
+mod improvement;
 mod inputs;
+mod links;
 mod memory;
 mod penalty;
+mod policy;
+mod repair;
+mod replicas;
+mod search;
+mod shortfall;
 
+pub use backup::assign_backups;
+pub use context::list_hops;
+pub use cost::{Traffic, predict_for_traffic, predict_tokens_per_second};
 pub use decision::*;
+pub use explain::explain_nodes;
 pub use inputs::*;
 pub use memory::*;
 pub use penalty::PolicyState;
-
-use layerpool_types::{NodeId, ShardSet, Stage};
-use std::collections::BTreeMap;
-
-/// The leader's working state: caches and the improvement on trial. A new leader starts with a new one.
-#[derive(Clone, Debug, Default)]
-pub struct Planner {}
-
-impl Planner {
-    /// Proposes changes. It is cheap while `inputs` are unchanged, and repeats a proposal until it is committed.
-    pub fn decide(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
-        todo!()
-    }
-}
-
-/// Says for every node of the pool why it is or is not used.
-pub fn explain_nodes(state: &PolicyState, now_ms: u64, inputs: Inputs) -> BTreeMap<NodeId, String> {
-    todo!()
-}
-
-/// The shards that each node should fetch in the background, so that every shard is on two machines.
-pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
-    todo!()
-}
-
-/// Output tokens per second that each of `session_count` sessions sees on one chain, counting queueing and prefill.
-pub fn predict_tokens_per_second(workload: &Workload, pool: &Pool, stages: &[Stage], session_count: u32) -> f64 {
-    todo!()
-}
-
-/// What remains if one node fails.
-#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct FailureOutcome {
-    /// Slots of all chains after the repair; zero if nothing serves.
-    pub slot_count: u32,
-    /// Per session, at the declared session count.
-    pub tokens_per_second: f64,
-    pub transfer_bytes: u64,
-    pub transfer_seconds: f64,
-}
-
-/// Plans the repair for the failure of `node`. Takes milliseconds, so call it only after the plan or the pool changed.
-pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
-    todo!()
-}
+pub use policy::Planner;
+pub use repair::{FailureOutcome, assess_failure};

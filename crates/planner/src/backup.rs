@@ -1,0 +1,70 @@
+//! Which node keeps the second disk copy of each shard.
+
+use crate::{
+    ChainLayout, Inputs, PolicyState,
+    context::{Context, list_nodes},
+    get_shard_disk_bytes,
+    repair::repair_chain,
+};
+use layerpool_types::{Availability, NodeId, ShardKey, ShardSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    slice::from_ref,
+};
+
+/// A node is well connected if its link has at least this fraction of the rate of the chain's slowest link.
+const WELL_CONNECTED_FRACTION: f64 = 0.5;
+
+/// The shards that each node should fetch in the background, so that every shard is on two machines.
+///
+/// A copy goes to the node that would take the layer over. Only chain members and nodes as well connected count,
+/// since the others are usually laptops that leave at night; they get a copy only if no other disk has room.
+/// Replica chains are each other's copies.
+pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
+    let mut backups: BTreeMap<NodeId, ShardSet> = BTreeMap::new();
+    let layout = match inputs.chains {
+        [current] if current.chain.model == inputs.workload.model => ChainLayout::from(&current.chain),
+        _ => return backups,
+    };
+    let (state, nodes) = (PolicyState::default(), &inputs.pool.nodes);
+    let context = Context::new(&state, 0, inputs);
+    let members: BTreeSet<NodeId> = list_nodes(from_ref(&layout)).collect();
+    let get_rate = |id: &NodeId| nodes.get(id).map_or(0.0, |node| node.get_uplink().bits_per_second as f64);
+    let min_rate = members.iter().map(get_rate).fold(f64::INFINITY, f64::min) * WELL_CONNECTED_FRACTION;
+    let is_well_connected = |id: &NodeId| get_rate(id) >= min_rate;
+    let receivers = nodes.iter().filter(|(_, node)| node.is_present && node.availability == Availability::Available);
+    let mut free_bytes: BTreeMap<NodeId, u64> = receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
+
+    for &member in &members {
+        let successors = find_successors(inputs, &layout, member, |id| !members.contains(&id) && is_well_connected(&id));
+        let stages = layout.stages.iter().filter(|stage| stage.node == member);
+        for key in stages.flat_map(|stage| stage.list_shards(context.layer_count as u32)) {
+            let byte_count = get_shard_disk_bytes(&inputs.workload.profile, key);
+            let get_preference = |id: &NodeId| {
+                let backup_count = backups.get(id).map_or(0, ShardSet::len);
+                let is_holder = nodes[id].shards.contains(&key);
+                (successors.get(&key) == Some(id), is_well_connected(id), is_holder, std::cmp::Reverse(backup_count))
+            };
+            let with_room = free_bytes.iter_mut().filter(|(id, free)| **id != member && **free >= byte_count);
+            if let Some((&id, free)) = with_room.max_by_key(|(id, _)| get_preference(id)) {
+                *free -= byte_count;
+                backups.entry(id).or_default().insert(key);
+            }
+        }
+    }
+    backups
+}
+
+/// The node of each shard after the repair for the loss of `member`.
+fn find_successors(
+    inputs: Inputs,
+    layout: &ChainLayout,
+    member: NodeId,
+    is_spare: impl Fn(NodeId) -> bool,
+) -> BTreeMap<ShardKey, NodeId> {
+    let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
+    pool.nodes.remove(&member);
+    let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs });
+    let stages = repair_chain(&context, layout, &context.list_hosts(is_spare)).map_or(Vec::new(), |layout| layout.stages);
+    stages.iter().flat_map(|stage| stage.list_shards(context.layer_count as u32).map(|key| (key, stage.node))).collect()
+}

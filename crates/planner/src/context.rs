@@ -1,0 +1,218 @@
+//! The inputs of one decision, indexed for the searches.
+
+use crate::{
+    ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Traffic, Workload, compute_stage_memory, cost::CostModel,
+    get_shard_disk_bytes, get_usable_bytes, links::Links, list_weight_shards,
+};
+use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Stage};
+use std::{collections::BTreeMap, ops::Range};
+
+/// How much a plan with fewer slots than sessions loses beyond its lower throughput: requests queue even when the
+/// chain has time for them, and the prefix cache is smaller.
+const MISSING_SLOT_FACTOR: f64 = 0.85;
+
+pub(crate) struct Context<'a> {
+    pub workload: &'a Workload,
+    pub pool: &'a Pool,
+    pub links: Links<'a>,
+    pub layer_count: usize,
+    state: &'a PolicyState,
+    now_ms: u64,
+    /// Nodes outside the current chains, and hops, are excluded from this penalty on.
+    penalty_limit: f64,
+    /// Each node's shards in the current chains of this model. They stay on its disk during a change.
+    assigned_shards: BTreeMap<NodeId, ShardSet>,
+}
+
+/// An offer of one node to hold one stage.
+#[derive(Clone)]
+pub(crate) struct Host<'a> {
+    pub id: NodeId,
+    pub node: &'a PoolNode,
+    pub speed: ComputeSpeed,
+    pub memory_bytes: u64,
+    /// For shards other than those assigned to the node now.
+    pub disk_bytes: u64,
+    /// `None` allows every layer.
+    pub allowed_layers: Option<Vec<bool>>,
+    /// The layers that this host should keep if it can.
+    pub current_layers: Option<Range<u32>>,
+    pub penalty: f64,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(state: &'a PolicyState, now_ms: u64, inputs: Inputs<'a>) -> Self {
+        let Inputs { workload, pool, chains } = inputs;
+        let layer_count = workload.profile.layers.len();
+        let mut assigned_shards: BTreeMap<NodeId, ShardSet> = BTreeMap::new();
+        for current in chains.iter().filter(|current| current.chain.model == workload.model) {
+            for stage in &current.chain.stages {
+                assigned_shards.entry(stage.node).or_default().extend(stage.list_shards(layer_count as u32));
+            }
+        }
+        let links = Links::new(pool, 0).infer_bottlenecks();
+        Self { workload, pool, links, layer_count, state, now_ms, penalty_limit: f64::INFINITY, assigned_shards }
+    }
+
+    /// Restricts the context for a change that is not forced.
+    pub fn with_penalty_limit(self, penalty_limit: f64) -> Self {
+        Self { penalty_limit, ..self }
+    }
+
+    /// Ignores hop measurements taken before `oldest_ms`.
+    pub fn with_measurements_since(self, oldest_ms: u64) -> Self {
+        Self { links: Links::new(self.pool, oldest_ms).infer_bottlenecks(), ..self }
+    }
+
+    pub fn build_cost_model(&self, session_count: u32) -> CostModel<'a> {
+        CostModel::new(&self.workload.profile, Traffic::assume_chat(self.workload.context_tokens), session_count)
+    }
+
+    /// The hop's estimate and penalty, or `None` if no chain may use it.
+    pub fn get_usable_hop(&self, hop: Hop) -> Option<(LinkEstimate, f64)> {
+        let penalty = self.state.get_hop_penalty(hop, self.now_ms);
+        self.links.estimate_hop(hop).filter(|_| penalty < self.penalty_limit).map(|link| (link, penalty))
+    }
+
+    /// The offers of all nodes that can take layers and that `is_included`.
+    pub fn list_hosts(&self, is_included: impl Fn(NodeId) -> bool) -> Vec<Host<'a>> {
+        self.pool.nodes.keys().filter(|&&id| is_included(id)).filter_map(|&id| self.build_host(id)).collect()
+    }
+
+    pub fn build_host(&self, id: NodeId) -> Option<Host<'a>> {
+        let node = self.pool.nodes.get(&id).filter(|node| node.can_hold_layers())?;
+        let assigned = self.assigned_shards.get(&id);
+        let penalty = self.state.get_node_penalty(id, self.now_ms);
+        if assigned.is_none() && (penalty >= self.penalty_limit || node.availability == Availability::OnBattery) {
+            return None;
+        }
+        let allowed_layers = (node.availability == Availability::OnBattery)
+            .then(|| (0..self.layer_count as u32).map(|layer| self.is_assigned(id, ShardKey::Layer(layer))).collect());
+        let memory_bytes = get_usable_bytes(node.budget_bytes);
+        let disk_bytes = self.get_free_disk_bytes(id);
+        Some(Host { id, node, speed: node.speed?, memory_bytes, disk_bytes, allowed_layers, current_layers: None, penalty })
+    }
+
+    /// The disk budget that the metadata and the node's assigned shards leave. A node that has the whole model,
+    /// usually as the user's file, needs none.
+    pub fn get_free_disk_bytes(&self, id: NodeId) -> u64 {
+        let (node, profile) = (&self.pool.nodes[&id], &self.workload.profile);
+        if list_weight_shards(profile).all(|key| node.shards.contains(&key)) {
+            return u64::MAX;
+        }
+        let assigned = self.assigned_shards.get(&id).into_iter().flatten();
+        let used_bytes: u64 = assigned.map(|&key| get_shard_disk_bytes(profile, key)).sum();
+        node.disk_budget_bytes.saturating_sub(used_bytes + profile.metadata_bytes)
+    }
+
+    pub fn is_assigned(&self, id: NodeId, key: ShardKey) -> bool {
+        self.assigned_shards.get(&id).is_some_and(|shards| shards.contains(&key))
+    }
+
+    /// The disk bytes of `layer`, with the embedding or head that goes with it, leaving out what `is_excluded`.
+    pub fn sum_layer_disk_bytes(&self, layer: usize, is_excluded: impl Fn(ShardKey) -> bool) -> u64 {
+        let embedding = (layer == 0).then_some(ShardKey::Embedding);
+        let head = (layer + 1 == self.layer_count).then_some(ShardKey::Head);
+        let keys = [embedding, Some(ShardKey::Layer(layer as u32)), head].into_iter().flatten();
+        keys.filter(|&key| !is_excluded(key)).map(|key| get_shard_disk_bytes(&self.workload.profile, key)).sum()
+    }
+
+    /// Builds a chain from consecutive layer ranges, merging neighbors on one node.
+    pub fn build_layout(&self, slot_count: u32, ranges: impl Iterator<Item = (NodeId, Range<u32>)>) -> ChainLayout {
+        let mut merged: Vec<(NodeId, Range<u32>)> = Vec::new();
+        for (node, layers) in ranges {
+            match merged.last_mut() {
+                Some((previous_node, previous_layers)) if *previous_node == node => previous_layers.end = layers.end,
+                _ => merged.push((node, layers)),
+            }
+        }
+        let build_stage = |(node, layers): (NodeId, Range<u32>)| Stage {
+            node,
+            first_layer: layers.start,
+            layer_count: layers.end - layers.start,
+            memory: compute_stage_memory(&self.workload.profile, layers, slot_count, self.workload.context_tokens),
+        };
+        ChainLayout { slot_count, stages: merged.into_iter().map(build_stage).collect() }
+    }
+
+    /// Output tokens per second of all sessions of a chain whose slots are all in use.
+    pub fn predict_throughput(&self, slot_count: u32, stages: &[Stage]) -> f64 {
+        f64::from(slot_count) * self.build_cost_model(slot_count).predict_tokens_per_second(self.pool, &self.links, stages)
+    }
+
+    pub fn sum_throughput(&self, layouts: &[ChainLayout]) -> f64 {
+        layouts.iter().map(|layout| self.predict_throughput(layout.slot_count, &layout.stages)).sum()
+    }
+
+    /// The value of `layouts` for `session_count` sessions: their throughput, less for missing slots.
+    pub fn score_layouts(&self, layouts: &[ChainLayout], session_count: u32) -> f64 {
+        let slot_fraction = f64::from(count_slots(layouts)) / f64::from(session_count);
+        let factor = if slot_fraction < 1.0 { MISSING_SLOT_FACTOR * slot_fraction.sqrt() } else { 1.0 };
+        self.sum_throughput(layouts) * factor
+    }
+
+    /// The shards that each node of `layouts` must fetch.
+    pub fn list_missing_shards(&self, layouts: &[ChainLayout]) -> Vec<(NodeId, ShardKey)> {
+        let stages = layouts.iter().flat_map(|layout| &layout.stages);
+        let shards = stages.flat_map(|stage| stage.list_shards(self.layer_count as u32).map(|key| (stage.node, key)));
+        shards.filter(|(node, key)| !self.pool.nodes[node].shards.contains(key)).collect()
+    }
+
+    pub fn sum_missing_bytes(&self, layouts: &[ChainLayout]) -> u64 {
+        let missing = self.list_missing_shards(layouts);
+        missing.iter().map(|&(_, key)| get_shard_disk_bytes(&self.workload.profile, key)).sum()
+    }
+
+    /// The time of the busiest link, when each missing shard leaves its best connected holder once.
+    pub fn estimate_transfer_seconds(&self, layouts: &[ChainLayout]) -> f64 {
+        let get_bits = |key| 8.0 * get_shard_disk_bytes(&self.workload.profile, key) as f64;
+        let missing = self.list_missing_shards(layouts);
+        let (mut download_seconds, mut upload_seconds) = (BTreeMap::new(), BTreeMap::new());
+        for &(id, key) in &missing {
+            let rate = self.pool.nodes[&id].get_downlink().bits_per_second;
+            *download_seconds.entry(id).or_insert(0.0) += get_bits(key) / rate.max(1) as f64;
+        }
+        for key in missing.iter().map(|&(_, key)| key).collect::<ShardSet>() {
+            let holders = self.pool.nodes.iter().filter(|(_, node)| node.is_present && node.shards.contains(&key));
+            if let Some((rate, id)) = holders.map(|(&id, node)| (node.get_uplink().bits_per_second, id)).max() {
+                *upload_seconds.entry(id).or_insert(0.0) += get_bits(key) / rate.max(1) as f64;
+            }
+        }
+        download_seconds.into_values().chain(upload_seconds.into_values()).fold(0.0, f64::max)
+    }
+}
+
+impl PoolNode {
+    /// Whether a new chain may name this node. One on battery only keeps the layers that it has.
+    pub(crate) fn can_hold_layers(&self) -> bool {
+        self.is_present
+            && self.speed.is_some()
+            && matches!(self.availability, Availability::Available | Availability::OnBattery)
+    }
+}
+
+impl From<&Chain> for ChainLayout {
+    fn from(chain: &Chain) -> Self {
+        Self { slot_count: chain.slot_count, stages: chain.stages.clone() }
+    }
+}
+
+pub(crate) fn count_slots(layouts: &[ChainLayout]) -> u32 {
+    layouts.iter().map(|layout| layout.slot_count).sum()
+}
+
+pub(crate) fn list_nodes(layouts: &[ChainLayout]) -> impl Iterator<Item = NodeId> {
+    layouts.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node)
+}
+
+/// The hops between different nodes, including the one from the last stage to the first.
+pub fn list_hops(stages: &[Stage]) -> impl Iterator<Item = Hop> {
+    let hops = stages.iter().zip(stages.iter().cycle().skip(1)).map(|(from, to)| (from.node, to.node));
+    hops.filter(|(from, to)| from != to)
+}
+
+/// Slot counts to try when `max_slot_count` may not fit, in descending order: every small one, and 15% steps above.
+pub(crate) fn list_slot_counts(max_slot_count: u32) -> impl Iterator<Item = u32> {
+    std::iter::successors(Some(max_slot_count), |&count| Some(count.saturating_sub((count / 7).max(1))))
+        .take_while(|&count| count > 0)
+}

@@ -1,0 +1,244 @@
+//! The cost model: a closed loop of sessions over servers that batch what is waiting.
+//!
+//! Every session needs one *cycle* per output token: a decode row passes all stages and hops, and so does that
+//! token's share of the prompts. At a given arrival rate a server's residence time depends on its own load only,
+//! which lets the search minimize the cycle by dynamic programming. `journal/cost-model.md` has the validation.
+
+use crate::{Pool, Workload, links::Links};
+use layerpool_types::{ComputeSpeed, LinkEstimate, ModelProfile, NodeId, ShardProfile, Stage};
+use std::{iter::Sum, ops::Add};
+
+/// Typical rows of a prefill chunk. Most prompts are follow-up turns, which are shorter than a full batch.
+const PREFILL_CHUNK_ROWS: u32 = 128;
+/// The mean part of a running batch that an arriving row waits for.
+const BATCH_WAIT_FRACTION: f64 = 0.25;
+/// Encryption, system calls and thread wake-ups on both ends of a hop.
+const HOP_OVERHEAD_SECONDS: f64 = 100e-6;
+const PACKET_BYTES: f64 = 1400.0;
+/// The mean stall, beyond one round trip, for a lost packet of a short message.
+const LOSS_RECOVERY_SECONDS: f64 = 0.1;
+/// The size of the frame that returns a token to the first stage.
+const TOKEN_FRAME_BYTES: f64 = 100.0;
+/// Keeps an overloaded server's residence time finite, so that the search can still compare such chains.
+const MIN_IDLE_FRACTION: f64 = 1e-6;
+
+/// What the sessions do.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Traffic {
+    /// Prompt tokens that miss the prefix cache, per output token.
+    pub prompt_ratio: f64,
+    /// The mean position of a token in its session.
+    pub mean_context_tokens: f64,
+}
+
+impl Traffic {
+    /// The multi-turn chat for which plans are optimized.
+    pub fn assume_chat(context_tokens: u32) -> Self {
+        Self { prompt_ratio: 2.5, mean_context_tokens: f64::from(context_tokens) / 4.0 }
+    }
+}
+
+/// Output tokens per second that each of `session_count` sessions sees on one chain, counting queueing and prefill.
+/// Zero if a node of `stages` has no measured speed or a hop is unreachable.
+pub fn predict_tokens_per_second(workload: &Workload, pool: &Pool, stages: &[Stage], session_count: u32) -> f64 {
+    predict_for_traffic(&workload.profile, pool, stages, session_count, Traffic::assume_chat(workload.context_tokens))
+}
+
+/// [`predict_tokens_per_second`] for other traffic than chat.
+pub fn predict_for_traffic(
+    profile: &ModelProfile,
+    pool: &Pool,
+    stages: &[Stage],
+    session_count: u32,
+    traffic: Traffic,
+) -> f64 {
+    CostModel::new(profile, traffic, session_count).predict_tokens_per_second(pool, &Links::new(pool, 0), stages)
+}
+
+/// The time that one cycle takes from a server: a node's compute threads, or a link.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Load {
+    /// Paid once for all rows of a batch.
+    pub batch_seconds: f64,
+    /// Paid for each output token.
+    pub token_seconds: f64,
+}
+
+impl Load {
+    /// The time that a cycle spends at the server while other sessions arrive `arrival_rate` times a second.
+    #[inline]
+    pub fn get_residence_seconds(self, arrival_rate: f64) -> f64 {
+        let busy_fraction = (arrival_rate * (self.batch_seconds + self.token_seconds)).min(1.0);
+        let idle_fraction = (1.0 - arrival_rate * self.token_seconds).max(MIN_IDLE_FRACTION);
+        (self.batch_seconds * (1.0 + BATCH_WAIT_FRACTION * busy_fraction) + self.token_seconds) / idle_fraction
+    }
+}
+
+impl Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            batch_seconds: self.batch_seconds + other.batch_seconds,
+            token_seconds: self.token_seconds + other.token_seconds,
+        }
+    }
+}
+
+impl Sum for Load {
+    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
+        loads.fold(Self::default(), Add::add)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct HopCost {
+    /// Does not depend on the arrival rate.
+    pub delay_seconds: f64,
+    pub load: Load,
+}
+
+impl HopCost {
+    pub fn get_seconds(self, arrival_rate: f64) -> f64 {
+        self.delay_seconds + self.load.get_residence_seconds(arrival_rate)
+    }
+}
+
+/// The servers and delays of one chain.
+#[derive(Debug, Default)]
+pub(crate) struct Cycle {
+    node_loads: Vec<(NodeId, Load)>,
+    hops: Vec<HopCost>,
+}
+
+impl Cycle {
+    /// Stages on one node share its compute threads.
+    pub fn add_stage(&mut self, node: NodeId, load: Load) {
+        match self.node_loads.iter_mut().find(|(other, _)| *other == node) {
+            Some((_, total)) => *total = *total + load,
+            None => self.node_loads.push((node, load)),
+        }
+    }
+
+    pub fn add_hop(&mut self, hop: HopCost) {
+        self.hops.push(hop);
+    }
+
+    /// Solves `seconds = sum of residence times at the arrival rate (session_count - 1) / seconds` by bisection.
+    pub fn solve_seconds(&self, session_count: u32) -> f64 {
+        let sum_seconds = |arrival_rate: f64| {
+            self.node_loads.iter().map(|(_, load)| load.get_residence_seconds(arrival_rate)).sum::<f64>()
+                + self.hops.iter().map(|hop| hop.get_seconds(arrival_rate)).sum::<f64>()
+        };
+        let mut low = sum_seconds(0.0);
+        let mut high = low * (f64::from(session_count) + BATCH_WAIT_FRACTION);
+        while session_count > 1 && high > low * (1.0 + 1e-6) {
+            let middle = (low * high).sqrt();
+            *(if sum_seconds(f64::from(session_count - 1) / middle) > middle { &mut low } else { &mut high }) = middle;
+        }
+        low
+    }
+}
+
+/// A batch size, and the fraction of a layer's experts that so many rows select.
+#[derive(Clone, Copy)]
+struct Batch {
+    row_count: f64,
+    expert_fraction: f64,
+}
+
+pub(crate) struct CostModel<'a> {
+    profile: &'a ModelProfile,
+    traffic: Traffic,
+    pub session_count: u32,
+    single: Batch,
+    /// Decode time is linearized between `single` and this batch.
+    decode: Batch,
+    prefill: Batch,
+}
+
+impl<'a> CostModel<'a> {
+    pub fn new(profile: &'a ModelProfile, traffic: Traffic, session_count: u32) -> Self {
+        let selected_fraction = f64::from(profile.active_expert_count) / f64::from(profile.expert_count.max(1));
+        let build_batch = |row_count: u32| Batch {
+            row_count: f64::from(row_count),
+            expert_fraction: 1.0 - (1.0 - selected_fraction).powi(row_count as i32),
+        };
+        let max_rows = profile.max_batch_rows.max(2);
+        Self {
+            profile,
+            traffic,
+            session_count,
+            single: build_batch(1),
+            decode: build_batch((session_count / 2).clamp(2, max_rows)),
+            prefill: build_batch(PREFILL_CHUNK_ROWS.min(max_rows)),
+        }
+    }
+
+    /// The load of one layer. That of the last layer includes the output head, which prompts do not pass.
+    pub fn compute_layer_load(&self, speed: &ComputeSpeed, layer: usize) -> Load {
+        let load = self.compute_shard_load(speed, &self.profile.layers[layer], self.traffic.prompt_ratio);
+        match layer + 1 == self.profile.layers.len() {
+            true => load + self.compute_shard_load(speed, &self.profile.head, 0.0),
+            false => load,
+        }
+    }
+
+    /// The cost of sending activations over `link`, or only the sampled token if `is_return`.
+    pub fn compute_hop_cost(&self, link: LinkEstimate, is_return: bool) -> HopCost {
+        let (frame_bytes, frames_per_token) = match is_return {
+            true => (TOKEN_FRAME_BYTES, 1.0),
+            false => (self.profile.activation_bytes_per_token as f64, 1.0 + self.traffic.prompt_ratio),
+        };
+        let round_trip_seconds = f64::from(link.round_trip_microseconds) * 1e-6;
+        let lost_packets = (frame_bytes / PACKET_BYTES).ceil() * f64::from(link.loss_per_million) * 1e-6;
+        let recovery_seconds = lost_packets.min(1.0) * (round_trip_seconds + LOSS_RECOVERY_SECONDS);
+        let token_seconds = frames_per_token * frame_bytes * 8.0 / link.bits_per_second.max(1) as f64;
+        HopCost {
+            delay_seconds: HOP_OVERHEAD_SECONDS + round_trip_seconds / 2.0 + recovery_seconds,
+            load: Load { batch_seconds: 0.0, token_seconds },
+        }
+    }
+
+    pub fn predict_tokens_per_second(&self, pool: &Pool, links: &Links, stages: &[Stage]) -> f64 {
+        self.build_cycle(pool, links, stages).map_or(0.0, |cycle| 1.0 / cycle.solve_seconds(self.session_count))
+    }
+
+    fn build_cycle(&self, pool: &Pool, links: &Links, stages: &[Stage]) -> Option<Cycle> {
+        let mut cycle = Cycle::default();
+        for (index, stage) in stages.iter().enumerate() {
+            let speed = pool.nodes.get(&stage.node)?.speed?;
+            let loads = stage.get_layers().map(|layer| self.compute_layer_load(&speed, layer as usize));
+            cycle.add_stage(stage.node, loads.sum());
+            let next_node = stages[(index + 1) % stages.len()].node;
+            if next_node != stage.node {
+                let link = links.estimate_hop((stage.node, next_node))?;
+                cycle.add_hop(self.compute_hop_cost(link, index + 1 == stages.len()));
+            }
+        }
+        (!stages.is_empty()).then_some(cycle)
+    }
+
+    fn compute_shard_load(&self, speed: &ComputeSpeed, shard: &ShardProfile, prompt_ratio: f64) -> Load {
+        let read_rate = speed.read_bytes_per_second.max(1) as f64;
+        let compute_batch_seconds = |batch: Batch| {
+            let read = (shard.shared_read_bytes as f64 + shard.expert_bytes as f64 * batch.expert_fraction) / read_rate;
+            let arithmetic =
+                batch.row_count * shard.matrix_operations as f64 / speed.matrix_operations_per_second.max(1) as f64;
+            // Reads and arithmetic overlap, but not perfectly where they take equally long.
+            speed.layer_overhead_nanoseconds as f64 * 1e-9 + (read * read + arithmetic * arithmetic).sqrt()
+        };
+        let context_tokens = self.traffic.mean_context_tokens;
+        let attention_seconds =
+            context_tokens * shard.attention_operations as f64 / speed.attention_operations_per_second.max(1) as f64;
+        let cache_read_seconds = context_tokens * shard.kv_bytes_per_token as f64 / read_rate;
+
+        let single_seconds = compute_batch_seconds(self.single);
+        let row_seconds = (compute_batch_seconds(self.decode) - single_seconds) / (self.decode.row_count - 1.0);
+        let prompt_row_seconds = compute_batch_seconds(self.prefill) / self.prefill.row_count + attention_seconds;
+        Load {
+            batch_seconds: (single_seconds - row_seconds).max(0.0),
+            token_seconds: row_seconds + attention_seconds.max(cache_read_seconds) + prompt_ratio * prompt_row_seconds,
+        }
+    }
+}

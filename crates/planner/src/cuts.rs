@@ -1,0 +1,210 @@
+//! The best subset and cuts for a given order of hosts, by dynamic programming.
+
+use crate::{
+    ChainLayout,
+    capacity::{Capacity, accumulate},
+    context::Host,
+    cost::{Cycle, HopCost, Load},
+};
+use std::ops::Range;
+
+/// The surcharges below are fractions of the cycle. This one breaks ties in favor of fewer stages.
+const STAGE_SURCHARGE: f64 = 0.0005;
+const NODE_PENALTY_SURCHARGE: f64 = 0.1;
+const HOP_PENALTY_SURCHARGE: f64 = 0.5;
+/// Finite, so that the search can still prefer an order with fewer unusable hops.
+const UNUSABLE_HOP_SURCHARGE: f64 = 1e4;
+
+/// Layers on the host with this index.
+pub(crate) type Span = (usize, Range<usize>);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Solution {
+    pub spans: Vec<Span>,
+    pub cycle_seconds: f64,
+    /// The cycle with its surcharges, which the search minimizes.
+    pub objective: f64,
+}
+
+/// The running sums over the layers for one host.
+struct HostTable {
+    load_sums: Vec<Load>,
+    movement_sums: Vec<f64>,
+    stage_surcharge: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct HopEntry {
+    forward: HopCost,
+    token_return: HopCost,
+    surcharge: f64,
+}
+
+/// The placement of one chain on some of `hosts`.
+pub(crate) struct Problem<'a, 'b> {
+    pub capacity: &'b Capacity<'a, 'b>,
+    pub hosts: &'b [Host<'a>],
+    /// For each host, `Capacity::list_range_ends`.
+    pub range_ends: Vec<Vec<usize>>,
+    tables: Vec<HostTable>,
+    /// Indexed by `from * hosts.len() + to`.
+    hops: Vec<HopEntry>,
+}
+
+impl<'a, 'b> Problem<'a, 'b> {
+    /// `movement_surcharge` is the surcharge for transferring the whole model.
+    pub fn new(capacity: &'b Capacity<'a, 'b>, hosts: &'b [Host<'a>], movement_surcharge: f64) -> Self {
+        let (context, cost_model) = (capacity.context, &capacity.cost_model);
+        let build_table = |host: &Host| {
+            let get_movement = |layer| {
+                let missing_bytes = context.sum_layer_disk_bytes(layer, |key| host.node.shards.contains(&key));
+                movement_surcharge * missing_bytes as f64 / capacity.model_disk_bytes.max(1) as f64
+            };
+            HostTable {
+                load_sums: accumulate((0..context.layer_count).map(|layer| cost_model.compute_layer_load(&host.speed, layer))),
+                movement_sums: accumulate((0..context.layer_count).map(get_movement)),
+                stage_surcharge: STAGE_SURCHARGE + NODE_PENALTY_SURCHARGE * host.penalty,
+            }
+        };
+        let build_hop = |from: &Host, to: &Host| match context.get_usable_hop((from.id, to.id)) {
+            _ if from.id == to.id => HopEntry::default(),
+            Some((link, penalty)) => HopEntry {
+                forward: cost_model.compute_hop_cost(link, false),
+                token_return: cost_model.compute_hop_cost(link, true),
+                surcharge: HOP_PENALTY_SURCHARGE * penalty,
+            },
+            None => HopEntry { surcharge: UNUSABLE_HOP_SURCHARGE, ..HopEntry::default() },
+        };
+        Self {
+            capacity,
+            hosts,
+            range_ends: hosts.iter().map(|host| capacity.list_range_ends(host)).collect(),
+            tables: hosts.iter().map(build_table).collect(),
+            hops: hosts.iter().flat_map(|from| hosts.iter().map(|to| build_hop(from, to))).collect(),
+        }
+    }
+
+    /// An upper bound on the steps of one `solve_order`.
+    pub fn estimate_step_count(&self) -> usize {
+        let range_count: usize = self.range_ends.iter().flat_map(|ends| ends.iter().zip(0..)).map(|(e, s)| e - s).sum();
+        range_count + self.hosts.len().pow(2) * self.capacity.context.layer_count / 2
+    }
+
+    /// The chain over a subsequence of `order` that is best at the arrival rate of `reference`. A chain has a shorter
+    /// cycle than `reference` exactly if it has one at that rate, so repeating the call converges on the optimum.
+    pub fn solve_order(&self, order: &[usize], reference: Option<&Solution>) -> Option<Solution> {
+        let layer_count = self.capacity.context.layer_count;
+        let other_session_count = f64::from(self.capacity.get_slot_count() - 1);
+        let (arrival_rate, cycle_seconds) = match reference {
+            Some(reference) => (other_session_count / reference.cycle_seconds, reference.cycle_seconds),
+            None => (0.0, self.get_load(&(*order.first()?, 0..layer_count)).get_residence_seconds(0.0)),
+        };
+        let first_completable = self.list_first_completable_layers(order)?;
+
+        // `costs[position][end]` is the least cost of the layers before `end` with the last stage on `order[position]`.
+        // `starts` has that stage's first layer, and `previous[position][start]` the position before it.
+        let width = layer_count + 1;
+        let mut costs = vec![f64::INFINITY; order.len() * width];
+        let mut starts = vec![0; order.len() * width];
+        let mut previous = vec![0; order.len() * width];
+        let mut entry_costs = vec![f64::INFINITY; width];
+        for (position, &host) in order.iter().enumerate() {
+            let (table, row) = (&self.tables[host], position * width);
+            let first_start = first_completable[position].max(1);
+            entry_costs.fill(f64::INFINITY);
+            entry_costs[0] = self.estimate_return_seconds(host, order);
+            for (earlier, &earlier_host) in order[..position].iter().enumerate() {
+                let hop = self.get_hop(earlier_host, host);
+                let hop_cost = hop.forward.get_seconds(arrival_rate) + hop.surcharge * cycle_seconds;
+                for start in first_start..layer_count {
+                    let cost = costs[earlier * width + start] + hop_cost;
+                    if cost < entry_costs[start] {
+                        (entry_costs[start], previous[row + start]) = (cost, earlier);
+                    }
+                }
+            }
+            for start in (0..layer_count).filter(|&start| entry_costs[start].is_finite()) {
+                let base = entry_costs[start] + (table.stage_surcharge - table.movement_sums[start]) * cycle_seconds;
+                for end in (start + 1).max(first_completable[position + 1])..=self.range_ends[host][start] {
+                    let residence_seconds = self.get_load(&(host, start..end)).get_residence_seconds(arrival_rate);
+                    let cost = base + residence_seconds + table.movement_sums[end] * cycle_seconds;
+                    if cost < costs[row + end] {
+                        (costs[row + end], starts[row + end]) = (cost, start);
+                    }
+                }
+            }
+        }
+
+        let trace_spans = |mut position: usize| {
+            let (mut spans, mut end) = (Vec::new(), layer_count);
+            while end > 0 {
+                let start = starts[position * width + end];
+                spans.push((order[position], start..end));
+                (position, end) = (previous[position * width + start], start);
+            }
+            spans.reverse();
+            spans
+        };
+        let close_cycle = |position: usize| {
+            let spans = trace_spans(position);
+            let hop = self.get_hop(order[position], spans[0].0);
+            let return_cost = hop.token_return.get_seconds(arrival_rate) + hop.surcharge * cycle_seconds;
+            (costs[position * width + layer_count] - self.estimate_return_seconds(spans[0].0, order) + return_cost, spans)
+        };
+        let complete = (0..order.len()).filter(|position| costs[position * width + layer_count].is_finite());
+        let (_, spans) = complete.map(close_cycle).min_by(|a, b| a.0.total_cmp(&b.0))?;
+        Some(self.evaluate_spans(spans))
+    }
+
+    /// `None` if the solution needs an unusable hop.
+    pub fn build_layout(&self, solution: &Solution) -> Option<ChainLayout> {
+        let ranges = solution.spans.iter();
+        let ranges = ranges.map(|(host, layers)| (self.hosts[*host].id, layers.start as u32..layers.end as u32));
+        let layout = self.capacity.context.build_layout(self.capacity.get_slot_count(), ranges);
+        let is_usable = crate::list_hops(&layout.stages).all(|hop| self.capacity.context.get_usable_hop(hop).is_some());
+        is_usable.then_some(layout)
+    }
+
+    /// For each position, the first layer from which the hosts from there on can finish the model. `None` if the
+    /// whole order cannot. This confines the program to few states when memory is tight.
+    fn list_first_completable_layers(&self, order: &[usize]) -> Option<Vec<usize>> {
+        let mut layers = vec![self.capacity.context.layer_count; order.len() + 1];
+        for (position, &host) in order.iter().enumerate().rev() {
+            layers[position] = self.range_ends[host].partition_point(|&end| end < layers[position + 1]);
+        }
+        (layers[0] == 0).then_some(layers)
+    }
+
+    /// Stands in for the return hop to `first_host` until the last host is known.
+    fn estimate_return_seconds(&self, first_host: usize, order: &[usize]) -> f64 {
+        let others = order.iter().filter(|&&host| self.hosts[host].id != self.hosts[first_host].id);
+        others.map(|&host| self.get_hop(host, first_host).token_return.delay_seconds).reduce(f64::min).unwrap_or(0.0)
+    }
+
+    fn evaluate_spans(&self, spans: Vec<Span>) -> Solution {
+        let mut cycle = Cycle::default();
+        let mut surcharge = 0.0;
+        for (index, span @ (host, layers)) in spans.iter().enumerate() {
+            let (table, hop) = (&self.tables[*host], self.get_hop(*host, spans[(index + 1) % spans.len()].0));
+            cycle.add_stage(self.hosts[*host].id, self.get_load(span));
+            cycle.add_hop(if index + 1 == spans.len() { hop.token_return } else { hop.forward });
+            let movement = table.movement_sums[layers.end] - table.movement_sums[layers.start];
+            surcharge += table.stage_surcharge + movement + hop.surcharge;
+        }
+        let cycle_seconds = cycle.solve_seconds(self.capacity.get_slot_count());
+        Solution { spans, cycle_seconds, objective: cycle_seconds * (1.0 + surcharge) }
+    }
+
+    #[inline]
+    fn get_load(&self, (host, layers): &Span) -> Load {
+        let (first, last) = (self.tables[*host].load_sums[layers.start], self.tables[*host].load_sums[layers.end]);
+        Load {
+            batch_seconds: last.batch_seconds - first.batch_seconds,
+            token_seconds: last.token_seconds - first.token_seconds,
+        }
+    }
+
+    fn get_hop(&self, from: usize, to: usize) -> &HopEntry {
+        &self.hops[from * self.hosts.len() + to]
+    }
+}

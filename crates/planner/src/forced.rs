@@ -1,0 +1,48 @@
+//! A placement that the user dictates.
+
+use crate::{ChainLayout, ForcedStage, PlacementError, context::Context, get_shard_disk_bytes, get_usable_bytes};
+use layerpool_types::{NodeId, format_size};
+
+/// Resolves the node names of `forced` and checks the chain against the budgets.
+pub(crate) fn build_forced_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayout, PlacementError> {
+    resolve_layout(context, forced).and_then(|layout| check_budgets(context, layout)).map_err(PlacementError::Forced)
+}
+
+fn resolve_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayout, String> {
+    let total_count: u64 = forced.iter().map(|stage| u64::from(stage.layer_count)).sum();
+    if total_count != context.layer_count as u64 {
+        return Err(format!("its layer counts add up to {total_count}, and the model has {} layers", context.layer_count));
+    }
+    let (mut ranges, mut layer) = (Vec::new(), 0);
+    for ForcedStage { node: name, layer_count } in forced {
+        let named = context.pool.nodes.iter().filter(|(_, node)| node.name == *name && node.can_hold_layers());
+        match named.map(|(&id, _)| id).collect::<Vec<NodeId>>()[..] {
+            _ if *layer_count == 0 => return Err(format!("the stage on {name:?} has no layer")),
+            [] => return Err(format!("no node named {name:?} is available")),
+            [id] => ranges.push((id, layer..layer + layer_count)),
+            _ => return Err(format!("several nodes are named {name:?}")),
+        }
+        layer += layer_count;
+    }
+    Ok(context.build_layout(context.workload.session_count, ranges.into_iter()))
+}
+
+fn check_budgets(context: &Context, layout: ChainLayout) -> Result<ChainLayout, String> {
+    for id in layout.stages.iter().map(|stage| stage.node) {
+        let node = &context.pool.nodes[&id];
+        let stages = || layout.stages.iter().filter(|stage| stage.node == id);
+        let shards = stages().flat_map(|stage| stage.list_shards(context.layer_count as u32));
+        let new_shards = shards.filter(|&key| !context.is_assigned(id, key));
+        let disk_bytes = new_shards.map(|key| get_shard_disk_bytes(&context.workload.profile, key)).sum();
+        let memory_bytes = stages().map(|stage| stage.memory.get_total_bytes()).sum();
+        let limits = [
+            ("memory", memory_bytes, get_usable_bytes(node.budget_bytes)),
+            ("disk", disk_bytes, context.get_free_disk_bytes(id)),
+        ];
+        if let Some((resource, needed, usable)) = limits.into_iter().find(|(_, needed, usable)| needed > usable) {
+            let (needed, usable) = (format_size(needed), format_size(usable));
+            return Err(format!("{:?} would need {needed} of {resource}, and its budget leaves {usable}", node.name));
+        }
+    }
+    Ok(layout)
+}

@@ -1,0 +1,201 @@
+//! Voluntary replans. A faster plan goes on trial, and is proposed only if its worst prediction during the trial
+//! beats the best prediction of the current plan by a margin. `journal/replan-policy.md` compares other rules.
+
+use crate::{
+    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState,
+    context::{Context, count_slots, list_nodes},
+    list_hops,
+    penalty::IMPROVEMENT_PENALTY_LIMIT,
+    policy::Proposal,
+    repair::build_shifting_hosts,
+    replicas::search_plan,
+};
+use layerpool_types::{ChainId, ChainPhase, NodeId};
+use std::collections::BTreeSet;
+
+/// Longer than two of the one-minute swings of shaky Wi-Fi, and short enough to react within five minutes.
+const TRIAL_MS: u64 = 150_000;
+const SEARCH_INTERVAL_MS: u64 = 30_000;
+const SAMPLE_INTERVAL_MS: u64 = 2_000;
+/// The age at which a hop on trial, and a hop of the current plan, is measured again.
+const TRIAL_HOP_AGE_MS: u64 = 10_000;
+const CURRENT_HOP_AGE_MS: u64 = 45_000;
+/// After this time a hop that measured slow gets another chance.
+const HOP_LIFETIME_MS: u64 = 600_000;
+const MIN_GAIN: f64 = 1.2;
+/// A node that the current plan's search could not consider is no measurement noise, so a smaller gain suffices.
+const MIN_NEW_NODE_GAIN: f64 = 1.08;
+/// A chain that is still loading serves nobody, and is replaced without a trial if a new node gains this much.
+const MIN_PENDING_GAIN: f64 = 2.0;
+/// The gain must repay the transfer within a working day.
+const PAYBACK_SECONDS: f64 = 8.0 * 3600.0;
+/// With several chains, one search in this many covers the whole plan and the others cover one chain each.
+const WHOLE_PLAN_SEARCH_RATIO: usize = 8;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ImprovementSearch {
+    chain_ids: Vec<ChainId>,
+    /// The measured nodes that could take layers when `chain_ids` last changed.
+    known_nodes: BTreeSet<NodeId>,
+    next_sample_ms: u64,
+    next_search_ms: u64,
+    search_count: usize,
+    trial: Option<Trial>,
+}
+
+#[derive(Clone, Debug)]
+struct Trial {
+    replaced: Vec<usize>,
+    added: Vec<ChainLayout>,
+    started_ms: u64,
+    /// The nodes that the search for `added` considered.
+    considered_nodes: BTreeSet<NodeId>,
+    min_gain: f64,
+    best_current_throughput: f64,
+    worst_added_throughput: f64,
+    is_passed: bool,
+}
+
+impl ImprovementSearch {
+    pub fn cancel_trial(&mut self) {
+        self.trial = None;
+    }
+
+    /// Requires intact chains that have all slots.
+    pub fn decide(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
+        let build_context = || Context::new(state, now_ms, inputs).with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT);
+        let chain_ids: Vec<ChainId> = inputs.chains.iter().map(|current| current.chain.compute_id()).collect();
+        if chain_ids != self.chain_ids {
+            let known_nodes = list_measured_nodes(&build_context());
+            let next_search_ms = now_ms + SAMPLE_INTERVAL_MS;
+            *self = Self { chain_ids, known_nodes, next_search_ms, search_count: self.search_count, ..Self::default() };
+        }
+        if now_ms < self.next_sample_ms && !self.trial.as_ref().is_some_and(|trial| trial.is_passed) {
+            return Decision::default();
+        }
+        self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
+        let context = build_context();
+        if self.trial.take_if(|trial| !trial.record_sample(&context, now_ms, inputs)).is_some() {
+            self.next_search_ms = self.next_search_ms.min(now_ms + TRIAL_HOP_AGE_MS);
+        }
+        let mut stale_hops = Vec::new();
+        if now_ms >= self.next_search_ms {
+            self.next_search_ms = now_ms + SEARCH_INTERVAL_MS;
+            self.search(&build_context().with_measurements_since(now_ms.saturating_sub(HOP_LIFETIME_MS)), now_ms, inputs);
+        }
+        // One chain at a time is kept fresh, so the probe traffic does not grow with the cluster.
+        let watched = list_layouts(inputs, &[self.search_count % inputs.chains.len()]);
+        stale_hops.extend(list_stale_hops(&context, &watched, now_ms, CURRENT_HOP_AGE_MS));
+        let mut changes = Vec::new();
+        if let Some(trial) = &self.trial {
+            if trial.replaced.len() == 1 {
+                let compared = [list_layouts(inputs, &trial.replaced), trial.added.clone()].concat();
+                stale_hops.extend(list_stale_hops(&context, &compared, now_ms, TRIAL_HOP_AGE_MS));
+            }
+            changes.extend(trial.is_passed.then(|| trial.build_proposal(inputs).into_change(&context)));
+        }
+        stale_hops.sort();
+        stale_hops.dedup();
+        Decision { changes, stale_hops, error: None }
+    }
+
+    fn search(&mut self, context: &Context, now_ms: u64, inputs: Inputs) {
+        let considered_nodes = list_measured_nodes(context);
+        let replaced = match &self.trial {
+            // Only a node that arrived during the trial can displace it. Machines that are switched on one after
+            // another thus cause one replan after the last, not one each.
+            Some(trial) if considered_nodes.is_subset(&trial.considered_nodes) => return,
+            Some(trial) => trial.replaced.clone(),
+            None if self.search_count.is_multiple_of(WHOLE_PLAN_SEARCH_RATIO) => (0..inputs.chains.len()).collect(),
+            None => vec![self.search_count % inputs.chains.len()],
+        };
+        self.search_count += 1;
+        let current = list_layouts(inputs, &replaced);
+        let all_layouts = list_layouts(inputs, &Vec::from_iter(0..inputs.chains.len()));
+        let used: BTreeSet<NodeId> = list_nodes(&all_layouts).collect();
+        let stages: Vec<_> = current.iter().flat_map(|layout| &layout.stages).collect();
+        let mut hosts = build_shifting_hosts(context, &stages, &context.list_hosts(|id| !used.contains(&id)));
+        if current.len() > 1 {
+            hosts.iter_mut().for_each(|host| host.current_layers = None);
+        }
+        let Some(added) = search_plan(context, &hosts, count_slots(&current)) else { return };
+        // Splitting one replica into several would use up the spares that the whole plan reserves.
+        if added.len() > 1 && replaced.len() < inputs.chains.len() {
+            return;
+        }
+        let (current_throughput, added_throughput) = (context.sum_throughput(&current), context.sum_throughput(&added));
+        if let Some(trial) = &mut self.trial
+            && added_throughput < context.sum_throughput(&trial.added) * MIN_NEW_NODE_GAIN.sqrt()
+        {
+            trial.considered_nodes = considered_nodes;
+            return;
+        }
+        let has_new_node = list_nodes(&added).any(|id| !self.known_nodes.contains(&id) && !used.contains(&id));
+        let is_pending = inputs.chains.iter().all(|current| current.phase == ChainPhase::Pending);
+        let payback_gain = 1.0 + context.estimate_transfer_seconds(&added) / PAYBACK_SECONDS;
+        let min_gain = payback_gain.max(if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN });
+        if added_throughput >= current_throughput * min_gain {
+            self.trial = Some(Trial {
+                replaced,
+                added,
+                started_ms: now_ms,
+                considered_nodes,
+                min_gain,
+                best_current_throughput: current_throughput,
+                worst_added_throughput: added_throughput,
+                is_passed: is_pending && has_new_node && added_throughput >= current_throughput * MIN_PENDING_GAIN,
+            });
+        }
+    }
+}
+
+impl Trial {
+    /// Returns false if the trial has failed.
+    fn record_sample(&mut self, context: &Context, now_ms: u64, inputs: Inputs) -> bool {
+        let can_hold = |stage: &layerpool_types::Stage| {
+            context.build_host(stage.node).is_some_and(|host| host.memory_bytes >= stage.memory.get_total_bytes())
+        };
+        let current_throughput = context.sum_throughput(&list_layouts(inputs, &self.replaced));
+        self.best_current_throughput = self.best_current_throughput.max(current_throughput);
+        self.worst_added_throughput = self.worst_added_throughput.min(context.sum_throughput(&self.added));
+        self.is_passed |= now_ms.saturating_sub(self.started_ms) >= TRIAL_MS;
+        self.added.iter().flat_map(|layout| &layout.stages).all(can_hold)
+            && self.worst_added_throughput > self.best_current_throughput * self.min_gain
+    }
+
+    fn build_proposal(&self, inputs: Inputs) -> Proposal {
+        let current = list_layouts(inputs, &self.replaced);
+        let name_difference = |first: &[ChainLayout], second: &[ChainLayout]| {
+            let difference = &list_nodes(first).collect::<BTreeSet<_>>() - &list_nodes(second).collect();
+            match difference.len() {
+                0 => "no node".to_owned(),
+                1..=4 => Vec::from_iter(difference.iter().map(|id| inputs.pool.nodes[id].name.as_str())).join(", "),
+                node_count => format!("{node_count} nodes"),
+            }
+        };
+        let slot_count = f64::from(count_slots(&current));
+        let reason = format!(
+            "a faster placement adds {} and drops {}: predicted {:.1} instead of {:.1} tokens/s per session",
+            name_difference(&self.added, &current),
+            name_difference(&current, &self.added),
+            self.worst_added_throughput / slot_count,
+            self.best_current_throughput / slot_count,
+        );
+        Proposal { kind: ChangeKind::Improvement, replaced: self.replaced.clone(), added: self.added.clone(), reason }
+    }
+}
+
+fn list_layouts(inputs: Inputs, indexes: &[usize]) -> Vec<ChainLayout> {
+    indexes.iter().map(|&index| (&inputs.chains[index].chain).into()).collect()
+}
+
+fn list_measured_nodes(context: &Context) -> BTreeSet<NodeId> {
+    context.list_hosts(|id| context.pool.nodes[&id].uplink.is_some()).iter().map(|host| host.id).collect()
+}
+
+fn list_stale_hops(context: &Context, layouts: &[ChainLayout], now_ms: u64, max_age_ms: u64) -> Vec<Hop> {
+    let is_stale = |hop: &Hop| {
+        context.pool.hops.get(hop).is_none_or(|measured| now_ms.saturating_sub(measured.measured_at_ms) >= max_age_ms)
+    };
+    layouts.iter().flat_map(|layout| list_hops(&layout.stages)).filter(is_stale).collect()
+}

@@ -1,0 +1,304 @@
+//! When to change the plan: formation, repair and restoration of slots. `improvement` has the voluntary replans.
+
+use crate::{
+    ChainLayout, Change, ChangeKind, CurrentChain, Decision, Inputs, PlacementError, PolicyState,
+    context::{Context, count_slots, list_nodes, list_slot_counts},
+    forced::build_forced_layout,
+    improvement::ImprovementSearch,
+    list_hops,
+    penalty::RESTORATION_PENALTY_LIMIT,
+    repair::{build_shifting_hosts, repair_chain},
+    replicas::{refine_replicas, search_plan},
+    shortfall::{check_sources, find_shortfall},
+};
+use layerpool_types::{Availability, ChainId, ContentHash, NodeId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    slice::from_ref,
+};
+
+/// A proposal whose hops are measured, and a search that found nothing, are repeated after this time.
+const CACHE_LIFETIME_MS: u64 = 10_000;
+/// A proposed chain is searched again when measurements leave less than this of its predicted speed.
+const MIN_CONFIRMED_FRACTION: f64 = 0.97;
+/// In a large pool some node is always changing, so proposals stand until one node in this many has.
+const CHANGED_NODE_RATIO: usize = 20;
+
+/// The leader's working state: caches and the improvement on trial. A new leader starts with a new one.
+#[derive(Clone, Debug, Default)]
+pub struct Planner {
+    cache: Option<Cache>,
+    improvement: ImprovementSearch,
+}
+
+/// A change before its hops and transfers are worked out.
+#[derive(Clone, Debug)]
+pub(crate) struct Proposal {
+    pub kind: ChangeKind,
+    pub replaced: Vec<usize>,
+    pub added: Vec<ChainLayout>,
+    pub reason: String,
+}
+
+/// The last necessary proposals. Keeping them stable is what lets the measurement of their hops finish.
+#[derive(Clone, Debug)]
+struct Cache {
+    key: CacheKey,
+    offers: BTreeMap<NodeId, Offer>,
+    created_ms: u64,
+    /// With the throughput that was predicted for each added chain.
+    proposals: Vec<(Proposal, Vec<f64>)>,
+    error: Option<PlacementError>,
+}
+
+/// The model, sessions and context; and each chain with its health.
+type CacheKey = ((ContentHash, u32, u32), Vec<(ChainId, Health)>);
+/// A node's memory and disk budgets, its availability, and whether its link is measured.
+type Offer = (u64, u64, Availability, bool);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Health {
+    Intact,
+    Draining,
+    Broken,
+}
+
+impl Planner {
+    /// Proposes changes. It is cheap while `inputs` are unchanged, and repeats a proposal until it is committed.
+    pub fn decide(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
+        let Inputs { workload, chains, .. } = inputs;
+        let healths: Vec<Health> = chains.iter().map(|current| get_health(inputs, current)).collect();
+        let is_intact = healths.iter().all(|&health| health == Health::Intact);
+        let is_complete = is_intact && !is_outdated(inputs) && sum_slots(chains.iter()) == workload.session_count;
+        if is_complete && workload.forced_placement.is_none() {
+            self.cache = None;
+            return self.improvement.decide(state, now_ms, inputs);
+        }
+        self.improvement.cancel_trial();
+        let context = Context::new(state, now_ms, inputs);
+        let result = check_sources(&context).and_then(|()| match &workload.forced_placement {
+            Some(forced) => Ok((propose_forced(inputs, build_forced_layout(&context, forced)?, is_complete), None)),
+            None => Ok(self.propose_cached(&context, state, now_ms, inputs, &healths)),
+        });
+        let (proposals, error) = result.unwrap_or_else(|error| (Vec::new(), Some(error)));
+        let changes = proposals.into_iter().map(|proposal| proposal.into_change(&context)).collect();
+        Decision { changes, stale_hops: Vec::new(), error }
+    }
+
+    fn propose_cached(
+        &mut self,
+        context: &Context,
+        state: &PolicyState,
+        now_ms: u64,
+        inputs: Inputs,
+        healths: &[Health],
+    ) -> (Vec<Proposal>, Option<PlacementError>) {
+        let workload = inputs.workload;
+        let chain_ids = inputs.chains.iter().map(|current| current.chain.compute_id());
+        let key = (
+            (workload.model, workload.session_count, workload.context_tokens),
+            chain_ids.zip(healths.iter().copied()).collect(),
+        );
+        let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers());
+        let offers: BTreeMap<NodeId, Offer> = usable
+            .map(|(&id, node)| (id, (node.budget_bytes, node.disk_budget_bytes, node.availability, node.uplink.is_some())))
+            .collect();
+        let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(context, now_ms, &offers));
+        let cache = cache.and_then(|cache| cache.confirm_speeds(context)).unwrap_or_else(|| {
+            let (proposals, error) = propose_changes(context, state, now_ms, inputs, healths);
+            let attach_throughputs = |proposal: Proposal| {
+                let throughputs = list_throughputs(context, &proposal.added);
+                (proposal, throughputs)
+            };
+            Cache { key, offers, created_ms: now_ms, proposals: proposals.into_iter().map(attach_throughputs).collect(), error }
+        });
+        let cache = self.cache.insert(cache);
+        (cache.proposals.iter().map(|(proposal, _)| proposal.clone()).collect(), cache.error.clone())
+    }
+}
+
+impl Cache {
+    fn is_current(&self, context: &Context, now_ms: u64, offers: &BTreeMap<NodeId, Offer>) -> bool {
+        let has_changed = |id: &NodeId| self.offers.get(id) != offers.get(id);
+        let changed_count = offers.keys().chain(self.offers.keys()).filter(|id| has_changed(id)).count();
+        let layouts = || self.proposals.iter().flat_map(|(proposal, _)| &proposal.added);
+        let mut hops = layouts().flat_map(|layout| list_hops(&layout.stages));
+        let is_measuring = hops.any(|hop| !context.pool.hops.contains_key(&hop));
+        changed_count * CHANGED_NODE_RATIO <= offers.len()
+            && (is_measuring || now_ms.saturating_sub(self.created_ms) < CACHE_LIFETIME_MS)
+            && !layouts().flat_map(|layout| &layout.stages).any(|stage| has_changed(&stage.node))
+    }
+
+    /// Reacts to hops that measured worse than expected. In a proposal of several chains only the affected ones are
+    /// searched again; otherwise the result is `None`, for a new search.
+    fn confirm_speeds(mut self, context: &Context) -> Option<Self> {
+        for (proposal, expected) in &mut self.proposals {
+            let throughputs = list_throughputs(context, &proposal.added);
+            let is_slower = |&index: &usize| throughputs[index] < expected[index] * MIN_CONFIRMED_FRACTION;
+            let slower: Vec<usize> = (0..throughputs.len()).filter(is_slower).collect();
+            if slower.is_empty() {
+                continue;
+            }
+            if proposal.added.len() == 1 || proposal.kind != ChangeKind::Formation {
+                return None;
+            }
+            refine_replicas(context, &context.list_hosts(|_| true), &mut proposal.added, &slower);
+            *expected = list_throughputs(context, &proposal.added);
+            self.created_ms = u64::MAX;
+            if expected.contains(&0.0) {
+                return None;
+            }
+        }
+        Some(self)
+    }
+}
+
+impl Proposal {
+    pub fn into_change(self, context: &Context) -> Change {
+        let Self { kind, replaced, added, reason } = self;
+        let hops = added.iter().flat_map(|layout| list_hops(&layout.stages));
+        Change {
+            kind,
+            replaced,
+            transfer_bytes: context.sum_missing_bytes(&added),
+            transfer_seconds: context.estimate_transfer_seconds(&added),
+            unmeasured_hops: hops.filter(|hop| !context.pool.hops.contains_key(hop)).collect(),
+            added,
+            reason,
+        }
+    }
+}
+
+fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
+    let get_stage_health = |node: &NodeId| match inputs.pool.nodes.get(node).filter(|node| node.is_present) {
+        Some(node) if matches!(node.availability, Availability::Available | Availability::OnBattery) => Health::Intact,
+        Some(node) if node.availability == Availability::Draining => Health::Draining,
+        _ => Health::Broken,
+    };
+    let healths: Vec<Health> = current.chain.stages.iter().map(|stage| get_stage_health(&stage.node)).collect();
+    match () {
+        () if current.is_broken || healths.contains(&Health::Broken) => Health::Broken,
+        () if healths.contains(&Health::Draining) => Health::Draining,
+        () => Health::Intact,
+    }
+}
+
+/// Whether the chains are missing or were made for another workload.
+fn is_outdated(Inputs { workload, chains, .. }: Inputs) -> bool {
+    let differs = |current: &CurrentChain| {
+        current.chain.model != workload.model || current.chain.context_tokens != workload.context_tokens
+    };
+    chains.is_empty() || chains.iter().any(differs) || sum_slots(chains.iter()) > workload.session_count
+}
+
+fn sum_slots<'a>(chains: impl Iterator<Item = &'a CurrentChain>) -> u32 {
+    chains.map(|current| current.chain.slot_count).sum()
+}
+
+fn list_throughputs(context: &Context, layouts: &[ChainLayout]) -> Vec<f64> {
+    layouts.iter().map(|layout| context.sum_throughput(from_ref(layout))).collect()
+}
+
+fn propose_forced(inputs: Inputs, layout: ChainLayout, is_complete: bool) -> Vec<Proposal> {
+    let is_unchanged = matches!(inputs.chains, [current] if ChainLayout::from(&current.chain) == layout);
+    let kind = if is_unchanged { ChangeKind::Repair } else { ChangeKind::Formation };
+    let replaced = (0..inputs.chains.len()).collect();
+    let proposal = Proposal { kind, replaced, added: vec![layout], reason: "forced placement".to_owned() };
+    Vec::from_iter((!is_unchanged || !is_complete).then_some(proposal))
+}
+
+fn propose_changes(
+    context: &Context,
+    state: &PolicyState,
+    now_ms: u64,
+    inputs: Inputs,
+    healths: &[Health],
+) -> (Vec<Proposal>, Option<PlacementError>) {
+    let proposals = if is_outdated(inputs) {
+        Vec::from_iter(propose_formation(context, inputs))
+    } else {
+        let mut proposals = propose_repairs(context, inputs, healths);
+        if proposals.is_empty() {
+            let context = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
+            proposals.extend(propose_restoration(&context, inputs, healths));
+        }
+        proposals
+    };
+    // A plan may also run with fewer slots by choice, and then nothing is missing.
+    let is_serving = !is_outdated(inputs) && !healths.contains(&Health::Broken);
+    let error = proposals.is_empty().then(|| find_shortfall(context));
+    (proposals, error.filter(|error| !is_serving || *error != PlacementError::Unreachable))
+}
+
+fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {
+    let (workload, hosts) = (inputs.workload, context.list_hosts(|_| true));
+    let added = search_plan(context, &hosts, workload.session_count)?;
+    let reason = format!(
+        "placed {} for {} sessions of {} tokens on {} of {} nodes, predicted {:.1} tokens/s per session",
+        workload.profile.name,
+        workload.session_count,
+        workload.context_tokens,
+        list_nodes(&added).count(),
+        hosts.len(),
+        context.sum_throughput(&added) / f64::from(workload.session_count),
+    );
+    Some(Proposal { kind: ChangeKind::Formation, replaced: (0..inputs.chains.len()).collect(), added, reason })
+}
+
+fn propose_repairs(context: &Context, inputs: Inputs, healths: &[Health]) -> Vec<Proposal> {
+    let layouts: Vec<ChainLayout> = inputs.chains.iter().map(|current| (&current.chain).into()).collect();
+    let used: BTreeSet<NodeId> = list_nodes(&layouts).collect();
+    let mut spares = context.list_hosts(|id| !used.contains(&id));
+    let mut proposals = Vec::new();
+    for (index, layout) in layouts.iter().enumerate().filter(|&(index, _)| healths[index] != Health::Intact) {
+        let Some(repaired) = repair_chain(context, layout, &spares) else { continue };
+        spares.retain(|host| repaired.stages.iter().all(|stage| stage.node != host.id));
+        let kind = if healths[index] == Health::Draining { ChangeKind::Drain } else { ChangeKind::Repair };
+        let mut reason = describe_damage(context, layout);
+        if repaired.slot_count < layout.slot_count {
+            reason += &format!("; continuing with {} of {} slots", repaired.slot_count, layout.slot_count);
+        }
+        proposals.push(Proposal { kind, replaced: vec![index], added: vec![repaired], reason });
+    }
+    proposals
+}
+
+fn describe_damage(context: &Context, layout: &ChainLayout) -> String {
+    let describe_node = |id: NodeId| match context.pool.nodes.get(&id) {
+        None => Some(format!("{id:?} left the cluster")),
+        Some(node) => Some(format!("{} {}", node.name, node.describe_unavailability()?)),
+    };
+    let causes: BTreeSet<String> = layout.stages.iter().filter_map(|stage| describe_node(stage.node)).collect();
+    match causes.is_empty() {
+        true => "a hop failed or a node refused its stage".to_owned(),
+        false => Vec::from_iter(causes).join(", "),
+    }
+}
+
+/// Places the missing slots on the spares and the nodes of the chains that cannot be repaired. If that gains nothing,
+/// the chain with the fewest slots is replaced too.
+fn propose_restoration(context: &Context, inputs: Inputs, healths: &[Health]) -> Option<Proposal> {
+    let indexes = || 0..inputs.chains.len();
+    let broken: Vec<usize> = indexes().filter(|&index| healths[index] == Health::Broken).collect();
+    let intact = indexes().filter(|&index| healths[index] == Health::Intact);
+    let smallest = intact.min_by_key(|&index| inputs.chains[index].chain.slot_count);
+    let mut scopes = Vec::from_iter((inputs.chains.len() > 1).then(|| (broken.clone(), None)));
+    scopes.extend(smallest.map(|index| ([&broken[..], &[index]].concat(), Some(index))));
+    scopes.into_iter().find_map(|(replaced, serving)| {
+        let kept = || indexes().filter(|index| !replaced.contains(index)).map(|index| &inputs.chains[index]);
+        let used: BTreeSet<NodeId> = kept().flat_map(|current| &current.chain.stages).map(|stage| stage.node).collect();
+        let session_count = inputs.workload.session_count - sum_slots(kept());
+        let current = Vec::from_iter(serving.map(|index| ChainLayout::from(&inputs.chains[index].chain)));
+        let stages: Vec<_> = current.iter().flat_map(|layout| &layout.stages).collect();
+        let spares = context.list_hosts(|id| !used.contains(&id) && stages.iter().all(|stage| stage.node != id));
+        let hosts = build_shifting_hosts(context, &stages, &spares);
+        let current_score = context.score_layouts(&current, session_count);
+        let slot_counts = list_slot_counts(session_count).take_while(|&count| count > count_slots(&current));
+        let mut plans = slot_counts.filter_map(|slot_count| search_plan(context, &hosts, slot_count));
+        let added = plans.find(|added| context.score_layouts(added, session_count) > current_score)?;
+        let slot_count = sum_slots(kept()) + count_slots(&added);
+        let reason = format!("the pool has room for {slot_count} of {} slots", inputs.workload.session_count);
+        let kind = if broken.is_empty() { ChangeKind::Restoration } else { ChangeKind::Repair };
+        Some(Proposal { kind, replaced: replaced.clone(), added, reason })
+    })
+}

@@ -1,0 +1,130 @@
+//! The replacement of one broken chain, moving as few bytes as possible.
+
+use crate::{
+    ChainLayout, Inputs, PolicyState,
+    capacity::Capacity,
+    compute_stage_overhead_bytes,
+    context::{Context, Host, list_nodes, list_slot_counts},
+    search::{SearchOptions, search_chain, shortlist_hosts},
+    shortfall::check_sources,
+};
+use layerpool_types::{NodeId, Stage};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, slice::from_ref};
+
+/// Transferring as many bytes as were lost is worth this fraction of the chain's speed.
+const MOVEMENT_SURCHARGE: f64 = 0.3;
+/// A repair that moves more than this multiple of the lost bytes is chosen only if no other one fits its slots.
+const MAX_MOVEMENT_RATIO: f64 = 1.25;
+/// The local search of one attempt. Service is down meanwhile, and the seed order is usually the best one.
+const STEP_BUDGET: usize = 3_000_000;
+
+/// What remains if one node fails.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailureOutcome {
+    /// Slots of all chains after the repair; zero if nothing serves.
+    pub slot_count: u32,
+    /// Per session, at the declared session count.
+    pub tokens_per_second: f64,
+    pub transfer_bytes: u64,
+    pub transfer_seconds: f64,
+}
+
+/// Plans the repair for the failure of `node`. Takes milliseconds, so call it only after the plan or the pool changed.
+pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
+    let mut pool = inputs.pool.clone();
+    pool.nodes.entry(node).and_modify(|node| node.is_present = false);
+    let state = PolicyState::default();
+    let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs });
+    let layouts = inputs.chains.iter().filter(|current| current.chain.model == inputs.workload.model);
+    let layouts: Vec<ChainLayout> = layouts.map(|current| (&current.chain).into()).collect();
+    let used: BTreeSet<NodeId> = list_nodes(&layouts).collect();
+    let (broken, mut remaining): (Vec<_>, Vec<_>) =
+        layouts.into_iter().partition(|layout| layout.stages.iter().any(|stage| stage.node == node));
+    let spares = context.list_hosts(|id| !used.contains(&id));
+    let repairable = broken.first().filter(|_| check_sources(&context).is_ok());
+    let repaired = Vec::from_iter(repairable.and_then(|layout| repair_chain(&context, layout, &spares)));
+    remaining.extend(repaired.iter().cloned());
+    FailureOutcome {
+        slot_count: crate::context::count_slots(&remaining),
+        tokens_per_second: context.sum_throughput(&remaining) / f64::from(inputs.workload.session_count),
+        transfer_bytes: context.sum_missing_bytes(&repaired),
+        transfer_seconds: context.estimate_transfer_seconds(&repaired),
+    }
+}
+
+/// Replaces `broken` with a chain on its surviving nodes and `spares`, with fewer slots where that is better.
+pub(crate) fn repair_chain<'a>(context: &Context<'a>, broken: &ChainLayout, spares: &[Host<'a>]) -> Option<ChainLayout> {
+    let (kept, lost): (Vec<&Stage>, Vec<&Stage>) =
+        broken.stages.iter().partition(|stage| context.build_host(stage.node).is_some());
+    let mut is_lost = vec![false; context.layer_count];
+    lost.iter().flat_map(|stage| stage.get_layers()).for_each(|layer| is_lost[layer as usize] = true);
+    let sum_bytes = |is_counted: &dyn Fn(usize) -> bool| -> f64 {
+        let layers = (0..context.layer_count).filter(|&layer| is_counted(layer));
+        layers.map(|layer| context.sum_layer_disk_bytes(layer, |_| false) as f64).sum()
+    };
+    let model_bytes = sum_bytes(&|_| true);
+    // A failed hop or a lower budget loses no node, and then a mean stage sets the scale.
+    let lost_bytes = if lost.is_empty() { model_bytes / kept.len() as f64 } else { sum_bytes(&|layer| is_lost[layer]) };
+    let options =
+        SearchOptions { movement_surcharge: MOVEMENT_SURCHARGE * model_bytes / lost_bytes, step_budget: STEP_BUDGET };
+
+    let mut best: Option<(f64, ChainLayout)> = None;
+    for slot_count in list_slot_counts(broken.slot_count) {
+        let capacity = Capacity::new(context, slot_count);
+        let attempts = [build_filling_hosts(&capacity, &kept, &is_lost, spares), build_shifting_hosts(context, &kept, spares)];
+        let evaluate = |hosts: Vec<Host<'a>>| {
+            let mut hosts = capacity.rank_hosts(hosts);
+            hosts.sort_by_cached_key(|host| !has_lost_layer(host, &is_lost));
+            let layout = search_chain(&capacity, &shortlist_hosts(&capacity, hosts), options)?;
+            let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / lost_bytes;
+            let score = context.score_layouts(from_ref(&layout), broken.slot_count);
+            Some(((movement_ratio <= MAX_MOVEMENT_RATIO, score / (1.0 + MOVEMENT_SURCHARGE * movement_ratio)), layout))
+        };
+        let results = attempts.into_iter().filter_map(evaluate);
+        let Some(((_, score), layout)) = results.reduce(|a, b| if b.0 > a.0 { b } else { a }) else { continue };
+        match &best {
+            // One further slot can free enough memory to drop a slow node, so the search looks past a small loss.
+            Some((best_score, _)) if score < best_score * 0.7 => break,
+            Some((best_score, _)) if score <= *best_score => {}
+            _ => best = Some((score, layout)),
+        }
+    }
+    best.map(|(_, layout)| layout)
+}
+
+fn has_lost_layer(host: &Host, is_lost: &[bool]) -> bool {
+    let is_needed = |key: &_| matches!(key, layerpool_types::ShardKey::Layer(layer) if is_lost.get(*layer as usize) == Some(&true));
+    host.node.shards.iter().any(is_needed)
+}
+
+/// Every surviving stage keeps exactly its layers. Spares, and the memory that survivors have left, take the lost ones.
+fn build_filling_hosts<'a>(capacity: &Capacity<'a, '_>, kept: &[&Stage], is_lost: &[bool], spares: &[Host<'a>]) -> Vec<Host<'a>> {
+    let context = capacity.context;
+    let survivors: BTreeSet<NodeId> = kept.iter().map(|stage| stage.node).collect();
+    let mut fillers: Vec<Host> = survivors.iter().filter_map(|&id| context.build_host(id)).collect();
+    let mut hosts = Vec::new();
+    for stage in kept {
+        let filler = fillers.iter_mut().find(|host| host.id == stage.node).expect("every kept stage has a host");
+        let layers = stage.get_layers();
+        let memory_bytes = capacity.get_stage_bytes(layers.start as usize..layers.end as usize).min(filler.memory_bytes);
+        let allowed_layers = Some((0..context.layer_count as u32).map(|layer| layers.contains(&layer)).collect());
+        hosts.push(Host { memory_bytes, allowed_layers, current_layers: Some(layers), ..filler.clone() });
+        filler.memory_bytes -= memory_bytes;
+    }
+    let overhead_bytes = compute_stage_overhead_bytes(&context.workload.profile);
+    fillers.retain(|host| host.allowed_layers.is_none() && host.memory_bytes > overhead_bytes);
+    let fillers = fillers.into_iter().chain(spares.iter().cloned());
+    hosts.extend(fillers.map(|host| Host { allowed_layers: Some(is_lost.to_vec()), ..host }));
+    hosts
+}
+
+/// Every survivor holds one range, whose cuts may shift.
+pub(crate) fn build_shifting_hosts<'a>(context: &Context<'a>, kept: &[&Stage], spares: &[Host<'a>]) -> Vec<Host<'a>> {
+    let mut largest_first = kept.to_vec();
+    largest_first.sort_by_key(|stage| std::cmp::Reverse(stage.layer_count));
+    let mut seen = BTreeSet::new();
+    let survivors = largest_first.into_iter().filter(|stage| seen.insert(stage.node));
+    let build_host = |stage: &Stage| Some(Host { current_layers: Some(stage.get_layers()), ..context.build_host(stage.node)? });
+    survivors.filter_map(build_host).chain(spares.iter().cloned()).collect()
+}

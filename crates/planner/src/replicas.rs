@@ -1,0 +1,140 @@
+//! The search for a whole plan: how many chains, and which nodes form each.
+
+use crate::{
+    ChainLayout,
+    capacity::Capacity,
+    context::{Context, Host, list_nodes},
+    search::{SearchOptions, search_chain, shortlist_hosts},
+};
+use layerpool_types::NodeId;
+use std::collections::{BTreeSet, VecDeque};
+
+/// Smaller replicas would fragment the prefix cache, and a follow-up turn would often find its chain full.
+const MIN_REPLICA_SLOT_COUNT: u32 = 4;
+/// The share of nodes that replicas leave as spares, unless the sessions fit in no other way.
+const SPARE_PERCENT: usize = 15;
+/// More chains must be this much faster than fewer.
+const MIN_REPLICA_GAIN: f64 = 1.05;
+/// Spares that are offered to each chain of a plan with several.
+const OFFERED_SPARE_COUNT: usize = 6;
+/// Prefers shards that are already on disk where speed is nearly equal.
+const MOVEMENT_SURCHARGE: f64 = 0.01;
+/// The local search of a whole plan.
+const STEP_BUDGET: usize = 60_000_000;
+
+/// Places `session_count` slots on `hosts`, in one chain or several.
+pub(crate) fn search_plan<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count: u32) -> Option<Vec<ChainLayout>> {
+    let max_used_count = hosts.len() - hosts.len() * SPARE_PERCENT / 100;
+    let single = search_single_chain(context, hosts.to_vec(), session_count, STEP_BUDGET).map(|layout| vec![layout]);
+    let mut best = single.map(|layouts| ((true, context.sum_throughput(&layouts)), layouts));
+    for chain_count in list_chain_counts(session_count).skip(1) {
+        let Some(layouts) = pack_replicas(context, hosts, session_count, chain_count) else { continue };
+        let (has_spares, throughput) = (list_nodes(&layouts).count() <= max_used_count, context.sum_throughput(&layouts));
+        if best.as_ref().is_none_or(|(best_value, _)| (has_spares, throughput / MIN_REPLICA_GAIN) > *best_value) {
+            best = Some(((has_spares, throughput), layouts));
+        }
+    }
+    let (_, mut layouts) = best?;
+    if layouts.len() > 1 {
+        let indexes: Vec<usize> = (0..layouts.len()).collect();
+        refine_replicas(context, hosts, &mut layouts, &indexes);
+    }
+    Some(layouts)
+}
+
+pub(crate) fn search_single_chain<'a>(
+    context: &Context<'a>,
+    hosts: Vec<Host<'a>>,
+    slot_count: u32,
+    step_budget: usize,
+) -> Option<ChainLayout> {
+    let capacity = Capacity::new(context, slot_count);
+    let hosts = shortlist_hosts(&capacity, capacity.rank_hosts(hosts));
+    search_chain(&capacity, &hosts, SearchOptions { movement_surcharge: MOVEMENT_SURCHARGE, step_budget })
+}
+
+/// Searches each of the chains at `indexes` again, on its own nodes and a few of the `hosts` that no chain uses.
+pub(crate) fn refine_replicas<'a>(context: &Context<'a>, hosts: &[Host<'a>], layouts: &mut [ChainLayout], indexes: &[usize]) {
+    let min_spare_count = hosts.len() * SPARE_PERCENT / 100;
+    let Some(first_layout) = layouts.first() else { return };
+    let used: BTreeSet<NodeId> = list_nodes(layouts).collect();
+    let ranked = Capacity::new(context, first_layout.slot_count).rank_hosts(hosts.to_vec());
+    let mut spares: VecDeque<NodeId> = ranked.iter().map(|host| host.id).filter(|id| !used.contains(id)).collect();
+    let mut spare_count = hosts.len().saturating_sub(used.len());
+    for &index in indexes {
+        let layout = &mut layouts[index];
+        let offered = spares.drain(..OFFERED_SPARE_COUNT.min(spares.len()));
+        let mut nodes: Vec<NodeId> = layout.stages.iter().map(|stage| stage.node).chain(offered).collect();
+        let chain_hosts = nodes.iter().filter_map(|&id| context.build_host(id)).collect();
+        let throughput = context.predict_throughput(layout.slot_count, &layout.stages);
+        if let Some(refined) = search_single_chain(context, chain_hosts, layout.slot_count, STEP_BUDGET / indexes.len())
+            && context.predict_throughput(refined.slot_count, &refined.stages) > throughput
+        {
+            let remaining_count = (spare_count + layout.stages.len()).saturating_sub(refined.stages.len());
+            if remaining_count >= min_spare_count.min(spare_count) || throughput == 0.0 {
+                (*layout, spare_count) = (refined, remaining_count);
+            }
+        }
+        nodes.retain(|&id| layout.stages.iter().all(|stage| stage.node != id));
+        spares.extend(nodes);
+    }
+}
+
+/// The chain counts worth trying, ascending from one.
+pub(crate) fn list_chain_counts(session_count: u32) -> impl Iterator<Item = u32> {
+    let max_count = (session_count / MIN_REPLICA_SLOT_COUNT).max(1);
+    std::iter::successors(Some(1), move |&count| {
+        // Rounds up to the fewest chains with a whole slot less, since memory is set by the largest slot count.
+        let slot_count = session_count.div_ceil(count + count / 4).saturating_sub(1).max(1);
+        (count < max_count).then(|| session_count.div_ceil(slot_count).min(max_count))
+    })
+}
+
+/// The slots of each chain: equal, with the remainder on the first ones.
+pub(crate) fn divide_slots(session_count: u32, chain_count: u32) -> impl Iterator<Item = u32> {
+    (0..chain_count).map(move |index| session_count / chain_count + u32::from(index < session_count % chain_count))
+}
+
+/// Gives each chain in turn the shortest run of the best remaining hosts that holds it.
+fn pack_replicas<'a>(
+    context: &Context<'a>,
+    hosts: &[Host<'a>],
+    session_count: u32,
+    chain_count: u32,
+) -> Option<Vec<ChainLayout>> {
+    let mut capacity = Capacity::new(context, session_count / chain_count);
+    let mut remaining: VecDeque<Host> = capacity.rank_hosts(hosts.to_vec()).into();
+    let options = SearchOptions { movement_surcharge: MOVEMENT_SURCHARGE, step_budget: 0 };
+    let mut layouts = Vec::new();
+    for slot_count in divide_slots(session_count, chain_count) {
+        if slot_count != capacity.get_slot_count() {
+            capacity = Capacity::new(context, slot_count);
+        }
+        let (mut run, mut layer) = (Vec::new(), 0);
+        let mut unfit = Vec::new();
+        let layout = loop {
+            let host = remaining.pop_front()?;
+            match capacity.list_range_ends(&host).get(layer) {
+                Some(&end) if end == layer => unfit.push(host),
+                end => {
+                    layer = end.copied().unwrap_or(layer);
+                    run.push(host);
+                }
+            }
+            // Only an unusable hop fails the search here, and then one more host offers a way around it.
+            if layer == context.layer_count
+                && let Some(layout) = search_chain(&capacity, &run, options)
+            {
+                break layout;
+            }
+            if run.len() > context.layer_count + OFFERED_SPARE_COUNT {
+                return None;
+            }
+        };
+        run.retain(|host| layout.stages.iter().all(|stage| stage.node != host.id));
+        run.into_iter().rev().for_each(|host| remaining.push_front(host));
+        remaining.extend(unfit);
+        layouts.push(layout);
+    }
+    Some(layouts)
+}

@@ -1,0 +1,226 @@
+//! The search for one chain: a shortlist of hosts, a few seed orders, then local search over the order.
+
+use crate::{
+    ChainLayout,
+    capacity::Capacity,
+    context::Host,
+    cuts::{Problem, Solution},
+};
+use std::cmp::Reverse;
+
+/// The best ranked hosts that are always considered.
+const SHORTLIST_HOST_COUNT: usize = 16;
+/// Up to this many hosts, feasibility is decided exactly, in `2^n * n` steps.
+const EXACT_FEASIBILITY_HOST_COUNT: usize = 14;
+const MAX_RATE_ITERATION_COUNT: usize = 8;
+/// Smaller relative gains do not count as progress.
+const MIN_GAIN: f64 = 1e-4;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SearchOptions {
+    /// The fraction of speed that is worth as much as transferring the whole model.
+    pub movement_surcharge: f64,
+    /// Bounds the local search, in steps of the dynamic program of about a nanosecond. Zero tries only the seeds.
+    pub step_budget: usize,
+}
+
+/// Keeps the front of `ranked` and as many hosts as hold the model one and a half times. Hosts with current layers
+/// always stay, and so do the largest ones if the front is too fragmented to hold the model.
+pub(crate) fn shortlist_hosts<'a>(capacity: &Capacity, ranked: Vec<Host<'a>>) -> Vec<Host<'a>> {
+    let layer_count = capacity.context.layer_count;
+    let (mut shortlist, mut others): (Vec<_>, Vec<_>) = (Vec::new(), Vec::new());
+    let (mut new_host_count, mut covered_count) = (0, 0);
+    let kept_count: usize = ranked.iter().filter_map(|host| Some(host.current_layers.as_ref()?.len())).sum();
+    let needed_count = layer_count.saturating_sub(kept_count);
+    for host in ranked {
+        let is_needed = covered_count < needed_count * 3 / 2 && new_host_count < layer_count;
+        if host.current_layers.is_some() {
+            shortlist.push(host);
+        } else if new_host_count < SHORTLIST_HOST_COUNT || is_needed {
+            new_host_count += 1;
+            covered_count += capacity.estimate_layer_count(&host);
+            shortlist.push(host);
+        } else {
+            others.push(host);
+        }
+    }
+    others.sort_by_key(|host| Reverse(host.memory_bytes));
+    let large_count = if covered_count < needed_count * 3 / 2 { SHORTLIST_HOST_COUNT } else { 2 };
+    shortlist.extend(others.into_iter().take(large_count));
+    shortlist
+}
+
+/// Finds the chain with the shortest cycle on a subset of `hosts`, which are in order of preference.
+pub(crate) fn search_chain<'a>(
+    capacity: &Capacity<'a, '_>,
+    hosts: &[Host<'a>],
+    options: SearchOptions,
+) -> Option<ChainLayout> {
+    let problem = Problem::new(capacity, hosts, options.movement_surcharge);
+    let mut search = OrderSearch { problem: &problem, solve_count: options.step_budget / problem.estimate_step_count().max(1) };
+    let mut seeds = vec![build_keeping_order(&problem), (0..hosts.len()).collect(), build_link_order(&problem)];
+    seeds.dedup();
+    let mut starts: Vec<_> = seeds.into_iter().filter_map(|order| search.start_from(order)).collect();
+    if starts.is_empty() {
+        starts.extend(find_feasible_order(&problem).and_then(|order| search.start_from(order)));
+    }
+    starts.sort_by(|a, b| a.1.objective.total_cmp(&b.1.objective));
+    let solutions = starts.into_iter().map(|(order, solution)| search.improve_order(order, solution));
+    problem.build_layout(&solutions.min_by(|a, b| a.objective.total_cmp(&b.objective))?)
+}
+
+struct OrderSearch<'a, 'b> {
+    problem: &'b Problem<'a, 'b>,
+    /// Calls of `solve_order` that the local search has left.
+    solve_count: usize,
+}
+
+impl OrderSearch<'_, '_> {
+    fn start_from(&self, order: Vec<usize>) -> Option<(Vec<usize>, Solution)> {
+        let solution = self.converge_rate(&order, self.problem.solve_order(&order, None)?);
+        Some((order, solution))
+    }
+
+    fn converge_rate(&self, order: &[usize], mut solution: Solution) -> Solution {
+        for _ in 0..MAX_RATE_ITERATION_COUNT {
+            match self.solve_better(order, &solution) {
+                Some(better) => solution = better,
+                None => break,
+            }
+        }
+        solution
+    }
+
+    fn solve_better(&self, order: &[usize], solution: &Solution) -> Option<Solution> {
+        let candidate = self.problem.solve_order(order, Some(solution))?;
+        (candidate.objective < solution.objective * (1.0 - MIN_GAIN)).then_some(candidate)
+    }
+
+    /// Takes every improving move until a whole round of moves finds none.
+    fn improve_order(&mut self, mut order: Vec<usize>, mut solution: Solution) -> Solution {
+        let host_count = order.len();
+        let move_count = MOVES.len() * host_count * host_count;
+        let mut failure_count = 0;
+        for index in (0..move_count).cycle() {
+            if failure_count == move_count || self.solve_count == 0 {
+                break;
+            }
+            failure_count += 1;
+            // The distance varies slowest, so that a small budget is spread over all positions.
+            let (apply_move, from) = (MOVES[index % MOVES.len()], index / MOVES.len() % host_count);
+            let to = (from + index / MOVES.len() / host_count) % host_count;
+            let mut neighbor = order.clone();
+            if !apply_move(&mut neighbor, from, to) {
+                continue;
+            }
+            self.solve_count -= 1;
+            if let Some(better) = self.solve_better(&neighbor, &solution) {
+                solution = self.converge_rate(&neighbor, better);
+                (order, failure_count) = (neighbor, 0);
+            }
+        }
+        solution
+    }
+}
+
+/// Changes an order at two positions, and returns false where that would repeat another move.
+type Move = fn(&mut Vec<usize>, usize, usize) -> bool;
+
+const MOVES: [Move; 4] = [
+    |order, from, to| {
+        let host = order.remove(from);
+        order.insert(to, host);
+        from != to && from != to + 1
+    },
+    |order, from, to| {
+        order.swap(from, to);
+        from + 1 < to
+    },
+    |order, from, to| {
+        order[from.min(to)..=to].reverse();
+        from + 2 < to
+    },
+    |order, from, to| {
+        order.rotate_left(from);
+        from == to && from > 1
+    },
+];
+
+/// Keeps hosts at their current layers, and fills each gap with the hosts that already have its shards or else rank
+/// best. The remaining hosts follow those of the first gap, where the dynamic program may prefer them.
+fn build_keeping_order(problem: &Problem) -> Vec<usize> {
+    let layer_count = problem.capacity.context.layer_count;
+    let get_current = |host: usize| problem.hosts[host].current_layers.clone();
+    let (mut keepers, mut others): (Vec<_>, Vec<_>) =
+        (0..problem.hosts.len()).partition(|&host| get_current(host).is_some());
+    keepers.sort_by_key(|&host| get_current(host).map(|layers| layers.start));
+    let (mut order, mut layer, mut first_gap_end) = (Vec::new(), 0, None);
+    for keeper in keepers.into_iter().map(Some).chain([None]) {
+        let kept = keeper.and_then(get_current).map_or(layer_count..layer_count, |r| r.start as usize..r.end as usize);
+        let has_gap = layer < kept.start;
+        while layer < kept.start {
+            let key = layerpool_types::ShardKey::Layer(layer as u32);
+            let fitting = others.iter().enumerate().filter(|&(_, &host)| problem.range_ends[host][layer] > layer);
+            let Some((index, &host)) = fitting.min_by_key(|&(_, &host)| !problem.hosts[host].node.shards.contains(&key))
+            else {
+                break;
+            };
+            layer = problem.range_ends[host][layer];
+            order.push(others.remove(index));
+        }
+        first_gap_end = first_gap_end.or(has_gap.then_some(order.len()));
+        order.extend(keeper);
+        layer = kept.end;
+    }
+    let position = first_gap_end.unwrap_or(order.len());
+    order.splice(position..position, others);
+    order
+}
+
+/// Follows the fastest hop from each host, which keeps the hosts of one switch together.
+fn build_link_order(problem: &Problem) -> Vec<usize> {
+    let mut remaining: Vec<usize> = (0..problem.hosts.len()).collect();
+    let mut order: Vec<usize> = Vec::new();
+    while !remaining.is_empty() {
+        let get_rate = |host: usize| {
+            let hop = (problem.hosts[*order.last()?].id, problem.hosts[host].id);
+            Some(problem.capacity.context.get_usable_hop(hop)?.0.bits_per_second)
+        };
+        let index = (0..remaining.len()).min_by_key(|&index| Reverse(get_rate(remaining[index]))).unwrap_or(0);
+        order.push(remaining.remove(index));
+    }
+    order
+}
+
+/// Finds an order that holds the model when layers differ in size. Of two orders of the same hosts, the one that
+/// reaches further is never worse, so one state for each subset is exact. Larger pools are packed greedily.
+fn find_feasible_order(problem: &Problem) -> Option<Vec<usize>> {
+    let (host_count, layer_count) = (problem.hosts.len(), problem.capacity.context.layer_count);
+    let advance = |host: usize, layer: usize| problem.range_ends[host].get(layer).copied().unwrap_or(layer);
+    let mut order = Vec::new();
+    if host_count > EXACT_FEASIBILITY_HOST_COUNT {
+        let (mut remaining, mut layer): (Vec<usize>, usize) = ((0..host_count).collect(), 0);
+        let get_unused_bytes = |host: usize, layer: usize| match advance(host, layer) {
+            end if end > layer => problem.hosts[host].memory_bytes - problem.capacity.get_stage_bytes(layer..end),
+            _ => u64::MAX,
+        };
+        while let Some(index) = (0..remaining.len()).min_by_key(|&index| get_unused_bytes(remaining[index], layer)) {
+            layer = advance(remaining[index], layer);
+            order.push(remaining.remove(index));
+        }
+        return (layer == layer_count).then_some(order);
+    }
+    // For each subset: the furthest layer that it reaches, and its last host.
+    let mut best = vec![(0, 0); 1 << host_count];
+    for subset in 1..best.len() {
+        let members = (0..host_count).filter(|host| subset >> host & 1 == 1);
+        best[subset] = members.map(|host| (advance(host, best[subset ^ 1 << host].0), host)).max()?;
+    }
+    let mut subset = best.len() - 1;
+    let is_feasible = best[subset].0 == layer_count;
+    while subset != 0 {
+        order.insert(0, best[subset].1);
+        subset ^= 1 << best[subset].1;
+    }
+    is_feasible.then_some(order)
+}

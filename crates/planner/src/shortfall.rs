@@ -1,0 +1,91 @@
+//! Why a workload cannot be placed.
+
+use crate::{
+    PlacementError,
+    capacity::Capacity,
+    compute_stage_overhead_bytes,
+    context::{Context, Host},
+    get_required_budget_bytes, get_usable_bytes, list_weight_shards,
+    replicas::{divide_slots, list_chain_counts},
+};
+use layerpool_types::{Availability, NodeId};
+use std::cmp::Reverse;
+
+/// Checks that a present node has each shard.
+pub(crate) fn check_sources(context: &Context) -> Result<(), PlacementError> {
+    let nodes = &context.pool.nodes;
+    let mut shards = list_weight_shards(&context.workload.profile);
+    match shards.find(|key| !nodes.values().any(|node| node.is_present && node.shards.contains(key))) {
+        Some(shard) => {
+            let holders = nodes.iter().filter(|(_, node)| node.shards.contains(&shard));
+            Err(PlacementError::NoSource { shard, helpful_nodes: holders.map(|(&id, _)| id).collect() })
+        }
+        None => Ok(()),
+    }
+}
+
+/// Explains why the search found no plan for the workload.
+pub(crate) fn find_shortfall(context: &Context) -> PlacementError {
+    let mut hosts = context.list_hosts(|_| true);
+    hosts.sort_by_key(|host| Reverse(host.memory_bytes));
+    let unlimited: Vec<Host> = hosts.iter().map(|host| Host { disk_bytes: u64::MAX, ..host.clone() }).collect();
+    match (pack_least(context, &unlimited), pack_least(context, &hosts)) {
+        ((0, _), (0, _)) => PlacementError::Unreachable,
+        ((0, _), (memory_bytes, disk_bytes)) => PlacementError::Disk {
+            missing_bytes: disk_bytes + context.workload.profile.metadata_bytes,
+            helpful_nodes: list_helpful_nodes(context, memory_bytes),
+        },
+        ((memory_bytes, _), _) => PlacementError::Memory {
+            missing_bytes: get_required_budget_bytes(memory_bytes),
+            helpful_nodes: list_helpful_nodes(context, memory_bytes),
+        },
+    }
+}
+
+/// The (memory, disk) bytes that `hosts` leave unplaced with the best chain count.
+fn pack_least(context: &Context, hosts: &[Host]) -> (u64, u64) {
+    let chain_counts = list_chain_counts(context.workload.session_count);
+    chain_counts.map(|chain_count| pack_chains(context, hosts, chain_count)).min().unwrap_or_default()
+}
+
+fn pack_chains(context: &Context, hosts: &[Host], chain_count: u32) -> (u64, u64) {
+    let mut hosts = hosts.iter();
+    let (mut memory_bytes, mut disk_bytes) = (0, 0);
+    let mut capacity = Capacity::new(context, 1);
+    for slot_count in divide_slots(context.workload.session_count, chain_count) {
+        if slot_count != capacity.get_slot_count() {
+            capacity = Capacity::new(context, slot_count);
+        }
+        let mut layer = 0;
+        while layer < context.layer_count
+            && let Some(host) = hosts.next()
+        {
+            layer = capacity.list_range_ends(host)[layer];
+        }
+        if layer < context.layer_count {
+            memory_bytes += capacity.get_stage_bytes(layer..context.layer_count);
+            disk_bytes += (layer..context.layer_count).map(|l| context.sum_layer_disk_bytes(l, |_| false)).sum::<u64>();
+        }
+    }
+    (memory_bytes, disk_bytes)
+}
+
+/// The largest nodes that are absent or withheld by their owners, until they cover `missing_bytes`.
+fn list_helpful_nodes(context: &Context, mut missing_bytes: u64) -> Vec<NodeId> {
+    let overhead_bytes = compute_stage_overhead_bytes(&context.workload.profile);
+    let mut nodes: Vec<_> = context.pool.nodes.iter().collect();
+    nodes.retain(|&(&id, node)| {
+        (!node.is_present || node.availability != Availability::Available) && context.build_host(id).is_none()
+    });
+    nodes.sort_by_key(|(_, node)| Reverse(node.budget_bytes));
+    let mut helpful_nodes = Vec::new();
+    missing_bytes -= overhead_bytes;
+    for (&id, node) in nodes {
+        let offered_bytes = get_usable_bytes(node.budget_bytes).saturating_sub(overhead_bytes);
+        if missing_bytes > 0 && offered_bytes > 0 {
+            helpful_nodes.push(id);
+            missing_bytes = missing_bytes.saturating_sub(offered_bytes);
+        }
+    }
+    helpful_nodes
+}
