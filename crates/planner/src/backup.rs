@@ -33,10 +33,12 @@ pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     let min_rate = members.iter().map(get_rate).fold(f64::INFINITY, f64::min) * WELL_CONNECTED_FRACTION;
     let is_well_connected = |id: &NodeId| get_rate(id) >= min_rate;
     let receivers = nodes.iter().filter(|(_, node)| node.is_present && node.availability == Availability::Available);
-    let mut free_bytes: BTreeMap<NodeId, u64> = receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
+    let mut free_bytes: BTreeMap<NodeId, u64> =
+        receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
 
     for &member in &members {
-        let successors = find_successors(inputs, &layout, member, |id| !members.contains(&id) && is_well_connected(&id));
+        let successors =
+            find_successors(inputs, &layout, member, |id| !members.contains(&id) && is_well_connected(&id));
         let stages = layout.stages.iter().filter(|stage| stage.node == member);
         for key in stages.flat_map(|stage| stage.list_shards(context.layer_count as u32)) {
             let byte_count = get_shard_disk_bytes(&inputs.workload.profile, key);
@@ -65,6 +67,7 @@ fn find_successors(
     let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
     pool.nodes.remove(&member);
     let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs });
-    let stages = repair_chain(&context, layout, &context.list_hosts(is_spare)).map_or(Vec::new(), |layout| layout.stages);
+    let stages =
+        repair_chain(&context, layout, &context.list_hosts(is_spare)).map_or(Vec::new(), |layout| layout.stages);
     stages.iter().flat_map(|stage| stage.list_shards(context.layer_count as u32).map(|key| (key, stage.node))).collect()
 }

@@ -29,7 +29,9 @@ impl<'a, 'b> Capacity<'a, 'b> {
             cost_model: context.build_cost_model(slot_count),
             overhead_bytes,
             memory_sums: accumulate((0..context.layer_count as u32).map(get_layer_bytes)),
-            model_disk_bytes: (0..context.layer_count).map(|layer| context.sum_layer_disk_bytes(layer, |_| false)).sum(),
+            model_disk_bytes: (0..context.layer_count)
+                .map(|layer| context.sum_layer_disk_bytes(layer, |_| false))
+                .sum(),
         }
     }
 

@@ -90,7 +90,16 @@ impl<'a> Context<'a> {
             .then(|| (0..self.layer_count as u32).map(|layer| self.is_assigned(id, ShardKey::Layer(layer))).collect());
         let memory_bytes = get_usable_bytes(node.budget_bytes);
         let disk_bytes = self.get_free_disk_bytes(id);
-        Some(Host { id, node, speed: node.speed?, memory_bytes, disk_bytes, allowed_layers, current_layers: None, penalty })
+        Some(Host {
+            id,
+            node,
+            speed: node.speed?,
+            memory_bytes,
+            disk_bytes,
+            allowed_layers,
+            current_layers: None,
+            penalty,
+        })
     }
 
     /// The disk budget that the metadata and the node's assigned shards leave. A node that has the whole model,
@@ -137,7 +146,8 @@ impl<'a> Context<'a> {
 
     /// Output tokens per second of all sessions of a chain whose slots are all in use.
     pub fn predict_throughput(&self, slot_count: u32, stages: &[Stage]) -> f64 {
-        f64::from(slot_count) * self.build_cost_model(slot_count).predict_tokens_per_second(self.pool, &self.links, stages)
+        f64::from(slot_count)
+            * self.build_cost_model(slot_count).predict_tokens_per_second(self.pool, &self.links, stages)
     }
 
     pub fn sum_throughput(&self, layouts: &[ChainLayout]) -> f64 {

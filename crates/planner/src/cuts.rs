@@ -61,7 +61,9 @@ impl<'a, 'b> Problem<'a, 'b> {
                 movement_surcharge * missing_bytes as f64 / capacity.model_disk_bytes.max(1) as f64
             };
             HostTable {
-                load_sums: accumulate((0..context.layer_count).map(|layer| cost_model.compute_layer_load(&host.speed, layer))),
+                load_sums: accumulate(
+                    (0..context.layer_count).map(|layer| cost_model.compute_layer_load(&host.speed, layer)),
+                ),
                 movement_sums: accumulate((0..context.layer_count).map(get_movement)),
                 stage_surcharge: STAGE_SURCHARGE + NODE_PENALTY_SURCHARGE * host.penalty,
             }
@@ -149,7 +151,10 @@ impl<'a, 'b> Problem<'a, 'b> {
             let spans = trace_spans(position);
             let hop = self.get_hop(order[position], spans[0].0);
             let return_cost = hop.token_return.get_seconds(arrival_rate) + hop.surcharge * cycle_seconds;
-            (costs[position * width + layer_count] - self.estimate_return_seconds(spans[0].0, order) + return_cost, spans)
+            (
+                costs[position * width + layer_count] - self.estimate_return_seconds(spans[0].0, order) + return_cost,
+                spans,
+            )
         };
         let complete = (0..order.len()).filter(|position| costs[position * width + layer_count].is_finite());
         let (_, spans) = complete.map(close_cycle).min_by(|a, b| a.0.total_cmp(&b.0))?;

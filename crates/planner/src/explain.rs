@@ -54,7 +54,12 @@ fn describe_stages(node: &PoolNode, stages: &[&Stage]) -> String {
     let ranges: Vec<String> =
         stages.iter().map(|stage| format!("{}-{}", stage.first_layer, stage.get_layers().end - 1)).collect();
     let byte_count = stages.iter().map(|stage| stage.memory.get_total_bytes()).sum();
-    format!("holds layers {} in {} of its {}", ranges.join(" and "), format_size(byte_count), format_size(node.budget_bytes))
+    format!(
+        "holds layers {} in {} of its {}",
+        ranges.join(" and "),
+        format_size(byte_count),
+        format_size(node.budget_bytes)
+    )
 }
 
 fn explain_spare(capacity: &Capacity, host: &Host, slowest_member_seconds: Option<f64>) -> String {
@@ -62,7 +67,9 @@ fn explain_spare(capacity: &Capacity, host: &Host, slowest_member_seconds: Optio
     let smallest_bytes = capacity.get_smallest_stage_bytes();
     if host.memory_bytes < smallest_bytes {
         let (needed, budget) = (format_size(smallest_bytes), format_size(node.budget_bytes));
-        return format!("not used: one layer with its cache needs {needed}, which its budget of {budget} does not leave");
+        return format!(
+            "not used: one layer with its cache needs {needed}, which its budget of {budget} does not leave"
+        );
     }
     if capacity.list_range_ends(host).iter().zip(0..).all(|(&end, start)| end == start) {
         return format!("not used: its disk budget of {} holds no layer", format_size(node.disk_budget_bytes));

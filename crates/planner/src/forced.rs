@@ -11,7 +11,10 @@ pub(crate) fn build_forced_layout(context: &Context, forced: &[ForcedStage]) -> 
 fn resolve_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayout, String> {
     let total_count: u64 = forced.iter().map(|stage| u64::from(stage.layer_count)).sum();
     if total_count != context.layer_count as u64 {
-        return Err(format!("its layer counts add up to {total_count}, and the model has {} layers", context.layer_count));
+        return Err(format!(
+            "its layer counts add up to {total_count}, and the model has {} layers",
+            context.layer_count
+        ));
     }
     let (mut ranges, mut layer) = (Vec::new(), 0);
     for ForcedStage { node: name, layer_count } in forced {

@@ -81,7 +81,11 @@ impl ImprovementSearch {
         let mut stale_hops = Vec::new();
         if now_ms >= self.next_search_ms {
             self.next_search_ms = now_ms + SEARCH_INTERVAL_MS;
-            self.search(&build_context().with_measurements_since(now_ms.saturating_sub(HOP_LIFETIME_MS)), now_ms, inputs);
+            self.search(
+                &build_context().with_measurements_since(now_ms.saturating_sub(HOP_LIFETIME_MS)),
+                now_ms,
+                inputs,
+            );
         }
         // One chain at a time is kept fresh, so the probe traffic does not grow with the cluster.
         let watched = list_layouts(inputs, &[self.search_count % inputs.chains.len()]);

@@ -45,7 +45,8 @@ pub(crate) struct Proposal {
 struct Cache {
     key: CacheKey,
     offers: BTreeMap<NodeId, Offer>,
-    created_ms: u64,
+    /// The time of the search, or the last time at which a proposed hop was unmeasured.
+    renewed_ms: u64,
     /// With the throughput that was predicted for each added chain.
     proposals: Vec<(Proposal, Vec<f64>)>,
     error: Option<PlacementError>,
@@ -101,32 +102,48 @@ impl Planner {
         );
         let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers());
         let offers: BTreeMap<NodeId, Offer> = usable
-            .map(|(&id, node)| (id, (node.budget_bytes, node.disk_budget_bytes, node.availability, node.uplink.is_some())))
+            .map(|(&id, node)| {
+                (id, (node.budget_bytes, node.disk_budget_bytes, node.availability, node.uplink.is_some()))
+            })
             .collect();
-        let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(context, now_ms, &offers));
+        let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &offers));
         let cache = cache.and_then(|cache| cache.confirm_speeds(context)).unwrap_or_else(|| {
             let (proposals, error) = propose_changes(context, state, now_ms, inputs, healths);
             let attach_throughputs = |proposal: Proposal| {
                 let throughputs = list_throughputs(context, &proposal.added);
                 (proposal, throughputs)
             };
-            Cache { key, offers, created_ms: now_ms, proposals: proposals.into_iter().map(attach_throughputs).collect(), error }
+            Cache {
+                key,
+                offers,
+                renewed_ms: now_ms,
+                proposals: proposals.into_iter().map(attach_throughputs).collect(),
+                error,
+            }
         });
         let cache = self.cache.insert(cache);
+        if cache
+            .list_layouts()
+            .flat_map(|layout| list_hops(&layout.stages))
+            .any(|hop| !inputs.pool.hops.contains_key(&hop))
+        {
+            cache.renewed_ms = now_ms;
+        }
         (cache.proposals.iter().map(|(proposal, _)| proposal.clone()).collect(), cache.error.clone())
     }
 }
 
 impl Cache {
-    fn is_current(&self, context: &Context, now_ms: u64, offers: &BTreeMap<NodeId, Offer>) -> bool {
+    fn is_current(&self, now_ms: u64, offers: &BTreeMap<NodeId, Offer>) -> bool {
         let has_changed = |id: &NodeId| self.offers.get(id) != offers.get(id);
         let changed_count = offers.keys().chain(self.offers.keys()).filter(|id| has_changed(id)).count();
-        let layouts = || self.proposals.iter().flat_map(|(proposal, _)| &proposal.added);
-        let mut hops = layouts().flat_map(|layout| list_hops(&layout.stages));
-        let is_measuring = hops.any(|hop| !context.pool.hops.contains_key(&hop));
         changed_count * CHANGED_NODE_RATIO <= offers.len()
-            && (is_measuring || now_ms.saturating_sub(self.created_ms) < CACHE_LIFETIME_MS)
-            && !layouts().flat_map(|layout| &layout.stages).any(|stage| has_changed(&stage.node))
+            && now_ms.saturating_sub(self.renewed_ms) < CACHE_LIFETIME_MS
+            && !self.list_layouts().flat_map(|layout| &layout.stages).any(|stage| has_changed(&stage.node))
+    }
+
+    fn list_layouts(&self) -> impl Iterator<Item = &ChainLayout> {
+        self.proposals.iter().flat_map(|(proposal, _)| &proposal.added)
     }
 
     /// Reacts to hops that measured worse than expected. In a proposal of several chains only the affected ones are
@@ -144,7 +161,6 @@ impl Cache {
             }
             refine_replicas(context, &context.list_hosts(|_| true), &mut proposal.added, &slower);
             *expected = list_throughputs(context, &proposal.added);
-            self.created_ms = u64::MAX;
             if expected.contains(&0.0) {
                 return None;
             }

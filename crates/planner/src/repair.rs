@@ -54,7 +54,11 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
 }
 
 /// Replaces `broken` with a chain on its surviving nodes and `spares`, with fewer slots where that is better.
-pub(crate) fn repair_chain<'a>(context: &Context<'a>, broken: &ChainLayout, spares: &[Host<'a>]) -> Option<ChainLayout> {
+pub(crate) fn repair_chain<'a>(
+    context: &Context<'a>,
+    broken: &ChainLayout,
+    spares: &[Host<'a>],
+) -> Option<ChainLayout> {
     let (kept, lost): (Vec<&Stage>, Vec<&Stage>) =
         broken.stages.iter().partition(|stage| context.build_host(stage.node).is_some());
     let mut is_lost = vec![false; context.layer_count];
@@ -72,7 +76,8 @@ pub(crate) fn repair_chain<'a>(context: &Context<'a>, broken: &ChainLayout, spar
     let mut best: Option<(f64, ChainLayout)> = None;
     for slot_count in list_slot_counts(broken.slot_count) {
         let capacity = Capacity::new(context, slot_count);
-        let attempts = [build_filling_hosts(&capacity, &kept, &is_lost, spares), build_shifting_hosts(context, &kept, spares)];
+        let attempts =
+            [build_filling_hosts(&capacity, &kept, &is_lost, spares), build_shifting_hosts(context, &kept, spares)];
         let evaluate = |hosts: Vec<Host<'a>>| {
             let mut hosts = capacity.rank_hosts(hosts);
             hosts.sort_by_cached_key(|host| !has_lost_layer(host, &is_lost));
@@ -94,12 +99,18 @@ pub(crate) fn repair_chain<'a>(context: &Context<'a>, broken: &ChainLayout, spar
 }
 
 fn has_lost_layer(host: &Host, is_lost: &[bool]) -> bool {
-    let is_needed = |key: &_| matches!(key, layerpool_types::ShardKey::Layer(layer) if is_lost.get(*layer as usize) == Some(&true));
+    let is_needed =
+        |key: &_| matches!(key, layerpool_types::ShardKey::Layer(layer) if is_lost.get(*layer as usize) == Some(&true));
     host.node.shards.iter().any(is_needed)
 }
 
 /// Every surviving stage keeps exactly its layers. Spares, and the memory that survivors have left, take the lost ones.
-fn build_filling_hosts<'a>(capacity: &Capacity<'a, '_>, kept: &[&Stage], is_lost: &[bool], spares: &[Host<'a>]) -> Vec<Host<'a>> {
+fn build_filling_hosts<'a>(
+    capacity: &Capacity<'a, '_>,
+    kept: &[&Stage],
+    is_lost: &[bool],
+    spares: &[Host<'a>],
+) -> Vec<Host<'a>> {
     let context = capacity.context;
     let survivors: BTreeSet<NodeId> = kept.iter().map(|stage| stage.node).collect();
     let mut fillers: Vec<Host> = survivors.iter().filter_map(|&id| context.build_host(id)).collect();
@@ -107,7 +118,8 @@ fn build_filling_hosts<'a>(capacity: &Capacity<'a, '_>, kept: &[&Stage], is_lost
     for stage in kept {
         let filler = fillers.iter_mut().find(|host| host.id == stage.node).expect("every kept stage has a host");
         let layers = stage.get_layers();
-        let memory_bytes = capacity.get_stage_bytes(layers.start as usize..layers.end as usize).min(filler.memory_bytes);
+        let memory_bytes =
+            capacity.get_stage_bytes(layers.start as usize..layers.end as usize).min(filler.memory_bytes);
         let allowed_layers = Some((0..context.layer_count as u32).map(|layer| layers.contains(&layer)).collect());
         hosts.push(Host { memory_bytes, allowed_layers, current_layers: Some(layers), ..filler.clone() });
         filler.memory_bytes -= memory_bytes;
@@ -125,6 +137,7 @@ pub(crate) fn build_shifting_hosts<'a>(context: &Context<'a>, kept: &[&Stage], s
     largest_first.sort_by_key(|stage| std::cmp::Reverse(stage.layer_count));
     let mut seen = BTreeSet::new();
     let survivors = largest_first.into_iter().filter(|stage| seen.insert(stage.node));
-    let build_host = |stage: &Stage| Some(Host { current_layers: Some(stage.get_layers()), ..context.build_host(stage.node)? });
+    let build_host =
+        |stage: &Stage| Some(Host { current_layers: Some(stage.get_layers()), ..context.build_host(stage.node)? });
     survivors.filter_map(build_host).chain(spares.iter().cloned()).collect()
 }

@@ -23,13 +23,18 @@ const MOVEMENT_SURCHARGE: f64 = 0.01;
 const STEP_BUDGET: usize = 60_000_000;
 
 /// Places `session_count` slots on `hosts`, in one chain or several.
-pub(crate) fn search_plan<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count: u32) -> Option<Vec<ChainLayout>> {
+pub(crate) fn search_plan<'a>(
+    context: &Context<'a>,
+    hosts: &[Host<'a>],
+    session_count: u32,
+) -> Option<Vec<ChainLayout>> {
     let max_used_count = hosts.len() - hosts.len() * SPARE_PERCENT / 100;
     let single = search_single_chain(context, hosts.to_vec(), session_count, STEP_BUDGET).map(|layout| vec![layout]);
     let mut best = single.map(|layouts| ((true, context.sum_throughput(&layouts)), layouts));
     for chain_count in list_chain_counts(session_count).skip(1) {
         let Some(layouts) = pack_replicas(context, hosts, session_count, chain_count) else { continue };
-        let (has_spares, throughput) = (list_nodes(&layouts).count() <= max_used_count, context.sum_throughput(&layouts));
+        let (has_spares, throughput) =
+            (list_nodes(&layouts).count() <= max_used_count, context.sum_throughput(&layouts));
         if best.as_ref().is_none_or(|(best_value, _)| (has_spares, throughput / MIN_REPLICA_GAIN) > *best_value) {
             best = Some(((has_spares, throughput), layouts));
         }
@@ -54,7 +59,12 @@ pub(crate) fn search_single_chain<'a>(
 }
 
 /// Searches each of the chains at `indexes` again, on its own nodes and a few of the `hosts` that no chain uses.
-pub(crate) fn refine_replicas<'a>(context: &Context<'a>, hosts: &[Host<'a>], layouts: &mut [ChainLayout], indexes: &[usize]) {
+pub(crate) fn refine_replicas<'a>(
+    context: &Context<'a>,
+    hosts: &[Host<'a>],
+    layouts: &mut [ChainLayout],
+    indexes: &[usize],
+) {
     let min_spare_count = hosts.len() * SPARE_PERCENT / 100;
     let Some(first_layout) = layouts.first() else { return };
     let used: BTreeSet<NodeId> = list_nodes(layouts).collect();

@@ -57,7 +57,8 @@ pub(crate) fn search_chain<'a>(
     options: SearchOptions,
 ) -> Option<ChainLayout> {
     let problem = Problem::new(capacity, hosts, options.movement_surcharge);
-    let mut search = OrderSearch { problem: &problem, solve_count: options.step_budget / problem.estimate_step_count().max(1) };
+    let mut search =
+        OrderSearch { problem: &problem, solve_count: options.step_budget / problem.estimate_step_count().max(1) };
     let mut seeds = vec![build_keeping_order(&problem), (0..hosts.len()).collect(), build_link_order(&problem)];
     seeds.dedup();
     let mut starts: Vec<_> = seeds.into_iter().filter_map(|order| search.start_from(order)).collect();
@@ -161,7 +162,8 @@ fn build_keeping_order(problem: &Problem) -> Vec<usize> {
         while layer < kept.start {
             let key = layerpool_types::ShardKey::Layer(layer as u32);
             let fitting = others.iter().enumerate().filter(|&(_, &host)| problem.range_ends[host][layer] > layer);
-            let Some((index, &host)) = fitting.min_by_key(|&(_, &host)| !problem.hosts[host].node.shards.contains(&key))
+            let Some((index, &host)) =
+                fitting.min_by_key(|&(_, &host)| !problem.hosts[host].node.shards.contains(&key))
             else {
                 break;
             };
