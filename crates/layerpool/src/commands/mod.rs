@@ -1,16 +1,60 @@
-//! One module for each subcommand.
+//! The subcommands, and the terminal and HTTP code that they share.
 
+mod admin;
+mod chat;
+mod client;
+mod demo;
+pub mod foreground;
+mod model;
 pub mod options;
+pub mod progress;
+mod reference;
+mod share;
+mod status;
+pub mod terminal;
 mod up;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a node: create a cluster, join one, or resume
     Up(up::UpOptions),
+    /// Show the cluster's machines and plan
+    Status(status::StatusOptions),
+    /// Chat in the terminal
+    Chat(chat::ChatOptions),
+    /// Print a link to the dashboard that allows administration
+    Dashboard(client::ClientOptions),
+    /// Open the API and the chat page to colleagues whose machines are not nodes
+    Share(share::ShareOptions),
+    #[command(flatten)]
+    Admin(admin::AdminSubcommand),
+    /// Change the served model, or write a synthetic one
+    #[command(subcommand)]
+    Model(model::ModelCommand),
+    /// Run a studio of 14 machines on this one, and check its answers
+    Demo(demo::DemoOptions),
+    /// Serve a model from one process, as the reference for exact output
+    Reference(reference::ReferenceOptions),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(options) => up::run_up(options),
+        Command::Status(options) => run_future(status::run_status(options)),
+        Command::Chat(options) => run_future(chat::run_chat(options)),
+        Command::Dashboard(options) => run_future(share::run_dashboard(options)),
+        Command::Share(options) => run_future(share::run_share(options)),
+        Command::Admin(subcommand) => run_future(admin::run_admin_subcommand(subcommand)),
+        Command::Model(command) => run_future(model::run_model_command(command)),
+        Command::Demo(options) => run_future(demo::run_demo(options)),
+        Command::Reference(options) => reference::run_reference(options),
     }
+}
+
+fn run_future(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(future);
+    // An interrupted command does not wait for its blocking tasks.
+    runtime.shutdown_background();
+    result
 }

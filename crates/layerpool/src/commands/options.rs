@@ -1,9 +1,12 @@
-//! Options and value parsers that several commands share.
+//! Options that several commands share.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use clap::builder::RangedU64ValueParser;
+use layerpool_engine::{Isa, MAX_THREAD_COUNT};
 use std::path::PathBuf;
 
 pub const DEFAULT_API_ADDRESS: &str = "127.0.0.1:7180";
+const DEFAULT_CONTEXT_TOKENS: u32 = 32_768;
 
 #[derive(Clone, clap::Args)]
 pub struct DataDirectoryOption {
@@ -29,8 +32,32 @@ pub fn resolve_cache_directory() -> anyhow::Result<PathBuf> {
         .context("this user has no home directory; set LAYERPOOL_CACHE_DIR")
 }
 
-/// Parses a byte count such as `48G`, `48 GB` or `48GiB`.
-pub fn parse_size(text: &str) -> Result<u64, String> {
-    let size = text.trim().parse::<bytesize::ByteSize>();
-    size.map(|size| size.as_u64()).map_err(|_| format!("{text:?} is not a size such as 48GB, 48GiB or 500MB"))
+#[derive(Clone, clap::Args)]
+pub struct ComputeOptions {
+    /// Compute threads [default: one for each physical core that the process may use]
+    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(1..=MAX_THREAD_COUNT as u64))]
+    threads: Option<usize>,
+    /// The instruction set, which never changes the output: scalar, avx2, avx512 or neon [default: the fastest]
+    #[arg(long, value_name = "ISA")]
+    kernels: Option<Isa>,
+}
+
+impl ComputeOptions {
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.unwrap_or_else(|| num_cpus::get().min(num_cpus::get_physical()).min(MAX_THREAD_COUNT))
+    }
+
+    pub fn get_isa(&self) -> Isa {
+        self.kernels.unwrap_or_else(Isa::detect_best)
+    }
+}
+
+/// Applies the default of `--context`, and checks it against the model's `context_limit`.
+pub fn resolve_context_tokens(context_tokens: Option<u32>, context_limit: u32) -> anyhow::Result<u32> {
+    let context_tokens = context_tokens.unwrap_or(DEFAULT_CONTEXT_TOKENS.min(context_limit));
+    ensure!(
+        (2..=context_limit).contains(&context_tokens),
+        "--context is {context_tokens}, and this model allows 2 to {context_limit} tokens"
+    );
+    Ok(context_tokens)
 }

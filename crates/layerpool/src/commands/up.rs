@@ -1,6 +1,7 @@
 //! `layerpool up`: runs a node.
 
-use super::options::{DEFAULT_API_ADDRESS, DataDirectoryOption, parse_size, resolve_cache_directory};
+use super::options::{DEFAULT_API_ADDRESS, DataDirectoryOption, resolve_cache_directory};
+use layerpool_types::parse_size;
 
 #[derive(clap::Args)]
 pub struct UpOptions {
@@ -16,5 +17,6 @@ pub struct UpOptions {
 
 pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     let _ = (options.data_directory.resolve_path()?, resolve_cache_directory()?, options.memory, options.api_listen);
+    let _ = super::foreground::attend_node;
     todo!()
 }

@@ -1,0 +1,88 @@
+//! Commands that send one administration request to a running node and print its reply.
+
+use super::client::ClientOptions;
+use super::terminal::{sanitize_text, write_output};
+use layerpool_api::AdminCommand;
+use layerpool_types::parse_size;
+use std::time::Duration;
+
+#[derive(clap::Subcommand)]
+pub enum AdminSubcommand {
+    /// Print the join code for other machines
+    Invite(ClientOptions),
+    /// Admit the machine that shows a pairing code
+    Approve {
+        /// The code that `layerpool up` shows on the new machine
+        #[arg(required = true)]
+        code: Vec<String>,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Free this machine's memory now, even if service stops
+    Pause {
+        /// Such as 45m or 2h [default: until `layerpool resume`]
+        #[arg(value_parser = parse_duration)]
+        duration: Option<Duration>,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// End a pause or a drain
+    Resume(ClientOptions),
+    /// Change how much memory this machine gives
+    Memory {
+        /// Such as 48GB
+        #[arg(value_parser = parse_size)]
+        size: u64,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Move this machine's layers to others, with no failed stream
+    Drain(ClientOptions),
+    /// Drain this machine and take it out of the cluster for good
+    Leave(ClientOptions),
+    /// Expel a machine, so that its credentials and the old join code stop working
+    Remove {
+        /// The machine's name, or the start of its id
+        node: String,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Choose new voters after most of the old ones are lost for good
+    Recover(ClientOptions),
+    /// Diagnose this machine's network and memory
+    Doctor(ClientOptions),
+}
+
+pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result<()> {
+    let (client, command) = match subcommand {
+        AdminSubcommand::Invite(client) => (client, AdminCommand::Invite),
+        AdminSubcommand::Approve { code, client } => (client, AdminCommand::Approve { code: code.join(" ") }),
+        AdminSubcommand::Pause { duration, client } => {
+            (client, AdminCommand::Pause { duration_seconds: duration.map(|duration| duration.as_secs()) })
+        }
+        AdminSubcommand::Resume(client) => (client, AdminCommand::Resume),
+        AdminSubcommand::Memory { size, client } => (client, AdminCommand::SetMemory { budget_bytes: size }),
+        AdminSubcommand::Drain(client) => (client, AdminCommand::Drain),
+        AdminSubcommand::Leave(client) => (client, AdminCommand::Leave),
+        AdminSubcommand::Remove { node, client } => (client, AdminCommand::Remove { node }),
+        AdminSubcommand::Recover(client) => (client, AdminCommand::Recover),
+        AdminSubcommand::Doctor(client) => (client, AdminCommand::Doctor),
+    };
+    send_command(&client, &command).await
+}
+
+/// Shows the cluster's progress while the command runs, and prints the reply.
+pub async fn send_command(options: &ClientOptions, command: &AdminCommand) -> anyhow::Result<()> {
+    let client = options.build_client()?;
+    let message = tokio::select! {
+        message = client.run_command(command) => message?,
+        never = super::progress::follow_remote_progress(&client) => match never {},
+    };
+    write_output(&format!("{}\n", sanitize_text(message.trim_end())));
+    Ok(())
+}
+
+fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    // humantime reads `M` as months, which nobody means for a pause.
+    humantime::parse_duration(&text.trim().to_lowercase())
+}

@@ -1,0 +1,127 @@
+//! `layerpool chat`: a conversation in the terminal.
+
+use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
+use super::terminal::{sanitize_line, sanitize_text, write_output};
+use anyhow::bail;
+use console::style;
+use rustyline::error::ReadlineError;
+use serde_json::{Value, json};
+use std::io::IsTerminal;
+
+const HELP_TEXT: &str = "/retry asks again, /trim drops the older half of the conversation, /new starts another, \
+                         /quit exits. Ctrl-C stops an answer.";
+
+#[derive(clap::Args)]
+pub struct ChatOptions {
+    #[command(flatten)]
+    client: ClientOptions,
+    /// Ask this and exit. Without it, each line of input is one message
+    message: Option<String>,
+    /// A system prompt
+    #[arg(long, value_name = "TEXT")]
+    system: Option<String>,
+    /// The sampling seed [default: random for each answer]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// 0 always takes the most likely token
+    #[arg(long, value_name = "T", default_value_t = 0.7)]
+    temperature: f64,
+    /// The most tokens in one answer [default: until the context is full]
+    #[arg(long, value_name = "N")]
+    max_tokens: Option<u32>,
+}
+
+pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
+    let client = options.client.build_client()?;
+    // User and assistant messages alternate; the last one is the user's only after a failure.
+    let mut messages = Vec::new();
+    if let Some(message) = &options.message {
+        messages.push(build_message("user", message));
+        return stream_answer(&client, &options, &messages).await.map(drop);
+    }
+    let is_interactive = std::io::stdin().is_terminal();
+    if is_interactive {
+        client.fetch_json::<Value>("/v1/models").await?;
+        eprintln!("{}", style(HELP_TEXT).for_stderr().dim());
+    }
+    let mut editor = rustyline::DefaultEditor::new()?;
+    loop {
+        let line = match editor.readline("> ") {
+            Err(ReadlineError::Eof | ReadlineError::Interrupted) => return Ok(()),
+            line => line?,
+        };
+        editor.add_history_entry(&line)?;
+        match line.trim_start_matches('\u{feff}').trim() {
+            "" => continue,
+            "/quit" => return Ok(()),
+            "/new" => messages.clear(),
+            "/retry" => drop(messages.pop_if(|message| message["role"] == "assistant")),
+            "/trim" => drop(messages.drain(..(messages.len() / 2).div_ceil(2) * 2)),
+            text => {
+                messages.pop_if(|message| message["role"] == "user");
+                messages.push(build_message("user", text));
+            }
+        }
+        if messages.len() % 2 == 0 {
+            continue;
+        }
+        match stream_answer(&client, &options, &messages).await {
+            Ok(answer) => messages.push(build_message("assistant", &answer)),
+            Err(error) if is_interactive => eprintln!("{}", style(describe_error(&error)).for_stderr().red()),
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+fn build_message(role: &str, content: &str) -> Value {
+    json!({"role": role, "content": content})
+}
+
+fn describe_error(error: &anyhow::Error) -> String {
+    match error.downcast_ref::<ReplyError>() {
+        Some(error) if error.code == "context_length_exceeded" => {
+            "The conversation no longer fits the context. Type /trim or /new.".to_owned()
+        }
+        _ => format!("{}. Type /retry to ask again.", sanitize_line(&format!("{error:#}"))),
+    }
+}
+
+/// Prints the answer as it arrives, and returns it. Reasoning and notices go to standard error.
+async fn stream_answer(client: &ApiClient, options: &ChatOptions, messages: &[Value]) -> anyhow::Result<String> {
+    let system_message = options.system.iter().map(|text| build_message("system", text));
+    let body = json!({
+        "messages": system_message.chain(messages.iter().cloned()).collect::<Value>(),
+        "seed": options.seed,
+        "temperature": options.temperature,
+        "max_tokens": options.max_tokens,
+    });
+    let print_notice = |text: &str| eprint!("{}", style(sanitize_text(text)).for_stderr().dim());
+    let mut answer = String::new();
+    let mut is_truncated = false;
+    let stream = client.stream_chat(body, |event| match event {
+        ChatEvent::Queued { position: 0 } => {}
+        ChatEvent::Queued { position } => print_notice(&format!("(waiting behind {position} in the queue)\n")),
+        ChatEvent::Chunk(chunk) => {
+            let choice = &chunk["choices"][0];
+            print_notice(choice["delta"]["reasoning_content"].as_str().unwrap_or_default());
+            let text = choice["delta"]["content"].as_str().unwrap_or_default();
+            write_output(&sanitize_text(text));
+            answer += text;
+            is_truncated |= choice["finish_reason"] == "length";
+        }
+    });
+    let result = tokio::select! {
+        result = stream => Some(result),
+        _ = tokio::signal::ctrl_c() => None,
+    };
+    if !answer.is_empty() {
+        write_output("\n");
+    }
+    if is_truncated {
+        print_notice("(the answer reached the token limit)\n");
+    }
+    match result {
+        Some(result) => result.map(|()| answer),
+        None => bail!("the answer was interrupted"),
+    }
+}

@@ -1,0 +1,155 @@
+//! `layerpool demo`: the studio as real processes on loopback, checked against the reference.
+
+mod chats;
+mod processes;
+
+use super::client::ApiClient;
+use super::options::resolve_cache_directory;
+use super::progress::{ProgressDisplay, get_poll_interval, run_with_progress_bar};
+use super::share::format_dashboard_link;
+use super::status::format_status;
+use super::terminal::write_output;
+use anyhow::{Context, bail};
+use layerpool_api::{AdminCommand, ClusterState, ClusterStatus};
+use layerpool_fleet::{Fleet, Machine};
+use layerpool_model::{ModelCache, ModelSource, open_model};
+use layerpool_types::{ModelProfile, format_size};
+use processes::ProcessGroup;
+use std::time::{Duration, Instant};
+
+/// The studio's 32,768 tokens, scaled like its weights: the cache then takes the same share of memory.
+const CONTEXT_TOKENS: u32 = 512;
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(clap::Args)]
+pub struct DemoOptions {
+    /// Leave the cluster serving until Ctrl-C
+    #[arg(long)]
+    keep: bool,
+    /// The model to serve; the machines' budgets scale with its size
+    #[arg(long, value_name = "SOURCE", default_value = "synthetic:tiny")]
+    model: ModelSource,
+}
+
+pub async fn run_demo(options: DemoOptions) -> anyhow::Result<()> {
+    // Dropping the group ends its processes and deletes their files, on every path out of this function.
+    let mut group = ProcessGroup::new()?;
+    let client = tokio::select! {
+        biased;
+        _ = wait_for_signal() => bail!("the demo was interrupted"),
+        client = run_scenario(&options, &mut group) => client?,
+    };
+    if options.keep {
+        let link = format_dashboard_link(client.url.as_str(), client.key.as_deref());
+        write_output(&format!("\nServing until Ctrl-C.\n  OpenAI API: {}v1\n  Dashboard:  {link}\n", client.url));
+        write_output(&format!(
+            "  Data directories, for --data-dir: {}\n",
+            group.get_directory().join("NAME").display()
+        ));
+        wait_for_signal().await?;
+    }
+    Ok(())
+}
+
+#[cfg(unix)]
+async fn wait_for_signal() -> std::io::Result<()> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let (mut termination, mut hangup) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
+    tokio::select! {
+        result = tokio::signal::ctrl_c() => result,
+        _ = termination.recv() => Ok(()),
+        _ = hangup.recv() => Ok(()),
+    }
+}
+
+#[cfg(not(unix))]
+use tokio::signal::ctrl_c as wait_for_signal;
+
+/// Returns a client of the first machine.
+async fn run_scenario(options: &DemoOptions, group: &mut ProcessGroup) -> anyhow::Result<ApiClient> {
+    // A download is worth keeping; a synthetic file is not.
+    if !matches!(options.model, ModelSource::Synthetic(_)) {
+        group.cache_directory = resolve_cache_directory()?;
+    }
+    let (weight_bytes, profile) = prepare_model(options.model.clone(), ModelCache::new(&group.cache_directory)).await?;
+    let mut fleet = Fleet::load_studio();
+    let buffer_bytes = layerpool_planner::compute_stage_overhead_bytes(&profile) + profile.head_scratch_bytes;
+    fleet.scale_budgets(weight_bytes, buffer_bytes);
+    write_output(&format!(
+        "Starting {} nodes on loopback for a model of {}. The largest memory budget is {}.\n",
+        fleet.machines.len(),
+        format_size(weight_bytes),
+        format_size(fleet.machines.iter().map(|machine| machine.budget_bytes).max().unwrap_or(0)),
+    ));
+
+    let start_time = Instant::now();
+    let context_tokens = CONTEXT_TOKENS.min(profile.context_limit);
+    let model_arguments = [format!("--model={}", options.model), format!("--context={context_tokens}")];
+    let mut clients = start_cluster(group, &fleet, &model_arguments).await?;
+    let status = tokio::time::timeout(FORMATION_TIMEOUT, wait_until_serving(group, &clients))
+        .await
+        .with_context(|| format!("the cluster did not serve within {FORMATION_TIMEOUT:?}"))??;
+    write_output(&format!("\nAfter {:.1} s it is {}\n", start_time.elapsed().as_secs_f64(), format_status(&status)));
+
+    let chats = chats::run_chats(&clients).await?;
+    write_output("\nRepeating each request on the single-process reference.\n");
+    let reference = group.start_reference(&model_arguments).await?;
+    chats::compare_with_reference(&chats, &reference).await?;
+    group.stop_last_process();
+    Ok(clients.swap_remove(0))
+}
+
+/// Downloads or synthesizes the model once, for all processes. Returns the size of its weights, and its profile.
+async fn prepare_model(source: ModelSource, cache: ModelCache) -> anyhow::Result<(u64, ModelProfile)> {
+    let task = tokio::task::spawn_blocking(move || {
+        let model = run_with_progress_bar(|progress| open_model(&source, &cache, progress))?;
+        Ok((model.get_header().count_weight_bytes(), layerpool_engine::build_profile(model.get_header())?))
+    });
+    task.await?
+}
+
+async fn start_cluster(
+    group: &mut ProcessGroup,
+    fleet: &Fleet,
+    model_arguments: &[String],
+) -> anyhow::Result<Vec<ApiClient>> {
+    let fleet_core_count: usize = fleet.machines.iter().map(|machine| machine.core_count as usize).sum();
+    let host_core_count = std::thread::available_parallelism()?.get().min(fleet_core_count);
+    let build_arguments = |machine: &Machine| {
+        let thread_count = (machine.core_count as usize * host_core_count / fleet_core_count).max(1);
+        vec![format!("--memory={}", machine.budget_bytes), format!("--threads={thread_count}")]
+    };
+    let (creator, joiners) = fleet.machines.split_first().context("the fleet has no machine")?;
+    let creator_arguments = ["--new".to_owned(), format!("--sessions={}", chats::QUESTIONS.len())];
+    let arguments = [&build_arguments(creator), model_arguments, &creator_arguments].concat();
+    group.start_node(&creator.name, &arguments, None)?;
+    let mut clients = vec![group.wait_for_node(&creator.name).await?];
+    let join_code = clients[0].run_command(&AdminCommand::Invite).await?;
+    for machine in joiners {
+        group.start_node(&machine.name, &build_arguments(machine), Some(&join_code))?;
+    }
+    for machine in joiners {
+        clients.push(group.wait_for_node(&machine.name).await?);
+    }
+    Ok(clients)
+}
+
+/// Waits until every node knows all others and serves with all its slots. Returns the first node's status.
+async fn wait_until_serving(group: &mut ProcessGroup, clients: &[ApiClient]) -> anyhow::Result<ClusterStatus> {
+    let mut display = ProgressDisplay::default();
+    let is_complete = |status: &ClusterStatus| {
+        let slot_count: u32 = status.chains.iter().map(|chain| chain.slot_count).sum();
+        status.state == ClusterState::Serving
+            && status.members.len() == clients.len()
+            && slot_count as usize >= chats::QUESTIONS.len()
+    };
+    loop {
+        group.check_processes()?;
+        let mut statuses = futures::future::try_join_all(clients.iter().map(ApiClient::fetch_status)).await?;
+        if statuses.iter().all(is_complete) {
+            return Ok(statuses.swap_remove(0));
+        }
+        display.show_status(&statuses[0]);
+        tokio::time::sleep(get_poll_interval(&statuses[0])).await;
+    }
+}

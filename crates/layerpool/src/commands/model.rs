@@ -1,0 +1,75 @@
+//! `layerpool model`: writes synthetic models, and changes the model of a running cluster.
+
+use super::admin::send_command;
+use super::client::ClientOptions;
+use super::progress::run_with_progress_bar;
+use super::terminal::write_output;
+use anyhow::Context;
+use layerpool_api::AdminCommand;
+use layerpool_model::{ModelSource, Preset};
+use layerpool_types::format_size;
+use std::path::PathBuf;
+
+#[derive(clap::Subcommand)]
+pub enum ModelCommand {
+    /// Change the cluster's model, session count or context. A change that cannot fit leaves the old one serving
+    Set(SetOptions),
+    /// Write a synthetic model as a GGUF file
+    Synth(SynthOptions),
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+pub struct SetOptions {
+    #[command(flatten)]
+    client: ClientOptions,
+    /// A GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
+    #[arg(group = "change")]
+    source: Option<ModelSource>,
+    /// Concurrent sessions
+    #[arg(long, value_name = "N", group = "change", value_parser = clap::value_parser!(u32).range(1..))]
+    sessions: Option<u32>,
+    /// The most tokens in one session
+    #[arg(long, value_name = "TOKENS", group = "change", value_parser = clap::value_parser!(u32).range(2..))]
+    context: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct SynthOptions {
+    /// micro, tiny, dense or moe
+    preset: Preset,
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// The seed of the weights [default: the one that synthetic:PRESET uses]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+}
+
+pub async fn run_model_command(command: ModelCommand) -> anyhow::Result<()> {
+    match command {
+        ModelCommand::Set(options) => set_model(options).await,
+        ModelCommand::Synth(options) => write_synthetic_model(&options),
+    }
+}
+
+async fn set_model(options: SetOptions) -> anyhow::Result<()> {
+    // The node has another working directory.
+    let source = match options.source {
+        Some(ModelSource::Path(path)) => Some(ModelSource::Path(std::path::absolute(path)?)),
+        source => source,
+    };
+    let source = source.map(|source| source.to_string());
+    let command = AdminCommand::SetModel { source, sessions: options.sessions, context_tokens: options.context };
+    send_command(&options.client, &command).await
+}
+
+fn write_synthetic_model(options: &SynthOptions) -> anyhow::Result<()> {
+    let mut spec = options.preset.get_spec();
+    spec.seed = options.seed.unwrap_or(spec.seed);
+    let path = options.output.display();
+    run_with_progress_bar(|progress| spec.write_file(&options.output, progress))
+        .with_context(|| format!("cannot write {path}"))?;
+    write_output(&format!("Wrote {path} ({}).\n", format_size(options.output.metadata()?.len())));
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! `layerpool reference`: the whole model in one process, behind the same HTTP API as a cluster.
+
+use super::options::{ComputeOptions, DEFAULT_API_ADDRESS, resolve_cache_directory, resolve_context_tokens};
+use super::progress::run_with_progress_bar;
+use super::terminal::write_output;
+use layerpool_api::{
+    AdminCommand, AdminError, Backend, ClusterState, ClusterStatus, ModelStatus, PlanRecord, ServedModel, async_trait,
+    start_api,
+};
+use layerpool_engine::Reference;
+use layerpool_model::{ModelCache, ModelSource, open_model};
+use layerpool_types::{ContentHash, GenerationError, GenerationEvent, GenerationRequest};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// Starts the line of standard output that has the API's URL.
+pub const READY_PREFIX: &str = "The reference is serving at ";
+const MAX_QUEUE_LENGTH: usize = 256;
+const EVENT_CAPACITY: usize = 64;
+
+#[derive(clap::Args)]
+pub struct ReferenceOptions {
+    /// A GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
+    #[arg(long, value_name = "SOURCE")]
+    model: ModelSource,
+    /// The most tokens in one request [default: 32768, or the model's limit if that is lower]
+    #[arg(long, value_name = "TOKENS")]
+    context: Option<u32>,
+    /// The address of the HTTP API
+    #[arg(long, value_name = "ADDR:PORT", default_value = DEFAULT_API_ADDRESS)]
+    api_listen: SocketAddr,
+    #[command(flatten)]
+    compute: ComputeOptions,
+}
+
+type Job = (GenerationRequest, mpsc::Sender<GenerationEvent>);
+
+/// Computes on the calling thread until the process is ended.
+pub fn run_reference(options: ReferenceOptions) -> anyhow::Result<()> {
+    let cache = ModelCache::new(resolve_cache_directory()?);
+    let model_file = run_with_progress_bar(|progress| open_model(&options.model, &cache, progress))?;
+    let header = model_file.get_header();
+    let context_tokens = resolve_context_tokens(options.context, header.config.context_limit)?;
+    let mut reference =
+        Reference::load(&model_file, context_tokens, options.compute.get_thread_count(), options.compute.get_isa())?;
+
+    let (job_sender, mut jobs) = mpsc::channel(MAX_QUEUE_LENGTH);
+    let backend = ReferenceBackend {
+        // The model never changes, so no request needs its manifest hash.
+        model: Arc::new(ServedModel::new(ContentHash([0; 32]), model_file.get_metadata(), context_tokens)?),
+        model_status: ModelStatus {
+            name: header.name.clone(),
+            layer_count: header.config.layer_count as u32,
+            weight_bytes: header.count_weight_bytes(),
+            sessions: 1,
+            context_tokens,
+        },
+        jobs: job_sender,
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let server = runtime.block_on(start_api(options.api_listen, None, Arc::new(backend)))?;
+    write_output(&format!("{READY_PREFIX}http://{}/v1\n", server.get_address()));
+    if let Some(key) = server.get_required_key() {
+        write_output(&format!("API key: {key}\n"));
+    }
+    while let Some((request, events)) = jobs.blocking_recv() {
+        if !events.is_closed() {
+            reference.generate(&request, |event| events.blocking_send(event).is_ok());
+        }
+    }
+    Ok(())
+}
+
+struct ReferenceBackend {
+    model: Arc<ServedModel>,
+    model_status: ModelStatus,
+    jobs: mpsc::Sender<Job>,
+}
+
+#[async_trait]
+impl Backend for ReferenceBackend {
+    fn get_model(&self) -> Result<Arc<ServedModel>, String> {
+        Ok(self.model.clone())
+    }
+
+    fn generate(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+        let (sender, receiver) = mpsc::channel(EVENT_CAPACITY);
+        let position = (MAX_QUEUE_LENGTH - self.jobs.capacity()) as u32;
+        let send_first_event = |event| sender.try_send(event).expect("a new channel has room");
+        match self.jobs.try_reserve() {
+            Ok(permit) => {
+                send_first_event(GenerationEvent::Queued { position });
+                permit.send((request, sender));
+            }
+            Err(_) => send_first_event(GenerationEvent::Failed(GenerationError::QueueFull)),
+        }
+        receiver
+    }
+
+    fn is_serving(&self) -> bool {
+        true
+    }
+
+    fn get_status(&self) -> ClusterStatus {
+        ClusterStatus {
+            state: ClusterState::Serving,
+            explanation: "This is the single-machine reference.".to_owned(),
+            model: Some(self.model_status.clone()),
+            ..ClusterStatus::default()
+        }
+    }
+
+    fn list_plans(&self) -> Vec<PlanRecord> {
+        Vec::new()
+    }
+
+    async fn run_command(&self, _command: AdminCommand) -> Result<String, AdminError> {
+        Err(AdminError::Refused("the reference has no cluster to administer".to_owned()))
+    }
+}

@@ -1,0 +1,121 @@
+//! `layerpool status`: the cluster's state as tables or JSON.
+
+use super::client::ClientOptions;
+use super::terminal::{format_table, sanitize_line, write_output};
+use console::style;
+use layerpool_api::{ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus};
+use layerpool_types::{format_bit_rate, format_size};
+use serde::Serialize;
+
+#[derive(clap::Args)]
+pub struct StatusOptions {
+    #[command(flatten)]
+    client: ClientOptions,
+    /// Print the JSON of /cluster/status
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
+    let client = options.client.build_client()?;
+    write_output(&match options.json {
+        true => format!("{:#}\n", client.fetch_json::<serde_json::Value>("/cluster/status").await?),
+        false => format_status(&client.fetch_status().await?),
+    });
+    Ok(())
+}
+
+/// One line: the state, the number of machines, and what the cluster is doing or waiting for.
+pub fn format_summary(status: &ClusterStatus) -> String {
+    let state = style(get_variant_name(status.state)).bold();
+    let state = if status.state == ClusterState::Serving { state.green() } else { state.yellow() };
+    let machine_count = status.members.iter().filter(|member| member.state != MemberState::Dead).count();
+    let mut summary = format!("{state}: {machine_count} machine{}", if machine_count == 1 { "" } else { "s" });
+    if status.shortfall_bytes > 0 {
+        summary += &format!(", {} short", format_size(status.shortfall_bytes));
+    }
+    format!("{summary}. {}", sanitize_line(&status.explanation))
+}
+
+pub fn format_status(status: &ClusterStatus) -> String {
+    let mut text = format_summary(status) + "\n\n";
+    let mut add_fact = |label: &str, value: String| {
+        if !value.is_empty() {
+            text += &format!("{} {}\n", style(format!("{label:<14}")).dim(), sanitize_line(&value));
+        }
+    };
+    add_fact("Cluster", status.cluster_id.clone());
+    if let Some(model) = &status.model {
+        let size = format_size(model.weight_bytes);
+        add_fact("Model", format!("{}, {size}, {} layers", model.name, model.layer_count));
+        add_fact("Sessions", format!("{} of up to {} tokens", model.sessions, model.context_tokens));
+    }
+    add_fact("Leader", status.leader.clone().unwrap_or("none".to_owned()));
+    add_fact("Voters", status.voters.join(", "));
+    add_fact("Indispensable", status.indispensable_nodes.join(", "));
+    add_fact("Other clusters", status.foreign_clusters.join(", "));
+    add_fact("Pairing", status.pairing_requests.join(", "));
+    for warning in &status.warnings {
+        add_fact("Warning", warning.clone());
+    }
+    for chain in status.chains.iter().chain(&status.pending_chains) {
+        text += &format_chain(chain);
+    }
+    let heading = ["MACHINE", "STATE", "ASSIGNED", "BUDGET", "LINK", "VERSION", "REASON"].map(str::to_owned);
+    let rows: Vec<_> = std::iter::once(heading).chain(status.members.iter().map(build_member_row)).collect();
+    text + "\n" + &format_table(&rows)
+}
+
+fn format_chain(chain: &ChainStatus) -> String {
+    let heading = ["LAYERS", "MACHINE", "WEIGHTS", "CACHE", "SCRATCH", "NEXT HOP", "PROGRESS"].map(str::to_owned);
+    let stage_rows = chain.stages.iter().map(|stage| {
+        let progress = stage.progress.as_ref().map(|progress| {
+            format!("{} {}%", progress.activity, progress.done_bytes * 100 / progress.total_bytes.max(1))
+        });
+        [
+            format!("{}-{}", stage.first_layer, (stage.first_layer + stage.layer_count).saturating_sub(1)),
+            stage.node.clone(),
+            format_size(stage.weight_bytes),
+            format_size(stage.cache_bytes),
+            format_size(stage.scratch_bytes),
+            format_link(stage.link),
+            progress.unwrap_or_default(),
+        ]
+    });
+    let mut rows: Vec<_> = std::iter::once(heading).chain(stage_rows).collect();
+    if chain.stages.iter().all(|stage| stage.progress.is_none()) {
+        rows[0][6].clear();
+    }
+    let title =
+        format!("Chain of epoch {}: {}, {} slots", chain.epoch, get_variant_name(chain.state), chain.slot_count);
+    format!("\n{}\n{}", style(title).bold(), format_table(&rows))
+}
+
+fn build_member_row(member: &MemberStatus) -> [String; 7] {
+    let is_available = member.availability == Default::default();
+    let state = match member.state == MemberState::Alive && !is_available {
+        true => get_variant_name(member.availability),
+        false => get_variant_name(member.state),
+    };
+    [
+        member.name.clone(),
+        state,
+        format_size(member.assigned_bytes),
+        format_size(member.budget_bytes),
+        format_link(member.link),
+        member.version.clone(),
+        member.reason.clone(),
+    ]
+}
+
+fn format_link(link: Option<LinkStatus>) -> String {
+    link.map_or("-".to_owned(), |link| {
+        let milliseconds = f64::from(link.round_trip_microseconds) / 1e3;
+        format!("{}, {milliseconds:.1} ms", format_bit_rate(link.bits_per_second))
+    })
+}
+
+/// The name that the JSON uses, in words.
+fn get_variant_name(variant: impl Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().replace('_', " ")
+}
