@@ -1,0 +1,217 @@
+//! One streamed chat request, with everything that the client sent and received.
+
+use crate::Endpoint;
+use anyhow::{Result, ensure};
+use eventsource_stream::{EventStreamError, Eventsource};
+use futures::StreamExt;
+use http_body_util::BodyExt;
+use hyper::{Method, StatusCode};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+use tokio::net::TcpStream;
+use tokio_util::sync::CancellationToken;
+
+/// What a request is in its conversation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TurnKind {
+    #[default]
+    FirstTurn,
+    FollowUp,
+    Document,
+    Edit,
+    Regeneration,
+}
+
+/// How a request ended, as the client saw it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// A finish reason, `[DONE]` and a clean end of the body.
+    Completed,
+    /// The stream carried an error event.
+    ErrorEvent(String),
+    /// A status other than 200, with an error object.
+    Refused { status: u16, message: String },
+    /// The node accepted no connection.
+    Unreachable(String),
+    /// The connection broke before the end of the body.
+    TransportError(String),
+    /// The client closed the connection.
+    #[default]
+    Cancelled,
+    /// The body ended cleanly with neither a finish reason and `[DONE]` nor an error event.
+    Truncated,
+    /// The response broke the protocol.
+    Malformed(String),
+    /// The client's timeout passed without a token or an end.
+    TimedOut,
+}
+
+/// Times are seconds since the Unix epoch, so that records from several processes can be merged.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RequestRecord {
+    pub node: String,
+    pub kind: TurnKind,
+    pub request: Value,
+    pub start_time: f64,
+    pub end_time: f64,
+    pub outcome: Outcome,
+    /// The arrival of each chunk that carried text.
+    pub chunk_times: Vec<f64>,
+    pub text: String,
+    pub logprobs: Vec<Value>,
+    /// Every distinct `system_fingerprint`. A chunk without one adds the empty string.
+    pub fingerprints: BTreeSet<String>,
+    pub finish_reason: Option<String>,
+    pub usage: Option<Usage>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub prompt_tokens: u64,
+    pub completion_tokens: u64,
+    pub cached_tokens: u64,
+}
+
+pub fn get_unix_time() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}
+
+/// Sends one request and records its stream.
+#[derive(Clone, Debug)]
+pub struct ChatClient {
+    pub endpoint: Endpoint,
+    /// The longest wait for the next event. Comments do not count as events.
+    pub event_timeout: Duration,
+    pub cancellation: CancellationToken,
+}
+
+impl ChatClient {
+    pub fn new(endpoint: &Endpoint, event_timeout: Duration) -> Self {
+        Self { endpoint: endpoint.clone(), event_timeout, cancellation: CancellationToken::new() }
+    }
+
+    /// Posts `request`, which must ask for a stream, to `/v1/chat/completions`.
+    pub async fn record_request(&self, request: Value) -> RequestRecord {
+        self.observe_request(request, |_| {}).await
+    }
+
+    /// Like [`Self::record_request`], and calls `on_text` after each chunk that carried text.
+    pub async fn observe_request(&self, request: Value, on_text: impl FnMut(&RequestRecord)) -> RequestRecord {
+        let node = self.endpoint.name.clone();
+        let mut record = RequestRecord { node, request, start_time: get_unix_time(), ..Default::default() };
+        let exchange = async {
+            match self.endpoint.open_connection().await {
+                Ok(stream) => self.exchange_messages(stream, &mut record, on_text).await,
+                Err(error) => Outcome::Unreachable(error.to_string()),
+            }
+        };
+        let outcome = self.cancellation.run_until_cancelled(exchange).await.unwrap_or(Outcome::Cancelled);
+        RequestRecord { outcome, end_time: get_unix_time(), ..record }
+    }
+
+    async fn exchange_messages(
+        &self,
+        stream: TcpStream,
+        record: &mut RequestRecord,
+        mut on_text: impl FnMut(&RequestRecord),
+    ) -> Outcome {
+        let sending =
+            self.endpoint.send_request(stream, Method::POST, "/v1/chat/completions", record.request.to_string());
+        let response = match tokio::time::timeout(self.event_timeout, sending).await {
+            Ok(Ok(response)) => response,
+            Ok(Err(error)) => return Outcome::TransportError(format!("{error:#}")),
+            Err(_) => return Outcome::TimedOut,
+        };
+        let status = response.status();
+        if status != StatusCode::OK {
+            return match tokio::time::timeout(self.event_timeout, response.into_body().collect()).await {
+                Ok(Ok(body)) => classify_refusal(status, &body.to_bytes()),
+                Ok(Err(error)) => Outcome::TransportError(error.to_string()),
+                Err(_) => Outcome::TimedOut,
+            };
+        }
+        let mut events = response.into_body().into_data_stream().eventsource();
+        let mut outcome = Outcome::Truncated;
+        loop {
+            let data = match tokio::time::timeout(self.event_timeout, events.next()).await {
+                Ok(Some(Ok(event))) => event.data,
+                Ok(None) => return outcome,
+                Ok(Some(Err(EventStreamError::Transport(error)))) => return Outcome::TransportError(error.to_string()),
+                Ok(Some(Err(error))) => return Outcome::Malformed(error.to_string()),
+                Err(_) => return Outcome::TimedOut,
+            };
+            let chunk_count = record.chunk_times.len();
+            if let Err(error) = record.apply_event(&data, &mut outcome) {
+                return Outcome::Malformed(format!("{error}: {data}"));
+            }
+            if record.chunk_times.len() > chunk_count {
+                on_text(record);
+            }
+        }
+    }
+}
+
+fn classify_refusal(status: StatusCode, body: &[u8]) -> Outcome {
+    match serde_json::from_slice::<Value>(body).unwrap_or_default()["error"]["message"].as_str() {
+        Some(message) => Outcome::Refused { status: status.as_u16(), message: message.to_owned() },
+        None => {
+            Outcome::Malformed(format!("status {status} without an error object: {}", String::from_utf8_lossy(body)))
+        }
+    }
+}
+
+impl RequestRecord {
+    pub fn get_time_to_first_token(&self) -> Option<f64> {
+        Some(self.chunk_times.first()? - self.start_time)
+    }
+
+    /// The epoch in the stream's `system_fingerprint`, if there is exactly one.
+    pub fn get_epoch(&self) -> Option<u64> {
+        self.fingerprints.first().filter(|_| self.fingerprints.len() == 1)?.strip_prefix("epoch-")?.parse().ok()
+    }
+
+    /// Whether the cluster failed or refused the request.
+    pub fn has_failed(&self) -> bool {
+        !matches!(self.outcome, Outcome::Completed | Outcome::Cancelled)
+    }
+
+    /// Adds the data of one server-sent event. `outcome` is what the stream would be if the body ended now.
+    fn apply_event(&mut self, data: &str, outcome: &mut Outcome) -> Result<()> {
+        if data == "[DONE]" {
+            if *outcome == Outcome::Truncated && self.finish_reason.is_some() {
+                *outcome = Outcome::Completed;
+            }
+            return Ok(());
+        }
+        ensure!(*outcome == Outcome::Truncated, "an event follows the end of the stream");
+        let chunk: Value = serde_json::from_str(data)?;
+        if let Some(message) = chunk["error"]["message"].as_str() {
+            *outcome = Outcome::ErrorEvent(message.to_owned());
+            return Ok(());
+        }
+        self.fingerprints.insert(chunk["system_fingerprint"].as_str().unwrap_or_default().to_owned());
+        let choice = &chunk["choices"][0];
+        if let Some(content) = choice["delta"]["content"].as_str().filter(|content| !content.is_empty()) {
+            ensure!(self.finish_reason.is_none(), "text follows the finish reason");
+            self.chunk_times.push(get_unix_time());
+            self.text += content;
+        }
+        self.logprobs.extend(choice["logprobs"]["content"].as_array().into_iter().flatten().cloned());
+        if let Some(reason) = choice["finish_reason"].as_str() {
+            self.finish_reason = Some(reason.to_owned());
+        }
+        if chunk["usage"].is_object() {
+            let read_count = |pointer| chunk["usage"].pointer(pointer).and_then(Value::as_u64).unwrap_or(0);
+            self.usage = Some(Usage {
+                prompt_tokens: read_count("/prompt_tokens"),
+                completion_tokens: read_count("/completion_tokens"),
+                cached_tokens: read_count("/prompt_tokens_details/cached_tokens"),
+            });
+        }
+        Ok(())
+    }
+}

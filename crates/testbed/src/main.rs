@@ -1,0 +1,26 @@
+//! The command line of the testbed.
+
+mod commands;
+
+use clap::Parser;
+
+/// Runs layerpool on emulated fleets: clusters, load, faults and benchmarks.
+#[derive(Parser)]
+#[command(name = "testbed")]
+enum Command {
+    /// Create the hosts of a fleet, with no node, and run a command on one of them
+    Exec(commands::exec::ExecOptions),
+    /// Start a node on each host of a fleet, and run a command on one of them
+    Up(commands::up::UpOptions),
+    /// Start a cluster, measure it under chat traffic and compare its output with the reference
+    Load(commands::load::LoadCommandOptions),
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Exec(options) => commands::exec::run_exec(options),
+        Command::Up(options) => commands::up::run_up(options).await,
+        Command::Load(options) => commands::load::run_load(options).await,
+    }
+}

@@ -1,0 +1,121 @@
+//! The documented JSON of `/cluster/status` and `/cluster/plans`, declared here independently of the server's types.
+
+use crate::Endpoint;
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub cluster_id: String,
+    /// `waiting`, `loading`, `serving` or `repairing`.
+    pub state: String,
+    pub explanation: String,
+    pub shortfall_bytes: u64,
+    pub epoch: u64,
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    pub model: Option<ModelStatus>,
+    pub members: Vec<MemberStatus>,
+    pub chains: Vec<ChainStatus>,
+    pub pending_chains: Vec<ChainStatus>,
+    pub foreign_clusters: Vec<String>,
+    pub warnings: Vec<String>,
+    pub local: LocalStatus,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ModelStatus {
+    pub layer_count: u32,
+    pub weight_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub id: String,
+    pub name: String,
+    /// `alive`, `suspect` or `dead`.
+    pub state: String,
+    pub budget_bytes: u64,
+    pub assigned_bytes: u64,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChainStatus {
+    pub epoch: u64,
+    /// `loading`, `serving`, `draining` or `broken`.
+    pub state: String,
+    pub slot_count: u32,
+    pub context_tokens: u32,
+    pub stages: Vec<StageStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageStatus {
+    pub node: String,
+    pub first_layer: u32,
+    pub layer_count: u32,
+    pub weight_bytes: u64,
+    pub cache_bytes: u64,
+    pub scratch_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LocalStatus {
+    pub name: String,
+    pub probe_count: u64,
+    pub probe_bytes_sent: u64,
+    pub gossip_bytes_sent: u64,
+    pub shard_bytes_received: u64,
+    pub shard_bytes_sent: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlanRecord {
+    pub epoch: u64,
+    pub reason: String,
+    pub chains: Vec<ChainStatus>,
+}
+
+impl ClusterStatus {
+    pub fn list_serving_chains(&self) -> impl Iterator<Item = &ChainStatus> {
+        self.chains.iter().filter(|chain| chain.state == "serving")
+    }
+
+    pub fn count_serving_slots(&self) -> u32 {
+        self.list_serving_chains().map(|chain| chain.slot_count).sum()
+    }
+
+    pub fn count_alive_members(&self) -> usize {
+        self.members.iter().filter(|member| member.state == "alive").count()
+    }
+
+    /// One line for logs and error messages.
+    pub fn describe_state(&self) -> String {
+        let describe_chain = |chain: &ChainStatus| format!("; {} {}", chain.state, chain.describe_placement());
+        let chains: String = self.chains.iter().chain(&self.pending_chains).take(4).map(describe_chain).collect();
+        let (alive_count, leader) = (self.count_alive_members(), self.leader.as_deref().unwrap_or("none"));
+        format!("{} ({}), {alive_count} alive, leader {leader}{chains}", self.state, self.explanation)
+    }
+}
+
+impl ChainStatus {
+    /// For example `epoch 3, 6 slots: desktop-0[0..40] desktop-1[40..96]`.
+    pub fn describe_placement(&self) -> String {
+        let describe_stage = |stage: &StageStatus| {
+            format!("{}[{}..{}]", stage.node, stage.first_layer, stage.first_layer + stage.layer_count)
+        };
+        let stages: Vec<_> = self.stages.iter().map(describe_stage).collect();
+        format!("epoch {}, {} slots: {}", self.epoch, self.slot_count, stages.join(" "))
+    }
+}
+
+impl Endpoint {
+    pub async fn fetch_status(&self) -> Result<ClusterStatus> {
+        self.fetch_json("/cluster/status").await
+    }
+
+    pub async fn fetch_plans(&self) -> Result<Vec<PlanRecord>> {
+        self.fetch_json("/cluster/plans").await
+    }
+}
