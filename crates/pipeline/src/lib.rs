@@ -1,1 +1,27 @@
 //! The stage worker, the chain scheduler and request routing.
+//!
+//! A [`Router`] sends a request to the first stage of one chain. That stage schedules all of the chain's work, which
+//! travels around a ring of stages, each run by a [`StageHost`] on its node's [`ComputeThread`].
+
+mod chain_selection;
+mod compute;
+mod coordinator;
+mod executor;
+mod fair_queue;
+mod frame;
+mod heartbeat;
+mod host;
+mod link;
+mod prefix_cache;
+mod request_server;
+mod router;
+mod scheduler;
+mod stage;
+mod statistics;
+
+pub use compute::ComputeThread;
+pub use executor::StageResources;
+pub use host::{RunningStage, StageHost};
+pub use router::{Route, Router, RoutingTable};
+pub use stage::StageStatus;
+pub use statistics::PipelineCounters;

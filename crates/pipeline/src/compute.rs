@@ -1,0 +1,115 @@
+//! The node's compute thread, which drives the compute pool for every stage on the node.
+
+use crate::{
+    executor::{Executor, Submission},
+    frame::Fence,
+};
+use layerpool_engine::{ComputePool, EngineError, Isa};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+use tokio::sync::oneshot;
+
+/// A node whose batch of one layer takes longer than this drops its chain links, as if it had died.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long the thread polls for more work before it blocks.
+const SPIN_DURATION: Duration = Duration::from_micros(200);
+
+pub type ExecutorId = u64;
+
+pub enum Command {
+    Add(ExecutorId, Box<Executor>),
+    Remove(ExecutorId),
+    Reset(ExecutorId, Option<Fence>),
+    Submit(ExecutorId, Submission),
+    Run(Box<dyn FnOnce(&mut ComputePool) + Send>),
+}
+
+/// The thread ends when the last handle is dropped.
+#[derive(Clone)]
+pub struct ComputeThread {
+    commands: mpsc::Sender<Command>,
+    step_started_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl ComputeThread {
+    /// Starts `thread_count` compute threads at the lowest priority, so that they delay neither heartbeats nor the
+    /// machine's owner.
+    pub fn start(thread_count: usize, isa: Isa) -> Result<Self, EngineError> {
+        let (commands, receiver) = mpsc::channel();
+        let (result_sender, result) = mpsc::channel();
+        let step_started_at = Arc::<Mutex<Option<Instant>>>::default();
+        let thread = Self { commands, step_started_at: step_started_at.clone() };
+        let run_thread = move || match ComputePool::with_lowest_priority(thread_count, isa) {
+            Ok(pool) => {
+                drop(result_sender);
+                run_commands(pool, &receiver, &step_started_at);
+            }
+            Err(error) => _ = result_sender.send(error),
+        };
+        std::thread::Builder::new().name("compute".into()).spawn(run_thread).map_err(EngineError::ThreadStart)?;
+        result.recv().map_or(Ok(thread), Err)
+    }
+
+    /// Runs `task` between two batches, after every command sent before it.
+    pub async fn run_task<T: Send + 'static>(&self, task: impl FnOnce(&mut ComputePool) -> T + Send + 'static) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.send_command(Command::Run(Box::new(move |pool| _ = sender.send(task(pool)))));
+        receiver.await.expect("the compute thread outlives its handles")
+    }
+
+    pub(crate) fn send_command(&self, command: Command) {
+        _ = self.commands.send(command);
+    }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.step_started_at.lock().is_some_and(|started_at| started_at.elapsed() > STALL_TIMEOUT)
+    }
+}
+
+fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_started_at: &Mutex<Option<Instant>>) {
+    let mut executors: BTreeMap<ExecutorId, Box<Executor>> = BTreeMap::new();
+    loop {
+        let is_idle = !executors.values().any(|executor| executor.has_work());
+        let mut first_command = None;
+        if is_idle {
+            *step_started_at.lock() = None;
+            let Some(command) = wait_for_command(commands) else { return };
+            first_command = Some(command);
+            pool.wake_workers();
+        }
+        for command in first_command.into_iter().chain(commands.try_iter()) {
+            match command {
+                Command::Add(id, executor) => _ = executors.insert(id, executor),
+                Command::Remove(id) => _ = executors.remove(&id),
+                Command::Reset(id, fence) => executors.get_mut(&id).into_iter().for_each(|e| e.reset_sessions(fence)),
+                Command::Submit(id, submission) => {
+                    let wake_time = if is_idle { submission.received_at.elapsed() } else { Duration::ZERO };
+                    if let Some(executor) = executors.get_mut(&id) {
+                        executor.accept_work(submission, wake_time);
+                    }
+                }
+                Command::Run(task) => task(&mut pool),
+            }
+        }
+        for executor in executors.values_mut() {
+            *step_started_at.lock() = Some(Instant::now());
+            executor.run_step(&mut pool);
+        }
+    }
+}
+
+fn wait_for_command(commands: &mpsc::Receiver<Command>) -> Option<Command> {
+    let started_at = Instant::now();
+    while started_at.elapsed() < SPIN_DURATION {
+        match commands.try_recv() {
+            Ok(command) => return Some(command),
+            Err(_) => std::hint::spin_loop(),
+        }
+    }
+    commands.recv().ok()
+}

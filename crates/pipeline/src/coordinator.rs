@@ -1,0 +1,103 @@
+//! The first stage's part of a chain: connects the scheduler to the requests' event channels.
+
+use crate::{
+    frame::{Completion, Work},
+    scheduler::{Offer, Output, RequestId, Scheduler, SchedulerConfig, UnexpectedCompletion},
+    statistics::Statistics,
+};
+use layerpool_types::{ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
+use std::{collections::HashMap, time::Instant};
+use tokio::sync::{mpsc, oneshot};
+
+pub enum CoordinatorCommand {
+    SetPhase(ChainPhase),
+    /// A chain that takes no requests drops the sender.
+    MakeOffer(Vec<u32>, oneshot::Sender<Offer>),
+    /// `max_tokens` bounds the events.
+    Submit(RequestId, GenerationRequest, mpsc::UnboundedSender<GenerationEvent>),
+    Cancel(RequestId),
+}
+
+pub struct Coordinator {
+    config: SchedulerConfig,
+    phase: ChainPhase,
+    /// Present while the ring is linked. It lives for one incarnation, as does the prefix cache in it.
+    scheduler: Option<Scheduler>,
+    clients: HashMap<RequestId, mpsc::UnboundedSender<GenerationEvent>>,
+}
+
+impl Coordinator {
+    pub fn new(config: SchedulerConfig) -> Self {
+        Self { config, phase: ChainPhase::Pending, scheduler: None, clients: HashMap::new() }
+    }
+
+    pub fn get_scheduler(&self) -> Option<&Scheduler> {
+        self.scheduler.as_ref()
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.phase == ChainPhase::Draining && self.clients.is_empty()
+    }
+
+    pub fn handle_linked(&mut self) {
+        self.scheduler.get_or_insert_with(|| Scheduler::new(self.config));
+    }
+
+    pub fn handle_broken(&mut self, reason: &str) {
+        self.scheduler = None;
+        for (_, client) in self.clients.drain() {
+            _ = client.send(GenerationEvent::Failed(GenerationError::ChainFailed(reason.into())));
+        }
+    }
+
+    pub fn handle_completion(&mut self, completion: Completion) -> Result<(), UnexpectedCompletion> {
+        self.scheduler.as_mut().map_or(Ok(()), |scheduler| scheduler.handle_completion(completion, Instant::now()))
+    }
+
+    pub fn handle_command(&mut self, command: CoordinatorCommand) {
+        let is_active = self.phase == ChainPhase::Active;
+        match (command, &mut self.scheduler) {
+            (CoordinatorCommand::SetPhase(phase), scheduler) => {
+                self.phase = phase;
+                scheduler.iter_mut().filter(|_| phase == ChainPhase::Draining).for_each(Scheduler::handle_drain);
+            }
+            (CoordinatorCommand::MakeOffer(prompt, reply), Some(scheduler)) if is_active => {
+                _ = reply.send(scheduler.make_offer(&prompt));
+            }
+            (CoordinatorCommand::Submit(id, request, client), Some(scheduler)) if is_active => {
+                self.clients.insert(id, client);
+                scheduler.handle_request(id, request, Instant::now());
+            }
+            (CoordinatorCommand::Submit(_, _, client), _) => {
+                let reason = format!("the chain of epoch {} is not linked and active", self.config.epoch);
+                _ = client.send(GenerationEvent::Failed(GenerationError::Unavailable(reason)));
+            }
+            (CoordinatorCommand::Cancel(id), Some(scheduler)) if self.clients.contains_key(&id) => {
+                self.clients.remove(&id);
+                scheduler.handle_cancellation(id, Instant::now());
+            }
+            (CoordinatorCommand::MakeOffer(..) | CoordinatorCommand::Cancel(_), _) => {}
+        }
+    }
+
+    /// Delivers the scheduler's events, and passes its new work to `submit_work`.
+    pub fn dispatch_outputs(&mut self, statistics: &Statistics, mut submit_work: impl FnMut(Work, Vec<u32>)) {
+        while let Some(output) = self.scheduler.as_mut().and_then(Scheduler::poll_output) {
+            match output {
+                Output::Work(work, tokens) => submit_work(work, tokens),
+                Output::Event(id, event) => {
+                    let is_final = event.is_final();
+                    if let Some(client) = self.clients.get(&id) {
+                        _ = client.send(event);
+                    }
+                    if is_final {
+                        self.clients.remove(&id);
+                    }
+                }
+                Output::DecodeTiming { round_trip_nanoseconds, timing } => {
+                    statistics.record_decode(round_trip_nanoseconds, timing);
+                }
+            }
+        }
+    }
+}

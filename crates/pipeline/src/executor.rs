@@ -1,0 +1,285 @@
+//! Runs one stage's work, one layer at a time, so that decode rows never wait for a whole prompt chunk.
+
+use crate::{
+    frame::{Completion, Fence, Frame, Work},
+    link::FrameSender,
+    statistics::Statistics,
+};
+use layerpool_engine::{ComputePool, EngineError, Sampler, Segment, StageModel};
+use layerpool_types::Chain;
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::sync::mpsc;
+
+/// The time that prompt rows may add to a batch of decode rows, as a multiple of that batch's own time.
+const PROMPT_TIME_SHARE: f64 = 1.0;
+
+/// A stage's memory, which the compute thread frees when the stage stops.
+pub struct StageResources {
+    pub model: StageModel,
+    /// Dropped after `model`, so that it can stand for the model's share of a memory budget.
+    pub reservation: Arc<dyn Send + Sync>,
+}
+
+pub enum WorkInput {
+    Tokens(Vec<u32>),
+    Activations(Vec<f32>),
+}
+
+pub struct Submission {
+    pub work: Work,
+    pub input: WorkInput,
+    pub received_at: Instant,
+}
+
+/// Work that a correct ring never delivers. It ends the incarnation.
+#[derive(Debug, thiserror::Error)]
+enum Violation {
+    #[error("work for layer {next_layer} reached the stage of layers {layers:?}")]
+    WrongLayer { next_layer: u32, layers: Range<u32> },
+    #[error("work at position {start_position} is out of order in slot {slot}")]
+    OutOfOrder { slot: u32, start_position: u32 },
+    #[error("work of {row_count} rows has {value_count} activations, or exceeds the batch limit")]
+    WrongSize { row_count: u32, value_count: usize },
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+}
+
+struct Job {
+    work: Work,
+    activations: Vec<f32>,
+    received_at: Instant,
+    /// Of this stage alone.
+    compute_time: Duration,
+    wake_time: Duration,
+}
+
+#[derive(Default)]
+struct Slot {
+    page_table: Vec<u32>,
+    /// `None` until a session has opened.
+    next_position: Option<u32>,
+    sampler: Option<Sampler>,
+    /// Only the front job runs, because each job reads the KV of those before it.
+    jobs: VecDeque<Job>,
+}
+
+pub struct Executor {
+    resources: StageResources,
+    chain: Arc<Chain>,
+    layers: Range<u32>,
+    batch_limits: BatchLimits,
+    fence: Option<Fence>,
+    slots: Vec<Slot>,
+    outbound: FrameSender,
+    violations: mpsc::UnboundedSender<(Fence, String)>,
+    statistics: Arc<Statistics>,
+    /// A moving average over batches without prompt rows.
+    decode_layer_seconds: f64,
+    /// The time that prompt rows may still take from waiting decode rows.
+    prompt_credit_seconds: f64,
+}
+
+/// The most rows of each kind in one batch.
+#[derive(Clone, Copy)]
+pub struct BatchLimits {
+    pub prompt_rows: u32,
+    pub decode_rows: u32,
+}
+
+impl Executor {
+    pub fn new(
+        resources: StageResources,
+        chain: Arc<Chain>,
+        stage_index: usize,
+        batch_limits: BatchLimits,
+        outbound: FrameSender,
+        violations: mpsc::UnboundedSender<(Fence, String)>,
+        statistics: Arc<Statistics>,
+    ) -> Self {
+        Self {
+            resources,
+            layers: chain.stages[stage_index].get_layers(),
+            chain,
+            batch_limits,
+            fence: None,
+            slots: Vec::new(),
+            outbound,
+            violations,
+            statistics,
+            decode_layer_seconds: 0.0,
+            prompt_credit_seconds: 0.0,
+        }
+    }
+
+    /// Forgets every session. KV memory keeps its bytes, but no page table refers to them any more.
+    pub fn reset_sessions(&mut self, fence: Option<Fence>) {
+        self.fence = fence;
+        self.slots = (0..self.chain.slot_count).map(|_| Slot::default()).collect();
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.slots.iter().any(|slot| !slot.jobs.is_empty())
+    }
+
+    /// `wake_time` is how long the compute thread took to leave its idle wait for this submission.
+    pub fn accept_work(&mut self, submission: Submission, wake_time: Duration) {
+        if self.fence.is_some() {
+            self.enqueue_job(submission, wake_time).unwrap_or_else(|error| self.report_violation(&error));
+        }
+    }
+
+    /// Runs one layer for one batch, and sends on the work that has left the stage's last layer.
+    pub fn run_step(&mut self, pool: &mut ComputePool) {
+        if let Some((layer, batch)) = self.select_batch() {
+            let started_at = Instant::now();
+            self.run_batch(pool, layer, &batch).unwrap_or_else(|error| self.report_violation(&error));
+            self.statistics.record_busy_time(started_at.elapsed());
+        }
+    }
+
+    fn report_violation(&mut self, error: &Violation) {
+        if let Some(fence) = self.fence {
+            _ = self.violations.send((fence, error.to_string()));
+        }
+        self.reset_sessions(None);
+    }
+
+    fn enqueue_job(&mut self, submission: Submission, wake_time: Duration) -> Result<(), Violation> {
+        let Submission { work, input, received_at } = submission;
+        if work.next_layer != self.layers.start {
+            return Err(Violation::WrongLayer { next_layer: work.next_layer, layers: self.layers.clone() });
+        }
+        let out_of_order = || Violation::OutOfOrder { slot: work.slot, start_position: work.start_position };
+        let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
+        match &work.opening {
+            Some(opening) if slot.jobs.is_empty() => {
+                *slot = Slot { sampler: Some(Sampler::new(opening.sampling.clone())), ..Slot::default() };
+                if let Some(copy) = opening.page_copy {
+                    self.resources.model.copy_page(copy.source, copy.destination)?;
+                }
+            }
+            None if slot.next_position == Some(work.start_position) => {}
+            _ => return Err(out_of_order()),
+        }
+        slot.page_table.extend(&work.new_pages);
+        slot.next_position = Some(work.get_end_position());
+        let activations = match input {
+            WorkInput::Activations(activations) => activations,
+            WorkInput::Tokens(tokens) => {
+                let mut activations = vec![0.0; tokens.len() * self.resources.model.get_hidden_size()];
+                self.resources.model.embed_tokens(&tokens, &mut activations)?;
+                activations
+            }
+        };
+        let row_limit = if work.is_decode() { 1 } else { self.batch_limits.prompt_rows };
+        let value_count = work.row_count as usize * self.resources.model.get_hidden_size();
+        if !(1..=row_limit).contains(&work.row_count) || activations.len() != value_count {
+            return Err(Violation::WrongSize { row_count: work.row_count, value_count: activations.len() });
+        }
+        slot.jobs.push_back(Job { work, activations, received_at, compute_time: Duration::ZERO, wake_time });
+        Ok(())
+    }
+
+    fn run_batch(&mut self, pool: &mut ComputePool, layer: u32, batch: &[usize]) -> Result<(), Violation> {
+        let started_at = Instant::now();
+        let mut segments: Vec<Segment> = Vec::with_capacity(batch.len());
+        let (mut has_decode_rows, mut has_prompt_rows) = (false, false);
+        for (_, slot) in self.slots.iter_mut().enumerate().filter(|(index, _)| batch.contains(index)) {
+            let Job { work, activations, .. } = &mut slot.jobs[0];
+            has_decode_rows |= work.is_decode();
+            has_prompt_rows |= !work.is_decode();
+            work.next_layer += 1;
+            segments.push(Segment { activations, start_position: work.start_position, page_table: &slot.page_table });
+        }
+        self.resources.model.run_layers(pool, layer..layer + 1, &mut segments)?;
+        let elapsed = started_at.elapsed();
+        batch.iter().for_each(|&index| self.slots[index].jobs[0].compute_time += elapsed);
+        if has_decode_rows {
+            self.update_prompt_credit(elapsed.as_secs_f64(), has_prompt_rows);
+        }
+        if layer + 1 < self.layers.end {
+            return Ok(());
+        }
+        let fence = self.fence.expect("jobs exist only under a fence");
+        let jobs: Vec<Job> = batch.iter().filter_map(|&index| self.slots[index].jobs.pop_front()).collect();
+        if self.layers.end == self.chain.get_layer_count() {
+            return self.complete_jobs(pool, fence, jobs);
+        }
+        for mut job in jobs {
+            job.record_timing();
+            self.outbound.send_frame(Frame::Work(fence, job.work, job.activations));
+        }
+        Ok(())
+    }
+
+    /// The oldest decode work chooses the layer, or else the prompt with the fewest rows left. Whatever else waits at
+    /// that layer joins it and shares the weight reads. Returns the layer and the slots.
+    fn select_batch(&self) -> Option<(u32, Vec<usize>)> {
+        let mut candidates: Vec<(usize, &Job)> =
+            self.slots.iter().enumerate().filter_map(|(index, slot)| Some((index, slot.jobs.front()?))).collect();
+        candidates.sort_by_key(|(_, job)| (!job.work.is_decode(), job.work.count_remaining_rows(), job.received_at));
+        let leader = &candidates.first()?.1.work;
+        let mut free_rows = self.batch_limits;
+        if leader.is_decode() && self.prompt_credit_seconds <= 0.0 {
+            free_rows.prompt_rows = 0;
+        }
+        candidates.retain(|(_, Job { work, .. })| {
+            let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
+            let is_selected = work.next_layer == leader.next_layer && work.row_count <= *free_rows;
+            if is_selected {
+                *free_rows -= work.row_count;
+            }
+            is_selected
+        });
+        Some((leader.next_layer, candidates.iter().map(|&(index, _)| index).collect()))
+    }
+
+    fn update_prompt_credit(&mut self, batch_seconds: f64, has_prompt_rows: bool) {
+        if has_prompt_rows {
+            self.prompt_credit_seconds -= batch_seconds - self.decode_layer_seconds;
+        } else {
+            self.decode_layer_seconds += 0.05 * (batch_seconds - self.decode_layer_seconds);
+        }
+        let earned_seconds = PROMPT_TIME_SHARE * self.decode_layer_seconds;
+        let credit_limit = earned_seconds * self.layers.len() as f64 / 2.0;
+        self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
+    }
+
+    fn complete_jobs(&mut self, pool: &mut ComputePool, fence: Fence, mut jobs: Vec<Job>) -> Result<(), Violation> {
+        let started_at = Instant::now();
+        // The jobs that sample come first, so that a row's index is its job's.
+        jobs.sort_by_key(|job| job.work.count_remaining_rows());
+        let hidden_size = self.resources.model.get_hidden_size();
+        let sampled_jobs = jobs.iter().take_while(|job| job.work.count_remaining_rows() == 0);
+        let rows: Vec<&[f32]> =
+            sampled_jobs.map(|job| &job.activations[job.activations.len() - hidden_size..]).collect();
+        let mut tokens = vec![None; jobs.len()];
+        self.resources.model.compute_logits(pool, &rows, |index, logits| {
+            let work = &jobs[index].work;
+            let sampler = self.slots[work.slot as usize].sampler.as_mut();
+            tokens[index] = sampler.map(|sampler| sampler.sample_token(logits, work.get_end_position()));
+        })?;
+        for (mut job, token) in jobs.into_iter().zip(tokens) {
+            job.compute_time += started_at.elapsed();
+            job.record_timing();
+            let Work { slot, timing, .. } = job.work;
+            let completion = Completion { slot, end_position: job.work.get_end_position(), token, timing };
+            self.outbound.send_frame(Frame::Completion(fence, completion));
+        }
+        Ok(())
+    }
+}
+
+impl Job {
+    fn record_timing(&mut self) {
+        let queue_time = self.received_at.elapsed().saturating_sub(self.compute_time + self.wake_time);
+        self.work.timing.compute_nanoseconds += self.compute_time.as_nanos() as u64;
+        self.work.timing.wake_nanoseconds += self.wake_time.as_nanos() as u64;
+        self.work.timing.queue_nanoseconds += queue_time.as_nanos() as u64;
+    }
+}

@@ -1,0 +1,201 @@
+//! The stages that run on this node, and the listeners through which peers reach them.
+
+use crate::{
+    compute::{Command, ComputeThread, ExecutorId},
+    coordinator::{Coordinator, CoordinatorCommand},
+    executor::{BatchLimits, Executor, StageResources},
+    heartbeat::{SILENCE_TIMEOUT, read_within},
+    link::{OutboundLink, StageAddress, create_frame_queues},
+    request_server::serve_request,
+    scheduler::SchedulerConfig,
+    stage::{StageChannels, StageCommand, StageDriver, StageStatus},
+    statistics::{PipelineCounters, Statistics},
+};
+use layerpool_transport::{Connection, Service, Transport, write_message};
+use layerpool_types::{Chain, ChainPhase, ModelProfile, NodeId, WINDOW_BATCH_COUNT};
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Rows that one read of a weight should serve in a prompt chunk. More rows save few reads and pipeline worse.
+const ROWS_PER_WEIGHT: u32 = 8;
+const MIN_CHUNK_ROWS: u32 = 32;
+
+struct Registration {
+    previous_node: NodeId,
+    commands: mpsc::UnboundedSender<StageCommand>,
+}
+
+pub struct StageHost {
+    transport: Transport,
+    compute: ComputeThread,
+    statistics: Arc<Statistics>,
+    stages: Mutex<HashMap<StageAddress, Registration>>,
+    next_id: AtomicU64,
+}
+
+/// A running stage. Dropping it ends its streams, and the compute thread then frees its memory.
+pub struct RunningStage {
+    host: Arc<StageHost>,
+    address: StageAddress,
+    executor_id: ExecutorId,
+    commands: mpsc::UnboundedSender<StageCommand>,
+    status: watch::Receiver<StageStatus>,
+    _tasks: [AbortOnDropHandle<()>; 2],
+}
+
+impl StageHost {
+    /// Starts to accept chain links and requests.
+    pub fn start(transport: Transport, compute: ComputeThread) -> Arc<Self> {
+        let (mut links, mut requests) = (transport.listen(Service::ChainLink), transport.listen(Service::Requests));
+        let host = Arc::new(Self {
+            transport,
+            compute,
+            statistics: Arc::default(),
+            stages: Mutex::default(),
+            next_id: AtomicU64::new(0),
+        });
+        let listener = host.clone();
+        tokio::spawn(async move {
+            loop {
+                let host = listener.clone();
+                tokio::select! {
+                    Some(connection) = links.recv() => tokio::spawn(async move { host.accept_link(connection).await }),
+                    Some(connection) = requests.recv() => tokio::spawn(async move { serve_request(&host, connection).await }),
+                    else => return,
+                };
+            }
+        });
+        host
+    }
+
+    pub fn get_counters(&self) -> PipelineCounters {
+        self.statistics.get_counters()
+    }
+
+    /// Runs stage `stage_index` of `chain`, which starts as `ChainPhase::Pending`.
+    pub fn start_stage(
+        self: &Arc<Self>,
+        chain: Arc<Chain>,
+        stage_index: usize,
+        resources: StageResources,
+        profile: &ModelProfile,
+    ) -> RunningStage {
+        let stage_count = chain.stages.len();
+        let address = StageAddress { chain: chain.compute_id(), stage_index };
+        let next_address = StageAddress { stage_index: (stage_index + 1) % stage_count, ..address };
+        let limits = compute_batch_limits(profile, chain.slot_count);
+        let coordinator = (stage_index == 0).then(|| {
+            Coordinator::new(SchedulerConfig {
+                epoch: chain.epoch,
+                slot_count: chain.slot_count,
+                context_tokens: chain.context_tokens,
+                vocabulary_size: resources.model.get_vocabulary_size() as u32,
+                chunk_rows: limits.prompt_rows,
+                window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows)
+                    .saturating_sub(chain.slot_count)
+                    .max(limits.prompt_rows),
+                session_chunk_count: stage_count + 1,
+            })
+        });
+
+        let (outbound, queues) = create_frame_queues();
+        let (event_sender, outbound_events) = mpsc::unbounded_channel();
+        let (violation_sender, violations) = mpsc::unbounded_channel();
+        let (command_sender, commands) = mpsc::unbounded_channel();
+        let (status_sender, status) = watch::channel(StageStatus::default());
+        let executor_id = self.allocate_id();
+        let statistics = self.statistics.clone();
+        let executor = Executor::new(
+            resources,
+            chain.clone(),
+            stage_index,
+            limits,
+            outbound.clone(),
+            violation_sender,
+            statistics.clone(),
+        );
+        self.compute.send_command(Command::Add(executor_id, Box::new(executor)));
+        let previous_node = chain.stages[(stage_index + stage_count - 1) % stage_count].node;
+        self.stages.lock().insert(address, Registration { previous_node, commands: command_sender.clone() });
+        let link = OutboundLink {
+            transport: self.transport.clone(),
+            compute: self.compute.clone(),
+            node: chain.stages[next_address.stage_index].node,
+            address: next_address,
+            queues,
+            events: event_sender,
+        };
+        let driver = StageDriver {
+            chain,
+            address,
+            max_activation_bytes: (u64::from(limits.prompt_rows) * profile.activation_bytes_per_token) as usize,
+            compute: self.compute.clone(),
+            executor_id,
+            outbound,
+            coordinator,
+            statistics,
+            status: status_sender,
+            fence: None,
+        };
+        let channels = StageChannels { commands, outbound_events, violations };
+        let tasks = [tokio::spawn(link.maintain_connection()), tokio::spawn(driver.run_protocol(channels))];
+        let _tasks = tasks.map(AbortOnDropHandle::new);
+        RunningStage { host: self.clone(), address, executor_id, commands: command_sender, status, _tasks }
+    }
+
+    pub(crate) fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(crate) fn find_stage(&self, address: StageAddress) -> Option<mpsc::UnboundedSender<StageCommand>> {
+        self.stages.lock().get(&address).map(|stage| stage.commands.clone())
+    }
+
+    async fn accept_link(&self, mut connection: Connection) -> io::Result<()> {
+        let address: StageAddress = read_within(&mut connection, SILENCE_TIMEOUT).await?;
+        if self.compute.is_stalled() {
+            return Ok(());
+        }
+        if let Some(stage) =
+            self.stages.lock().get(&address).filter(|stage| stage.previous_node == connection.get_peer())
+        {
+            _ = stage.commands.send(StageCommand::AcceptLink(connection));
+            return Ok(());
+        }
+        write_message(&mut connection, &false).await
+    }
+}
+
+impl RunningStage {
+    pub fn set_phase(&self, phase: ChainPhase) {
+        _ = self.commands.send(StageCommand::Coordinate(CoordinatorCommand::SetPhase(phase)));
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<StageStatus> {
+        self.status.clone()
+    }
+}
+
+impl Drop for RunningStage {
+    fn drop(&mut self) {
+        self.host.stages.lock().remove(&self.address);
+        self.host.compute.send_command(Command::Remove(self.executor_id));
+    }
+}
+
+/// A mixture of experts spreads a chunk's rows over its experts, so it needs longer chunks than a dense model.
+fn compute_batch_limits(profile: &ModelProfile, slot_count: u32) -> BatchLimits {
+    let sparsity = profile.expert_count.div_ceil(profile.active_expert_count.max(1));
+    let decode_rows = slot_count.min(profile.max_batch_rows / 8).max(1);
+    let prompt_rows = (ROWS_PER_WEIGHT * sparsity).max(MIN_CHUNK_ROWS).min(profile.max_batch_rows - decode_rows);
+    BatchLimits { prompt_rows, decode_rows }
+}

@@ -1,0 +1,205 @@
+//! One hop of a chain's ring: a connection with heartbeats in both directions, on which decode frames overtake prompt
+//! frames.
+
+use crate::{
+    compute::ComputeThread,
+    frame::Frame,
+    heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
+};
+use layerpool_transport::{Connection, Service, Transport, write_message};
+use layerpool_types::{ChainId, NodeId};
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+use std::{borrow::Cow, convert::Infallible, io, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+/// A decode frame waits for at most one fragment of a prompt frame, plus what the socket has already taken.
+const FRAGMENT_BYTES: usize = 16_000;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Opens a link. The answer is a `bool`: whether the node runs that stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StageAddress {
+    pub chain: ChainId,
+    pub stage_index: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+enum LinkMessage<'a> {
+    Heartbeat,
+    /// Activations of the next bulk frame.
+    Fragment(Cow<'a, Bytes>),
+    /// A frame with the activations that no fragment has carried.
+    Frame(Frame, Cow<'a, Bytes>),
+}
+
+/// Queues frames for the next stage. The scheduler's window bounds the queues.
+#[derive(Clone)]
+pub struct FrameSender {
+    interactive: mpsc::UnboundedSender<Frame>,
+    bulk: mpsc::UnboundedSender<Frame>,
+}
+
+pub struct FrameQueues {
+    interactive: mpsc::UnboundedReceiver<Frame>,
+    bulk: mpsc::UnboundedReceiver<Frame>,
+}
+
+pub fn create_frame_queues() -> (FrameSender, FrameQueues) {
+    let (interactive, interactive_receiver) = mpsc::unbounded_channel();
+    let (bulk, bulk_receiver) = mpsc::unbounded_channel();
+    (FrameSender { interactive, bulk }, FrameQueues { interactive: interactive_receiver, bulk: bulk_receiver })
+}
+
+impl FrameSender {
+    /// A frame sent while the link is down is lost. The next stage reports `Broken` when the link returns.
+    pub fn send_frame(&self, frame: Frame) {
+        let queue = if frame.is_bulk() { &self.bulk } else { &self.interactive };
+        _ = queue.send(frame);
+    }
+}
+
+pub enum OutboundEvent {
+    /// The node answered, whether or not it runs the stage yet.
+    Reachable,
+    Unreachable,
+    /// An established link ended.
+    Lost(io::Error),
+}
+
+/// The sending end of a hop.
+pub struct OutboundLink {
+    pub transport: Transport,
+    pub compute: ComputeThread,
+    pub node: NodeId,
+    pub address: StageAddress,
+    pub queues: FrameQueues,
+    pub events: mpsc::UnboundedSender<OutboundEvent>,
+}
+
+impl OutboundLink {
+    /// Connects, sends frames and reconnects, until dropped.
+    pub async fn maintain_connection(mut self) {
+        let mut retry_delay = MIN_RETRY_DELAY;
+        loop {
+            while self.queues.interactive.try_recv().or_else(|_| self.queues.bulk.try_recv()).is_ok() {}
+            let answer = limit_time(SILENCE_TIMEOUT, self.open_connection()).await;
+            _ = self.events.send(if answer.is_ok() { OutboundEvent::Reachable } else { OutboundEvent::Unreachable });
+            if let Ok(Some(connection)) = answer {
+                let (mut reader, mut writer) = tokio::io::split(connection);
+                let Err(error) = tokio::select! {
+                    result = read_frames(&mut reader, 0, |_| {}) => result,
+                    result = write_frames(&mut writer, &mut self.queues, &self.compute) => result,
+                };
+                if error.kind() == io::ErrorKind::TimedOut {
+                    _ = self.events.send(OutboundEvent::Unreachable);
+                }
+                _ = self.events.send(OutboundEvent::Lost(error));
+                retry_delay = MIN_RETRY_DELAY;
+            }
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+        }
+    }
+
+    async fn open_connection(&self) -> io::Result<Option<Connection>> {
+        let mut connection = self.transport.connect(self.node, Service::ChainLink).await?;
+        connection.limit_unsent_bytes(FRAGMENT_BYTES as u32)?;
+        write_message(&mut connection, &self.address).await?;
+        Ok(read_within::<bool>(&mut connection, SILENCE_TIMEOUT).await?.then_some(connection))
+    }
+}
+
+/// Runs the receiving end of a hop until it fails.
+pub async fn run_inbound_link(
+    connection: Connection,
+    compute: &ComputeThread,
+    max_activation_bytes: usize,
+    handle_frame: impl FnMut(Frame),
+) -> io::Result<Infallible> {
+    let (mut reader, mut writer) = tokio::io::split(connection);
+    write_message(&mut writer, &true).await?;
+    let (_sender, mut empty_queues) = create_frame_queues();
+    tokio::select! {
+        result = read_frames(&mut reader, max_activation_bytes, handle_frame) => result,
+        result = write_frames(&mut writer, &mut empty_queues, compute) => result,
+    }
+}
+
+async fn read_frames(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_activation_bytes: usize,
+    mut handle_frame: impl FnMut(Frame),
+) -> io::Result<Infallible> {
+    let mut bulk_activations = Vec::new();
+    loop {
+        match read_within(reader, SILENCE_TIMEOUT).await? {
+            LinkMessage::Heartbeat => {}
+            LinkMessage::Fragment(bytes) => append_activations(&mut bulk_activations, &bytes, max_activation_bytes)?,
+            LinkMessage::Frame(mut frame, bytes) => {
+                let is_bulk = frame.is_bulk();
+                if let Frame::Work(_, _, activations) = &mut frame {
+                    if is_bulk {
+                        *activations = std::mem::take(&mut bulk_activations);
+                    }
+                    append_activations(activations, &bytes, max_activation_bytes)?;
+                    activations.shrink_to_fit();
+                }
+                handle_frame(frame);
+            }
+        }
+    }
+}
+
+fn append_activations(activations: &mut Vec<f32>, bytes: &[u8], max_activation_bytes: usize) -> io::Result<()> {
+    let (values, remainder) = bytes.as_chunks();
+    if !remainder.is_empty() || size_of_val(&activations[..]) + bytes.len() > max_activation_bytes {
+        return Err(io::Error::other(format!("activations are misaligned or exceed {max_activation_bytes} bytes")));
+    }
+    activations.extend(values.iter().map(|&value| f32::from_le_bytes(value)));
+    Ok(())
+}
+
+async fn write_frames(
+    writer: &mut (impl AsyncWrite + Unpin),
+    queues: &mut FrameQueues,
+    compute: &ComputeThread,
+) -> io::Result<Infallible> {
+    while !compute.is_stalled() {
+        let next_frame = async {
+            tokio::select! {
+                biased;
+                Some(frame) = queues.interactive.recv() => frame,
+                Some(frame) = queues.bulk.recv() => frame,
+                else => std::future::pending().await,
+            }
+        };
+        let Ok(mut frame) = timeout(HEARTBEAT_INTERVAL, next_frame).await else {
+            write_message(writer, &LinkMessage::Heartbeat).await?;
+            continue;
+        };
+        if frame.is_bulk() {
+            for fragment in bytemuck::cast_slice::<f32, u8>(&frame.take_activations()).chunks(FRAGMENT_BYTES) {
+                write_message(writer, &LinkMessage::Fragment(Cow::Borrowed(Bytes::new(fragment)))).await?;
+                while let Ok(frame) = queues.interactive.try_recv() {
+                    write_frame(writer, frame).await?;
+                }
+            }
+        }
+        write_frame(writer, frame).await?;
+    }
+    Err(io::Error::other("the compute thread has stalled"))
+}
+
+async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), mut frame: Frame) -> io::Result<()> {
+    const { assert!(cfg!(target_endian = "little"), "activations are sent in memory order") };
+    let activations = frame.take_activations();
+    let bytes = Cow::Borrowed(Bytes::new(bytemuck::cast_slice(&activations)));
+    write_message(writer, &LinkMessage::Frame(frame, bytes)).await
+}

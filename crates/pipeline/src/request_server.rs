@@ -1,0 +1,103 @@
+//! The first stage's end of a request's connection.
+
+use crate::{
+    coordinator::CoordinatorCommand,
+    heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
+    host::StageHost,
+    link::StageAddress,
+    scheduler::Offer,
+    stage::StageCommand,
+};
+use layerpool_transport::{Connection, write_message};
+use layerpool_types::{ChainId, GenerationError, GenerationEvent, GenerationRequest};
+use serde::{Deserialize, Serialize};
+use std::{borrow::Cow, io, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+
+/// A silent router only holds a slot, so it gets longer than a silent stage. This also covers a long prompt's upload.
+const ROUTER_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(2);
+
+/// From the router to the first stage.
+#[derive(Serialize, Deserialize)]
+pub enum RouterMessage<'a> {
+    /// Answered by an `Option<Offer>`.
+    RequestOffer {
+        chain: ChainId,
+        prompt: Cow<'a, [u32]>,
+    },
+    /// Answered by `StreamMessage`s. Closing the connection cancels the request.
+    Submit {
+        chain: ChainId,
+        request: Cow<'a, GenerationRequest>,
+    },
+    Heartbeat,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum StreamMessage {
+    Heartbeat,
+    /// `index` counts the request's events from zero, so the final event proves that none was lost.
+    Event {
+        index: u64,
+        event: GenerationEvent,
+    },
+}
+
+pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(connection);
+    let send_command = |chain, command| {
+        if let Some(stage) = host.find_stage(StageAddress { chain, stage_index: 0 }) {
+            _ = stage.send(StageCommand::Coordinate(command));
+        }
+    };
+    loop {
+        match read_within(&mut reader, ROUTER_TIMEOUT).await? {
+            RouterMessage::Heartbeat => {}
+            RouterMessage::RequestOffer { chain, prompt } => {
+                let (sender, offer) = oneshot::channel::<Offer>();
+                send_command(chain, CoordinatorCommand::MakeOffer(prompt.into_owned(), sender));
+                write_message(&mut writer, &offer.await.ok()).await?;
+            }
+            RouterMessage::Submit { chain, request } => {
+                let (id, (sender, events)) = (host.allocate_id(), mpsc::unbounded_channel());
+                send_command(chain, CoordinatorCommand::Submit(id, request.into_owned(), sender));
+                // The router closes first: closing over unread heartbeats would reset the connection and discard
+                // events that are still in the socket's buffer.
+                let result = tokio::try_join!(write_events(&mut writer, events), read_heartbeats(&mut reader));
+                send_command(chain, CoordinatorCommand::Cancel(id));
+                return result.map(drop);
+            }
+        }
+    }
+}
+
+async fn read_heartbeats(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    while let RouterMessage::Heartbeat = read_within(reader, ROUTER_TIMEOUT).await? {}
+    Err(io::Error::other("a connection carries one request"))
+}
+
+async fn write_events(
+    writer: &mut (impl AsyncWrite + Unpin),
+    mut events: mpsc::UnboundedReceiver<GenerationEvent>,
+) -> io::Result<()> {
+    let mut index = 0;
+    loop {
+        let Ok(event) = timeout(HEARTBEAT_INTERVAL, events.recv()).await else {
+            write_message(writer, &StreamMessage::Heartbeat).await?;
+            continue;
+        };
+        let event = event.unwrap_or_else(|| {
+            GenerationEvent::Failed(GenerationError::ChainFailed("its first stage is not loaded".into()))
+        });
+        let is_final = event.is_final();
+        write_message(writer, &StreamMessage::Event { index, event }).await?;
+        if is_final {
+            return Ok(());
+        }
+        index += 1;
+    }
+}

@@ -1,0 +1,324 @@
+//! The first stage's decisions for a whole chain: admission, KV pages and which rows run next. Performs no I/O.
+//!
+//! Inputs are the `handle_*` methods. After each, call `poll_output` until it returns `None`.
+
+use crate::{
+    fair_queue::FairQueue,
+    frame::{Completion, Opening, Timing, Work, WorkKind},
+    prefix_cache::{PageTable, PrefixCache},
+};
+use layerpool_types::{
+    FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, SampledToken, count_pages,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, time::Instant};
+
+/// Requests that may wait for a slot of one chain.
+const QUEUE_CAPACITY: usize = 128;
+
+pub type RequestId = u64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SchedulerConfig {
+    pub epoch: u64,
+    pub slot_count: u32,
+    pub context_tokens: u32,
+    pub vocabulary_size: u32,
+    /// The most prompt rows in one work.
+    pub chunk_rows: u32,
+    /// The most prompt rows in flight, which bounds every stage's buffers.
+    pub window_rows: u32,
+    /// The most chunks of one session in flight: enough to occupy every stage.
+    pub session_chunk_count: usize,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// Enters layer 0 with these tokens.
+    Work(Work, Vec<u32>),
+    Event(RequestId, GenerationEvent),
+    /// The round trip of one decode step.
+    DecodeTiming {
+        round_trip_nanoseconds: u64,
+        timing: Timing,
+    },
+}
+
+/// What a chain can do for one prompt.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub cached_tokens: u32,
+    pub slot_count: u32,
+    /// Running plus queued.
+    pub request_count: u32,
+    /// Zero until the chain has generated a token.
+    pub token_seconds: f32,
+}
+
+/// The ring delivered a completion that matches no work in flight. The incarnation must end.
+#[derive(Debug, thiserror::Error)]
+#[error("unexpected completion of slot {slot} at position {end_position}")]
+pub struct UnexpectedCompletion {
+    slot: u32,
+    end_position: u32,
+}
+
+struct WaitingRequest {
+    id: RequestId,
+    request: GenerationRequest,
+}
+
+struct WorkInFlight {
+    end_position: usize,
+    row_count: u32,
+    issued_at: Instant,
+}
+
+struct Session {
+    id: RequestId,
+    /// Generated tokens are appended to `request.prompt`.
+    request: GenerationRequest,
+    prompt_length: usize,
+    cached_tokens: usize,
+    table: PageTable,
+    /// Positions that were cached or sent into the chain.
+    issued_count: usize,
+    /// Entries of `table` that were sent into the chain.
+    announced_page_count: usize,
+    in_flight: VecDeque<WorkInFlight>,
+    /// The session issues nothing more, and frees its slot once nothing is in flight.
+    has_ended: bool,
+}
+
+pub struct Scheduler {
+    config: SchedulerConfig,
+    cache: PrefixCache,
+    queue: FairQueue<WaitingRequest>,
+    slots: Vec<Option<Session>>,
+    prompt_rows_in_flight: u32,
+    token_seconds: f32,
+    outputs: VecDeque<Output>,
+}
+
+impl Scheduler {
+    pub fn new(config: SchedulerConfig) -> Self {
+        Self {
+            config,
+            cache: PrefixCache::new(count_pages(config.slot_count, config.context_tokens)),
+            queue: FairQueue::default(),
+            slots: (0..config.slot_count).map(|_| None).collect(),
+            prompt_rows_in_flight: 0,
+            token_seconds: 0.0,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn count_running(&self) -> usize {
+        self.slots.iter().flatten().count()
+    }
+
+    pub fn count_queued(&self) -> usize {
+        self.queue.count_items()
+    }
+
+    pub fn make_offer(&self, prompt: &[u32]) -> Offer {
+        Offer {
+            cached_tokens: self.cache.count_cached_tokens(prompt) as u32,
+            slot_count: self.config.slot_count,
+            request_count: (self.count_running() + self.count_queued()) as u32,
+            token_seconds: self.token_seconds,
+        }
+    }
+
+    pub fn handle_request(&mut self, id: RequestId, request: GenerationRequest, now: Instant) {
+        if let Err(error) = self.check_request(&request) {
+            return self.outputs.push_back(Output::Event(id, GenerationEvent::Failed(error)));
+        }
+        self.queue.push_item(request.user_key, WaitingRequest { id, request });
+        self.advance_sessions(now);
+        self.report_queue_positions();
+    }
+
+    pub fn handle_cancellation(&mut self, id: RequestId, now: Instant) {
+        self.queue.retain_items(|waiting| waiting.id != id);
+        self.slots.iter_mut().flatten().filter(|session| session.id == id).for_each(|session| session.has_ended = true);
+        self.advance_sessions(now);
+    }
+
+    /// Returns the queued requests to their routers. Running ones continue.
+    pub fn handle_drain(&mut self) {
+        while let Some(waiting) = self.queue.pop_item() {
+            let error = GenerationError::Unavailable("the chain is being replaced".into());
+            self.outputs.push_back(Output::Event(waiting.id, GenerationEvent::Failed(error)));
+        }
+    }
+
+    pub fn handle_completion(&mut self, completion: Completion, now: Instant) -> Result<(), UnexpectedCompletion> {
+        let Completion { slot, end_position, token, timing } = completion;
+        let error = || UnexpectedCompletion { slot, end_position };
+        let session = self.slots.get_mut(slot as usize).and_then(Option::as_mut).ok_or_else(error)?;
+        let work = session.in_flight.pop_front().ok_or_else(error)?;
+        let is_sampled = work.end_position >= session.prompt_length;
+        if work.end_position != end_position as usize || is_sampled != token.is_some() {
+            return Err(error());
+        }
+        self.cache.confirm_tokens(&mut session.table, &session.request.prompt[..work.end_position]);
+        if work.end_position <= session.prompt_length {
+            self.prompt_rows_in_flight -= work.row_count;
+        } else {
+            let round_trip = now - work.issued_at;
+            let weight = if self.token_seconds == 0.0 { 1.0 } else { 0.02 };
+            self.token_seconds += weight * (round_trip.as_secs_f32() - self.token_seconds);
+            let round_trip_nanoseconds = round_trip.as_nanos() as u64;
+            self.outputs.push_back(Output::DecodeTiming { round_trip_nanoseconds, timing });
+        }
+        if let Some(token) = token.filter(|_| !session.has_ended) {
+            session.deliver_token(token, self.config.epoch, &mut self.outputs);
+        }
+        self.advance_sessions(now);
+        Ok(())
+    }
+
+    fn check_request(&self, request: &GenerationRequest) -> Result<(), GenerationError> {
+        let SchedulerConfig { context_tokens, vocabulary_size, .. } = self.config;
+        let (prompt_length, max_tokens) = (request.prompt.len() as u64, u64::from(request.max_tokens));
+        if prompt_length == 0 || max_tokens == 0 || prompt_length + max_tokens > u64::from(context_tokens) {
+            return Err(GenerationError::Invalid(format!(
+                "{prompt_length} prompt tokens and max_tokens {max_tokens} must both be positive and together at most \
+                 the context of {context_tokens}"
+            )));
+        }
+        if let Some(token) = request.prompt.iter().find(|&&token| token >= vocabulary_size) {
+            return Err(GenerationError::Invalid(format!(
+                "token {token} is outside the vocabulary of {vocabulary_size}"
+            )));
+        }
+        if self.count_queued() >= QUEUE_CAPACITY {
+            return Err(GenerationError::QueueFull);
+        }
+        Ok(())
+    }
+
+    fn advance_sessions(&mut self, now: Instant) {
+        let mut has_admitted = false;
+        for slot in 0..self.slots.len() {
+            if let Some(session) = self.slots[slot].take_if(|session| session.has_ended && session.in_flight.is_empty())
+            {
+                self.cache.release_table(session.table);
+            }
+            if self.slots[slot].is_none()
+                && let Some(waiting) = self.queue.pop_item()
+            {
+                self.slots[slot] = Some(self.admit_request(waiting));
+                has_admitted = true;
+            }
+            if self.slots[slot].as_ref().is_some_and(Session::can_decode) {
+                self.issue_work(slot, 1, now);
+            }
+        }
+        if has_admitted {
+            self.report_queue_positions();
+        }
+        while let Some((slot, row_count)) = self.select_prompt_chunk() {
+            self.prompt_rows_in_flight += row_count;
+            self.issue_work(slot, row_count, now);
+        }
+    }
+
+    fn admit_request(&mut self, WaitingRequest { id, request }: WaitingRequest) -> Session {
+        let prompt_length = request.prompt.len();
+        // A page copy references its source too, which must fit the slot's reservation.
+        let may_copy = (prompt_length as u32).div_ceil(PAGE_TOKENS) < count_pages(1, self.config.context_tokens);
+        // The last prompt token always runs, because sampling needs its logits.
+        let table = self.cache.acquire_prefix(&request.prompt[..prompt_length - 1], may_copy);
+        self.outputs.push_back(Output::Event(id, GenerationEvent::Queued { position: 0 }));
+        Session {
+            id,
+            request,
+            prompt_length,
+            cached_tokens: table.confirmed_count,
+            issued_count: table.confirmed_count,
+            table,
+            announced_page_count: 0,
+            in_flight: VecDeque::new(),
+            has_ended: false,
+        }
+    }
+
+    fn report_queue_positions(&mut self) {
+        for (waiting, position) in self.queue.list_items().zip(1..) {
+            self.outputs.push_back(Output::Event(waiting.id, GenerationEvent::Queued { position }));
+        }
+    }
+
+    /// Picks the session with the fewest prompt rows left, and splits those rows into chunks of equal size.
+    fn select_prompt_chunk(&self) -> Option<(usize, u32)> {
+        let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
+        let (remaining_rows, slot) = sessions
+            .filter(|(_, session)| !session.has_ended && session.in_flight.len() < self.config.session_chunk_count)
+            .map(|(slot, session)| (session.prompt_length.saturating_sub(session.issued_count) as u32, slot))
+            .filter(|&(remaining_rows, _)| remaining_rows > 0)
+            .min()?;
+        let row_count = remaining_rows.div_ceil(remaining_rows.div_ceil(self.config.chunk_rows));
+        (self.prompt_rows_in_flight + row_count <= self.config.window_rows).then_some((slot, row_count))
+    }
+
+    fn issue_work(&mut self, slot: usize, row_count: u32, now: Instant) {
+        let session = self.slots[slot].as_mut().expect("work is issued for occupied slots only");
+        let start_position = session.issued_count;
+        let end_position = start_position + row_count as usize;
+        self.cache.extend_table(&mut session.table, end_position);
+        let opening = (session.announced_page_count == 0).then(|| {
+            Box::new(Opening { sampling: session.request.sampling.clone(), page_copy: session.table.page_copy })
+        });
+        let work = Work {
+            slot: slot as u32,
+            start_position: start_position as u32,
+            row_count,
+            kind: match session.prompt_length.checked_sub(end_position) {
+                Some(remaining_rows) => WorkKind::Prompt { remaining_rows: remaining_rows as u32 },
+                None => WorkKind::Decode,
+            },
+            opening,
+            new_pages: session.table.pages[session.announced_page_count..].to_vec(),
+            next_layer: 0,
+            timing: Timing::default(),
+        };
+        session.announced_page_count = session.table.pages.len();
+        session.issued_count = end_position;
+        session.in_flight.push_back(WorkInFlight { end_position, row_count, issued_at: now });
+        self.outputs.push_back(Output::Work(work, session.request.prompt[start_position..end_position].to_vec()));
+    }
+}
+
+impl Session {
+    fn can_decode(&self) -> bool {
+        !self.has_ended && self.issued_count >= self.prompt_length && self.in_flight.is_empty()
+    }
+
+    fn deliver_token(&mut self, token: SampledToken, epoch: u64, outputs: &mut VecDeque<Output>) {
+        let mut emit_event = |event| outputs.push_back(Output::Event(self.id, event));
+        self.request.prompt.push(token.id);
+        let generated_count = self.request.prompt.len() - self.prompt_length;
+        if generated_count == 1 {
+            emit_event(GenerationEvent::Started { epoch, cached_tokens: self.cached_tokens as u32 });
+        }
+        let finish_reason = if self.request.stop_tokens.contains(&token.id) {
+            Some(FinishReason::StopToken)
+        } else {
+            (generated_count == self.request.max_tokens as usize).then_some(FinishReason::Length)
+        };
+        emit_event(GenerationEvent::Token(token));
+        if let Some(reason) = finish_reason {
+            emit_event(GenerationEvent::Finished(reason));
+            self.has_ended = true;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,195 @@
+//! Runs the scheduler against a mock chain whose KV cell holds a hash of the whole prefix, so that any stale,
+//! overwritten or wrongly shared page changes the output.
+
+use super::*;
+use layerpool_types::SamplingParameters;
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+
+const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
+const CONFIG: SchedulerConfig = SchedulerConfig {
+    epoch: 7,
+    slot_count: 3,
+    context_tokens: 320,
+    vocabulary_size: 4,
+    chunk_rows: 40,
+    window_rows: 160,
+    session_chunk_count: 3,
+};
+
+fn extend_hash(hash: u64, token: u32) -> u64 {
+    (hash ^ u64::from(token + 1)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(23)
+}
+
+fn select_token(hash: u64) -> u32 {
+    (hash >> 40) as u32 % CONFIG.vocabulary_size
+}
+
+fn generate_expected(request: &GenerationRequest) -> Vec<u32> {
+    let mut hash = request.prompt.iter().fold(0, |hash, &token| extend_hash(hash, token));
+    let generate_token = |_| {
+        let token = select_token(hash);
+        hash = extend_hash(hash, token);
+        token
+    };
+    (0..request.max_tokens).map(generate_token).collect()
+}
+
+fn make_request(prompt: Vec<u32>, max_tokens: u32) -> GenerationRequest {
+    let sampling = SamplingParameters::default();
+    GenerationRequest { prompt, max_tokens, stop_tokens: Vec::new(), sampling, user_key: 0, conversation_key: 0 }
+}
+
+struct MockChain {
+    scheduler: Scheduler,
+    pages: Vec<[(u32, u64); PAGE_LENGTH]>,
+    tables: BTreeMap<u32, Vec<u32>>,
+    pending: BTreeMap<u32, VecDeque<(Work, Vec<u32>)>>,
+    events: BTreeMap<RequestId, Vec<GenerationEvent>>,
+}
+
+impl MockChain {
+    fn new() -> Self {
+        Self {
+            scheduler: Scheduler::new(CONFIG),
+            pages: vec![[(0, 0); PAGE_LENGTH]; count_pages(CONFIG.slot_count, CONFIG.context_tokens) as usize],
+            tables: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            events: BTreeMap::new(),
+        }
+    }
+
+    fn collect_outputs(&mut self) {
+        while let Some(output) = self.scheduler.poll_output() {
+            match output {
+                Output::Work(work, tokens) => self.pending.entry(work.slot).or_default().push_back((work, tokens)),
+                Output::Event(id, event) => self.events.entry(id).or_default().push(event),
+                Output::DecodeTiming { .. } => {}
+            }
+        }
+        let prompt_work = self.pending.values().flatten().filter(|(work, _)| !work.is_decode());
+        assert!(prompt_work.map(|(work, _)| work.row_count).sum::<u32>() <= CONFIG.window_rows);
+    }
+
+    /// Runs the oldest work of a random slot, and returns whether there was any.
+    fn run_step(&mut self, random: &mut ChaCha8Rng) -> bool {
+        self.collect_outputs();
+        let Some(queue) = self.pending.values_mut().filter(|queue| !queue.is_empty()).choose(random) else {
+            return false;
+        };
+        let (work, tokens) = queue.pop_front().unwrap();
+        let table = self.tables.entry(work.slot).or_default();
+        if let Some(opening) = &work.opening {
+            table.clear();
+            if let Some(copy) = opening.page_copy {
+                self.pages[copy.destination as usize] = self.pages[copy.source as usize];
+            }
+        }
+        table.extend(&work.new_pages);
+        let mut hash = 0;
+        for position in 0..work.get_end_position() as usize {
+            let cell = &mut self.pages[table[position / PAGE_LENGTH] as usize][position % PAGE_LENGTH];
+            if let Some(row) = position.checked_sub(work.start_position as usize) {
+                *cell = (tokens[row], extend_hash(hash, tokens[row]));
+            }
+            hash = extend_hash(hash, cell.0);
+            assert_eq!(cell.1, hash, "position {position} of slot {} holds KV of another prefix", work.slot);
+        }
+        let token = SampledToken { id: select_token(hash), logprob: None, top_logprobs: Vec::new() };
+        let token = (work.count_remaining_rows() == 0).then_some(token);
+        let completion =
+            Completion { slot: work.slot, end_position: work.get_end_position(), token, timing: work.timing };
+        self.scheduler.handle_completion(completion, Instant::now()).unwrap();
+        true
+    }
+
+    fn run_until_idle(&mut self) {
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        while self.run_step(&mut random) {}
+    }
+
+    fn list_tokens(&self, id: RequestId) -> Vec<u32> {
+        let get_token = |event: &GenerationEvent| match event {
+            GenerationEvent::Token(token) => Some(token.id),
+            _ => None,
+        };
+        self.events[&id].iter().filter_map(get_token).collect()
+    }
+}
+
+#[test]
+fn random_traffic_with_shared_prefixes_and_cancellations_is_exact() {
+    for seed in 0..100 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut chain = MockChain::new();
+        let mut requests: Vec<GenerationRequest> = Vec::new();
+        let mut cancelled = Vec::new();
+        for id in 0..60 {
+            let mut prompt = match requests.iter().choose(&mut random) {
+                Some(earlier) => [earlier.prompt.clone(), generate_expected(earlier)].concat(),
+                None => Vec::new(),
+            };
+            prompt.truncate(random.random_range(0..500));
+            prompt.extend((0..random.random_range(1..150)).map(|_| random.random_range(0..CONFIG.vocabulary_size)));
+            prompt.truncate(CONFIG.context_tokens as usize - 1);
+            let max_tokens = random.random_range(1..40).min(CONFIG.context_tokens - prompt.len() as u32);
+            requests.push(make_request(prompt, max_tokens));
+            chain.scheduler.handle_request(id, requests[id as usize].clone(), Instant::now());
+            (0..random.random_range(0..30)).for_each(|_| _ = chain.run_step(&mut random));
+            if random.random_bool(0.2) {
+                cancelled.push(random.random_range(id.saturating_sub(3)..=id));
+                chain.scheduler.handle_cancellation(*cancelled.last().unwrap(), Instant::now());
+            }
+        }
+        chain.run_until_idle();
+        assert_eq!(chain.scheduler.count_running(), 0, "seed {seed}");
+        for (request, id) in requests.iter().zip(0..) {
+            let (tokens, expected) = (chain.list_tokens(id), generate_expected(request));
+            assert!(expected.starts_with(&tokens), "seed {seed}, request {id}");
+            if !cancelled.contains(&id) {
+                assert_eq!(tokens, expected, "seed {seed}, request {id}");
+                assert_eq!(chain.events[&id].last(), Some(&GenerationEvent::Finished(FinishReason::Length)));
+            }
+        }
+    }
+}
+
+#[test]
+fn follow_up_and_regeneration_reuse_every_computed_token() {
+    let mut chain = MockChain::new();
+    let first = make_request((0..100).map(|index| index % 3).collect(), 20);
+    let follow_up = make_request([first.prompt.clone(), generate_expected(&first), vec![1; 30]].concat(), 5);
+    for (id, request, cached_tokens) in [(0, &first, 0), (1, &follow_up, 119), (2, &first, 99)] {
+        chain.scheduler.handle_request(id, request.clone(), Instant::now());
+        chain.run_until_idle();
+        assert!(chain.events[&id].contains(&GenerationEvent::Started { epoch: 7, cached_tokens }), "request {id}");
+    }
+}
+
+#[test]
+fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
+    let mut chain = MockChain::new();
+    chain.scheduler.handle_request(0, make_request(vec![0; 300], 1), Instant::now());
+    chain.scheduler.handle_request(1, make_request(vec![1; 10], 1), Instant::now());
+    chain.collect_outputs();
+    assert_eq!(chain.pending[&0].len(), CONFIG.session_chunk_count);
+    assert_eq!(chain.pending[&1][0].0.kind, WorkKind::Prompt { remaining_rows: 0 });
+}
+
+#[test]
+fn invalid_and_excess_requests_are_refused() {
+    let mut chain = MockChain::new();
+    for (id, request) in
+        [(0, make_request(vec![0; 300], 21)), (1, make_request(vec![4], 1)), (2, make_request(vec![], 1))]
+    {
+        chain.scheduler.handle_request(id, request, Instant::now());
+        chain.collect_outputs();
+        assert!(matches!(chain.events[&id][..], [GenerationEvent::Failed(GenerationError::Invalid(_))]));
+    }
+    let last_id = 10 + QUEUE_CAPACITY as u64 + u64::from(CONFIG.slot_count);
+    (10..=last_id).for_each(|id| chain.scheduler.handle_request(id, make_request(vec![0], 1), Instant::now()));
+    chain.collect_outputs();
+    assert_eq!(chain.events[&(last_id - 1)][0], GenerationEvent::Queued { position: QUEUE_CAPACITY as u32 });
+    assert_eq!(chain.events[&last_id], [GenerationEvent::Failed(GenerationError::QueueFull)]);
+}

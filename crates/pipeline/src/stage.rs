@@ -1,0 +1,171 @@
+//! The ring protocol of one stage.
+//!
+//! Each stage keeps a link to the next, and the last to the first. The first stage sends `Begin` with a random
+//! incarnation and serves once it returns. A stage whose inbound link ends or is replaced may have missed frames, so it
+//! forgets its sessions and sends `Broken`, which makes the first stage fail its streams and begin again. A `Broken`
+//! can be lost only on another link that fails, whose receiver then sends its own.
+
+use crate::{
+    compute::{Command, ComputeThread, ExecutorId},
+    coordinator::{Coordinator, CoordinatorCommand},
+    executor::{Submission, WorkInput},
+    frame::{Fence, Frame},
+    link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
+    statistics::Statistics,
+};
+use layerpool_transport::Connection;
+use layerpool_types::Chain;
+use std::{sync::Arc, time::Instant};
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StageStatus {
+    /// At the first stage: the whole ring shares an incarnation. Elsewhere: this stage has one.
+    pub is_linked: bool,
+    /// The next stage's node does not answer.
+    pub is_next_unreachable: bool,
+    /// At the first stage: the chain is draining, and its last request has ended.
+    pub is_drained: bool,
+    pub running_count: usize,
+    pub queued_count: usize,
+}
+
+pub enum StageCommand {
+    AcceptLink(Connection),
+    Coordinate(CoordinatorCommand),
+}
+
+pub struct StageChannels {
+    pub commands: mpsc::UnboundedReceiver<StageCommand>,
+    pub outbound_events: mpsc::UnboundedReceiver<OutboundEvent>,
+    pub violations: mpsc::UnboundedReceiver<(Fence, String)>,
+}
+
+pub struct StageDriver {
+    pub chain: Arc<Chain>,
+    pub address: StageAddress,
+    pub max_activation_bytes: usize,
+    pub compute: ComputeThread,
+    pub executor_id: ExecutorId,
+    pub outbound: FrameSender,
+    /// Present at the first stage.
+    pub coordinator: Option<Coordinator>,
+    pub statistics: Arc<Statistics>,
+    pub status: watch::Sender<StageStatus>,
+    pub fence: Option<Fence>,
+}
+
+/// Each link has its own channel, so that no frame of a replaced link is read later.
+struct InboundLink {
+    frames: mpsc::UnboundedReceiver<(Frame, Instant)>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl StageDriver {
+    pub async fn run_protocol(mut self, mut channels: StageChannels) {
+        let mut inbound: Option<InboundLink> = None;
+        let mut is_next_unreachable = false;
+        loop {
+            tokio::select! {
+                Some((frame, received_at)) = async { inbound.as_mut()?.frames.recv().await } => {
+                    self.handle_frame(frame, received_at);
+                }
+                Some(command) = channels.commands.recv() => match command {
+                    StageCommand::AcceptLink(connection) => {
+                        inbound = Some(self.start_inbound_link(connection));
+                        self.break_chain(format!("the link into stage {} was reopened", self.address.stage_index));
+                    }
+                    StageCommand::Coordinate(command) => {
+                        if let Some(coordinator) = &mut self.coordinator {
+                            coordinator.handle_command(command);
+                        }
+                    }
+                },
+                Some(event) = channels.outbound_events.recv() => match event {
+                    OutboundEvent::Reachable => is_next_unreachable = false,
+                    OutboundEvent::Unreachable => is_next_unreachable = true,
+                    OutboundEvent::Lost(error) => {
+                        self.break_chain(format!("the link out of stage {} failed: {error}", self.address.stage_index));
+                    }
+                },
+                Some((fence, reason)) = channels.violations.recv() => {
+                    tracing::error!(?fence, reason, "a stage refused work");
+                    if self.fence == Some(fence) {
+                        self.break_chain(reason);
+                    }
+                }
+                else => return,
+            }
+            if let Some(coordinator) = &mut self.coordinator {
+                coordinator.dispatch_outputs(&self.statistics, |work, tokens| {
+                    let submission = Submission { work, input: WorkInput::Tokens(tokens), received_at: Instant::now() };
+                    self.compute.send_command(Command::Submit(self.executor_id, submission));
+                });
+            }
+            self.publish_status(is_next_unreachable);
+        }
+    }
+
+    fn start_inbound_link(&self, connection: Connection) -> InboundLink {
+        let (sender, frames) = mpsc::unbounded_channel();
+        let (compute, max_bytes, stage_index) =
+            (self.compute.clone(), self.max_activation_bytes, self.address.stage_index);
+        let task = tokio::spawn(async move {
+            let forward_frame = |frame| _ = sender.send((frame, Instant::now()));
+            let Err(error) = run_inbound_link(connection, &compute, max_bytes, forward_frame).await;
+            forward_frame(Frame::Broken { reason: format!("the link into stage {stage_index} failed: {error}") });
+        });
+        InboundLink { frames, _task: AbortOnDropHandle::new(task) }
+    }
+
+    fn handle_frame(&mut self, frame: Frame, received_at: Instant) {
+        match (frame, &mut self.coordinator) {
+            (Frame::Broken { reason }, _) => self.break_chain(reason),
+            (Frame::Begin(fence), None) if fence.chain == self.address.chain => self.begin_incarnation(fence),
+            (Frame::Begin(fence), Some(coordinator)) if self.fence == Some(fence) => coordinator.handle_linked(),
+            (Frame::Work(fence, work, activations), None) if self.fence == Some(fence) => {
+                let submission = Submission { work, input: WorkInput::Activations(activations), received_at };
+                self.compute.send_command(Command::Submit(self.executor_id, submission));
+            }
+            (Frame::Completion(fence, completion), Some(coordinator)) if self.fence == Some(fence) => {
+                if let Err(error) = coordinator.handle_completion(completion) {
+                    tracing::error!(?fence, %error, "the first stage refused a completion");
+                    self.break_chain(error.to_string());
+                }
+            }
+            // Frames of an earlier incarnation are still on their way after every reset.
+            _ => {}
+        }
+    }
+
+    fn begin_incarnation(&mut self, fence: Fence) {
+        self.fence = Some(fence);
+        self.compute.send_command(Command::Reset(self.executor_id, self.fence));
+        self.outbound.send_frame(Frame::Begin(fence));
+    }
+
+    fn break_chain(&mut self, reason: String) {
+        tracing::debug!(epoch = self.chain.epoch, reason, "incarnation ended");
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_broken(&reason);
+            self.begin_incarnation(Fence { chain: self.address.chain, incarnation: rand::random() });
+        } else {
+            self.fence = None;
+            self.compute.send_command(Command::Reset(self.executor_id, None));
+            self.outbound.send_frame(Frame::Broken { reason });
+        }
+    }
+
+    fn publish_status(&self, is_next_unreachable: bool) {
+        let scheduler = self.coordinator.as_ref().and_then(Coordinator::get_scheduler);
+        let status = StageStatus {
+            is_linked: if self.coordinator.is_some() { scheduler.is_some() } else { self.fence.is_some() },
+            is_next_unreachable,
+            is_drained: self.coordinator.as_ref().is_some_and(Coordinator::is_drained),
+            running_count: scheduler.map_or(0, |scheduler| scheduler.count_running()),
+            queued_count: scheduler.map_or(0, |scheduler| scheduler.count_queued()),
+        };
+        self.status.send_if_modified(|current| std::mem::replace(current, status) != status);
+    }
+}

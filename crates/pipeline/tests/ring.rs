@@ -1,0 +1,232 @@
+//! Whole chains over loopback connections, compared with the reference.
+
+use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, StageModel, build_profile, load_all_shards};
+use layerpool_model::{ModelFile, SyntheticSpec};
+use layerpool_pipeline::{ComputeThread, Route, Router, RoutingTable, RunningStage, StageHost, StageResources};
+use layerpool_transport::{Transport, testing::create_loopback_cluster};
+use layerpool_types::*;
+use rand::{Rng, SeedableRng, seq::IndexedRandom, seq::index::sample};
+use rand_chacha::ChaCha8Rng;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{mpsc, watch};
+
+const MODEL_HASH: ContentHash = ContentHash([1; 32]);
+const LAYER_COUNT: u32 = 8;
+const CONTEXT_TOKENS: u32 = 2048;
+const NODE_COUNT: usize = 4;
+
+struct Cluster {
+    model: ModelFile,
+    shards: Vec<Arc<LoadedShard>>,
+    reference: Reference,
+    transports: Vec<Transport>,
+    hosts: Vec<Arc<StageHost>>,
+    table: watch::Sender<RoutingTable>,
+}
+
+impl Cluster {
+    async fn start(architecture: &str, random: &mut ChaCha8Rng) -> Self {
+        let spec = SyntheticSpec {
+            layer_count: LAYER_COUNT as usize,
+            context_limit: CONTEXT_TOKENS,
+            ..SyntheticSpec::build_small(architecture)
+        };
+        let model = spec.open_model().unwrap();
+        let shards = load_all_shards(&model, &mut ComputePool::new(1, Isa::detect_best()).unwrap()).unwrap();
+        let reference = Reference::load(&model, CONTEXT_TOKENS, 1, Isa::detect_best()).unwrap();
+        let transports = create_loopback_cluster(NODE_COUNT).await;
+        let start_host = |transport: &Transport| {
+            let isa = *Isa::list_supported().collect::<Vec<_>>().choose(random).unwrap();
+            StageHost::start(transport.clone(), ComputeThread::start(random.random_range(1..=3), isa).unwrap())
+        };
+        let hosts = transports.iter().map(start_host).collect();
+        Self { model, shards, reference, transports, hosts, table: watch::Sender::default() }
+    }
+
+    /// `placement` lists (node index, first layer).
+    fn build_chain(&self, epoch: u64, placement: &[(usize, u32)]) -> Arc<Chain> {
+        let end_layers = placement.iter().skip(1).map(|&(_, first_layer)| first_layer).chain([LAYER_COUNT]);
+        let stages = placement.iter().zip(end_layers).map(|(&(node_index, first_layer), end_layer)| Stage {
+            node: self.transports[node_index].get_node_id(),
+            first_layer,
+            layer_count: end_layer - first_layer,
+            memory: StageMemory::default(),
+        });
+        let stages = stages.collect();
+        Arc::new(Chain { epoch, model: MODEL_HASH, slot_count: 3, context_tokens: CONTEXT_TOKENS, stages })
+    }
+
+    fn start_stage(&self, chain: &Arc<Chain>, stage_index: usize) -> RunningStage {
+        let (header, stage) = (self.model.get_header(), &chain.stages[stage_index]);
+        let model = StageModel::new(header, stage.get_layers(), self.shards.clone(), chain.get_page_count()).unwrap();
+        let node_index = self.transports.iter().position(|transport| transport.get_node_id() == stage.node).unwrap();
+        let stage = self.hosts[node_index].start_stage(
+            chain.clone(),
+            stage_index,
+            StageResources { model, reservation: Arc::new(()) },
+            &build_profile(header).unwrap(),
+        );
+        stage.set_phase(ChainPhase::Active);
+        stage
+    }
+
+    fn start_chain(&self, chain: &Arc<Chain>) -> Vec<RunningStage> {
+        let route =
+            Route { chain: chain.compute_id(), model: MODEL_HASH, first_node: chain.stages[0].node, is_broken: false };
+        self.table.send_modify(|table| table.routes.push(route));
+        (0..chain.stages.len()).map(|stage_index| self.start_stage(chain, stage_index)).collect()
+    }
+
+    fn submit_request(&self, node_index: usize, request: &GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+        Router::new(self.transports[node_index].clone(), self.table.subscribe())
+            .start_request(MODEL_HASH, request.clone())
+    }
+
+    fn generate_expected(&mut self, request: &GenerationRequest) -> Vec<SampledToken> {
+        let mut outcome = Outcome::default();
+        self.reference.generate(request, |event| {
+            outcome.record_event(event);
+            true
+        });
+        assert!(matches!(outcome.end, Some(GenerationEvent::Finished(_))));
+        outcome.tokens
+    }
+}
+
+#[derive(Debug, Default)]
+struct Outcome {
+    epoch: u64,
+    cached_tokens: u32,
+    tokens: Vec<SampledToken>,
+    end: Option<GenerationEvent>,
+}
+
+impl Outcome {
+    fn record_event(&mut self, event: GenerationEvent) {
+        match event {
+            GenerationEvent::Queued { .. } => {}
+            GenerationEvent::Started { epoch, cached_tokens } => {
+                (self.epoch, self.cached_tokens) = (epoch, cached_tokens)
+            }
+            GenerationEvent::Token(token) => self.tokens.push(token),
+            end => self.end = Some(end),
+        }
+    }
+
+    async fn read_until(mut self, events: &mut mpsc::Receiver<GenerationEvent>, token_count: usize) -> Self {
+        while self.end.is_none() && self.tokens.len() < token_count {
+            let event = tokio::time::timeout(Duration::from_secs(120), events.recv()).await;
+            self.record_event(event.expect("the stream hung").expect("the stream closed without a final event"));
+        }
+        self
+    }
+}
+
+async fn collect_outcome(mut events: mpsc::Receiver<GenerationEvent>) -> Outcome {
+    Outcome::default().read_until(&mut events, usize::MAX).await
+}
+
+fn make_request(random: &mut ChaCha8Rng, prefix: &[u32], added_count: usize, max_tokens: u32) -> GenerationRequest {
+    let prompt = prefix.iter().copied().chain((0..added_count).map(|_| random.random_range(40..120))).collect();
+    let sampling = SamplingParameters {
+        seed: random.random(),
+        temperature: *[0.0, 0.9].choose(random).unwrap(),
+        frequency_penalty: 0.2,
+        top_logprob_count: Some(3),
+        ..SamplingParameters::default()
+    };
+    GenerationRequest { prompt, max_tokens, stop_tokens: Vec::new(), sampling, user_key: 0, conversation_key: 5 }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_placements_equal_the_reference() {
+    for seed in 0..24 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = Cluster::start(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
+        let cut_count = random.random_range(0..5);
+        let mut cuts: Vec<u32> =
+            sample(&mut random, LAYER_COUNT as usize - 1, cut_count).iter().map(|cut| cut as u32 + 1).collect();
+        cuts.push(0);
+        cuts.sort();
+        let placement: Vec<_> = cuts.into_iter().map(|cut| (random.random_range(0..NODE_COUNT), cut)).collect();
+        let _stages = cluster.start_chain(&cluster.build_chain(seed + 1, &placement));
+
+        let document = make_request(&mut random, &[], 620, 1).prompt;
+        let requests: Vec<_> = [(620, 9), (0, 3), (0, 70), (300, 40), (620, 100)]
+            .map(|(shared_count, added_count)| make_request(&mut random, &document[..shared_count], added_count, 12))
+            .into();
+        let streams: Vec<_> = requests
+            .iter()
+            .map(|request| cluster.submit_request(random.random_range(0..NODE_COUNT), request))
+            .collect();
+        for (request, outcome) in
+            requests.iter().zip(futures::future::join_all(streams.into_iter().map(collect_outcome)).await)
+        {
+            assert_eq!(outcome.tokens, cluster.generate_expected(request), "seed {seed}, placement {placement:?}");
+            assert_eq!((outcome.epoch, outcome.end), (seed + 1, Some(GenerationEvent::Finished(FinishReason::Length))));
+        }
+
+        let edited = make_request(&mut random, &[&document[..610], &[30]].concat(), 20, 12);
+        let outcome = collect_outcome(cluster.submit_request(0, &edited)).await;
+        assert_eq!((outcome.cached_tokens, outcome.tokens), (610, cluster.generate_expected(&edited)), "seed {seed}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_stage_fails_open_streams_and_leaves_no_stale_cache() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut cluster = Cluster::start("llama", &mut random).await;
+    let chain = cluster.build_chain(1, &[(0, 0), (1, 3), (2, 6)]);
+    let mut stages = cluster.start_chain(&chain);
+    let request = make_request(&mut random, &[], 100, 1900);
+    let expected = cluster.generate_expected(&request);
+    for stage_index in 0..stages.len() {
+        let mut events = cluster.submit_request(3, &request);
+        let outcome = Outcome::default().read_until(&mut events, 5).await;
+        stages.remove(stage_index);
+        stages.insert(stage_index, cluster.start_stage(&chain, stage_index));
+        let outcome = outcome.read_until(&mut events, usize::MAX).await;
+        assert!(
+            matches!(outcome.end, Some(GenerationEvent::Failed(GenerationError::ChainFailed(_)))),
+            "{:?}",
+            outcome.end
+        );
+        assert!(expected.starts_with(&outcome.tokens));
+        assert_eq!(outcome.cached_tokens, 0);
+    }
+    assert_eq!(collect_outcome(cluster.submit_request(3, &request)).await.tokens, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn chain_that_skips_a_layer_delivers_no_token() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let cluster = Cluster::start("llama", &mut random).await;
+    let mut chain = cluster.build_chain(1, &[(0, 0), (1, 4)]);
+    Arc::make_mut(&mut chain).stages[0].layer_count -= 1;
+    let _stages = cluster.start_chain(&chain);
+    let outcome = collect_outcome(cluster.submit_request(2, &make_request(&mut random, &[], 10, 5))).await;
+    assert_eq!(outcome.tokens, []);
+    assert!(
+        matches!(outcome.end, Some(GenerationEvent::Failed(GenerationError::ChainFailed(reason))) if reason.contains("layer 3"))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn draining_chain_finishes_its_streams_and_follow_ups_find_their_prefix() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut cluster = Cluster::start("llama", &mut random).await;
+    let chains =
+        [0, 1, 2].map(|index| cluster.start_chain(&cluster.build_chain(index as u64 + 1, &[(index, 0), (3, 4)])));
+    let first = make_request(&mut random, &[], 100, 1);
+    let epoch = collect_outcome(cluster.submit_request(0, &first)).await.epoch;
+
+    let follow_up = make_request(&mut random, &first.prompt, 30, 500);
+    let mut events = cluster.submit_request(1, &follow_up);
+    let outcome = Outcome::default().read_until(&mut events, 1).await;
+    assert_eq!((outcome.epoch, outcome.cached_tokens), (epoch, 100));
+    let first_stage = &chains[epoch as usize - 1][0];
+    first_stage.set_phase(ChainPhase::Draining);
+    assert_ne!(collect_outcome(cluster.submit_request(2, &first)).await.epoch, epoch);
+    assert_eq!(outcome.read_until(&mut events, usize::MAX).await.tokens, cluster.generate_expected(&follow_up));
+    first_stage.watch_status().wait_for(|status| status.is_drained).await.unwrap();
+}
