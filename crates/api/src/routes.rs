@@ -32,6 +32,7 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
     }
     if exposure != Exposure::Shared {
         let admin_router = Router::new()
+            .route("/admin/access", get(async || StatusCode::NO_CONTENT))
             .route("/admin/command", post(run_command))
             .route("/admin/share", post(set_sharing))
             .route_layer(from_fn_with_state(state.clone(), require_admin_key));
