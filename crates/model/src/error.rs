@@ -16,3 +16,31 @@ pub enum ModelError {
 }
 
 pub type Result<T, E = ModelError> = std::result::Result<T, E>;
+
+impl ModelError {
+    pub(crate) fn refuse_feature(feature: &'static str, name: impl Into<String>) -> Self {
+        Self::Unsupported { feature, name: name.into() }
+    }
+
+    /// Returns a function for `map_err` that attaches `path` to an I/O error.
+    pub(crate) fn attach_path(path: impl AsRef<std::path::Path>) -> impl Fn(std::io::Error) -> Self {
+        move |cause| Self::Io { path: path.as_ref().display().to_string(), cause }
+    }
+}
+
+/// Formats a [`ModelError::Invalid`].
+macro_rules! invalid {
+    ($($argument:tt)*) => { $crate::ModelError::Invalid(format!($($argument)*)) };
+}
+
+/// Returns a [`ModelError::Invalid`] unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($argument:tt)*) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err($crate::error::invalid!($($argument)*));
+        }
+    };
+}
+
+pub(crate) use {invalid, require};

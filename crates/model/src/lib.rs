@@ -3,12 +3,33 @@
 //! Every format is presented in one way: a [`ModelHeader`] lists the tensors of each shard under their GGUF names,
 //! and a [`ModelFile`] reads the shards' bytes. Nothing here knows the cluster.
 
+mod architecture;
+mod assembly;
+mod bytes;
+mod chat;
 mod config;
 mod error;
+mod file_set;
+mod gguf;
 mod header;
-mod pending;
+mod hub;
+mod manifest;
+mod model_file;
+mod progress;
+mod properties;
+mod rope;
+mod safetensors;
+mod source;
+mod synthetic;
+mod tensor_list;
+mod tokenizer;
 
+pub use chat::{ChatError, ChatInput, ChatPrompt, ChatTemplate, OutputEvent, OutputParser};
 pub use config::*;
-pub use error::*;
+pub use error::{ModelError, Result};
 pub use header::*;
-pub use pending::*;
+pub use model_file::ModelFile;
+pub use progress::{Activity, Progress, ProgressCallback};
+pub use source::*;
+pub use synthetic::{Preset, SyntheticSpec};
+pub use tokenizer::{StreamDecoder, Tokenizer, Vocabulary};

@@ -1,0 +1,182 @@
+//! The supported architectures, and the reading of their hyperparameters.
+//!
+//! An architecture that is built from the steps in [`crate::config`] needs only a row in [`ARCHITECTURES`].
+
+use crate::error::require;
+use crate::properties::Properties;
+use crate::rope::compute_rope;
+use crate::{ExpertConfig, ExpertGating, LatentAttentionConfig, ModelConfig, ModelError, Result, RopeLayout};
+
+const MAX_LAYER_COUNT: usize = 1024;
+
+pub struct Architecture {
+    /// The value of `general.architecture`.
+    pub name: &'static str,
+    /// The values of `model_type` in a Hugging Face `config.json`.
+    pub model_types: &'static [&'static str],
+    pub gguf_rope_layout: RopeLayout,
+    /// Differs where the GGUF converter permutes the rows of the query and key matrices.
+    pub safetensors_rope_layout: RopeLayout,
+    pub has_attention_bias: bool,
+    pub has_head_norms: bool,
+    pub has_experts: bool,
+    pub has_latent_attention: bool,
+    /// Whether the embedding, the residual updates and the logits have scale factors.
+    pub has_scale_factors: bool,
+    /// The default of `expert_weights_norm`.
+    pub normalizes_expert_weights: bool,
+}
+
+const LLAMA: Architecture = Architecture {
+    name: "llama",
+    model_types: &["llama", "mistral"],
+    gguf_rope_layout: RopeLayout::Interleaved,
+    safetensors_rope_layout: RopeLayout::Halves,
+    has_attention_bias: false,
+    has_head_norms: false,
+    has_experts: false,
+    has_latent_attention: false,
+    has_scale_factors: false,
+    normalizes_expert_weights: true,
+};
+
+const QWEN3: Architecture = Architecture {
+    name: "qwen3",
+    model_types: &["qwen3"],
+    gguf_rope_layout: RopeLayout::Halves,
+    has_head_norms: true,
+    ..LLAMA
+};
+
+pub const ARCHITECTURES: [Architecture; 6] = [
+    LLAMA,
+    Architecture { name: "qwen2", model_types: &["qwen2"], has_attention_bias: true, has_head_norms: false, ..QWEN3 },
+    QWEN3,
+    Architecture { name: "qwen3moe", model_types: &["qwen3_moe"], has_experts: true, ..QWEN3 },
+    Architecture {
+        name: "granitemoe",
+        model_types: &["granitemoe"],
+        has_experts: true,
+        has_scale_factors: true,
+        ..LLAMA
+    },
+    Architecture {
+        name: "deepseek2",
+        model_types: &["deepseek_v2", "deepseek_v3"],
+        safetensors_rope_layout: RopeLayout::Interleaved,
+        has_experts: true,
+        has_latent_attention: true,
+        normalizes_expert_weights: false,
+        ..LLAMA
+    },
+];
+
+/// Keys that change the forward pass in ways that are not implemented.
+const UNSUPPORTED_KEYS: [&str; 4] =
+    ["attention.temperature_scale", "attention.clamp_kqv", "attn_logit_softcapping", "final_logit_softcapping"];
+
+pub fn find_architecture(name: &str) -> Result<&'static Architecture> {
+    let architecture = ARCHITECTURES.iter().find(|architecture| architecture.name == name);
+    architecture.ok_or_else(|| ModelError::refuse_feature("architecture", name))
+}
+
+impl Architecture {
+    /// `properties` has GGUF keys without the architecture prefix. `rope_divisors` is `rope_freqs.weight`.
+    pub fn read_config(
+        &self,
+        properties: &Properties,
+        vocabulary_size: usize,
+        rope_layout: RopeLayout,
+        rope_divisors: Option<&[f32]>,
+    ) -> Result<ModelConfig> {
+        for key in UNSUPPORTED_KEYS {
+            if properties.get_factor(key)?.is_some() {
+                return Err(ModelError::refuse_feature("hyperparameter", key));
+            }
+        }
+        let layer_count = properties.get_size("block_count")?;
+        require!(layer_count <= MAX_LAYER_COUNT, "block_count is {layer_count}; the limit is {MAX_LAYER_COUNT}");
+        let hidden_size = properties.get_size("embedding_length")?;
+        let head_count = properties.get_size("attention.head_count")?;
+        let read_head_size = |key: &str| -> Result<usize> {
+            let decompressed_size = properties.get_optional(&format!("{key}_mla"))?;
+            Ok(decompressed_size.or(properties.get_optional(key)?).unwrap_or(hidden_size / head_count))
+        };
+        let (key_size, value_size) =
+            (read_head_size("attention.key_length")?, read_head_size("attention.value_length")?);
+        let rotary_size = properties.get_optional("rope.dimension_count")?.unwrap_or(key_size);
+        require!(
+            rotary_size > 0 && rotary_size % 2 == 0 && rotary_size <= key_size.min(1024),
+            "rope.dimension_count is {rotary_size}; expected an even number up to 1024 and the key length {key_size}"
+        );
+        let (latent_attention, kv_head_count) = if self.has_latent_attention {
+            let query_rank = properties.get_optional("attention.q_lora_rank")?.unwrap_or(0);
+            (Some(LatentAttentionConfig { query_rank, kv_rank: properties.get_size("attention.kv_lora_rank")? }), 1)
+        } else {
+            (None, properties.get_optional("attention.head_count_kv")?.unwrap_or(head_count))
+        };
+        require!(
+            head_count.is_multiple_of(kv_head_count),
+            "attention.head_count {head_count} is not a multiple of attention.head_count_kv {kv_head_count}"
+        );
+        let (rope, yarn_attention_factor) = compute_rope(properties, rope_layout, rotary_size, rope_divisors)?;
+        let read_scale = |key| if self.has_scale_factors { properties.get_factor(key) } else { Ok(None) };
+        let attention_scale = properties.get_factor("attention.scale")?.unwrap_or(1.0 / (key_size as f64).sqrt());
+        Ok(ModelConfig {
+            architecture: self.name.to_owned(),
+            layer_count,
+            hidden_size,
+            vocabulary_size,
+            context_limit: properties.get_size("context_length")? as u32,
+            head_count,
+            kv_head_count,
+            key_size,
+            value_size,
+            feed_forward_size: properties.get_size("feed_forward_length")?,
+            norm_epsilon: properties.get_required::<f64>("attention.layer_norm_rms_epsilon")? as f32,
+            rope,
+            attention_scale: (attention_scale * yarn_attention_factor) as f32,
+            embedding_scale: read_scale("embedding_scale")?.unwrap_or(1.0) as f32,
+            residual_scale: read_scale("residual_scale")?.unwrap_or(1.0) as f32,
+            logit_scale: (1.0 / read_scale("logit_scale")?.unwrap_or(1.0)) as f32,
+            experts: self.has_experts.then(|| self.read_experts(properties)).transpose()?,
+            latent_attention,
+        })
+    }
+
+    fn read_experts(&self, properties: &Properties) -> Result<ExpertConfig> {
+        let read_count = |key| Ok::<usize, ModelError>(properties.get_optional(key)?.unwrap_or(0));
+        let (count, active_count) = (properties.get_size("expert_count")?, properties.get_size("expert_used_count")?);
+        let group_count = read_count("expert_group_count")?.max(1);
+        let active_group_count = if group_count > 1 { properties.get_size("expert_group_used_count")? } else { 1 };
+        require!(
+            count % group_count == 0 && active_group_count <= group_count && (group_count == 1 || count > group_count),
+            "{active_group_count} of expert_group_count {group_count} groups cannot be selected from {count} experts"
+        );
+        let selectable_count = count / group_count * active_group_count;
+        require!(active_count <= selectable_count, "expert_used_count {active_count} exceeds {selectable_count}");
+        let feed_forward_size = match read_count("expert_feed_forward_length")? {
+            0 => properties.get_size("feed_forward_length")?,
+            size => size,
+        };
+        let shared_size = properties.get_optional("expert_shared_feed_forward_length")?;
+        Ok(ExpertConfig {
+            count,
+            active_count,
+            feed_forward_size,
+            shared_feed_forward_size: shared_size.unwrap_or(read_count("expert_shared_count")? * feed_forward_size),
+            first_layer: read_count("leading_dense_block_count")?,
+            gating: match read_count("expert_gating_func")? {
+                0 | 1 => ExpertGating::Softmax,
+                2 => ExpertGating::Sigmoid,
+                other => return Err(ModelError::refuse_feature("expert_gating_func", other.to_string())),
+            },
+            normalizes_weights: properties
+                .get_optional("expert_weights_norm")?
+                .unwrap_or(self.normalizes_expert_weights),
+            weight_scale: properties.get_factor("expert_weights_scale")?.unwrap_or(1.0) as f32,
+            group_count,
+            active_group_count,
+        })
+    }
+}

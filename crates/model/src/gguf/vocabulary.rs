@@ -1,0 +1,86 @@
+//! Reads the `tokenizer.ggml.*` keys, with the meaning that llama.cpp gives them.
+
+use crate::error::{invalid, require};
+use crate::properties::Properties;
+use crate::tokenizer::{Alphabet, GPT2_PATTERN, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary};
+use crate::{ModelError, Result};
+
+const LLAMA3_PATTERN: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
+const QWEN2_PATTERN: &str =
+    r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
+const DEEPSEEK_V3_PATTERNS: [&str; 3] = [
+    r"\p{N}{1,3}",
+    r"[\u4e00-\u9fa5\u3040-\u30ff]+",
+    r"[[:punct:]][A-Za-z]+|[^\r\n\p{L}\p{P}\p{S}]?[\p{L}\p{M}]+| ?[\p{P}\p{S}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+",
+];
+
+pub fn read_vocabulary(properties: &Properties) -> Result<Vocabulary> {
+    let texts = properties.get_texts("tokenizer.ggml.tokens")?;
+    let type_ids = properties.get_optional("tokenizer.ggml.token_type")?.unwrap_or_else(|| vec![1i64; texts.len()]);
+    require!(
+        type_ids.len() == texts.len(),
+        "tokenizer.ggml.token_type has {} entries for {} tokens",
+        type_ids.len(),
+        texts.len()
+    );
+    let tokens = texts.iter().zip(type_ids).map(|(text, type_id)| {
+        let kind = match type_id {
+            2 | 3 => TokenKind::Control,
+            4 => TokenKind::Added,
+            5 => TokenKind::Unused,
+            6 => TokenKind::Byte,
+            _ => TokenKind::Normal,
+        };
+        (text.as_str(), kind)
+    });
+
+    let mut options = TokenizerOptions::default();
+    let merges = match properties.get_required::<String>("tokenizer.ggml.model")?.as_str() {
+        "gpt2" => {
+            configure_pre_tokenizer(
+                &properties.get_optional("tokenizer.ggml.pre")?.unwrap_or("default".to_owned()),
+                &mut options,
+            )?;
+            let merges = properties.get_texts("tokenizer.ggml.merges")?.iter();
+            let pairs =
+                merges.map(|merge| merge.split_once(' ').ok_or_else(|| invalid!("the merge {merge:?} has no space")));
+            MergeSource::Pairs(pairs.collect::<Result<_>>()?)
+        }
+        "llama" => {
+            let has_prefix = properties.get_optional("tokenizer.ggml.add_space_prefix")?.unwrap_or(true);
+            options.alphabet = Alphabet::Characters(if has_prefix { SpacePrefix::Always } else { SpacePrefix::Never });
+            (options.adds_bos, options.bos_token, options.eos_token) = (true, Some(1), Some(2));
+            MergeSource::Scores(
+                properties.get_optional("tokenizer.ggml.scores")?.unwrap_or_else(|| vec![0.0; texts.len()]),
+            )
+        }
+        other => return Err(ModelError::refuse_feature("tokenizer model", other)),
+    };
+    let read_id = |role| {
+        Ok::<_, ModelError>(
+            properties.get_optional::<usize>(&format!("tokenizer.ggml.{role}_token_id"))?.map(|id| id as u32),
+        )
+    };
+    options.bos_token = read_id("bos")?.or(options.bos_token);
+    options.eos_token = read_id("eos")?.or(options.eos_token);
+    options.stop_tokens = read_id("eot")?.into_iter().chain(read_id("eom")?).collect();
+    options.adds_bos = properties.get_optional("tokenizer.ggml.add_bos_token")?.unwrap_or(options.adds_bos);
+    Vocabulary::new(&tokens.collect::<Vec<_>>(), merges, options)
+}
+
+fn configure_pre_tokenizer(name: &str, options: &mut TokenizerOptions) -> Result<()> {
+    let patterns: &[&str] = match name {
+        "gpt-2" => &[GPT2_PATTERN],
+        "smollm" | "refact" | "starcoder" => &[r"\p{N}", GPT2_PATTERN],
+        "qwen2" | "deepseek-r1-qwen" => &[QWEN2_PATTERN],
+        "deepseek-v3" => &DEEPSEEK_V3_PATTERNS,
+        "dbrx" | "smaug-bpe" => &[LLAMA3_PATTERN],
+        "llama-bpe" | "llama3" | "llama-v3" => {
+            (options.prefers_whole_words, options.adds_bos) = (true, true);
+            &[LLAMA3_PATTERN]
+        }
+        _ => return Err(ModelError::refuse_feature("pre-tokenizer", name)),
+    };
+    options.split_patterns = patterns.iter().map(|pattern| pattern.to_string()).collect();
+    Ok(())
+}

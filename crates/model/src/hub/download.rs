@@ -1,0 +1,64 @@
+//! Resumable, verified download of one file.
+
+use super::ListedFile;
+use crate::bytes::Extent;
+use crate::progress::ProgressCounter;
+use crate::{ModelError, Result};
+use ring::digest::{Context, SHA256};
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+/// One request. At 1 Gbit/s, a round trip of 20 ms between requests costs 13%; other files download meanwhile.
+const STEP_BYTES: u64 = 16 << 20;
+
+/// Appends to `PATH.partial`, and renames that once it is complete, synced and equal to the listed checksum.
+pub(super) fn download_file(
+    remote: &Extent,
+    listed: &ListedFile,
+    path: &Path,
+    buffer: &mut Vec<u8>,
+    counter: &ProgressCounter,
+) -> Result<()> {
+    let partial_path = path.with_added_extension("partial");
+    let mut download = || {
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        // Several processes may share a cache. The lock file is separate because the partial file is renamed.
+        let lock_file = File::create(path.with_added_extension("lock"))?;
+        lock_file.lock()?;
+        if path.metadata().is_ok_and(|metadata| metadata.len() == listed.size) {
+            counter.add_bytes(listed.size);
+            return Ok(());
+        }
+        let mut file = File::options().read(true).append(true).create(true).open(&partial_path)?;
+        let stored_bytes = file.metadata()?.len();
+        let (mut checksum, mut offset) = (Context::new(&SHA256), 0);
+        while offset < listed.size {
+            let is_stored = offset < stored_bytes;
+            let end = if is_stored { stored_bytes.min(listed.size) } else { listed.size };
+            buffer.resize((end - offset).min(STEP_BYTES) as usize, 0);
+            if is_stored {
+                file.read_exact(buffer)?;
+            } else {
+                remote.read_at(offset, buffer)?;
+                file.write_all(buffer)?;
+            }
+            checksum.update(buffer);
+            offset += buffer.len() as u64;
+            counter.add_bytes(buffer.len() as u64);
+        }
+        file.sync_all()?;
+        drop(file);
+        let actual = hex::encode(checksum.finish());
+        if stored_bytes > listed.size
+            || listed.lfs.as_ref().is_some_and(|lfs| !lfs.sha256.eq_ignore_ascii_case(&actual))
+        {
+            fs::remove_file(&partial_path)?;
+            return Err(io::Error::other(format!(
+                "the download (SHA-256 {actual}) differs from the hub's file list and was deleted"
+            )));
+        }
+        fs::rename(&partial_path, path)
+    };
+    download().map_err(ModelError::attach_path(path))
+}

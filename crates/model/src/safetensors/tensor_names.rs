@@ -1,0 +1,123 @@
+//! Presents Hugging Face's tensors under GGUF's names and with GGUF's grouping of experts. No data is copied.
+
+use crate::assembly::{StoredTensor, StoredTensors};
+use crate::bytes::Extent;
+use crate::error::{invalid, require};
+use crate::{ModelError, Result};
+use std::collections::BTreeMap;
+
+const GLOBAL_NAMES: [(&str, &str); 3] = [
+    ("model.embed_tokens.weight", "token_embd.weight"),
+    ("model.norm.weight", "output_norm.weight"),
+    ("lm_head.weight", "output.weight"),
+];
+
+/// Without `model.layers.N.`, and without `.weight` or `.bias`.
+const LAYER_STEMS: [(&str, &str); 24] = [
+    ("input_layernorm", "attn_norm"),
+    ("self_attn.q_proj", "attn_q"),
+    ("self_attn.k_proj", "attn_k"),
+    ("self_attn.v_proj", "attn_v"),
+    ("self_attn.o_proj", "attn_output"),
+    ("self_attn.q_norm", "attn_q_norm"),
+    ("self_attn.k_norm", "attn_k_norm"),
+    ("self_attn.q_a_proj", "attn_q_a"),
+    ("self_attn.q_a_layernorm", "attn_q_a_norm"),
+    ("self_attn.q_b_proj", "attn_q_b"),
+    ("self_attn.kv_a_proj_with_mqa", "attn_kv_a_mqa"),
+    ("self_attn.kv_a_layernorm", "attn_kv_a_norm"),
+    ("self_attn.kv_b_proj", "attn_kv_b"),
+    ("post_attention_layernorm", "ffn_norm"),
+    ("mlp.gate_proj", "ffn_gate"),
+    ("mlp.up_proj", "ffn_up"),
+    ("mlp.down_proj", "ffn_down"),
+    ("mlp.gate", "ffn_gate_inp"),
+    ("mlp.shared_experts.gate_proj", "ffn_gate_shexp"),
+    ("mlp.shared_experts.up_proj", "ffn_up_shexp"),
+    ("mlp.shared_experts.down_proj", "ffn_down_shexp"),
+    ("block_sparse_moe.router.layer", "ffn_gate_inp"),
+    ("block_sparse_moe.output_linear", "ffn_down_exps"),
+    ("block_sparse_moe.input_linear", FUSED_EXPERTS_STEM),
+];
+
+/// Each expert's gate rows, followed by its up rows.
+const FUSED_EXPERTS_STEM: &str = "ffn_gate_up_exps";
+
+pub fn translate_tensors(tensors: StoredTensors, layer_count: usize) -> Result<StoredTensors> {
+    let mut translated = StoredTensors::new();
+    let mut experts: BTreeMap<String, BTreeMap<usize, StoredTensor>> = BTreeMap::new();
+    for (name, tensor) in tensors {
+        let refuse_tensor = || ModelError::refuse_feature("tensor", &name);
+        let Some((layer, local_name)) = split_index(&name, "model.layers.") else {
+            translated.insert(find_name(&GLOBAL_NAMES, &name).ok_or_else(refuse_tensor)?.to_owned(), tensor);
+            continue;
+        };
+        // DeepSeek's multi-token prediction layer and stored RoPE frequencies are not part of the forward pass.
+        if layer >= layer_count || local_name == "self_attn.rotary_emb.inv_freq" {
+            continue;
+        }
+        if let Some((expert, projection)) = split_index(local_name, "mlp.experts.") {
+            let role = projection.strip_suffix("_proj.weight").ok_or_else(refuse_tensor)?;
+            experts.entry(format!("blk.{layer}.ffn_{role}_exps.weight")).or_default().insert(expert, tensor);
+        } else if local_name == "mlp.gate.e_score_correction_bias" {
+            translated.insert(format!("blk.{layer}.exp_probs_b.bias"), tensor);
+        } else {
+            let (stem, suffix) = local_name.rsplit_once('.').ok_or_else(refuse_tensor)?;
+            let parts = match find_name(&LAYER_STEMS, stem).ok_or_else(refuse_tensor)? {
+                FUSED_EXPERTS_STEM => split_fused_experts(&name, &tensor)?,
+                stem => vec![(stem, tensor)],
+            };
+            translated.extend(parts.into_iter().map(|(stem, part)| (format!("blk.{layer}.{stem}.{suffix}"), part)));
+        }
+    }
+    for (name, matrices) in experts {
+        let stacked = stack_experts(&name, matrices)?;
+        translated.insert(name, stacked);
+    }
+    Ok(translated)
+}
+
+fn find_name(names: &[(&str, &'static str)], name: &str) -> Option<&'static str> {
+    names.iter().find(|(source_name, _)| *source_name == name).map(|&(_, gguf_name)| gguf_name)
+}
+
+/// Parses `{prefix}INDEX.REST`.
+fn split_index<'a>(name: &'a str, prefix: &str) -> Option<(usize, &'a str)> {
+    let (index, rest) = name.strip_prefix(prefix)?.split_once('.')?;
+    Some((index.parse().ok()?, rest))
+}
+
+fn stack_experts(name: &str, matrices: BTreeMap<usize, StoredTensor>) -> Result<StoredTensor> {
+    let first = matrices.get(&0).ok_or_else(|| invalid!("expert 0 of {name:?} is missing"))?;
+    for (expected_index, (&index, matrix)) in matrices.iter().enumerate() {
+        require!(index == expected_index, "expert {expected_index} of {name:?} is missing");
+        require!(
+            (matrix.tensor_type, &matrix.shape) == (first.tensor_type, &first.shape),
+            "expert {index} of {name:?} differs from expert 0 in type or shape"
+        );
+    }
+    let (tensor_type, shape) = (first.tensor_type, [&first.shape[..], &[matrices.len()]].concat());
+    Ok(StoredTensor { tensor_type, shape, data: Extent::concatenate(matrices.into_values().map(|matrix| matrix.data)) })
+}
+
+fn split_fused_experts(name: &str, tensor: &StoredTensor) -> Result<Vec<(&'static str, StoredTensor)>> {
+    let shape = match tensor.shape[..] {
+        [column_count, row_count, expert_count] if row_count % 2 == 0 => {
+            vec![column_count, row_count / 2, expert_count]
+        }
+        _ => {
+            return Err(invalid!(
+                "tensor {name:?} has the shape {:?}; expected an even number of rows per expert",
+                tensor.shape
+            ));
+        }
+    };
+    let expert_count = shape[2] as u64;
+    let half_bytes = tensor.data.get_length() / expert_count / 2;
+    let select_half = |half: u64| {
+        let slices = (0..expert_count)
+            .filter_map(|expert| tensor.data.slice_range((2 * expert + half) * half_bytes, half_bytes));
+        StoredTensor { tensor_type: tensor.tensor_type, shape: shape.clone(), data: Extent::concatenate(slices) }
+    };
+    Ok(vec![("ffn_gate_exps", select_half(0)), ("ffn_up_exps", select_half(1))])
+}

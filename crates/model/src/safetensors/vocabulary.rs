@@ -1,0 +1,149 @@
+//! Reads a BPE `tokenizer.json`, with the meaning that Hugging Face's `tokenizers` gives it.
+
+use crate::error::{invalid, require};
+use crate::tokenizer::*;
+use crate::{ModelError, Result};
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use serde_json::Value;
+
+#[derive(Deserialize)]
+pub struct TokenizerFile {
+    #[serde(default)]
+    added_tokens: Vec<AddedToken>,
+    #[serde(default)]
+    normalizer: Value,
+    #[serde(default)]
+    pre_tokenizer: Value,
+    #[serde(default)]
+    post_processor: Value,
+    model: BpeModel,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct AddedToken {
+    id: usize,
+    content: String,
+    special: bool,
+    lstrip: bool,
+    rstrip: bool,
+    single_word: bool,
+}
+
+#[derive(Deserialize)]
+struct BpeModel {
+    vocab: FxHashMap<String, usize>,
+    merges: Vec<MergeEntry>,
+    #[serde(default)]
+    byte_fallback: bool,
+    #[serde(default)]
+    ignore_merges: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum MergeEntry {
+    Joined(String),
+    Pair(String, String),
+}
+
+/// `model_configs` are `config.json` and `generation_config.json`, which name stop tokens.
+pub fn read_vocabulary(
+    file: TokenizerFile,
+    tokenizer_config: &Value,
+    model_configs: [&Value; 2],
+) -> Result<Vocabulary> {
+    let mut options = TokenizerOptions { prefers_whole_words: file.model.ignore_merges, ..Default::default() };
+    configure_steps(&file, &mut options)?;
+    let tokens = list_tokens(&file)?;
+    let find_token = |token: &Value| {
+        let text = token.as_str().or(token["content"].as_str())?;
+        tokens.iter().position(|(token_text, _)| *token_text == text).map(|id| id as u32)
+    };
+    options.bos_token = find_token(&tokenizer_config["bos_token"]);
+    options.eos_token = find_token(&tokenizer_config["eos_token"]);
+    options.adds_bos = tokenizer_config["add_bos_token"] == true
+        || list_steps(&file.post_processor, "processors")
+            .iter()
+            .any(|step| step.pointer("/single/0/SpecialToken").is_some());
+    for ids in model_configs.map(|config| &config["eos_token_id"]) {
+        let ids = ids.as_array().map_or(std::slice::from_ref(ids), Vec::as_slice);
+        options.stop_tokens.extend(ids.iter().filter_map(|id| u32::try_from(id.as_u64()?).ok()));
+    }
+    let pairs = file.model.merges.iter().map(|merge| match merge {
+        MergeEntry::Pair(left, right) => Ok((left.as_str(), right.as_str())),
+        MergeEntry::Joined(text) => text.split_once(' ').ok_or_else(|| invalid!("the merge {text:?} has no space")),
+    });
+    Vocabulary::new(&tokens, MergeSource::Pairs(pairs.collect::<Result<_>>()?), options)
+}
+
+fn list_tokens(file: &TokenizerFile) -> Result<Vec<(&str, TokenKind)>> {
+    if let Some(token) = file.added_tokens.iter().find(|token| token.lstrip || token.rstrip || token.single_word) {
+        return Err(ModelError::refuse_feature(
+            "lstrip, rstrip or single_word option of the added token",
+            &token.content,
+        ));
+    }
+    let is_byte = |text: &str| file.model.byte_fallback && parse_byte_token(text).is_some();
+    let learned = file
+        .model
+        .vocab
+        .iter()
+        .map(|(text, &id)| (id, text, if is_byte(text) { TokenKind::Byte } else { TokenKind::Normal }));
+    let added = file
+        .added_tokens
+        .iter()
+        .map(|token| (token.id, &token.content, if token.special { TokenKind::Control } else { TokenKind::Added }));
+    let id_limit = 2 * (file.model.vocab.len() + file.added_tokens.len());
+    let mut tokens = Vec::new();
+    for (id, text, kind) in learned.chain(added) {
+        require!(id < id_limit, "tokenizer.json: the token {text:?} has the id {id}; expected less than {id_limit}");
+        tokens.resize(tokens.len().max(id + 1), ("", TokenKind::Unused));
+        tokens[id] = (text.as_str(), kind);
+    }
+    Ok(tokens)
+}
+
+/// A component is null, one step, or a sequence of steps under `list_key`.
+fn list_steps<'a>(component: &'a Value, list_key: &str) -> &'a [Value] {
+    match component[list_key].as_array() {
+        Some(steps) => steps,
+        None if component.is_null() => &[],
+        None => std::slice::from_ref(component),
+    }
+}
+
+fn configure_steps(file: &TokenizerFile, options: &mut TokenizerOptions) -> Result<()> {
+    let (mut alphabet, mut prefix) = (None, SpacePrefix::Never);
+    for step in list_steps(&file.normalizer, "normalizers") {
+        match step["type"].as_str() {
+            Some("NFC") => options.composes_characters = true,
+            Some("Prepend") if step["prepend"] == "▁" => prefix = SpacePrefix::Always,
+            Some("Replace") if step["pattern"]["String"] == " " && step["content"] == "▁" => {
+                alphabet = Some(Alphabet::Characters(prefix))
+            }
+            _ => return Err(ModelError::refuse_feature("normalizer", step.to_string())),
+        }
+    }
+    for step in list_steps(&file.pre_tokenizer, "pretokenizers") {
+        let pattern = match (step["type"].as_str(), step["pattern"]["Regex"].as_str()) {
+            (Some("Split"), Some(pattern)) if step["behavior"] == "Isolated" && step["invert"] != true => Some(pattern),
+            (Some("Digits"), _) => Some(if step["individual_digits"] == true { r"\p{N}" } else { r"\p{N}+" }),
+            (Some("ByteLevel"), _) if step["add_prefix_space"] == false => {
+                alphabet = Some(Alphabet::Bytes);
+                (step["use_regex"] != false).then_some(GPT2_PATTERN)
+            }
+            (Some("Metaspace"), _) if step["prepend_scheme"] == "first" && step["split"] == false => {
+                alphabet = Some(Alphabet::Characters(SpacePrefix::AtStart));
+                None
+            }
+            _ => return Err(ModelError::refuse_feature("pre-tokenizer", step.to_string())),
+        };
+        options.split_patterns.extend(pattern.map(String::from));
+    }
+    let alphabet = alphabet.filter(|&alphabet| alphabet == Alphabet::Bytes || file.model.byte_fallback);
+    options.alphabet =
+        alphabet.ok_or_else(|| ModelError::refuse_feature("tokenizer model", "BPE that cannot encode every byte"))?;
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! Where a model comes from, and opening it.
+
+use crate::error::{invalid, require};
+use crate::file_set::read_local_model;
+use crate::hub::Repository;
+use crate::{ModelError, ModelFile, ModelHeader, Preset, ProgressCallback, Result};
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::{env, fmt};
+
+/// A GGUF file, a safetensors directory, `hf:OWNER/REPO[@REVISION][:QUANT]` or `synthetic:PRESET`.
+/// `Display` round-trips.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ModelSource {
+    Path(PathBuf),
+    Hub { repository: String, revision: Option<String>, quantization: Option<String> },
+    Synthetic(Preset),
+}
+
+impl std::str::FromStr for ModelSource {
+    type Err = ModelError;
+
+    fn from_str(text: &str) -> Result<Self> {
+        require!(!text.trim().is_empty(), "the model source is empty");
+        let (scheme, rest) = text.trim().split_once(':').unwrap_or_default();
+        match scheme.to_lowercase().as_str() {
+            "synthetic" => Ok(Self::Synthetic(rest.parse()?)),
+            "hf" => parse_hub_source(rest).ok_or_else(|| invalid!("{text:?} is not hf:OWNER/REPO[@REVISION][:QUANT]")),
+            "http" | "https" => Err(invalid!("{text:?} is a URL; name a hub model as hf:OWNER/REPO[:QUANT]")),
+            _ => Ok(Self::Path(text.into())),
+        }
+    }
+}
+
+fn parse_hub_source(text: &str) -> Option<ModelSource> {
+    let (text, quantization) = text.split_once(':').map_or((text, None), |(head, tail)| (head, Some(tail)));
+    let (repository, revision) = text.split_once('@').map_or((text, None), |(head, tail)| (head, Some(tail)));
+    let (owner, name) = repository.split_once('/')?;
+    // These become parts of URLs and of paths in the cache.
+    let is_name = |part: &str| {
+        part.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && part.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character))
+    };
+    [owner, name].into_iter().chain(revision).chain(quantization).all(is_name).then(|| ModelSource::Hub {
+        repository: repository.to_owned(),
+        revision: revision.map(String::from),
+        quantization: quantization.map(String::from),
+    })
+}
+
+impl fmt::Display for ModelSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Path(path) => path.display().fmt(formatter),
+            Self::Synthetic(preset) => write!(formatter, "synthetic:{}", preset.get_name()),
+            Self::Hub { repository, revision, quantization } => {
+                write!(formatter, "hf:{repository}")?;
+                revision.iter().try_for_each(|revision| write!(formatter, "@{revision}"))?;
+                quantization.iter().try_for_each(|quantization| write!(formatter, ":{quantization}"))
+            }
+        }
+    }
+}
+
+/// Where downloads and manifests are kept, and the hub that downloads come from.
+#[derive(Clone)]
+pub struct ModelCache {
+    pub directory: PathBuf,
+    /// A hub model above this size is not stored: its shards are read from the hub on demand.
+    pub download_limit_bytes: u64,
+    pub hub_endpoint: String,
+    pub hub_token: Option<String>,
+}
+
+impl ModelCache {
+    /// No download limit. Reads `HF_ENDPOINT` and `HF_TOKEN`.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        let read_variable =
+            |name| env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty());
+        Self {
+            directory: directory.into(),
+            download_limit_bytes: u64::MAX,
+            hub_endpoint: read_variable("HF_ENDPOINT").unwrap_or_else(|| "https://huggingface.co".to_owned()),
+            hub_token: read_variable("HF_TOKEN"),
+        }
+    }
+}
+
+/// Reads no weights. Blocks: do not call it on an async thread.
+pub fn read_header(source: &ModelSource, cache: &ModelCache) -> Result<ModelHeader> {
+    let model = match source {
+        ModelSource::Synthetic(preset) => preset.get_spec().open_model()?,
+        _ => open_model(source, &ModelCache { download_limit_bytes: 0, ..cache.clone() }, &|_| {})?,
+    };
+    Ok(model.get_header().clone())
+}
+
+/// Downloads the model if necessary, after validating its header. Blocks: do not call it on an async thread.
+pub fn open_model(source: &ModelSource, cache: &ModelCache, progress: ProgressCallback) -> Result<ModelFile> {
+    let (model, version) = match source {
+        ModelSource::Synthetic(Preset::Studio) => {
+            return Err(invalid!("{source} has headers only, for `layerpool plan`"));
+        }
+        ModelSource::Synthetic(preset) => return preset.get_spec().open_model(),
+        ModelSource::Path(path) => read_local_model(path)?,
+        ModelSource::Hub { repository, revision, quantization } => {
+            let repository = Repository::pin_revision(cache, repository, revision.as_deref().unwrap_or("main"))?;
+            repository.open_model(quantization.as_deref(), cache.download_limit_bytes, progress)?
+        }
+    };
+    Ok(model.with_manifest_cache(&cache.directory, version))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    #[test]
+    fn source_ignores_case_and_whitespace_and_rejects_traversal() {
+        assert_eq!(" Synthetic:MOE\r\n".parse::<ModelSource>().unwrap(), ModelSource::Synthetic(Preset::Moe));
+        assert_eq!("HF:a/b@v1:Q8_0\n".parse::<ModelSource>().unwrap().to_string(), "hf:a/b@v1:Q8_0");
+        assert_eq!(r"C:\m.gguf".parse::<ModelSource>().unwrap(), ModelSource::Path(r"C:\m.gguf".into()));
+        for text in ["", "hf:a", "hf:../b", "hf:a/b/c", "hf:a/b:", "hf:a/b@..", "synthetic:huge", "https://host/a/b"] {
+            assert!(text.parse::<ModelSource>().is_err(), "{text:?}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn displayed_source_parses_to_itself(text in "(hf:|synthetic:|)([a-b./@:é ]{0,10}|moe|a/b@c:d)") {
+            if let Ok(source) = text.parse::<ModelSource>() {
+                prop_assert_eq!(source.to_string().parse::<ModelSource>().unwrap(), source);
+            }
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Seeded models for tests and benchmarks.
+//!
+//! A synthetic model is an ordinary GGUF file. Any byte of it can be computed from the seed, so the GGUF reader can
+//! also read it without the file being stored.
+
+mod presets;
+mod weights;
+
+pub use presets::Preset;
+
+use crate::architecture::{Architecture, find_architecture};
+use crate::assembly::{StoredTensor, assemble_model};
+use crate::bytes::Extent;
+use crate::file_set::create_temporary_file;
+use crate::progress::{ProgressCounter, map_in_parallel};
+use crate::properties::{Properties, Property};
+use crate::tensor_list::{list_tensors, list_weight_shards, qualify_name};
+use crate::tokenizer::encode_byte_level;
+use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
+use layerpool_kernels::TensorType;
+use positioned_io::WriteAt;
+use std::path::Path;
+
+/// Tokens 0 to 255 are the bytes, and these follow them.
+const CONTROL_TOKENS: [&str; 3] = ["<|endoftext|>", "<|im_start|>", "<|im_end|>"];
+/// The bytes, the control tokens and the result of the one merge that llama.cpp requires.
+const MIN_VOCABULARY_SIZE: usize = 260;
+const WRITE_CHUNK_BYTES: usize = 4 << 20;
+
+/// A seeded model. Start from [`SyntheticSpec::build_small`] or [`Preset::get_spec`] and change fields.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SyntheticSpec {
+    pub name: String,
+    /// `llama`, `qwen2`, `qwen3`, `qwen3moe`, `granitemoe` or `deepseek2`.
+    pub architecture: String,
+    pub seed: u64,
+    /// Of the matrices: Q8_0, F16, BF16 or F32.
+    pub tensor_type: TensorType,
+    pub layer_count: usize,
+    pub hidden_size: usize,
+    pub head_count: usize,
+    pub kv_head_count: usize,
+    pub head_size: usize,
+    /// Of the dense network and of each expert.
+    pub feed_forward_size: usize,
+    /// Used by the architectures that have experts. `deepseek2` needs a multiple of four.
+    pub expert_count: usize,
+    pub active_expert_count: usize,
+    pub context_limit: u32,
+    /// Raised to the byte-level minimum of 260. Further tokens are never generated.
+    pub vocabulary_size: usize,
+    /// Llama 3 scaling for `llama`, YaRN for the other architectures.
+    pub has_rope_scaling: bool,
+}
+
+impl SyntheticSpec {
+    /// A four-layer model of under 2 MB that uses every feature of `architecture`.
+    pub fn build_small(architecture: &str) -> Self {
+        Self {
+            name: format!("synthetic-{architecture}"),
+            architecture: architecture.to_owned(),
+            layer_count: 4,
+            hidden_size: 128,
+            head_count: 4,
+            kv_head_count: 2,
+            feed_forward_size: 64,
+            expert_count: 8,
+            active_expert_count: 2,
+            has_rope_scaling: true,
+            ..Preset::Micro.get_spec()
+        }
+    }
+
+    /// Writes a GGUF file, atomically.
+    pub fn write_file(&self, path: &Path, progress: ProgressCallback) -> Result<()> {
+        let content = self.build_file()?;
+        let counter = ProgressCounter::new(Activity::Synthesizing, content.get_length(), progress);
+        let attach_path = ModelError::attach_path(path);
+        let (file, temporary_path) = create_temporary_file(path).map_err(&attach_path)?.into_parts();
+        let file = positioned_io::RandomAccessFile::try_new(file).map_err(&attach_path)?;
+        let offsets: Vec<u64> = (0..content.get_length()).step_by(WRITE_CHUNK_BYTES).collect();
+        map_in_parallel(&offsets, |buffer, &offset| {
+            buffer.resize(WRITE_CHUNK_BYTES.min((content.get_length() - offset) as usize), 0);
+            content
+                .read_at(offset, buffer)
+                .and_then(|()| (&file).write_all_at(offset, buffer))
+                .map_err(&attach_path)?;
+            counter.add_bytes(buffer.len() as u64);
+            Ok(())
+        })?;
+        drop(file);
+        temporary_path.persist(path).map_err(|error| attach_path(error.error))
+    }
+
+    /// The same model without a file: bytes are generated when they are read.
+    pub fn open_model(&self) -> Result<ModelFile> {
+        assemble_model(gguf::read_model(&self.name, &mut |_| self.build_file())?)
+    }
+
+    pub(crate) fn build_file(&self) -> Result<Extent> {
+        let (properties, tensors) = self.build_content()?;
+        Ok(gguf::build_file(&properties, &tensors))
+    }
+
+    pub(crate) fn build_content(&self) -> Result<(Properties, Vec<(String, StoredTensor)>)> {
+        let architecture = find_architecture(&self.architecture)?;
+        let hyperparameters = self.build_hyperparameters(architecture);
+        let vocabulary_size = self.vocabulary_size.max(MIN_VOCABULARY_SIZE);
+        let config =
+            architecture.read_config(&hyperparameters, vocabulary_size, architecture.gguf_rope_layout, None)?;
+
+        let mut tensors = Vec::new();
+        for key in list_weight_shards(&config) {
+            for tensor in list_tensors(architecture, &config, key).into_iter().filter(|tensor| tensor.is_required) {
+                let name = qualify_name(key, &tensor.name);
+                tensors.push((name.clone(), weights::generate_tensor(self, &config, &name, tensor)?));
+            }
+        }
+        if self.has_rope_scaling && architecture.name == "llama" {
+            tensors.push(("rope_freqs.weight".to_owned(), weights::generate_rope_divisors(self.head_size / 2)));
+        }
+
+        let mut properties = build_tokenizer_properties(vocabulary_size);
+        properties.set_value("general.architecture", self.architecture.clone());
+        properties.set_value("general.name", self.name.clone());
+        properties
+            .0
+            .extend(hyperparameters.0.into_iter().map(|(key, value)| (format!("{}.{key}", architecture.name), value)));
+        Ok((properties, tensors))
+    }
+
+    fn build_hyperparameters(&self, architecture: &Architecture) -> Properties {
+        let mut sizes = vec![
+            ("block_count", self.layer_count),
+            ("context_length", self.context_limit as usize),
+            ("embedding_length", self.hidden_size),
+            ("feed_forward_length", self.feed_forward_size),
+            ("attention.head_count", self.head_count),
+            ("attention.head_count_kv", self.kv_head_count),
+            ("attention.key_length", self.head_size),
+            ("attention.value_length", self.head_size),
+            ("rope.dimension_count", self.head_size),
+        ];
+        let mut factors = vec![("attention.layer_norm_rms_epsilon", 1e-5), ("rope.freq_base", 100_000.0)];
+        let mut properties = Properties::default();
+        if architecture.has_experts {
+            sizes.extend([
+                ("expert_count", self.expert_count),
+                ("expert_used_count", self.active_expert_count),
+                ("expert_feed_forward_length", self.feed_forward_size),
+            ]);
+        }
+        if architecture.has_scale_factors {
+            factors.extend([
+                ("embedding_scale", 12.0),
+                ("residual_scale", 0.25),
+                ("logit_scale", 6.0),
+                ("attention.scale", 0.0625),
+            ]);
+        }
+        if self.has_rope_scaling && architecture.name != "llama" {
+            properties.set_value("rope.scaling.type", "yarn".to_owned());
+            sizes.push(("rope.scaling.original_context_length", self.context_limit as usize / 4));
+            factors.push(("rope.scaling.factor", 4.0));
+        }
+        if architecture.has_latent_attention {
+            // The proportions and the routing of DeepSeek V3, with a narrower latent space.
+            let (kv_rank, rotary_size) = (2 * self.head_size, self.head_size / 2);
+            sizes.extend([
+                ("attention.head_count_kv", 1),
+                ("attention.key_length", kv_rank + rotary_size),
+                ("attention.value_length", kv_rank),
+                ("attention.key_length_mla", self.head_size + rotary_size),
+                ("attention.value_length_mla", self.head_size),
+                ("attention.q_lora_rank", self.head_size),
+                ("attention.kv_lora_rank", kv_rank),
+                ("rope.dimension_count", rotary_size),
+                ("leading_dense_block_count", 1),
+                ("expert_shared_count", 1),
+                ("expert_gating_func", 2),
+                ("expert_group_count", 4),
+                ("expert_group_used_count", 2),
+            ]);
+            factors.extend([("expert_weights_scale", 2.5), ("rope.scaling.yarn_log_multiplier", 0.1)]);
+            properties.set_value("expert_weights_norm", true);
+        }
+        sizes.into_iter().for_each(|(key, size)| properties.set_value(key, size));
+        factors.into_iter().for_each(|(key, factor)| properties.set_value(key, factor));
+        properties
+    }
+}
+
+/// No merge applies to ASCII, so generated text encodes to the tokens that were generated.
+fn build_tokenizer_properties(vocabulary_size: usize) -> Properties {
+    let merged_bytes = "é".as_bytes();
+    let mut tokens: Vec<(String, i64)> = (0..=u8::MAX).map(|byte| (encode_byte_level(&[byte]), 1)).collect();
+    tokens.extend(CONTROL_TOKENS.map(|text| (text.to_owned(), 3)));
+    tokens.push((encode_byte_level(merged_bytes), 1));
+    tokens.extend((tokens.len()..vocabulary_size).map(|id| (format!("[PAD{id}]"), 5)));
+    let (texts, type_ids): (Vec<String>, Vec<i64>) = tokens.into_iter().unzip();
+    let merge = format!("{} {}", encode_byte_level(&merged_bytes[..1]), encode_byte_level(&merged_bytes[1..]));
+
+    let mut properties = Properties::default();
+    properties.0.insert("tokenizer.ggml.tokens".to_owned(), Property::Texts(texts));
+    properties.0.insert("tokenizer.ggml.merges".to_owned(), Property::Texts(vec![merge]));
+    properties.set_value("tokenizer.ggml.token_type", type_ids);
+    properties.set_value("tokenizer.ggml.model", "gpt2".to_owned());
+    properties.set_value("tokenizer.ggml.pre", "gpt-2".to_owned());
+    properties.set_value("tokenizer.ggml.bos_token_id", 256);
+    properties.set_value("tokenizer.ggml.eos_token_id", 258);
+    properties.set_value("tokenizer.ggml.add_bos_token", false);
+    properties.set_value("tokenizer.chat_template", include_str!("chat_template.jinja").to_owned());
+    properties
+}

@@ -1,0 +1,75 @@
+//! The named synthetic models. All have 96 layers.
+
+use super::{MIN_VOCABULARY_SIZE, SyntheticSpec};
+use crate::error::invalid;
+use crate::{ModelError, Result};
+use layerpool_kernels::TensorType;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Preset {
+    /// 4 MB, for a thousand nodes and for long contexts in tests.
+    Micro,
+    /// 420 MB.
+    Tiny,
+    /// 4.1 GB.
+    Dense,
+    /// 4.2 GB, a mixture of experts.
+    Moe,
+    /// 420 GB with 4 KiB of KV per token and layer, for planning only.
+    Studio,
+}
+
+impl Preset {
+    const ALL: [Self; 5] = [Self::Micro, Self::Tiny, Self::Dense, Self::Moe, Self::Studio];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Micro => "micro",
+            Self::Tiny => "tiny",
+            Self::Dense => "dense",
+            Self::Moe => "moe",
+            Self::Studio => "studio",
+        }
+    }
+
+    pub fn get_spec(self) -> SyntheticSpec {
+        let (architecture, hidden_size, head_count, feed_forward_size, active_expert_count, expert_count) = match self {
+            Self::Micro => ("llama", 64, 1, 128, 0, 0),
+            Self::Tiny => ("llama", 512, 8, 2304, 0, 0),
+            Self::Dense => ("llama", 2048, 16, 5888, 0, 0),
+            Self::Moe => ("qwen3moe", 768, 12, 256, 4, 68),
+            Self::Studio => ("qwen3moe", 6144, 96, 1536, 8, 139),
+        };
+        let (kv_head_count, head_size, vocabulary_size) =
+            if self == Self::Studio { (8, 128, 151_936) } else { (1, 64, MIN_VOCABULARY_SIZE) };
+        SyntheticSpec {
+            name: format!("synthetic-{}", self.get_name()),
+            architecture: architecture.to_owned(),
+            seed: 0,
+            tensor_type: TensorType::Q8_0,
+            layer_count: 96,
+            hidden_size,
+            head_count,
+            kv_head_count,
+            head_size,
+            feed_forward_size,
+            expert_count,
+            active_expert_count,
+            context_limit: 32_768,
+            vocabulary_size,
+            has_rope_scaling: false,
+        }
+    }
+}
+
+impl std::str::FromStr for Preset {
+    type Err = ModelError;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let preset = Self::ALL.into_iter().find(|preset| preset.get_name().eq_ignore_ascii_case(text.trim()));
+        preset.ok_or_else(|| {
+            invalid!("unknown preset {text:?}; the presets are {}", Self::ALL.map(Self::get_name).join(", "))
+        })
+    }
+}

@@ -1,0 +1,174 @@
+//! Seeded weights that behave like a stable network.
+//!
+//! - The embedding has unit variance, and all layers together add about twice that, whatever their number.
+//! - Attention is sharp, so its output neither vanishes in a long context nor becomes the same for all tokens.
+//!   That keeps expert routing near uniform.
+//! - Residual channel 0 is constant: no layer writes it, and the layers' norms hide it. The output head uses it to
+//!   suppress every token that is not printable ASCII. Zero rows and F32 norms survive requantization exactly.
+//!
+//! Only integer arithmetic and correctly rounded operations are used, so every CPU generates the same bytes.
+
+use super::SyntheticSpec;
+use crate::assembly::{StoredTensor, count_tensor_bytes};
+use crate::bytes::Extent;
+use crate::tensor_list::ExpectedTensor;
+use crate::{ModelConfig, ModelError, Result};
+use half::{bf16, f16};
+use layerpool_kernels::TensorType;
+use layerpool_types::ContentHash;
+
+const BLOCK_COLUMNS: usize = 32;
+/// The standard deviation of a uniform integer from -127 to 127.
+const QUANT_DEVIATION: f32 = 73.5;
+const CONSTANT_CHANNEL_VALUE: f32 = 4.0;
+const SUPPRESSION_WEIGHT: f32 = -32.0;
+const ATTENTION_SCORE_DEVIATION: f32 = 2.5;
+const LOGIT_DEVIATION: f32 = 1.5;
+const NORM_DEVIATION: f32 = 0.1;
+const PRINTABLE_TOKENS: std::ops::RangeInclusive<usize> = 0x20..=0x7e;
+
+#[derive(Clone, Copy)]
+enum Structure {
+    Random,
+    /// Column 0 has this value.
+    FixedFirstColumn(f32),
+    /// Row 0 of each matrix, which has this many rows, is zero.
+    ZeroFirstRow(usize),
+    OutputHead,
+}
+
+#[derive(Clone, Copy)]
+struct Distribution {
+    key: u64,
+    mean: f32,
+    deviation: f32,
+    structure: Structure,
+}
+
+pub fn generate_tensor(
+    spec: &SyntheticSpec,
+    config: &ModelConfig,
+    full_name: &str,
+    tensor: ExpectedTensor,
+) -> Result<StoredTensor> {
+    if spec.tensor_type.is_quantized() && spec.tensor_type != TensorType::Q8_0 {
+        return Err(ModelError::refuse_feature("synthetic tensor type", spec.tensor_type.to_string()));
+    }
+    let is_float = tensor.shape.len() == 1 || tensor.name == "ffn_gate_inp.weight";
+    let tensor_type = if is_float { TensorType::F32 } else { spec.tensor_type };
+    let byte_count = count_tensor_bytes(full_name, tensor_type, &tensor.shape)?;
+    let row_count: usize = tensor.shape[1..].iter().product();
+    let hash = ContentHash::hash_value(&(spec.seed, full_name)).0;
+    let distribution =
+        choose_distribution(config, &tensor, u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
+    let data = Extent::from_records(byte_count as usize / row_count, row_count, move |row, output| {
+        distribution.generate_row(tensor_type, row, output);
+        Ok(())
+    });
+    Ok(StoredTensor { tensor_type, shape: tensor.shape, data })
+}
+
+/// Like Llama 3's: the fast pairs keep their frequency, and the slow ones are divided by eight.
+pub fn generate_rope_divisors(pair_count: usize) -> StoredTensor {
+    let divisors = (0..pair_count).map(|pair| (pair as f32 - (pair_count / 4) as f32).clamp(1.0, 8.0));
+    let data = Extent::from_bytes(divisors.flat_map(f32::to_le_bytes).collect());
+    StoredTensor { tensor_type: TensorType::F32, shape: vec![pair_count], data }
+}
+
+fn choose_distribution(config: &ModelConfig, tensor: &ExpectedTensor, key: u64) -> Distribution {
+    // A matrix with this deviation keeps the variance of its input.
+    let unit_deviation = 1.0 / (tensor.shape[0] as f32).sqrt();
+    let query_gain = ATTENTION_SCORE_DEVIATION / (config.attention_scale * (config.key_size as f32).sqrt());
+    let update_deviation = unit_deviation / (config.layer_count as f32).sqrt() / config.residual_scale;
+    // The gains compensate for the averaging in attention and over experts, and for the gating.
+    let write_update = |gain: f32| (0.0, gain * update_deviation, Structure::ZeroFirstRow(config.hidden_size));
+    let (mean, deviation, structure) = match tensor.name.trim_end_matches(".weight") {
+        "token_embd" => (
+            0.0,
+            1.0 / config.embedding_scale,
+            Structure::FixedFirstColumn(CONSTANT_CHANNEL_VALUE / config.embedding_scale),
+        ),
+        "output" => (0.0, LOGIT_DEVIATION * unit_deviation / config.logit_scale, Structure::OutputHead),
+        "output_norm" => (1.0, NORM_DEVIATION, Structure::FixedFirstColumn(1.0 / config.logit_scale)),
+        "attn_norm" | "ffn_norm" => (1.0, NORM_DEVIATION, Structure::FixedFirstColumn(0.0)),
+        "attn_q_norm" => (query_gain, query_gain * NORM_DEVIATION, Structure::Random),
+        "attn_q" | "attn_q_b" => (0.0, query_gain * unit_deviation, Structure::Random),
+        // Stored transposed: its input is the latent vector.
+        "attn_k_b" => (0.0, 1.0 / (tensor.shape[1] as f32).sqrt(), Structure::Random),
+        "attn_output" => write_update(2.0),
+        "ffn_down" | "ffn_down_shexp" => write_update(1.6),
+        "ffn_down_exps" => write_update(
+            config
+                .experts
+                .as_ref()
+                .map_or(1.0, |experts| 1.6 * (experts.active_count as f32).sqrt() / experts.weight_scale),
+        ),
+        name if name.ends_with("_norm") => (1.0, NORM_DEVIATION, Structure::Random),
+        name if name.ends_with(".bias") => (0.0, 0.1, Structure::Random),
+        _ => (0.0, unit_deviation, Structure::Random),
+    };
+    Distribution { key, mean, deviation, structure }
+}
+
+/// The output of the SplitMix64 generator `key` at position `index`.
+fn draw_word(key: u64, index: u64) -> u64 {
+    let word = key.wrapping_add(index.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ (word >> 31)
+}
+
+impl Distribution {
+    fn generate_row(&self, tensor_type: TensorType, row: usize, output: &mut [u8]) {
+        let row_key = draw_word(self.key, row as u64);
+        let (deviation, first_column) = match self.structure {
+            Structure::FixedFirstColumn(value) => (self.deviation, Some(value)),
+            Structure::ZeroFirstRow(row_count) if row.is_multiple_of(row_count) => (0.0, None),
+            Structure::OutputHead if PRINTABLE_TOKENS.contains(&row) => (self.deviation, Some(0.0)),
+            Structure::OutputHead => (0.0, Some(SUPPRESSION_WEIGHT)),
+            Structure::Random | Structure::ZeroFirstRow(_) => (self.deviation, None),
+        };
+        let block_bytes = tensor_type.get_row_bytes(BLOCK_COLUMNS).expect("synthetic types have blocks of 1 or 32");
+        for (block, output) in output.chunks_mut(block_bytes).enumerate() {
+            let (scale, quants) = draw_block(row_key, block as u64, deviation);
+            let fixed_value = first_column.filter(|_| block == 0);
+            if tensor_type == TensorType::Q8_0 && fixed_value.is_none() {
+                write_quantized_block(scale, quants, output);
+            } else {
+                let mut values = quants.map(|quant| self.mean + scale.to_f32() * f32::from(quant));
+                values[0] = fixed_value.unwrap_or(values[0]);
+                write_values(tensor_type, values, output);
+            }
+        }
+    }
+}
+
+fn draw_block(row_key: u64, block: u64, deviation: f32) -> (f16, [i8; BLOCK_COLUMNS]) {
+    let words: [[u8; 8]; 4] = std::array::from_fn(|index| draw_word(row_key, 5 * block + index as u64).to_le_bytes());
+    let bytes = words.as_flattened();
+    // Replacing -128 makes the mean zero. A common bias would grow with every layer.
+    let quants = std::array::from_fn(|index| if bytes[index] == 0x80 { 0 } else { bytes[index] as i8 });
+    // Scales differ, so that a kernel that applies the wrong block's scale gives a wrong result.
+    let variation = 0.75 + f32::from(draw_word(row_key, 5 * block + 4) as u8) / 510.0;
+    (f16::from_f32(deviation / QUANT_DEVIATION * variation), quants)
+}
+
+fn write_quantized_block(scale: f16, quants: [i8; BLOCK_COLUMNS], output: &mut [u8]) {
+    output[..2].copy_from_slice(&scale.to_le_bytes());
+    output[2..].copy_from_slice(&quants.map(|quant| quant as u8));
+}
+
+/// For float types, `output` may be shorter than a block.
+fn write_values(tensor_type: TensorType, values: [f32; BLOCK_COLUMNS], output: &mut [u8]) {
+    if tensor_type == TensorType::Q8_0 {
+        let scale = values.iter().fold(0.0, |largest, value| value.abs().max(largest)) / 127.0;
+        return write_quantized_block(f16::from_f32(scale), values.map(|value| (value / scale).round() as i8), output);
+    }
+    for (bytes, value) in output.chunks_exact_mut(tensor_type.get_block_bytes()).zip(values) {
+        match tensor_type {
+            TensorType::F16 => bytes.copy_from_slice(&f16::from_f32(value).to_le_bytes()),
+            TensorType::BF16 => bytes.copy_from_slice(&bf16::from_f32(value).to_le_bytes()),
+            _ => bytes.copy_from_slice(&value.to_le_bytes()),
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The tensors that a configuration implies. Validation and synthesis both use this list.
+
+use crate::architecture::Architecture;
+use crate::{ExpertGating, ModelConfig};
+use layerpool_types::ShardKey;
+
+pub struct ExpectedTensor {
+    /// Without the `blk.N.` prefix.
+    pub name: String,
+    pub shape: Vec<usize>,
+    pub is_required: bool,
+}
+
+pub fn list_weight_shards(config: &ModelConfig) -> impl Iterator<Item = ShardKey> {
+    [ShardKey::Embedding, ShardKey::Head].into_iter().chain((0..config.layer_count as u32).map(ShardKey::Layer))
+}
+
+/// The name of a tensor in a GGUF file.
+pub fn qualify_name(key: ShardKey, name: &str) -> String {
+    if let ShardKey::Layer(layer) = key { format!("blk.{layer}.{name}") } else { name.to_owned() }
+}
+
+/// The tensors of the shard `key`, in byte order.
+pub fn list_tensors(architecture: &Architecture, config: &ModelConfig, key: ShardKey) -> Vec<ExpectedTensor> {
+    let mut list = TensorList(Vec::new());
+    match key {
+        ShardKey::Metadata => {}
+        ShardKey::Embedding => list.add_weight("token_embd", &[config.hidden_size, config.vocabulary_size]),
+        ShardKey::Head => {
+            list.add_weight("output_norm", &[config.hidden_size]);
+            list.add_weight("output", &[config.hidden_size, config.vocabulary_size]);
+        }
+        ShardKey::Layer(layer) => {
+            list.add_attention(architecture, config);
+            list.add_feed_forward(config, layer as usize);
+        }
+    }
+    list.0
+}
+
+struct TensorList(Vec<ExpectedTensor>);
+
+impl TensorList {
+    fn add_weight(&mut self, stem: &str, shape: &[usize]) {
+        self.0.push(ExpectedTensor { name: format!("{stem}.weight"), shape: shape.to_vec(), is_required: true });
+    }
+
+    fn add_bias(&mut self, stem: &str, length: usize, is_required: bool) {
+        self.0.push(ExpectedTensor { name: format!("{stem}.bias"), shape: vec![length], is_required });
+    }
+
+    fn add_attention(&mut self, architecture: &Architecture, config: &ModelConfig) {
+        let &ModelConfig { hidden_size, head_count, kv_head_count, key_size, value_size, .. } = config;
+        self.add_weight("attn_norm", &[hidden_size]);
+        if let Some(latent) = &config.latent_attention {
+            let rotary_size = 2 * config.rope.frequencies.len();
+            if latent.query_rank == 0 {
+                self.add_weight("attn_q", &[hidden_size, head_count * key_size]);
+            } else {
+                self.add_weight("attn_q_a", &[hidden_size, latent.query_rank]);
+                self.add_weight("attn_q_a_norm", &[latent.query_rank]);
+                self.add_weight("attn_q_b", &[latent.query_rank, head_count * key_size]);
+            }
+            self.add_weight("attn_kv_a_mqa", &[hidden_size, latent.kv_rank + rotary_size]);
+            self.add_weight("attn_kv_a_norm", &[latent.kv_rank]);
+            self.add_weight("attn_k_b", &[key_size - rotary_size, latent.kv_rank, head_count]);
+            self.add_weight("attn_v_b", &[latent.kv_rank, value_size, head_count]);
+        } else {
+            let row_counts = [head_count * key_size, kv_head_count * key_size, kv_head_count * value_size];
+            for (stem, row_count) in ["attn_q", "attn_k", "attn_v"].into_iter().zip(row_counts) {
+                self.add_weight(stem, &[hidden_size, row_count]);
+                self.add_bias(stem, row_count, architecture.has_attention_bias);
+            }
+            if architecture.has_head_norms {
+                self.add_weight("attn_q_norm", &[key_size]);
+                self.add_weight("attn_k_norm", &[key_size]);
+            }
+        }
+        self.add_weight("attn_output", &[head_count * value_size, hidden_size]);
+        self.add_bias("attn_output", hidden_size, false);
+    }
+
+    fn add_feed_forward(&mut self, config: &ModelConfig, layer: usize) {
+        self.add_weight("ffn_norm", &[config.hidden_size]);
+        let Some(experts) = config.experts.as_ref().filter(|experts| layer >= experts.first_layer) else {
+            return self.add_network("", config.hidden_size, config.feed_forward_size, &[]);
+        };
+        self.add_weight("ffn_gate_inp", &[config.hidden_size, experts.count]);
+        self.add_bias("exp_probs_b", experts.count, experts.gating == ExpertGating::Sigmoid);
+        self.add_network("_exps", config.hidden_size, experts.feed_forward_size, &[experts.count]);
+        if experts.shared_feed_forward_size > 0 {
+            self.add_network("_shexp", config.hidden_size, experts.shared_feed_forward_size, &[]);
+        }
+    }
+
+    fn add_network(&mut self, suffix: &str, hidden_size: usize, inner_size: usize, outer_shape: &[usize]) {
+        let expanding_shape = [&[hidden_size, inner_size], outer_shape].concat();
+        self.add_weight(&format!("ffn_gate{suffix}"), &expanding_shape);
+        self.add_weight(&format!("ffn_up{suffix}"), &expanding_shape);
+        self.add_weight(&format!("ffn_down{suffix}"), &[&[inner_size, hidden_size], outer_shape].concat());
+    }
+}

@@ -1,0 +1,201 @@
+//! Byte-level BPE and SentencePiece BPE.
+//!
+//! Text is split at control tokens (unless it is a user's), then at added tokens, then into words, and each word's
+//! symbols are merged.
+
+mod byte_level;
+mod decoder;
+mod merger;
+mod splitter;
+mod vocabulary;
+
+pub use byte_level::encode_byte_level;
+pub use decoder::StreamDecoder;
+pub use splitter::GPT2_PATTERN;
+pub use vocabulary::{Alphabet, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, parse_byte_token};
+
+use crate::Result;
+use crate::error::{invalid, require};
+use aho_corasick::{AhoCorasick, MatchKind};
+use merger::{MergeTable, Merger};
+use splitter::Splitter;
+use std::borrow::Cow;
+use std::ops::Range;
+use unicode_normalization::UnicodeNormalization;
+use vocabulary::{SPACE_MARKER, TokenTable};
+
+pub struct Tokenizer {
+    tokens: TokenTable,
+    options: TokenizerOptions,
+    merges: MergeTable,
+    splitter: Splitter,
+    /// The normal tokens, sorted by their bytes. Empty unless the options need a lookup by text.
+    sorted_ids: Vec<u32>,
+    /// Some vocabularies lack bytes that their training text never had. Such bytes are dropped.
+    byte_ids: [Option<u32>; 256],
+    control_tokens: TokenMatcher,
+    added_tokens: TokenMatcher,
+}
+
+impl Tokenizer {
+    pub fn new(vocabulary: &Vocabulary) -> Result<Self> {
+        let Vocabulary { tokens, merges, options } = vocabulary;
+        let is_byte_level = options.alphabet == Alphabet::Bytes;
+        let mut byte_ids = [None; 256];
+        for id in tokens.list_ids(if is_byte_level { TokenKind::Normal } else { TokenKind::Byte }) {
+            if let [byte] = *tokens.get_bytes(id) {
+                byte_ids[usize::from(byte)] = Some(id);
+            }
+        }
+        let mut sorted_ids = Vec::new();
+        if options.prefers_whole_words || !is_byte_level {
+            sorted_ids.extend(tokens.list_ids(TokenKind::Normal));
+            sorted_ids.sort_by_key(|&id| tokens.get_bytes(id));
+        }
+        Ok(Self {
+            tokens: tokens.clone(),
+            options: options.clone(),
+            merges: MergeTable::new(merges),
+            splitter: Splitter::new(&options.split_patterns)?,
+            sorted_ids,
+            byte_ids,
+            control_tokens: TokenMatcher::new(tokens, TokenKind::Control)?,
+            added_tokens: TokenMatcher::new(tokens, TokenKind::Added)?,
+        })
+    }
+
+    /// Encodes text in which special-token text stays text. Adds no token.
+    pub fn encode_text(&self, text: &str) -> Vec<u32> {
+        let mut tokens = Vec::new();
+        self.append_text(text, true, &mut Merger::default(), &mut tokens);
+        tokens
+    }
+
+    /// Encodes a raw prompt: special-token text becomes special tokens, and BOS is added if the model uses it.
+    pub fn encode_prompt(&self, text: &str) -> Vec<u32> {
+        let mut tokens = self.encode_with_control_tokens(text, |text| Cow::Borrowed(text));
+        if let Some(bos) = self.options.bos_token.filter(|bos| self.options.adds_bos && tokens.first() != Some(bos)) {
+            tokens.insert(0, bos);
+        }
+        tokens
+    }
+
+    /// The bytes of a token, also of a special one. Empty for an unknown id.
+    pub fn get_token_bytes(&self, id: u32) -> &[u8] {
+        self.tokens.get_bytes(id)
+    }
+
+    pub fn is_control_token(&self, id: u32) -> bool {
+        self.tokens.get_kind(id) == Some(TokenKind::Control)
+    }
+
+    pub fn get_stop_tokens(&self) -> &[u32] {
+        &self.options.stop_tokens
+    }
+
+    pub fn get_token_count(&self) -> usize {
+        self.tokens.get_count()
+    }
+
+    /// The texts of BOS and EOS, empty where the model has none.
+    pub(crate) fn get_boundary_texts(&self) -> [Cow<'_, str>; 2] {
+        [self.options.bos_token, self.options.eos_token]
+            .map(|id| String::from_utf8_lossy(id.map_or(&[], |id| self.get_token_bytes(id))))
+    }
+
+    /// The offset of the first control token's text.
+    pub(crate) fn find_control_text(&self, text: &str) -> Option<usize> {
+        self.control_tokens.find_tokens(text).next().map(|(range, _)| range.start)
+    }
+
+    /// Splits `text` at control tokens, and encodes `transform` of each run between them as plain text.
+    pub(crate) fn encode_with_control_tokens(&self, text: &str, transform: impl Fn(&str) -> Cow<str>) -> Vec<u32> {
+        let (mut tokens, mut merger) = (Vec::new(), Merger::default());
+        self.control_tokens.split_text(text, &mut tokens, |run, is_start, tokens| {
+            self.append_text(&transform(run), is_start, &mut merger, tokens);
+        });
+        tokens
+    }
+
+    fn append_text(&self, text: &str, is_input_start: bool, merger: &mut Merger, tokens: &mut Vec<u32>) {
+        self.added_tokens.split_text(text, tokens, |run, is_start, tokens| {
+            let run = self.normalize_text(run, is_input_start && is_start);
+            self.splitter.visit_words(&run, &mut |word| self.append_word(word, merger, tokens));
+        });
+    }
+
+    fn normalize_text<'a>(&self, text: &'a str, is_input_start: bool) -> Cow<'a, str> {
+        let needs_composing = self.options.composes_characters && !unicode_normalization::is_nfc(text);
+        let text = if needs_composing { Cow::Owned(text.nfc().collect()) } else { Cow::Borrowed(text) };
+        let Alphabet::Characters(prefix) = self.options.alphabet else { return text };
+        let text = text.replace(SPACE_MARKER, " ");
+        let has_prefix = match prefix {
+            SpacePrefix::Never => false,
+            SpacePrefix::Always => true,
+            SpacePrefix::AtStart => is_input_start && !text.starts_with(' '),
+        };
+        Cow::Owned(if has_prefix { format!(" {text}") } else { text })
+    }
+
+    fn append_word(&self, word: &str, merger: &mut Merger, tokens: &mut Vec<u32>) {
+        if let Some(id) = self.options.prefers_whole_words.then(|| self.find_token(word)).flatten() {
+            return tokens.push(id);
+        }
+        let start = tokens.len();
+        let append_bytes = |text: &str, tokens: &mut Vec<u32>| {
+            tokens.extend(text.bytes().filter_map(|byte| self.byte_ids[usize::from(byte)]))
+        };
+        if self.options.alphabet == Alphabet::Bytes {
+            append_bytes(word, tokens);
+        } else {
+            for character in word.split_inclusive(|_| true) {
+                match self.find_token(character) {
+                    Some(id) => tokens.push(id),
+                    None => append_bytes(character, tokens),
+                }
+            }
+        }
+        merger.merge_tail(&self.merges, tokens, start);
+    }
+
+    fn find_token(&self, text: &str) -> Option<u32> {
+        let index = self.sorted_ids.binary_search_by_key(&text.as_bytes(), |&id| self.tokens.get_bytes(id));
+        index.ok().map(|index| self.sorted_ids[index])
+    }
+}
+
+/// Finds the tokens of one kind by their text, leftmost and then longest first.
+struct TokenMatcher {
+    automaton: AhoCorasick,
+    ids: Vec<u32>,
+}
+
+impl TokenMatcher {
+    fn new(tokens: &TokenTable, kind: TokenKind) -> Result<Self> {
+        let ids: Vec<u32> = tokens.list_ids(kind).collect();
+        for &id in &ids {
+            require!(str::from_utf8(tokens.get_bytes(id)).is_ok(), "the special token {id} is not UTF-8");
+        }
+        let automaton = AhoCorasick::builder()
+            .match_kind(MatchKind::LeftmostLongest)
+            .build(ids.iter().map(|&id| tokens.get_bytes(id)));
+        Ok(Self { automaton: automaton.map_err(|error| invalid!("special tokens: {error}"))?, ids })
+    }
+
+    fn find_tokens(&self, text: &str) -> impl Iterator<Item = (Range<usize>, u32)> {
+        self.automaton.find_iter(text).map(|found| (found.range(), self.ids[found.pattern()]))
+    }
+
+    /// Appends the matched tokens. `append_run` gets each run between them, and whether it starts `text`.
+    fn split_text(&self, text: &str, tokens: &mut Vec<u32>, mut append_run: impl FnMut(&str, bool, &mut Vec<u32>)) {
+        let mut position = 0;
+        let matches = self.find_tokens(text).map(|(range, id)| (range, Some(id)));
+        for (range, id) in matches.chain([(text.len()..text.len(), None)]) {
+            if position < range.start {
+                append_run(&text[position..range.start], position == 0, tokens);
+            }
+            tokens.extend(id);
+            position = range.end;
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The compact, format-independent data of a tokenizer.
+
+use super::byte_level::decode_byte_level;
+use super::splitter::Splitter;
+use crate::Result;
+use crate::error::require;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+const MAX_TOKEN_COUNT: usize = 1 << 21;
+/// Deriving merges from scores is quadratic in the length of a token.
+const MAX_TOKEN_BYTES: usize = 2048;
+/// SentencePiece writes a space as this character.
+pub const SPACE_MARKER: char = '▁';
+/// Many files do not declare all of their end-of-turn tokens.
+const STOP_TEXTS: [&str; 7] =
+    ["<|im_end|>", "<|endoftext|>", "<|end_of_text|>", "<|eot_id|>", "<|eom_id|>", "<|end|>", "<｜end▁of▁sentence｜>"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenKind {
+    Normal,
+    /// `<0xAB>`: one byte of a character that has no token.
+    Byte,
+    /// Structures a chat. Users' text never encodes to it.
+    Control,
+    /// Matched in any text before the text is split.
+    Added,
+    /// Pads the vocabulary to the size of the output matrix.
+    Unused,
+}
+
+/// The symbols from which merging starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Alphabet {
+    #[default]
+    Bytes,
+    /// SentencePiece: characters, and byte tokens for those without a token.
+    Characters(SpacePrefix),
+}
+
+/// Which runs of text between special tokens get a leading space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SpacePrefix {
+    Never,
+    Always,
+    /// Only the start of the input, unless it is a space already.
+    AtStart,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenizerOptions {
+    pub alphabet: Alphabet,
+    /// Applied in order. Matches and the text between them are both words.
+    pub split_patterns: Vec<String>,
+    /// Whether text is converted to Unicode normalization form C.
+    pub composes_characters: bool,
+    /// Whether a word that is a token is used without merging.
+    pub prefers_whole_words: bool,
+    pub adds_bos: bool,
+    pub bos_token: Option<u32>,
+    pub eos_token: Option<u32>,
+    pub stop_tokens: Vec<u32>,
+}
+
+pub enum MergeSource<'a> {
+    /// The texts of the two tokens, highest priority first.
+    Pairs(Vec<(&'a str, &'a str)>),
+    /// One per token. Any two tokens whose concatenation is a token merge, highest score first.
+    Scores(Vec<f64>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Merge {
+    pub pair: (u32, u32),
+    pub result: u32,
+    /// The lowest rank merges first, and of equal ranks the leftmost.
+    pub rank: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vocabulary {
+    pub(super) tokens: TokenTable,
+    pub(super) merges: Vec<Merge>,
+    pub(super) options: TokenizerOptions,
+}
+
+/// The decoded bytes of all tokens in one allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct TokenTable {
+    bytes: Vec<u8>,
+    /// For each token, the end of its bytes and its kind.
+    entries: Vec<(u32, TokenKind)>,
+}
+
+impl TokenTable {
+    pub fn get_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get_kind(&self, id: u32) -> Option<TokenKind> {
+        self.entries.get(id as usize).map(|&(_, kind)| kind)
+    }
+
+    /// Empty for an unknown id.
+    pub fn get_bytes(&self, id: u32) -> &[u8] {
+        let get_end = |id: u32| self.entries.get(id as usize).map(|&(end, _)| end as usize);
+        let start = id.checked_sub(1).and_then(get_end).unwrap_or(0);
+        get_end(id).and_then(|end| self.bytes.get(start..end)).unwrap_or_default()
+    }
+
+    /// The ids of `kind` that have text.
+    pub fn list_ids(&self, kind: TokenKind) -> impl Iterator<Item = u32> {
+        (0..self.get_count() as u32)
+            .filter(move |&id| self.get_kind(id) == Some(kind) && !self.get_bytes(id).is_empty())
+    }
+
+    fn push_token(&mut self, text: &str, kind: TokenKind, alphabet: Alphabet) {
+        match (kind, alphabet) {
+            (TokenKind::Unused, _) => {}
+            (TokenKind::Byte, _) => self.bytes.extend(parse_byte_token(text)),
+            (TokenKind::Normal, Alphabet::Bytes) => decode_byte_level(text, &mut self.bytes),
+            (TokenKind::Normal, Alphabet::Characters(_)) => self.bytes.extend(text.replace(SPACE_MARKER, " ").bytes()),
+            (TokenKind::Control | TokenKind::Added, _) => self.bytes.extend(text.bytes()),
+        }
+        self.entries.push((self.bytes.len() as u32, kind));
+    }
+}
+
+pub fn parse_byte_token(text: &str) -> Option<u8> {
+    u8::from_str_radix(text.strip_prefix("<0x")?.strip_suffix('>')?, 16).ok()
+}
+
+impl Vocabulary {
+    /// `tokens` has each token's text as model files spell it. The EOS token becomes a stop token.
+    pub(crate) fn new(
+        tokens: &[(&str, TokenKind)],
+        merges: MergeSource,
+        mut options: TokenizerOptions,
+    ) -> Result<Self> {
+        require!(
+            tokens.len() <= MAX_TOKEN_COUNT,
+            "the vocabulary has {} tokens; the limit is {MAX_TOKEN_COUNT}",
+            tokens.len()
+        );
+        // A pattern that cannot be compiled is refused here, before any weights move.
+        Splitter::new(&options.split_patterns)?;
+        let mut table = TokenTable::default();
+        let mut ids = FxHashMap::with_capacity_and_hasher(tokens.len(), Default::default());
+        for (id, &(text, mut kind)) in (0u32..).zip(tokens) {
+            require!(
+                text.len() <= MAX_TOKEN_BYTES,
+                "token {id} has {} bytes; the limit is {MAX_TOKEN_BYTES}",
+                text.len()
+            );
+            // DeepSeek's files do not mark their role tokens as special.
+            let is_delimited = |(start, end)| text.starts_with(start) && text.ends_with(end);
+            if kind == TokenKind::Added && [("<|", "|>"), ("<｜", "｜>")].into_iter().any(is_delimited) {
+                kind = TokenKind::Control;
+            }
+            if STOP_TEXTS.contains(&text) {
+                kind = TokenKind::Control;
+                options.stop_tokens.push(id);
+            }
+            if matches!(kind, TokenKind::Normal | TokenKind::Added) {
+                ids.insert(text, id);
+            }
+            table.push_token(text, kind, options.alphabet);
+        }
+        options.stop_tokens.extend(options.eos_token);
+        options.stop_tokens.sort_unstable();
+        options.stop_tokens.dedup();
+        for &id in options.stop_tokens.iter().chain(&options.bos_token) {
+            require!(
+                (id as usize) < tokens.len(),
+                "the special token {id} is outside the vocabulary of {}",
+                tokens.len()
+            );
+        }
+        let merges = match merges {
+            MergeSource::Pairs(pairs) => resolve_pairs(&pairs, &ids),
+            MergeSource::Scores(scores) => {
+                require!(scores.len() == tokens.len(), "there are {} scores for {} tokens", scores.len(), tokens.len());
+                derive_merges(&scores, &ids)
+            }
+        };
+        Ok(Self { tokens: table, merges, options })
+    }
+
+    /// Adds unused tokens until every row of the embedding has one.
+    pub(crate) fn pad_tokens(&mut self, row_count: usize) -> Result<()> {
+        let token_count = self.tokens.get_count();
+        require!(
+            (token_count..=MAX_TOKEN_COUNT).contains(&row_count),
+            "the embedding has {row_count} rows for {token_count} tokens"
+        );
+        (token_count..row_count).for_each(|_| self.tokens.push_token("", TokenKind::Unused, Alphabet::Bytes));
+        Ok(())
+    }
+}
+
+/// Omits merges that name no token, since they can never apply.
+fn resolve_pairs(pairs: &[(&str, &str)], ids: &FxHashMap<&str, u32>) -> Vec<Merge> {
+    let resolve = |(rank, &(left, right)): (u32, &(&str, &str))| {
+        Some(Merge {
+            pair: (*ids.get(left)?, *ids.get(right)?),
+            result: *ids.get([left, right].concat().as_str())?,
+            rank,
+        })
+    };
+    (0..).zip(pairs).filter_map(resolve).collect()
+}
+
+fn derive_merges(scores: &[f64], ids: &FxHashMap<&str, u32>) -> Vec<Merge> {
+    let mut descending_scores = scores.to_vec();
+    descending_scores.sort_unstable_by(|left, right| right.total_cmp(left));
+    let mut merges = Vec::new();
+    for (text, &result) in ids {
+        let rank = descending_scores.partition_point(|&score| score > scores[result as usize]) as u32;
+        let pairs =
+            text.char_indices().filter_map(|(index, _)| Some((*ids.get(&text[..index])?, *ids.get(&text[index..])?)));
+        merges.extend(pairs.map(|pair| Merge { pair, result, rank }));
+    }
+    // The manifest hashes this list, so it must not depend on the order of a hash map.
+    merges.sort_unstable_by_key(|merge| merge.pair);
+    merges
+}
