@@ -123,6 +123,8 @@ pub enum ChainState {
     Serving,
     Draining,
     Broken,
+    /// Only in the plan history.
+    Retired,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -156,6 +158,7 @@ pub struct LocalStatus {
     pub gossip_bytes_sent: u64,
     pub shard_bytes_received: u64,
     pub shard_bytes_sent: u64,
+    pub pipeline: layerpool_types::PipelineCounters,
     /// Present while this node downloads or hashes a model source.
     pub progress: Option<Progress>,
 }

@@ -9,10 +9,10 @@ use crate::{
     request_server::serve_request,
     scheduler::SchedulerConfig,
     stage::{StageChannels, StageCommand, StageDriver, StageStatus},
-    statistics::{PipelineCounters, Statistics},
+    statistics::Statistics,
 };
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{Chain, ChainPhase, ModelProfile, NodeId, WINDOW_BATCH_COUNT};
+use layerpool_types::{Chain, ChainPhase, ModelProfile, NodeId, PipelineCounters, WINDOW_BATCH_COUNT};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,

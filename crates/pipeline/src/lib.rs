@@ -24,4 +24,3 @@ pub use executor::StageResources;
 pub use host::{RunningStage, StageHost};
 pub use router::{Route, Router, RoutingTable};
 pub use stage::StageStatus;
-pub use statistics::PipelineCounters;

@@ -1,21 +1,9 @@
-//! Counters that show where a node's time goes.
+//! Accumulates a node's `PipelineCounters`.
 
 use crate::frame::Timing;
+use layerpool_types::PipelineCounters;
 use parking_lot::Mutex;
 use std::time::Duration;
-
-/// Totals since the node started. The `decode_*` fields cover the chains whose first stage is on this node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PipelineCounters {
-    /// Time that the compute thread spent in batches.
-    pub busy_nanoseconds: u64,
-    pub decode_token_count: u64,
-    pub decode_compute_nanoseconds: u64,
-    pub decode_queue_nanoseconds: u64,
-    pub decode_wake_nanoseconds: u64,
-    /// The rest of each round trip: encryption, system calls and links.
-    pub decode_wire_nanoseconds: u64,
-}
 
 #[derive(Default)]
 pub struct Statistics {

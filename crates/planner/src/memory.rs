@@ -74,6 +74,11 @@ pub fn get_shard_disk_bytes(profile: &ModelProfile, key: ShardKey) -> u64 {
     get_shard(profile, key).map_or(profile.metadata_bytes, |shard| shard.disk_bytes)
 }
 
+/// The memory that a loaded shard occupies.
+pub fn get_shard_resident_bytes(profile: &ModelProfile, key: ShardKey) -> u64 {
+    get_shard(profile, key).map_or(0, |shard| shard.resident_bytes)
+}
+
 /// All weight shards of the model, in layer order.
 pub fn list_weight_shards(profile: &ModelProfile) -> impl Iterator<Item = ShardKey> + use<> {
     let layers = (0..profile.layers.len() as u32).map(ShardKey::Layer);

@@ -24,13 +24,18 @@ pub fn read_state_file<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>
     Err(add_path(path, io::Error::new(io::ErrorKind::InvalidData, reason)))
 }
 
-/// Replaces `path` atomically and durably with a file that only its owner can read.
+/// Stores `value` with [`write_file_durably`].
 pub fn write_state_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    write_file_durably(path, &postcard::to_extend(value, vec![FORMAT_VERSION]).map_err(io::Error::other)?)
+}
+
+/// Replaces `path` atomically and durably with a file that only its owner can read.
+pub fn write_file_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let write_file = || {
         let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
         fs::create_dir_all(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(&postcard::to_extend(value, vec![FORMAT_VERSION]).map_err(io::Error::other)?)?;
+        file.write_all(bytes)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         #[cfg(unix)]

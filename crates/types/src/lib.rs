@@ -1,5 +1,6 @@
 //! Identifiers and plain data that several crates exchange. Nothing here performs I/O.
 
+mod counters;
 mod facts;
 mod generation;
 mod id;
@@ -9,6 +10,7 @@ mod profile;
 mod report;
 mod size;
 
+pub use counters::*;
 pub use facts::*;
 pub use generation::*;
 pub use id::*;
