@@ -30,6 +30,11 @@ impl CoreList {
         &self.0
     }
 
+    /// A list of only the core at `index`, which wraps around.
+    pub fn select_core(&self, index: usize) -> Self {
+        Self(vec![self.0[index % self.0.len()]])
+    }
+
     pub fn pin_command(&self, command: &mut Command) {
         let set = self.build_set();
         // SAFETY: the closure makes one sched_setaffinity system call, which is async-signal-safe.

@@ -4,6 +4,7 @@
 //! chat requests, and a [`Reference`] checks the records. Dropping the testbed, or killing its process, ends every
 //! process and removes every namespace, mount, cgroup and file that it created.
 
+pub mod bench;
 mod cgroup;
 mod cluster;
 mod command;

@@ -14,6 +14,8 @@ enum Command {
     Up(commands::up::UpOptions),
     /// Start a cluster, measure it under chat traffic and compare its output with the reference
     Load(commands::load::LoadCommandOptions),
+    /// Measure layerpool and llama.cpp in turn, and compare them with the roofline
+    Bench(Box<commands::bench::BenchOptions>),
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -22,5 +24,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Exec(options) => commands::exec::run_exec(options),
         Command::Up(options) => commands::up::run_up(options).await,
         Command::Load(options) => commands::load::run_load(options).await,
+        Command::Bench(options) => commands::bench::run_bench(*options).await,
     }
 }

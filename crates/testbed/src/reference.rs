@@ -52,11 +52,16 @@ impl Reference {
         let has_output = |record: &&RequestRecord| record.outcome == Outcome::Completed || !record.text.is_empty();
         let remaining = Mutex::new(records.iter().filter(has_output));
         let check_share = async |(endpoint, _): &(Endpoint, Process)| {
-            let client = ChatClient::new(endpoint, REFERENCE_TIMEOUT);
             let mut mismatches = Vec::new();
             while let Some(record) = { remaining.lock().next() } {
-                let expected = client.record_request(record.request.clone()).await;
-                ensure!(expected.outcome == Outcome::Completed, "the reference ended with {:?}", expected.outcome);
+                let client = ChatClient::new(endpoint, REFERENCE_TIMEOUT);
+                let cancel_beyond_record = |expected: &RequestRecord| {
+                    if expected.text.len() > record.text.len() {
+                        client.cancellation.cancel();
+                    }
+                };
+                let expected = client.observe_request(record.request.clone(), cancel_beyond_record).await;
+                ensure!(!expected.has_failed(), "the reference ended with {:?}", expected.outcome);
                 if let Err(error) = compare_with_expected(record, &expected) {
                     mismatches.push(format!("the request to {} at {:.3}: {error}", record.node, record.start_time));
                 }

@@ -100,6 +100,14 @@ impl Testbed {
         &self.host_cores[host_index]
     }
 
+    pub fn list_wired_hosts(&self) -> Vec<usize> {
+        (0..self.fleet.machines.len()).filter(|&index| self.fleet.is_wired(index)).collect()
+    }
+
+    pub fn merge_wired_cores(&self) -> CoreList {
+        CoreList::merge_lists(self.list_wired_hosts().into_iter().map(|index| &self.host_cores[index]))
+    }
+
     /// A command that runs in the namespace and on the cores of a host.
     pub fn create_command(&self, host_index: usize, program: impl AsRef<OsStr>) -> Command {
         self.create_pinned_command(host_index, program, &self.host_cores[host_index])

@@ -27,9 +27,7 @@ pub async fn run_load(options: LoadCommandOptions) -> Result<()> {
     if let Some(path) = &options.record_path {
         write_json_lines(path, &records)?;
     }
-    // With think time the number in flight varies, so every request-second counts.
-    let concurrency = if options.load.think_seconds > 0.0 { 1 } else { options.load.user_count };
-    println!("{}", LoadSummary::compute(&records, concurrency));
+    println!("{}", LoadSummary::compute(&records, options.load.get_measured_concurrency()));
     cluster.check_processes()?;
     drop(cluster);
     Reference::start(&testbed, cluster_options, 1).await?.verify_records(&records).await?;

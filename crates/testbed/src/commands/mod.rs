@@ -1,5 +1,6 @@
 //! One module for each subcommand, and the options that they share.
 
+pub mod bench;
 pub mod exec;
 pub mod load;
 pub mod up;

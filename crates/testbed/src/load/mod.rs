@@ -58,6 +58,12 @@ impl LoadOptions {
             requests_logprobs: true,
         }
     }
+
+    /// The number of requests in flight at which the main number is measured. With think time that number varies, so
+    /// every request-second counts.
+    pub fn get_measured_concurrency(&self) -> usize {
+        if self.think_seconds > 0.0 { 1 } else { self.user_count }
+    }
 }
 
 /// Users who are sending requests. Dropping it cancels them.

@@ -169,6 +169,11 @@ impl RequestRecord {
         Some(self.chunk_times.first()? - self.start_time)
     }
 
+    /// A chunk can carry several tokens, such as the bytes of one character.
+    pub fn get_tokens_per_chunk(&self) -> f64 {
+        self.usage.map_or(1.0, |usage| usage.completion_tokens as f64 / self.chunk_times.len().max(1) as f64)
+    }
+
     /// The epoch in the stream's `system_fingerprint`, if there is exactly one.
     pub fn get_epoch(&self) -> Option<u64> {
         self.fingerprints.first().filter(|_| self.fingerprints.len() == 1)?.strip_prefix("epoch-")?.parse().ok()

@@ -82,11 +82,8 @@ fn integrate_loaded_time(records: &[RequestRecord], concurrency: usize) -> (f64,
     // (time, change of the number in flight, tokens). The stable sort keeps a record's last chunk before its end.
     let mut events = Vec::new();
     for record in records {
-        // A chunk can carry several tokens, such as the bytes of one character.
-        let chunk_count = record.chunk_times.len() as f64;
-        let tokens_per_chunk = record.usage.map_or(1.0, |usage| usage.completion_tokens as f64 / chunk_count);
         events.push((record.start_time, 1, 0.0));
-        events.extend(record.chunk_times.iter().map(|&time| (time, 0, tokens_per_chunk)));
+        events.extend(record.chunk_times.iter().map(|&time| (time, 0, record.get_tokens_per_chunk())));
         events.push((record.end_time, -1, 0.0));
     }
     events.sort_by(|left, right| left.0.total_cmp(&right.0));

@@ -1,0 +1,15 @@
+//! The benchmark: layerpool and llama.cpp on the same hosts, cores, model file and traffic.
+
+mod hardware;
+mod peer;
+mod report;
+mod roofline;
+mod scenarios;
+mod stage_times;
+
+pub use hardware::HardwareLimits;
+pub use peer::{PeerOptions, PeerServer};
+pub use report::{Measure, Report, Sample};
+pub use roofline::Roofline;
+pub use scenarios::{Scenario, ScenarioOptions, ScenarioRunner};
+pub use stage_times::StageTimes;

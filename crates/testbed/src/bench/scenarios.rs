@@ -1,0 +1,199 @@
+//! The benchmark's workloads. They use only the OpenAI protocol, so they run against any server.
+
+use super::Measure;
+use crate::Endpoint;
+use crate::load::{
+    ChatClient, Distribution, LoadOptions, LoadSummary, Outcome, RequestRecord, create_message,
+    create_single_turn_request, run_warm_load,
+};
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+
+const SHORT_PROMPT_BYTES: usize = 16;
+/// What the template of the synthetic models adds to a prompt of one message, about.
+const TEMPLATE_TOKENS: usize = 20;
+/// Each decoding session delivers this many tokens before the long prefill starts.
+const UNDISTURBED_TOKENS: usize = 32;
+/// The share of the context that the first turn of the follow-up scenario fills.
+const FOLLOW_UP_CONTEXT_SHARE: f64 = 0.92;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Multi-turn chat traffic: the main number and its guards
+    Chat,
+    /// Decode alone, one session
+    DecodeOne,
+    /// Decode alone, one session for each user
+    DecodeAll,
+    /// Prefill of one long prompt
+    Prefill,
+    /// Gaps of the other sessions while one prefills a long prompt
+    Interference,
+    /// Time to first token of a follow-up turn in a nearly full context
+    FollowUp,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ScenarioOptions {
+    #[command(flatten)]
+    pub load: LoadOptions,
+    /// The output length of each session in the decode scenarios
+    #[arg(long, value_name = "TOKENS", default_value_t = 128)]
+    pub decode_tokens: usize,
+    /// The length of the long prompt
+    #[arg(long, value_name = "TOKENS", default_value_t = 2048)]
+    pub prefill_tokens: usize,
+    /// Converts prompt lengths into text: 1 for synthetic models, about 5 for real ones
+    #[arg(long, value_name = "N", default_value_t = 1.0)]
+    pub bytes_per_token: f64,
+}
+
+type Measurements = (Vec<(Measure, f64)>, Vec<RequestRecord>);
+
+pub struct ScenarioRunner<'a> {
+    /// Session `i` uses `endpoints[i % endpoints.len()]`.
+    pub endpoints: &'a [Endpoint],
+    pub options: &'a ScenarioOptions,
+    pub context_tokens: u32,
+    /// Servers that get equal generators get equal requests.
+    pub random: ChaCha8Rng,
+}
+
+impl ScenarioRunner<'_> {
+    /// Returns the measurements and every request. Fails if a request failed.
+    pub async fn run_scenario(&mut self, scenario: Scenario) -> Result<Measurements> {
+        let (values, records) = match scenario {
+            Scenario::Chat => self.measure_chat().await?,
+            Scenario::DecodeOne => self.measure_decode(Measure::DecodeOneRate, 1).await,
+            Scenario::DecodeAll => self.measure_decode(Measure::DecodeAllRate, self.options.load.user_count).await,
+            Scenario::Prefill => self.measure_prefill().await?,
+            Scenario::Interference => self.measure_interference().await?,
+            Scenario::FollowUp => self.measure_follow_up().await?,
+        };
+        let failure = records.iter().find(|record| record.has_failed()).map(|record| &record.outcome);
+        ensure!(failure.is_none(), "a request of the scenario {scenario:?} ended with {failure:?}");
+        Ok((values, records))
+    }
+
+    async fn measure_chat(&mut self) -> Result<Measurements> {
+        let records =
+            run_warm_load(self.endpoints, &self.options.load, self.context_tokens, self.random.random()).await?;
+        let summary = LoadSummary::compute(&records, self.options.load.get_measured_concurrency());
+        let values = vec![
+            (Measure::ChatRate, summary.tokens_per_session_second),
+            (Measure::ChatMedianGap, summary.gap_seconds.p50),
+            (Measure::ChatP99Gap, summary.gap_seconds.p99),
+            (Measure::ChatFollowUpFirstToken, summary.follow_up_first_token_seconds.p50),
+            (Measure::ChatP95FirstToken, summary.first_token_seconds.p95),
+            (Measure::ChatPrefillRatio, summary.get_uncached_tokens_per_output_token()),
+            (Measure::ChatPromptLength, summary.prompt_tokens as f64 / summary.completed_count as f64),
+        ];
+        Ok((values, records))
+    }
+
+    /// Measures over the time in which every session has its first token and none has its last.
+    async fn measure_decode(&mut self, measure: Measure, session_count: usize) -> Measurements {
+        let requests: Vec<_> =
+            (0..session_count).map(|_| self.create_short_request(self.options.decode_tokens)).collect();
+        let run_session = async |(index, request)| self.create_client(index).record_request(request).await;
+        let records = join_all(requests.into_iter().enumerate().map(run_session)).await;
+        let start = records.iter().filter_map(|record| record.chunk_times.first().copied()).fold(0.0, f64::max);
+        let end = records.iter().filter_map(|record| record.chunk_times.last().copied()).fold(f64::INFINITY, f64::min);
+        let count_tokens = |record: &RequestRecord| {
+            record.chunk_times.iter().filter(|&&time| start < time && time <= end).count() as f64
+                * record.get_tokens_per_chunk()
+        };
+        let rate = records.iter().map(count_tokens).sum::<f64>() / (end - start) / session_count as f64;
+        (vec![(measure, rate)], records)
+    }
+
+    async fn measure_prefill(&mut self) -> Result<Measurements> {
+        let request = self.create_long_request(self.options.prefill_tokens, 1);
+        let (record, seconds) = self.time_first_token(0, request).await?;
+        let usage = record.usage.context("the response has no usage")?;
+        Ok((vec![(Measure::PrefillRate, (usage.prompt_tokens - usage.cached_tokens) as f64 / seconds)], vec![record]))
+    }
+
+    async fn measure_interference(&mut self) -> Result<Measurements> {
+        let decoder_count = self.options.load.user_count.saturating_sub(1);
+        let max_tokens = (self.context_tokens as usize).saturating_sub(SHORT_PROMPT_BYTES + 8 * TEMPLATE_TOKENS);
+        let decoders: Vec<_> = (0..decoder_count)
+            .map(|index| (self.create_client(index), self.create_short_request(max_tokens)))
+            .collect();
+        let long_request = self.create_long_request(self.options.prefill_tokens, 1);
+        // Each decoder adds a permit when it has its undisturbed tokens, or has ended.
+        let ready_decoders = Semaphore::new(0);
+        let run_decoder = async |(client, request): &(ChatClient, Value)| {
+            let count_token = |record: &RequestRecord| {
+                ready_decoders.add_permits((record.chunk_times.len() == UNDISTURBED_TOKENS).into())
+            };
+            let record = client.observe_request(request.clone(), count_token).await;
+            ready_decoders.add_permits(1);
+            record
+        };
+        let run_prefill = async {
+            let _permits = ready_decoders.acquire_many(decoder_count as u32).await;
+            let result = self.time_first_token(decoder_count, long_request).await;
+            decoders.iter().for_each(|(client, _)| client.cancellation.cancel());
+            result
+        };
+        let (mut records, prefill) = tokio::join!(join_all(decoders.iter().map(run_decoder)), run_prefill);
+        let (prefill, prefill_seconds) = prefill?;
+        // The gap that was still open at the cancellation counts too, or a complete stall would go unseen.
+        let list_gaps = |record: &RequestRecord| {
+            let ends = record.chunk_times.iter().skip(1).chain([&record.end_time]);
+            record.chunk_times.iter().zip(ends).map(|(start, end)| (*end, end - start)).collect::<Vec<_>>()
+        };
+        let (usual, disturbed): (Vec<_>, Vec<_>) =
+            records.iter().flat_map(list_gaps).partition(|gap| gap.0 < prefill.start_time);
+        let [usual, disturbed] = [usual, disturbed].map(|gaps| gaps.iter().map(|gap| gap.1).collect::<Distribution>());
+        records.push(prefill);
+        let values = vec![
+            (Measure::InterferenceP99Gap, disturbed.p99),
+            (Measure::InterferenceGapRatio, disturbed.p99 / usual.p50),
+            (Measure::InterferenceFirstToken, prefill_seconds),
+        ];
+        Ok((values, records))
+    }
+
+    async fn measure_follow_up(&mut self) -> Result<Measurements> {
+        let mut request =
+            self.create_long_request((f64::from(self.context_tokens) * FOLLOW_UP_CONTEXT_SHARE) as usize, 8);
+        let (cold, cold_seconds) = self.time_first_token(0, request.clone()).await?;
+        let turn = [create_message("assistant", &cold.text), create_message("user", "please make that shorter.")];
+        request["messages"].as_array_mut().expect("a request has messages").extend(turn);
+        let (warm, warm_seconds) = self.time_first_token(0, request).await?;
+        let values = vec![
+            (Measure::FollowUpFirstToken, warm_seconds),
+            (Measure::FollowUpShare, 100.0 * warm_seconds / cold_seconds),
+        ];
+        Ok((values, vec![cold, warm]))
+    }
+
+    async fn time_first_token(&self, session_index: usize, request: Value) -> Result<(RequestRecord, f64)> {
+        let record = self.create_client(session_index).record_request(request).await;
+        ensure!(record.outcome == Outcome::Completed, "a long prompt ended with {:?}", record.outcome);
+        // A token need not produce text.
+        let seconds = record.get_time_to_first_token().unwrap_or(record.end_time - record.start_time);
+        Ok((record, seconds))
+    }
+
+    fn create_client(&self, session_index: usize) -> ChatClient {
+        let endpoint = &self.endpoints[session_index % self.endpoints.len()];
+        ChatClient::new(endpoint, Duration::from_secs(self.options.load.event_timeout_seconds))
+    }
+
+    fn create_short_request(&mut self, max_tokens: usize) -> Value {
+        create_single_turn_request(SHORT_PROMPT_BYTES, max_tokens, self.random.random::<u32>() >> 1)
+    }
+
+    fn create_long_request(&mut self, prompt_tokens: usize, max_tokens: usize) -> Value {
+        let byte_count = prompt_tokens.saturating_sub(TEMPLATE_TOKENS) as f64 * self.options.bytes_per_token;
+        create_single_turn_request(byte_count as usize, max_tokens, self.random.random::<u32>() >> 1)
+    }
+}

@@ -1,0 +1,50 @@
+//! Where a chain spends its time, from the counters in each node's status.
+
+use crate::Endpoint;
+use crate::status::{LocalStatus, PipelineCounters};
+use anyhow::Result;
+use std::time::Instant;
+
+/// The counters of all nodes at one time.
+pub struct StageTimes {
+    nodes: Vec<LocalStatus>,
+    time: Instant,
+}
+
+impl StageTimes {
+    pub async fn fetch(endpoints: &[Endpoint]) -> Result<Self> {
+        let statuses = futures::future::try_join_all(endpoints.iter().map(Endpoint::fetch_status)).await?;
+        Ok(Self { nodes: statuses.into_iter().map(|status| status.local).collect(), time: Instant::now() })
+    }
+
+    /// The share of the time since `earlier` that each node was busy, and the parts of a decoded token's time.
+    pub fn describe_interval(&self, earlier: &Self) -> String {
+        let list_increases = |get_counter: fn(&PipelineCounters) -> u64| {
+            let subtract = move |(now, before): (&LocalStatus, &LocalStatus)| {
+                get_counter(&now.pipeline).saturating_sub(get_counter(&before.pipeline)) as f64
+            };
+            self.nodes.iter().zip(&earlier.nodes).map(subtract)
+        };
+        let elapsed_nanoseconds = (self.time - earlier.time).as_nanos() as f64;
+        let busy_shares: Vec<_> = (self.nodes.iter().zip(list_increases(|counters| counters.busy_nanoseconds)))
+            .filter(|entry| entry.1 > 0.0)
+            .map(|(node, nanoseconds)| format!("{} {:.0}%", node.name, 100.0 * nanoseconds / elapsed_nanoseconds))
+            .collect();
+        let mut text = String::new();
+        if !busy_shares.is_empty() {
+            text += &format!("    busy: {}\n", busy_shares.join(", "));
+        }
+        let token_count: f64 = list_increases(|counters| counters.decode_token_count).sum();
+        if token_count > 0.0 {
+            let get_milliseconds = |get_counter| list_increases(get_counter).sum::<f64>() / token_count / 1e6;
+            text += &format!(
+                "    ms per decoded token: compute {:.2}, queueing {:.2}, wake-up {:.2}, wire {:.2}\n",
+                get_milliseconds(|counters| counters.decode_compute_nanoseconds),
+                get_milliseconds(|counters| counters.decode_queue_nanoseconds),
+                get_milliseconds(|counters| counters.decode_wake_nanoseconds),
+                get_milliseconds(|counters| counters.decode_wire_nanoseconds),
+            );
+        }
+        text
+    }
+}

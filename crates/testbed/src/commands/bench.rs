@@ -1,0 +1,183 @@
+//! `testbed bench`: the servers in turn, round after round, on the same hosts.
+
+use super::DeploymentOptions;
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use layerpool_testbed::bench::{
+    HardwareLimits, Measure, PeerOptions, PeerServer, Report, Roofline, Sample, Scenario, ScenarioOptions,
+    ScenarioRunner, StageTimes,
+};
+use layerpool_testbed::load::RequestRecord;
+use layerpool_testbed::{Cluster, ClusterOptions, Endpoint, Reference, Testbed};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Server {
+    Layerpool,
+    /// The executable given by --baseline-binary
+    Baseline,
+    /// llama.cpp split over the wired hosts
+    LlamaRpc,
+    /// One llama-server with the whole model on the cores of all wired hosts
+    LlamaSingle,
+}
+
+impl Server {
+    fn get_name(self) -> String {
+        self.to_possible_value().expect("no variant is skipped").get_name().to_owned()
+    }
+}
+
+#[derive(clap::Args)]
+pub struct BenchOptions {
+    #[command(flatten)]
+    deployment: DeploymentOptions,
+    #[command(flatten)]
+    workload: ScenarioOptions,
+    #[command(flatten)]
+    peer: PeerOptions,
+    /// Another layerpool executable to compare with
+    #[arg(long, value_name = "FILE")]
+    baseline_binary: Option<PathBuf>,
+    /// The servers to run, separated by commas [default: all that the options provide]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    servers: Vec<Server>,
+    /// The scenarios to run, separated by commas [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    scenarios: Vec<Scenario>,
+    /// Each round starts every server afresh, with new traffic
+    #[arg(long = "rounds", value_name = "N", default_value_t = 3)]
+    round_count: u64,
+    /// Write every sample to this file, as JSON
+    #[arg(long = "output", value_name = "FILE")]
+    output_path: Option<PathBuf>,
+}
+
+pub async fn run_bench(mut options: BenchOptions) -> Result<()> {
+    if options.servers.is_empty() {
+        options.servers.push(Server::Layerpool);
+        options.servers.extend(options.baseline_binary.iter().map(|_| Server::Baseline));
+        options
+            .servers
+            .extend(options.peer.peer_directory.iter().flat_map(|_| [Server::LlamaRpc, Server::LlamaSingle]));
+    }
+    if options.scenarios.is_empty() {
+        options.scenarios = Scenario::value_variants().to_vec();
+    }
+    let testbed = options.deployment.create_testbed()?;
+    let hardware = HardwareLimits::measure(&testbed)?;
+    eprint!("{}", hardware.describe_hosts(&testbed.fleet));
+    let roofline = Roofline::create(&testbed.fleet, &hardware, &options.deployment.cluster, testbed.get_directory())?;
+    let mut benchmark = Benchmark { options: &options, testbed: &testbed, roofline, report: Report::default() };
+    for round in 0..options.round_count {
+        for &server in &options.servers {
+            eprintln!("round {round}: {}", server.get_name());
+            benchmark.run_server(server, round).await?;
+        }
+    }
+    benchmark.add_roofline();
+    let report = Report { hardware: Some(hardware.clone()), ..benchmark.report };
+    print!("{}", report.format_table(&options.servers.iter().map(|server| server.get_name()).collect::<Vec<_>>()));
+    if let Some(path) = &options.output_path {
+        std::fs::write(path, serde_json::to_vec_pretty(&report)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(())
+}
+
+struct Benchmark<'a> {
+    options: &'a BenchOptions,
+    testbed: &'a Arc<Testbed>,
+    roofline: Roofline<'a>,
+    report: Report,
+}
+
+impl Benchmark<'_> {
+    async fn run_server(&mut self, server: Server, round: u64) -> Result<()> {
+        let BenchOptions { deployment: DeploymentOptions { cluster, .. }, peer, baseline_binary, .. } = self.options;
+        let start = Instant::now();
+        let peer_server = match server {
+            Server::Layerpool => return self.run_layerpool(server, round, cluster).await,
+            Server::Baseline => {
+                let binary = baseline_binary.clone().context("the server `baseline` needs --baseline-binary")?;
+                return self.run_layerpool(server, round, &ClusterOptions { binary, ..cluster.clone() }).await;
+            }
+            Server::LlamaRpc => {
+                let split = self.roofline.split_for_serial_execution();
+                eprintln!("layers on each host: {:?}", split.iter().map(|entry| entry.1).collect::<Vec<_>>());
+                PeerServer::start_distributed(self.testbed, peer, cluster, &split).await?
+            }
+            Server::LlamaSingle => PeerServer::start_single(self.testbed, peer, cluster).await?,
+        };
+        self.add_sample(server, round, Measure::StartTime, start.elapsed().as_secs_f64());
+        self.run_scenarios(server, round, std::slice::from_ref(&peer_server.endpoint), &[]).await.map(drop)
+    }
+
+    async fn run_layerpool(&mut self, server: Server, round: u64, options: &ClusterOptions) -> Result<()> {
+        let start = Instant::now();
+        let mut cluster = Cluster::start(self.testbed, options).await?;
+        self.options.deployment.wait_until_serving(&mut cluster).await?;
+        self.add_sample(server, round, Measure::StartTime, start.elapsed().as_secs_f64());
+        let endpoints = cluster.list_endpoints();
+        let records = self.run_scenarios(server, round, &endpoints, &endpoints).await?;
+        cluster.check_processes()?;
+        for node in &mut cluster.nodes {
+            node.kill_process();
+            std::fs::remove_dir_all(&node.data_directory)?;
+        }
+        // Threads of one process synchronize at every layer, so several small processes finish sooner.
+        let process_count = self.testbed.merge_wired_cores().get_indices().len().div_ceil(4);
+        Reference::start(self.testbed, options, process_count).await?.verify_records(&records).await?;
+        eprintln!("  all {} requests equal the reference", records.len());
+        Ok(())
+    }
+
+    async fn run_scenarios(
+        &mut self,
+        server: Server,
+        round: u64,
+        endpoints: &[Endpoint],
+        metrics_endpoints: &[Endpoint],
+    ) -> Result<Vec<RequestRecord>> {
+        let mut all_records = Vec::new();
+        for &scenario in &self.options.scenarios {
+            let mut random = ChaCha8Rng::seed_from_u64(self.testbed.seed.wrapping_add(round));
+            random.set_stream(scenario as u64);
+            let context_tokens = self.options.deployment.cluster.context_tokens;
+            let mut runner = ScenarioRunner { endpoints, options: &self.options.workload, context_tokens, random };
+            let earlier_times = StageTimes::fetch(metrics_endpoints).await?;
+            let (values, records) = runner.run_scenario(scenario).await?;
+            let times = StageTimes::fetch(metrics_endpoints).await?;
+            values.into_iter().for_each(|(measure, value)| self.add_sample(server, round, measure, value));
+            eprint!("{}", times.describe_interval(&earlier_times));
+            all_records.extend(records);
+        }
+        Ok(all_records)
+    }
+
+    fn add_sample(&mut self, server: Server, round: u64, measure: Measure, value: f64) {
+        eprintln!("  {}: {value:.4}", measure.get_label());
+        self.report.samples.push(Sample { server: server.get_name(), round, measure, value });
+    }
+
+    fn add_roofline(&mut self) {
+        let ScenarioOptions { load, decode_tokens, prefill_tokens, .. } = &self.options.workload;
+        let get_median = |measure| self.report.summarize_samples(&self.options.servers[0].get_name(), measure).p50;
+        let (chat_depth, prefill_ratio) =
+            (get_median(Measure::ChatPromptLength), get_median(Measure::ChatPrefillRatio));
+        let decode_depth = *decode_tokens as f64 / 2.0;
+        self.report.roofline.extend([
+            (Measure::DecodeOneRate, self.roofline.bound_decode_rate(1, decode_depth, 0.0)),
+            (Measure::DecodeAllRate, self.roofline.bound_decode_rate(load.user_count, decode_depth, 0.0)),
+            (Measure::PrefillRate, self.roofline.bound_prefill_rate(*prefill_tokens as f64)),
+        ]);
+        if prefill_ratio.is_finite() {
+            let bound = self.roofline.bound_decode_rate(load.user_count, chat_depth, prefill_ratio);
+            self.report.roofline.insert(Measure::ChatRate, bound);
+        }
+    }
+}
