@@ -1,0 +1,82 @@
+//! The default memory and disk budgets.
+
+use crate::cgroup::read_cgroup_domains;
+use std::{io, path::Path};
+
+/// What a node's process may use beyond its memory budget: code, stacks, connections, the tokenizer and cluster state.
+pub const FIXED_OVERHEAD_BYTES: u64 = 64 << 20;
+
+const MIN_OWNER_BYTES: u64 = 4 << 30;
+const MAX_DISK_RESERVE_BYTES: u64 = 20_000_000_000;
+
+/// The machine, or a control group with a limit.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MemoryDomain {
+    pub total_bytes: u64,
+    /// Free or reclaimable without swapping.
+    pub available_bytes: u64,
+}
+
+impl MemoryDomain {
+    /// Less available memory than this counts as pressure.
+    pub fn get_reserve_bytes(&self) -> u64 {
+        (self.total_bytes / 20).min(2 << 30)
+    }
+}
+
+/// The machine, then the control groups that limit this process.
+pub(crate) fn read_memory_domains(system: &mut sysinfo::System) -> Vec<MemoryDomain> {
+    system.refresh_memory_specifics(sysinfo::MemoryRefreshKind::nothing().with_ram());
+    let host = MemoryDomain { total_bytes: system.total_memory(), available_bytes: system.available_memory() };
+    [host].into_iter().chain(read_cgroup_domains(Path::new("/"), host.total_bytes)).collect()
+}
+
+/// RAM less the larger of 4 GiB and 10% (but at least half of it), and no more than the machine and every control
+/// group around the process have available now, with a margin.
+pub fn get_default_memory_budget() -> u64 {
+    compute_memory_budget(&read_memory_domains(&mut sysinfo::System::new()))
+}
+
+fn compute_memory_budget(domains: &[MemoryDomain]) -> u64 {
+    let host_bytes = domains[0].total_bytes;
+    let owner_bytes = MIN_OWNER_BYTES.max(host_bytes / 10).min(host_bytes / 2);
+    let get_free_bytes =
+        |domain: &MemoryDomain| domain.available_bytes.saturating_sub(2 * domain.get_reserve_bytes() + FIXED_OVERHEAD_BYTES);
+    domains.iter().map(get_free_bytes).fold(host_bytes - owner_bytes, u64::min)
+}
+
+/// The free space of the file system of `directory` plus the `used_bytes` that the shard cache already has there,
+/// less a reserve of 10% of that, 20 GB at most.
+pub fn get_default_disk_budget(directory: &Path, used_bytes: u64) -> io::Result<u64> {
+    let byte_count = fs4::available_space(directory)? + used_bytes;
+    Ok(byte_count - (byte_count / 10).min(MAX_DISK_RESERVE_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_gibibytes(domains: &[(u64, u64)]) -> f64 {
+        let build_domain = |&(total, available)| MemoryDomain { total_bytes: total << 30, available_bytes: available << 30 };
+        let budget_bytes = compute_memory_budget(&Vec::from_iter(domains.iter().map(build_domain)));
+        (budget_bytes as f64 / f64::from(1 << 30) * 10.0).round() / 10.0
+    }
+
+    #[test]
+    fn the_owner_keeps_a_share_of_an_idle_machine() {
+        assert_eq!([192, 16, 4].map(|total| compute_gibibytes(&[(total, total)])), [172.8, 12.0, 2.0]);
+    }
+
+    #[test]
+    fn memory_in_use_and_control_groups_lower_the_budget() {
+        assert_eq!(compute_gibibytes(&[(64, 20)]), 15.9);
+        assert_eq!(compute_gibibytes(&[(64, 60), (10, 10)]), 8.9);
+        assert_eq!(compute_gibibytes(&[(64, 60), (10, 0)]), 0.0);
+    }
+
+    #[test]
+    fn this_machine_has_budgets() {
+        assert!(get_default_memory_budget() > 0);
+        assert!(get_default_disk_budget(&std::env::temp_dir(), 1000).unwrap() >= 900);
+    }
+}

@@ -1,0 +1,231 @@
+//! Downloads one shard at a time, following redirects and changing peers after a failure.
+
+use crate::{
+    Priority, ShardExchange, StoreError,
+    exchange::{ConnectionCache, RETRY_INTERVAL},
+    partial::{PartialShard, Reservation, ReservationOutcome},
+    protocol::{IO_TIMEOUT, MAX_REJECTED_COUNT, Request, Response, get_confirmation_timeout, run_blocking},
+    store::Shard,
+};
+use layerpool_transport::Connection;
+use layerpool_types::{MAX_DOWNLOAD_COUNT, NodeId};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use std::{io, time::Duration};
+use tokio::{
+    io::AsyncReadExt,
+    time::{Instant, sleep, timeout},
+};
+
+/// The share of the link's rate that a background download takes.
+const BACKGROUND_RATE_FRACTION: f64 = 0.2;
+/// A redirect is refused if its target is this many times slower and would add `MIN_REFUSED_DELAY_SECONDS`.
+const SLOW_TARGET_RATIO: u64 = 4;
+const MIN_REFUSED_DELAY_SECONDS: f64 = 2.0;
+/// A redirect's target that stays busy for this long is given up.
+const MAX_BUSY_DURATION: Duration = Duration::from_secs(60);
+/// How often a download checks that its peer is still a live member.
+const LIVENESS_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Downloader<'a> {
+    pub exchange: &'a ShardExchange,
+    /// All shards of this fetch, none of which may be evicted for another.
+    pub requested: &'a [Shard],
+    pub priority: Priority,
+    pub add_progress: &'a (dyn Fn(u64) + Sync),
+    pub connections: ConnectionCache,
+}
+
+/// The state of the search for a peer that sends one shard.
+#[derive(Default)]
+struct Route {
+    /// A redirect's target, and when the redirect arrived.
+    target: Option<(NodeId, Instant)>,
+    /// The nodes that redirected since the last holder was selected.
+    visited: Vec<NodeId>,
+    rejected: Vec<NodeId>,
+    /// The furthest offset that progress was reported for.
+    reported_bytes: u64,
+}
+
+impl Route {
+    fn reject_peer(&mut self, peer: NodeId) {
+        if self.rejected.len() == MAX_REJECTED_COUNT {
+            self.rejected.remove(0);
+        }
+        self.rejected.push(peer);
+    }
+}
+
+impl Downloader<'_> {
+    pub async fn fetch_queue(mut self, queue: &Mutex<Vec<&Shard>>) -> Result<(), StoreError> {
+        let take_shard = || queue.lock().pop();
+        while let Some(shard) = take_shard() {
+            self.fetch_shard(shard).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_shard(&mut self, shard: &Shard) -> Result<(), StoreError> {
+        let (exchange, mut route) = (self.exchange, Route::default());
+        while !exchange.store.lock_index().has_shard(shard) {
+            if self.priority == Priority::Background && exchange.download_permits.available_permits() < MAX_DOWNLOAD_COUNT {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            }
+            let permit = exchange.download_permits.acquire().await.expect("the semaphore is never closed");
+            let is_finished = match Reservation::reserve_space(&exchange.store, shard) {
+                ReservationOutcome::Reserved(reservation) => self.download_shard(shard, reservation, &mut route).await?,
+                ReservationOutcome::Taken => false,
+                ReservationOutcome::OverBudget { missing_bytes } => {
+                    exchange.evict_shard(self.requested, &mut self.connections, missing_bytes).await?;
+                    continue;
+                }
+            };
+            drop(permit);
+            if !is_finished {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+        (self.add_progress)(shard.get_manifest().byte_count - route.reported_bytes);
+        Ok(())
+    }
+
+    /// Returns false if no holder is left to try, or a background download has to yield.
+    async fn download_shard(&mut self, shard: &Shard, reservation: Reservation, route: &mut Route) -> Result<bool, StoreError> {
+        let (model, key) = (shard.model.hash, shard.get_key());
+        let mut partial = run_blocking(|| PartialShard::open(reservation)).await??;
+        while partial.get_missing_bytes() > 0 {
+            if self.must_yield() {
+                return Ok(false);
+            }
+            let target = route.target.take().filter(|(_, redirected_at)| {
+                self.priority == Priority::Foreground || redirected_at.elapsed() < MAX_BUSY_DURATION
+            });
+            if target.is_none() {
+                route.visited.clear();
+            }
+            let selected = target.map(|(peer, _)| peer).or_else(|| self.exchange.select_holder(model, key, &route.rejected));
+            let Some(peer) = selected else {
+                route.rejected.clear();
+                return Ok(false);
+            };
+            let (offset, rejected) = (partial.get_offset(), route.rejected.clone());
+            let request = Request::Shard { model, key, offset, priority: self.priority, rejected };
+            let answer = self.connections.ask_peer(self.exchange, peer, &request, IO_TIMEOUT);
+            match run_while_alive(self.exchange, peer, answer).await {
+                Ok((Response::Bytes, connection)) => {
+                    let result;
+                    (partial, result) = self.receive_bytes(connection, partial, route).await?;
+                    if let Err(error) = result {
+                        self.handle_transfer_error(shard, peer, &error, route).await;
+                    }
+                }
+                Ok((Response::Redirect(targets), connection)) => {
+                    self.connections.keep_connection(connection);
+                    self.follow_redirect(peer, targets, partial.get_missing_bytes(), route);
+                }
+                Ok((Response::Busy, connection)) => {
+                    self.connections.keep_connection(connection);
+                    match target {
+                        Some((_, redirected_at)) if redirected_at.elapsed() > MAX_BUSY_DURATION => route.reject_peer(peer),
+                        _ => route.target = target,
+                    }
+                    sleep(RETRY_INTERVAL).await;
+                }
+                _ => route.reject_peer(peer),
+            }
+        }
+        run_blocking(|| partial.finish()).await??;
+        Ok(true)
+    }
+
+    /// Selects a usable target. Without one, the next request tells a holder about the rejected ones.
+    fn follow_redirect(&self, peer: NodeId, targets: Vec<NodeId>, missing_bytes: u64, route: &mut Route) {
+        let peer_rate = self.exchange.peers.estimate_download_rate(peer).unwrap_or(0);
+        let is_too_slow = |rate: u64| {
+            rate < peer_rate / SLOW_TARGET_RATIO && missing_bytes as f64 * 8.0 > MIN_REFUSED_DELAY_SECONDS * rate as f64
+        };
+        route.visited.push(peer);
+        let is_usable = |target: &NodeId| {
+            !route.visited.contains(target) && self.exchange.peers.estimate_download_rate(*target).is_some_and(|rate| !is_too_slow(rate))
+        };
+        match targets.iter().copied().filter(is_usable).choose(&mut rand::rng()) {
+            Some(target) => route.target = Some((target, Instant::now())),
+            None => targets.into_iter().for_each(|target| route.reject_peer(target)),
+        }
+    }
+
+    /// The inner error is the peer's. Stops early, without an error, when a background download has to yield.
+    async fn receive_bytes(
+        &mut self,
+        mut connection: Connection,
+        mut partial: PartialShard,
+        route: &mut Route,
+    ) -> Result<(PartialShard, io::Result<()>), StoreError> {
+        let (exchange, peer) = (self.exchange, connection.get_peer());
+        let mut paced_until = Instant::now();
+        while partial.get_missing_bytes() > 0 {
+            if self.must_yield() {
+                return Ok((partial, Ok(())));
+            }
+            let byte_count = partial.get_missing_bytes().min(partial.buffer.len() as u64) as usize;
+            let read = async { timeout(IO_TIMEOUT, connection.read_exact(&mut partial.buffer[..byte_count])).await? };
+            if let Err(error) = run_while_alive(exchange, peer, read).await {
+                return Ok((partial, Err(error)));
+            }
+            exchange.store.count_received_bytes(byte_count as u64);
+            let result;
+            (result, partial) = run_blocking(move || (partial.append_buffer(byte_count), partial)).await?;
+            if let Err(error) = result? {
+                return Ok((partial, Err(error)));
+            }
+            (self.add_progress)(partial.get_offset().saturating_sub(route.reported_bytes));
+            route.reported_bytes = route.reported_bytes.max(partial.get_offset());
+            if self.priority == Priority::Background
+                && let Some(rate) = exchange.peers.estimate_download_rate(peer)
+            {
+                let seconds = byte_count as f64 * 8.0 / (rate.max(1) as f64 * BACKGROUND_RATE_FRACTION);
+                paced_until += Duration::from_secs_f64(seconds).min(IO_TIMEOUT / 8);
+                tokio::time::sleep_until(paced_until).await;
+            }
+        }
+        self.connections.keep_connection(connection);
+        Ok((partial, Ok(())))
+    }
+
+    /// After a bad chunk, makes the peer check its copy, so that it stops announcing a corrupt one.
+    async fn handle_transfer_error(&mut self, shard: &Shard, peer: NodeId, error: &io::Error, route: &mut Route) {
+        tracing::debug!("download of shard {:?} from {peer:?} failed: {error}", shard.get_key());
+        if error.kind() == io::ErrorKind::InvalidData {
+            self.exchange.confirm_copy(shard, peer, &mut self.connections).await;
+        }
+        route.reject_peer(peer);
+    }
+
+    /// Whether this is a background download and another download has started.
+    fn must_yield(&self) -> bool {
+        self.priority == Priority::Background && self.exchange.download_permits.available_permits() + 1 < MAX_DOWNLOAD_COUNT
+    }
+}
+
+impl ShardExchange {
+    /// Whether `peer` has just verified its copy of `shard` and is not evicting it.
+    pub(crate) async fn confirm_copy(&self, shard: &Shard, peer: NodeId, connections: &mut ConnectionCache) -> bool {
+        let request = Request::Confirm { model: shard.model.hash, key: shard.get_key() };
+        let answer = connections.ask_peer(self, peer, &request, get_confirmation_timeout(shard.get_manifest().byte_count));
+        matches!(run_while_alive(self, peer, answer).await, Ok((Response::Confirmed, _)))
+    }
+}
+
+/// Ends `operation` early when membership has declared `peer` dead.
+async fn run_while_alive<T>(exchange: &ShardExchange, peer: NodeId, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let mut operation = std::pin::pin!(operation);
+    loop {
+        match timeout(LIVENESS_INTERVAL, &mut operation).await {
+            Ok(result) => return result,
+            Err(_) if exchange.peers.estimate_download_rate(peer).is_some() => {}
+            Err(_) => return Err(io::Error::new(io::ErrorKind::HostUnreachable, "the peer is no longer alive")),
+        }
+    }
+}

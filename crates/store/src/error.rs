@@ -1,0 +1,24 @@
+//! Local failures. Failures of peers are retried and never surface.
+
+use layerpool_types::{ContentHash, ShardKey, format_size};
+use std::{io, path::PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk budget (--disk) is {} short", format_size(*missing_bytes))]
+    DiskBudget { missing_bytes: u64 },
+    /// Fetching the shard helps, unless the model has no such shard.
+    #[error("shard {key:?} of model {model:?} is not on this node")]
+    Missing { model: ContentHash, key: ShardKey },
+    /// A full disk, for example.
+    #[error("{}: {error}", path.display())]
+    File { path: PathBuf, error: io::Error },
+    #[error("{0}")]
+    Io(#[from] io::Error),
+}
+
+impl StoreError {
+    pub(crate) fn for_path(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        |error| Self::File { path: path.into(), error }
+    }
+}

@@ -1,0 +1,103 @@
+//! Frees disk space within the budget, without ever removing the last copy of a current shard.
+//!
+//! Gossip is too stale to decide that. A node first marks its copy as evicting, which makes it deny confirmations,
+//! and then asks a holder to confirm its own. Of two nodes that evict the same shard at once, at least one is denied.
+
+use crate::{
+    ShardExchange, Store, StoreError,
+    exchange::ConnectionCache,
+    store::{FileState, Index, Shard},
+};
+use layerpool_types::ContentHash;
+use std::collections::BTreeSet;
+
+/// The holders that are asked for a confirmation of one shard.
+const MAX_CONFIRMATION_COUNT: usize = 3;
+
+impl ShardExchange {
+    /// Removes one file that is neither pinned nor `requested`: of a former model if there is one, else a backup.
+    pub(crate) async fn evict_shard(
+        &self,
+        requested: &[Shard],
+        connections: &mut ConnectionCache,
+        missing_bytes: u64,
+    ) -> Result<(), StoreError> {
+        let remove_unneeded = |index: &mut Index| {
+            let unneeded = find_unneeded_file(index, requested);
+            unneeded.inspect(|&hash| self.store.remove_file(index, hash)).is_some()
+        };
+        if self.store.update_index(remove_unneeded) {
+            return Ok(());
+        }
+        let backups = list_backups(&self.store.lock_index(), requested);
+        let mut is_contended = false;
+        for shard in backups {
+            let Some(_mark) = EvictionMark::set(&self.store, shard.get_hash()) else {
+                is_contended = true;
+                continue;
+            };
+            for peer in self.peers.list_holders(shard.model.hash, shard.get_key()).into_iter().take(MAX_CONFIRMATION_COUNT) {
+                if self.confirm_copy(&shard, peer, connections).await {
+                    self.store.update_index(|index| {
+                        if index.has_file(shard.get_hash()) && !list_protected(index, requested).contains(&shard.get_hash()) {
+                            self.store.remove_file(index, shard.get_hash());
+                        }
+                    });
+                    return Ok(());
+                }
+            }
+        }
+        if !is_contended {
+            return Err(StoreError::DiskBudget { missing_bytes });
+        }
+        // Another download of this node is evicting, which may free enough for both.
+        tokio::time::sleep(crate::exchange::RETRY_INTERVAL).await;
+        Ok(())
+    }
+}
+
+fn list_current_shards<'a>(index: &'a Index, requested: &'a [Shard]) -> impl Iterator<Item = Shard> {
+    let is_requested = |hash: &ContentHash| requested.first().is_some_and(|shard| shard.model.hash == *hash);
+    let models = index.models.iter().filter(move |(hash, _)| index.pins.contains_key(hash) || is_requested(hash));
+    models.flat_map(|(_, model)| model.list_shards())
+}
+
+fn list_protected(index: &Index, requested: &[Shard]) -> BTreeSet<ContentHash> {
+    let is_pinned = |shard: &Shard| index.pins.get(&shard.model.hash).is_some_and(|keys| keys.contains(&shard.get_key()));
+    let pinned = list_current_shards(index, requested).filter(is_pinned);
+    pinned.chain(requested.iter().cloned()).map(|shard| shard.get_hash()).collect()
+}
+
+/// An abandoned download, or a shard of no current model.
+fn find_unneeded_file(index: &Index, requested: &[Shard]) -> Option<ContentHash> {
+    let current: BTreeSet<ContentHash> = list_current_shards(index, requested).map(|shard| shard.get_hash()).collect();
+    let protected = list_protected(index, requested);
+    let mut unneeded = index.files.iter().filter(|(hash, file)| match file.state {
+        FileState::Partial => !protected.contains(hash),
+        FileState::Writing => false,
+        FileState::Complete => !current.contains(hash),
+    });
+    unneeded.next().map(|(&hash, _)| hash)
+}
+
+fn list_backups(index: &Index, requested: &[Shard]) -> Vec<Shard> {
+    let protected = list_protected(index, requested);
+    let is_backup = |shard: &Shard| index.has_file(shard.get_hash()) && !protected.contains(&shard.get_hash());
+    list_current_shards(index, requested).filter(is_backup).collect()
+}
+
+struct EvictionMark<'a>(&'a Store, ContentHash);
+
+impl<'a> EvictionMark<'a> {
+    /// `None` if the shard is already marked.
+    fn set(store: &'a Store, hash: ContentHash) -> Option<Self> {
+        let is_new = store.lock_index().evicting.insert(hash);
+        is_new.then(|| Self(store, hash))
+    }
+}
+
+impl Drop for EvictionMark<'_> {
+    fn drop(&mut self) {
+        self.0.lock_index().evicting.remove(&self.1);
+    }
+}

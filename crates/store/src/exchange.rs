@@ -1,0 +1,172 @@
+//! The interface for fetching shards.
+
+use crate::{
+    Store, StoreError,
+    download::Downloader,
+    protocol::{IO_TIMEOUT, Request, Response, run_blocking, send_request},
+    store::{Model, Shard},
+    upload::Uploader,
+};
+use futures::future::try_join_all;
+use layerpool_transport::{Connection, Service, Transport};
+use layerpool_types::{ContentHash, MAX_DOWNLOAD_COUNT, Manifest, NodeId, ShardKey, ShardSet};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{sync::Semaphore, task::JoinSet};
+
+/// A further connection pays for its handshake only with at least this much to fetch.
+const MIN_CONNECTION_BYTES: u64 = 4 << 20;
+/// A holder is passed over while another one is this many times faster.
+const SLOW_HOLDER_RATIO: u64 = 4;
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+
+/// What the store needs to know about other nodes. The answers may be stale.
+pub trait PeerDirectory: Send + Sync {
+    /// The other live nodes that announce the shard `key` of the model whose manifest hash is `model`.
+    fn list_holders(&self, model: ContentHash, key: ShardKey) -> Vec<NodeId>;
+    /// The estimated bits per second from `peer` to this node, or `None` if `peer` is not alive.
+    fn estimate_download_rate(&self, peer: NodeId) -> Option<u64>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Priority {
+    /// A chain waits for the shards.
+    Foreground,
+    /// Backup copies: one download at a fraction of the link's rate, while no foreground transfer runs.
+    Background,
+}
+
+/// Moves shards between this node's store and its peers. Cheap to clone; it serves until the last clone is dropped.
+#[derive(Clone)]
+pub struct ShardExchange {
+    pub(crate) store: Store,
+    pub(crate) peers: Arc<dyn PeerDirectory>,
+    pub(crate) download_permits: Arc<Semaphore>,
+    transport: Transport,
+    _server: Arc<JoinSet<()>>,
+}
+
+impl ShardExchange {
+    /// Starts serving `store` to peers. Requires a tokio runtime.
+    pub fn start(store: Store, transport: Transport, peers: Arc<dyn PeerDirectory>) -> Self {
+        let download_permits = Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT));
+        let mut server = JoinSet::new();
+        server.spawn(Uploader::new(store.clone()).serve_connections(transport.listen(Service::Shards)));
+        Self { store, peers, download_permits, transport, _server: Arc::new(server) }
+    }
+
+    /// Returns the manifest from disk, or fetches it. Retries until it succeeds or is dropped.
+    pub async fn fetch_manifest(&self, model: ContentHash) -> Result<Arc<Manifest>, StoreError> {
+        Ok(self.fetch_model(model, &mut ConnectionCache::default()).await?.manifest.clone())
+    }
+
+    /// Fetches the manifest and those of `keys` that the store lacks, calling `progress(done_bytes, total_bytes)`.
+    /// Retries until it succeeds or is dropped; only a local problem, such as a full disk, is an error.
+    pub async fn fetch_shards(
+        &self,
+        model: ContentHash,
+        keys: &ShardSet,
+        priority: Priority,
+        progress: impl Fn(u64, u64) + Send + Sync,
+    ) -> Result<(), StoreError> {
+        let mut first_connections = ConnectionCache::default();
+        let model = self.fetch_model(model, &mut first_connections).await?;
+        let find_shard = |&key| model.find_shard(key).ok_or(StoreError::Missing { model: model.hash, key });
+        let shards: Vec<Shard> = keys.iter().map(find_shard).collect::<Result<_, _>>()?;
+        let mut missing: Vec<&Shard> = shards.iter().filter(|shard| !self.store.lock_index().has_shard(shard)).collect();
+        // Nodes that need the same shards take them in different orders, and so can serve each other sooner.
+        missing.shuffle(&mut rand::rng());
+        let total_bytes: u64 = shards.iter().map(|shard| shard.get_manifest().byte_count).sum();
+        let missing_bytes: u64 = missing.iter().map(|shard| shard.get_manifest().byte_count).sum();
+        let done_bytes = AtomicU64::new(total_bytes - missing_bytes);
+        let add_progress = |byte_count| progress(done_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count, total_bytes);
+        add_progress(0);
+
+        let downloader_count = match priority {
+            Priority::Foreground => (missing_bytes / MIN_CONNECTION_BYTES).clamp(1, MAX_DOWNLOAD_COUNT as u64),
+            Priority::Background => 1,
+        };
+        let queue = Mutex::new(missing);
+        let mut first_connections = Some(first_connections);
+        let downloads = (0..downloader_count).map(|_| {
+            let connections = first_connections.take().unwrap_or_default();
+            Downloader { exchange: self, requested: &shards, priority, add_progress: &add_progress, connections }.fetch_queue(&queue)
+        });
+        try_join_all(downloads).await.map(drop)
+    }
+
+    async fn fetch_model(&self, hash: ContentHash, connections: &mut ConnectionCache) -> Result<Arc<Model>, StoreError> {
+        let mut rejected = Vec::new();
+        loop {
+            if let Some(model) = self.store.find_model(hash) {
+                return Ok(model);
+            }
+            let Some(peer) = self.select_holder(hash, ShardKey::Metadata, &rejected) else {
+                rejected.clear();
+                tokio::time::sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            match connections.ask_peer(self, peer, &Request::Manifest(hash), IO_TIMEOUT).await {
+                Ok((Response::Manifest(manifest), connection)) if manifest.compute_hash() == hash => {
+                    connections.keep_connection(connection);
+                    let store = self.store.clone();
+                    return run_blocking(move || store.add_manifest(manifest)).await?;
+                }
+                _ => rejected.push(peer),
+            }
+        }
+    }
+
+    /// A random one of the fast holders.
+    pub(crate) fn select_holder(&self, model: ContentHash, key: ShardKey, rejected: &[NodeId]) -> Option<NodeId> {
+        let holders = self.peers.list_holders(model, key).into_iter().filter(|peer| !rejected.contains(peer));
+        let mut rated: Vec<_> = holders.filter_map(|peer| Some((peer, self.peers.estimate_download_rate(peer)?))).collect();
+        let best_rate = rated.iter().map(|&(_, rate)| rate).max()?;
+        rated.shuffle(&mut rand::rng());
+        rated.into_iter().find(|&(_, rate)| rate >= best_rate / SLOW_HOLDER_RATIO).map(|(peer, _)| peer)
+    }
+}
+
+/// The idle connections of one downloader, oldest first.
+#[derive(Default)]
+pub(crate) struct ConnectionCache(Vec<Connection>);
+
+impl ConnectionCache {
+    const CAPACITY: usize = 4;
+
+    /// Sends `request` on a cached connection, or on a new one if there is none or the peer has closed it.
+    pub async fn ask_peer(
+        &mut self,
+        exchange: &ShardExchange,
+        peer: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> io::Result<(Response, Connection)> {
+        if let Some(index) = self.0.iter().position(|connection| connection.get_peer() == peer) {
+            let mut connection = self.0.remove(index);
+            match send_request(&mut connection, request, timeout).await {
+                Ok(response) => return Ok((response, connection)),
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+                Err(_) => {}
+            }
+        }
+        let mut connection = exchange.transport.connect(peer, Service::Shards).await?;
+        Ok((send_request(&mut connection, request, timeout).await?, connection))
+    }
+
+    pub fn keep_connection(&mut self, connection: Connection) {
+        if self.0.len() == Self::CAPACITY {
+            self.0.remove(0);
+        }
+        self.0.push(connection);
+    }
+}

@@ -1,0 +1,60 @@
+//! The messages of `Service::Shards`. A connection carries one request and its response at a time.
+
+use crate::Priority;
+use layerpool_transport::{Connection, read_message, write_message};
+use layerpool_types::{ContentHash, Manifest, NodeId, ShardKey};
+use serde::{Deserialize, Serialize};
+use std::{io, sync::Arc, time::Duration};
+
+pub(crate) const MAX_REQUEST_BYTES: usize = 4096;
+pub(crate) const MAX_REJECTED_COUNT: usize = 64;
+/// A manifest with a million chunks.
+const MAX_RESPONSE_BYTES: usize = 32 << 20;
+/// A peer that moves no buffer for this long is given up. A source may be a slow hub.
+pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Manifest(ContentHash),
+    Shard {
+        model: ContentHash,
+        key: ShardKey,
+        offset: u64,
+        priority: Priority,
+        /// Nodes that failed the requester or are too slow for it, so that a redirect to them is useless.
+        rejected: Vec<NodeId>,
+    },
+    /// Asks the peer to verify its whole copy, which it drops if that fails, and to say whether it keeps it.
+    Confirm { model: ContentHash, key: ShardKey },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    Manifest(Arc<Manifest>),
+    /// The shard's bytes from the requested offset to its end follow.
+    Bytes,
+    /// These nodes got the shard from this one, and should pass it on.
+    Redirect(Vec<NodeId>),
+    /// All uploads are in use, or the peer is still downloading the shard.
+    Busy,
+    Missing,
+    Confirmed,
+}
+
+pub(crate) async fn send_request(connection: &mut Connection, request: &Request, timeout: Duration) -> io::Result<Response> {
+    let exchange_messages = async {
+        write_message(connection, request).await?;
+        read_message(connection, MAX_RESPONSE_BYTES).await
+    };
+    tokio::time::timeout(timeout, exchange_messages).await?
+}
+
+/// The time to wait for the answer to `Request::Confirm`, which reads the shard from a disk of 50 MB/s at worst.
+pub(crate) fn get_confirmation_timeout(shard_bytes: u64) -> Duration {
+    IO_TIMEOUT + Duration::from_secs(shard_bytes / 50_000_000)
+}
+
+/// Runs blocking file operations off the runtime's threads.
+pub(crate) async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
+    Ok(tokio::task::spawn_blocking(operation).await?)
+}

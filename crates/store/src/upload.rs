@@ -1,0 +1,162 @@
+//! Serves manifests and shards.
+//!
+//! A node sends a shard to a few requesters and redirects the others to those. The holders of a shard thus form a
+//! tree without any gossip, and the model file's node sends each shard twice however many nodes need it.
+
+use crate::{
+    Priority, Store,
+    protocol::{IO_TIMEOUT, MAX_REQUEST_BYTES, Request, Response, run_blocking},
+    store::{FileState, Shard},
+};
+use layerpool_transport::{Connection, read_message, write_message};
+use layerpool_types::{ContentHash, MAX_UPLOAD_COUNT, NodeId};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use tokio::{
+    io::AsyncWriteExt,
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+    time::{Instant, timeout},
+};
+
+/// The recipients of one shard before redirects start: for a source, and for a cached copy.
+const SOURCE_FANOUT: usize = 2;
+const CACHE_FANOUT: usize = 4;
+/// How long a request waits for a free upload or for the shard's own download.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// By then gossip has announced a recipient's copy, and requesters choose among all holders by themselves.
+const RECIPIENT_LIFETIME: Duration = Duration::from_secs(300);
+/// Further connections wait in the transport's queue.
+const MAX_CONNECTION_COUNT: usize = 256;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Background uploads leave this many uploads to foreground ones.
+const RESERVED_UPLOAD_COUNT: usize = MAX_UPLOAD_COUNT - 2;
+
+pub(crate) struct Uploader {
+    store: Store,
+    permits: Semaphore,
+    /// For each shard hash, the nodes that it was or is being sent to, and when.
+    recipients: Mutex<BTreeMap<ContentHash, Vec<(NodeId, Instant)>>>,
+}
+
+impl Uploader {
+    pub fn new(store: Store) -> Arc<Self> {
+        Arc::new(Self { store, permits: Semaphore::new(MAX_UPLOAD_COUNT), recipients: Mutex::default() })
+    }
+
+    pub async fn serve_connections(self: Arc<Self>, mut connections: mpsc::Receiver<Connection>) {
+        let mut tasks = JoinSet::new();
+        loop {
+            tokio::select! {
+                Some(connection) = connections.recv(), if tasks.len() < MAX_CONNECTION_COUNT => {
+                    tasks.spawn(self.clone().serve_connection(connection));
+                }
+                Some(_) = tasks.join_next() => {}
+                else => return,
+            }
+        }
+    }
+
+    /// Ends with the error that closes the connection.
+    async fn serve_connection(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
+        let mut idle_timeout = IO_TIMEOUT;
+        loop {
+            let response = match timeout(idle_timeout, read_message(&mut connection, MAX_REQUEST_BYTES)).await?? {
+                Request::Manifest(hash) => {
+                    Some(self.store.find_model(hash).map_or(Response::Missing, |model| Response::Manifest(model.manifest.clone())))
+                }
+                Request::Shard { model, key, offset, priority, rejected } => match self.store.find_shard(model, key) {
+                    Some(shard) if offset <= shard.get_manifest().byte_count => {
+                        self.serve_shard(&mut connection, &shard, offset, priority, &rejected).await?
+                    }
+                    _ => Some(Response::Missing),
+                },
+                Request::Confirm { model, key } => Some(match self.store.find_shard(model, key) {
+                    Some(shard) if self.confirm_shard(&shard).await? => Response::Confirmed,
+                    _ => Response::Missing,
+                }),
+            };
+            if let Some(response) = response {
+                timeout(IO_TIMEOUT, write_message(&mut connection, &response)).await??;
+            }
+            idle_timeout = IDLE_TIMEOUT;
+        }
+    }
+
+    /// Sends the shard, or returns the response that says why not.
+    async fn serve_shard(
+        &self,
+        connection: &mut Connection,
+        shard: &Shard,
+        offset: u64,
+        priority: Priority,
+        rejected: &[NodeId],
+    ) -> io::Result<Option<Response>> {
+        let peer = connection.get_peer();
+        let is_known = |store: &Store| {
+            let index = store.lock_index();
+            index.has_shard(shard) || index.files.get(&shard.get_hash()).is_some_and(|file| file.state == FileState::Writing)
+        };
+        if !is_known(&self.store) {
+            return Ok(Some(Response::Missing));
+        }
+        if priority == Priority::Background && self.permits.available_permits() <= RESERVED_UPLOAD_COUNT {
+            return Ok(Some(Response::Busy));
+        }
+        if let Some(targets) = self.admit_recipient(shard, peer, rejected) {
+            return Ok(Some(Response::Redirect(targets)));
+        }
+        let wait_for_upload = async {
+            let mut holdings = self.store.watch_holdings();
+            while !self.store.lock_index().has_shard(shard) && holdings.changed().await.is_ok() {}
+            self.permits.acquire().await
+        };
+        let Ok(_permit) = timeout(QUEUE_TIMEOUT, wait_for_upload).await else { return Ok(Some(Response::Busy)) };
+        self.send_bytes(connection, shard, offset).await.map(|()| None)
+    }
+
+    /// Records `peer` as a recipient, or returns the recipients to redirect it to.
+    fn admit_recipient(&self, shard: &Shard, peer: NodeId, rejected: &[NodeId]) -> Option<Vec<NodeId>> {
+        let fanout = if self.store.lock_index().find_source(shard).is_some() { SOURCE_FANOUT } else { CACHE_FANOUT };
+        let mut recipients = self.recipients.lock();
+        let recipients = recipients.entry(shard.get_hash()).or_default();
+        recipients.retain(|(node, admitted_at)| *node != peer && admitted_at.elapsed() < RECIPIENT_LIFETIME);
+        if recipients.len() >= fanout {
+            let nodes = recipients.iter().map(|&(node, _)| node);
+            let targets: Vec<NodeId> = nodes.filter(|node| !rejected.contains(node)).collect();
+            if !targets.is_empty() {
+                return Some(targets);
+            }
+            recipients.remove(0);
+        }
+        recipients.push((peer, Instant::now()));
+        None
+    }
+
+    async fn send_bytes(&self, connection: &mut Connection, shard: &Shard, mut offset: u64) -> io::Result<()> {
+        let mut data = self.store.open_data(shard).map_err(io::Error::other)?;
+        timeout(IO_TIMEOUT, write_message(connection, &Response::Bytes)).await??;
+        let (end, mut buffer) = (shard.get_manifest().byte_count, vec![0; shard.model.buffer_bytes]);
+        while offset < end {
+            buffer.truncate((end - offset).min(buffer.len() as u64) as usize);
+            let result;
+            (result, data, buffer) = run_blocking(move || (data.read_at(offset, &mut buffer), data, buffer)).await?;
+            result.inspect_err(|error| self.store.handle_read_error(shard, &data, error))?;
+            timeout(IO_TIMEOUT, connection.write_all(&buffer)).await??;
+            offset += buffer.len() as u64;
+        }
+        timeout(IO_TIMEOUT, connection.flush()).await?
+    }
+
+    async fn confirm_shard(&self, shard: &Shard) -> io::Result<bool> {
+        let _permit = self.permits.acquire().await;
+        let (store, shard) = (self.store.clone(), shard.clone());
+        run_blocking(move || {
+            let Ok(reader) = store.open_shard(shard.model.hash, shard.get_key()) else { return false };
+            let is_intact = io::copy(&mut io::BufReader::with_capacity(shard.model.buffer_bytes, reader), &mut io::sink()).is_ok();
+            let index = store.lock_index();
+            is_intact && index.has_shard(&shard) && !index.evicting.contains(&shard.get_hash())
+        })
+        .await
+    }
+}

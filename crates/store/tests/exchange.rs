@@ -1,0 +1,300 @@
+//! Stores that exchange shards over loopback connections.
+
+use futures::future::join_all;
+use layerpool_store::{PeerDirectory, Priority, ShardExchange, Store, StoreError};
+use layerpool_transport::{Service, Transport, testing::create_loopback_cluster};
+use layerpool_types::{ContentHash, Manifest, NodeId, ShardKey, ShardManifest, ShardSet, ShardSource};
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng, rngs::StdRng};
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, Read},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+const LAYER_BYTES: u64 = 100_000;
+const CHUNK_BYTES: usize = 16_384;
+const TEST_TIMEOUT: Duration = Duration::from_secs(25);
+
+struct TestModel {
+    shards: BTreeMap<ShardKey, Vec<u8>>,
+    /// Reads beyond this offset fail.
+    readable_bytes: Mutex<u64>,
+}
+
+impl TestModel {
+    fn generate(seed: u64, layer_count: u32) -> Arc<Self> {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let generate_shard = |key| {
+            let mut bytes = vec![0; if key == ShardKey::Metadata { 10 } else { LAYER_BYTES as usize }];
+            rng.fill_bytes(&mut bytes);
+            (key, bytes)
+        };
+        let shards = (0..layer_count).map(ShardKey::Layer).chain([ShardKey::Metadata]).map(generate_shard).collect();
+        Arc::new(Self { shards, readable_bytes: Mutex::new(u64::MAX) })
+    }
+
+    fn build_manifest(&self) -> Manifest {
+        let describe_shard = |(&key, bytes): (&ShardKey, &Vec<u8>)| ShardManifest {
+            key,
+            byte_count: bytes.len() as u64,
+            chunk_bytes: CHUNK_BYTES as u32,
+            chunk_hashes: bytes.chunks(CHUNK_BYTES).map(ContentHash::hash_bytes).collect(),
+        };
+        Manifest { shards: self.shards.iter().map(describe_shard).collect() }
+    }
+
+    fn get_hash(&self) -> ContentHash {
+        self.build_manifest().compute_hash()
+    }
+}
+
+impl ShardSource for TestModel {
+    fn read_shard_at(&self, key: ShardKey, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if offset >= *self.readable_bytes.lock() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        buffer.copy_from_slice(&self.shards[&key][offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+}
+
+/// The nodes whose holdings "gossip" has announced.
+type Announced = Arc<Mutex<Vec<(NodeId, Store)>>>;
+
+struct TestDirectory(NodeId, Announced);
+
+impl PeerDirectory for TestDirectory {
+    fn list_holders(&self, model: ContentHash, key: ShardKey) -> Vec<NodeId> {
+        let announced = self.1.lock();
+        let holders = announced.iter().filter(|(id, store)| *id != self.0 && list_keys(store, model).contains(&key));
+        holders.map(|(id, _)| *id).collect()
+    }
+
+    fn estimate_download_rate(&self, _: NodeId) -> Option<u64> {
+        Some(1_000_000_000)
+    }
+}
+
+struct Node {
+    directory: TempDir,
+    store: Store,
+    exchange: ShardExchange,
+    transport: Transport,
+    announced: Announced,
+}
+
+impl Node {
+    fn announce(&self) {
+        self.announced.lock().push((self.transport.get_node_id(), self.store.clone()));
+    }
+
+    fn add_source(&self, model: &Arc<TestModel>) {
+        self.store.add_source(Arc::new(model.build_manifest()), model.clone()).unwrap();
+    }
+
+    fn restart(&mut self) {
+        self.store = Store::open(self.directory.path(), u64::MAX).unwrap();
+        let peers = Arc::new(TestDirectory(self.transport.get_node_id(), self.announced.clone()));
+        self.exchange = ShardExchange::start(self.store.clone(), self.transport.clone(), peers);
+    }
+
+    async fn fetch_layers(&self, model: &TestModel, layers: &[u32]) -> Result<(), StoreError> {
+        let keys = to_keys(layers);
+        let fetch = self.exchange.fetch_shards(model.get_hash(), &keys, Priority::Foreground, |_, _| {});
+        timeout(TEST_TIMEOUT, fetch).await.expect("the fetch finishes")
+    }
+
+    fn read_layer(&self, model: &TestModel, layer: u32) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.store.open_shard(model.get_hash(), ShardKey::Layer(layer)).unwrap().read_to_end(&mut bytes).map(|_| bytes)
+    }
+
+    fn get_layer_path(&self, model: &TestModel, layer: u32) -> PathBuf {
+        let hash = model.build_manifest().get_shard(ShardKey::Layer(layer)).unwrap().compute_hash();
+        self.directory.path().join("shards").join(hash.to_string())
+    }
+
+    fn corrupt_layer(&self, model: &TestModel, layer: u32) {
+        let mut bytes = fs::read(self.get_layer_path(model, layer)).unwrap();
+        bytes[50_000] ^= 1;
+        fs::write(self.get_layer_path(model, layer), bytes).unwrap();
+    }
+}
+
+fn to_keys(layers: &[u32]) -> ShardSet {
+    layers.iter().copied().map(ShardKey::Layer).collect()
+}
+
+fn list_keys(store: &Store, model: ContentHash) -> ShardSet {
+    store.watch_holdings().borrow().iter().filter(|(hash, _)| *hash == model).flat_map(|(_, keys)| keys.clone()).collect()
+}
+
+/// The first node has `model` as its source, and is the only one announced.
+async fn start_nodes(node_count: usize, model: &Arc<TestModel>) -> Vec<Node> {
+    let announced = Announced::default();
+    let start_node = |transport: Transport| {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), u64::MAX).unwrap();
+        let peers = Arc::new(TestDirectory(transport.get_node_id(), announced.clone()));
+        let exchange = ShardExchange::start(store.clone(), transport.clone(), peers);
+        Node { directory, store, exchange, transport, announced: announced.clone() }
+    };
+    let nodes: Vec<Node> = create_loopback_cluster(node_count).await.into_iter().map(start_node).collect();
+    nodes[0].add_source(model);
+    nodes[0].announce();
+    nodes
+}
+
+#[tokio::test]
+async fn fetched_shards_survive_a_restart_and_the_source_is_not_copied() {
+    let model = TestModel::generate(1, 4);
+    let mut nodes = start_nodes(2, &model).await;
+    let (keys, reports) = (to_keys(&[1, 2]), Mutex::new(Vec::new()));
+    let record_progress = |done_bytes, total_bytes| reports.lock().push((done_bytes, total_bytes));
+    nodes[1].exchange.fetch_shards(model.get_hash(), &keys, Priority::Background, record_progress).await.unwrap();
+    assert!(reports.lock().is_sorted());
+    assert_eq!(reports.lock().last(), Some(&(2 * LAYER_BYTES, 2 * LAYER_BYTES)));
+
+    nodes[1].restart();
+    nodes[1].fetch_layers(&model, &[1, 2]).await.unwrap();
+    assert_eq!(nodes[1].store.get_received_bytes(), 0);
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), keys);
+    assert_eq!(nodes[1].read_layer(&model, 2).unwrap(), model.shards[&ShardKey::Layer(2)]);
+    assert_eq!(nodes[0].store.get_used_bytes(), 0);
+    assert!(matches!(nodes[1].fetch_layers(&model, &[9]).await, Err(StoreError::Missing { .. })));
+}
+
+#[tokio::test]
+async fn an_interrupted_download_resumes_after_its_last_good_chunk() {
+    let model = TestModel::generate(2, 1);
+    let mut nodes = start_nodes(2, &model).await;
+    *model.readable_bytes.lock() = 4 * CHUNK_BYTES as u64;
+    let partial_path = nodes[1].get_layer_path(&model, 0).with_extension("part");
+    let wait_for_bytes = async {
+        while fs::metadata(&partial_path).map_or(0, |metadata| metadata.len()) < 4 * CHUNK_BYTES as u64 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        _ = nodes[1].fetch_layers(&model, &[0]) => panic!("the source cannot deliver the whole shard"),
+        () = wait_for_bytes => {}
+    }
+    let mut bytes = fs::read(&partial_path).unwrap();
+    bytes[3 * CHUNK_BYTES] ^= 1;
+    fs::write(&partial_path, bytes).unwrap();
+
+    *model.readable_bytes.lock() = u64::MAX;
+    nodes[1].restart();
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    assert_eq!(nodes[1].store.get_received_bytes(), LAYER_BYTES - 3 * CHUNK_BYTES as u64);
+    assert_eq!(nodes[1].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+}
+
+#[tokio::test]
+async fn a_corrupt_or_truncated_file_is_dropped_and_fetched_again() {
+    let model = TestModel::generate(3, 2);
+    let nodes = start_nodes(2, &model).await;
+    nodes[1].fetch_layers(&model, &[0, 1]).await.unwrap();
+    nodes[1].corrupt_layer(&model, 0);
+    fs::write(nodes[1].get_layer_path(&model, 1), &model.shards[&ShardKey::Layer(1)][..CHUNK_BYTES]).unwrap();
+    for layer in [0, 1] {
+        assert_eq!(nodes[1].read_layer(&model, layer).unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), ShardSet::new());
+    nodes[1].fetch_layers(&model, &[0, 1]).await.unwrap();
+    assert_eq!(nodes[1].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+}
+
+#[tokio::test]
+async fn a_peer_that_sends_a_bad_chunk_drops_its_copy() {
+    let model = TestModel::generate(4, 1);
+    let nodes = start_nodes(3, &model).await;
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    nodes[2].exchange.fetch_manifest(model.get_hash()).await.unwrap();
+    nodes[1].corrupt_layer(&model, 0);
+    nodes[0].announced.lock().clear();
+    nodes[1].announce();
+    let announce_source_after_drop = async {
+        nodes[1].store.watch_holdings().wait_for(Vec::is_empty).await.unwrap();
+        nodes[0].announce();
+    };
+    tokio::join!(nodes[2].fetch_layers(&model, &[0]), announce_source_after_drop).0.unwrap();
+    assert_eq!(nodes[2].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_source_sends_each_shard_twice_to_forty_nodes_without_gossip() {
+    let model = TestModel::generate(5, 3);
+    let nodes = start_nodes(41, &model).await;
+    for result in join_all(nodes[1..].iter().map(|node| node.fetch_layers(&model, &[0, 1, 2]))).await {
+        result.unwrap();
+    }
+    let sent_bytes = nodes[0].transport.get_traffic(Service::Shards).sent_bytes;
+    assert!((6 * LAYER_BYTES..7 * LAYER_BYTES).contains(&sent_bytes), "the source sent {sent_bytes} bytes");
+}
+
+#[tokio::test]
+async fn a_redirect_to_dead_nodes_returns_to_the_source() {
+    let model = TestModel::generate(6, 1);
+    let mut nodes = start_nodes(4, &model).await;
+    for _ in 0..2 {
+        nodes.pop().unwrap().fetch_layers(&model, &[0]).await.unwrap();
+    }
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    assert_eq!(nodes[1].store.get_received_bytes(), LAYER_BYTES);
+}
+
+#[tokio::test]
+async fn eviction_takes_former_models_then_backups_and_never_pins() {
+    let (former, model) = (TestModel::generate(7, 1), TestModel::generate(8, 5));
+    let nodes = start_nodes(2, &model).await;
+    nodes[0].add_source(&former);
+    nodes[1].store.set_disk_budget(3 * LAYER_BYTES);
+    nodes[1].fetch_layers(&former, &[0]).await.unwrap();
+    nodes[1].store.set_pins(vec![(model.get_hash(), to_keys(&[0]))]);
+    nodes[1].fetch_layers(&model, &[0, 1]).await.unwrap();
+    nodes[1].fetch_layers(&model, &[2]).await.unwrap();
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), to_keys(&[0, 1, 2]));
+    nodes[1].fetch_layers(&model, &[3, 4]).await.unwrap();
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), to_keys(&[0, 3, 4]));
+    let result = nodes[1].fetch_layers(&model, &[2, 3, 4]).await;
+    assert!(matches!(result, Err(StoreError::DiskBudget { missing_bytes: LAYER_BYTES })), "{result:?}");
+    assert_eq!(fs::read_dir(nodes[1].directory.path().join("shards")).unwrap().count(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_nodes_that_evict_at_once_keep_one_copy() {
+    for seed in 0..20 {
+        let model = TestModel::generate(seed, 2);
+        let nodes = start_nodes(3, &model).await;
+        for node in &nodes[1..] {
+            node.store.set_disk_budget(LAYER_BYTES);
+            node.fetch_layers(&model, &[0]).await.unwrap();
+        }
+        // With the source unannounced, layer 0 has two copies and layer 1 cannot arrive.
+        nodes[0].announced.lock().clear();
+        nodes[1..].iter().for_each(Node::announce);
+        let (first, second) = (nodes[1].fetch_layers(&model, &[1]), nodes[2].fetch_layers(&model, &[1]));
+        let result = futures::future::select(Box::pin(first), Box::pin(second)).await.factor_first().0;
+        assert!(matches!(result, Err(StoreError::DiskBudget { .. })));
+        assert!(nodes[1..].iter().any(|node| list_keys(&node.store, model.get_hash()) == to_keys(&[0])));
+    }
+}
+
+#[tokio::test]
+async fn an_unwritable_file_is_an_error_and_the_fetch_succeeds_later() {
+    let model = TestModel::generate(9, 1);
+    let nodes = start_nodes(2, &model).await;
+    let partial_path = nodes[1].get_layer_path(&model, 0).with_extension("part");
+    fs::create_dir(&partial_path).unwrap();
+    assert!(matches!(nodes[1].fetch_layers(&model, &[0]).await, Err(StoreError::File { .. })));
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), ShardSet::new());
+    fs::remove_dir(partial_path).unwrap();
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+}
