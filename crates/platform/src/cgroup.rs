@@ -61,7 +61,10 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, content).unwrap();
         }
-        read_cgroup_domains(root.path(), 10_000).iter().map(|domain| (domain.total_bytes, domain.available_bytes)).collect()
+        read_cgroup_domains(root.path(), 10_000)
+            .iter()
+            .map(|domain| (domain.total_bytes, domain.available_bytes))
+            .collect()
     }
 
     #[test]

@@ -1,7 +1,12 @@
 //! Operating system calls, with one version for each of Linux, macOS and Windows.
 
+mod cgroup;
 mod huge_pages;
+mod memory;
+mod memory_pressure;
 mod thread_priority;
 
 pub use huge_pages::HugePageBuffer;
+pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget};
+pub use memory_pressure::MemoryPressureMonitor;
 pub use thread_priority::lower_thread_priority;

@@ -40,8 +40,9 @@ pub fn get_default_memory_budget() -> u64 {
 fn compute_memory_budget(domains: &[MemoryDomain]) -> u64 {
     let host_bytes = domains[0].total_bytes;
     let owner_bytes = MIN_OWNER_BYTES.max(host_bytes / 10).min(host_bytes / 2);
-    let get_free_bytes =
-        |domain: &MemoryDomain| domain.available_bytes.saturating_sub(2 * domain.get_reserve_bytes() + FIXED_OVERHEAD_BYTES);
+    let get_free_bytes = |domain: &MemoryDomain| {
+        domain.available_bytes.saturating_sub(2 * domain.get_reserve_bytes() + FIXED_OVERHEAD_BYTES)
+    };
     domains.iter().map(get_free_bytes).fold(host_bytes - owner_bytes, u64::min)
 }
 
@@ -57,7 +58,8 @@ mod tests {
     use super::*;
 
     fn compute_gibibytes(domains: &[(u64, u64)]) -> f64 {
-        let build_domain = |&(total, available)| MemoryDomain { total_bytes: total << 30, available_bytes: available << 30 };
+        let build_domain =
+            |&(total, available)| MemoryDomain { total_bytes: total << 30, available_bytes: available << 30 };
         let budget_bytes = compute_memory_budget(&Vec::from_iter(domains.iter().map(build_domain)));
         (budget_bytes as f64 / f64::from(1 << 30) * 10.0).round() / 10.0
     }

@@ -69,13 +69,17 @@ impl Downloader<'_> {
     async fn fetch_shard(&mut self, shard: &Shard) -> Result<(), StoreError> {
         let (exchange, mut route) = (self.exchange, Route::default());
         while !exchange.store.lock_index().has_shard(shard) {
-            if self.priority == Priority::Background && exchange.download_permits.available_permits() < MAX_DOWNLOAD_COUNT {
+            if self.priority == Priority::Background
+                && exchange.download_permits.available_permits() < MAX_DOWNLOAD_COUNT
+            {
                 sleep(RETRY_INTERVAL).await;
                 continue;
             }
             let permit = exchange.download_permits.acquire().await.expect("the semaphore is never closed");
             let is_finished = match Reservation::reserve_space(&exchange.store, shard) {
-                ReservationOutcome::Reserved(reservation) => self.download_shard(shard, reservation, &mut route).await?,
+                ReservationOutcome::Reserved(reservation) => {
+                    self.download_shard(shard, reservation, &mut route).await?
+                }
                 ReservationOutcome::Taken => false,
                 ReservationOutcome::OverBudget { missing_bytes } => {
                     exchange.evict_shard(self.requested, &mut self.connections, missing_bytes).await?;
@@ -92,7 +96,12 @@ impl Downloader<'_> {
     }
 
     /// Returns false if no holder is left to try, or a background download has to yield.
-    async fn download_shard(&mut self, shard: &Shard, reservation: Reservation, route: &mut Route) -> Result<bool, StoreError> {
+    async fn download_shard(
+        &mut self,
+        shard: &Shard,
+        reservation: Reservation,
+        route: &mut Route,
+    ) -> Result<bool, StoreError> {
         let (model, key) = (shard.model.hash, shard.get_key());
         let mut partial = run_blocking(|| PartialShard::open(reservation)).await??;
         while partial.get_missing_bytes() > 0 {
@@ -105,7 +114,8 @@ impl Downloader<'_> {
             if target.is_none() {
                 route.visited.clear();
             }
-            let selected = target.map(|(peer, _)| peer).or_else(|| self.exchange.select_holder(model, key, &route.rejected));
+            let selected =
+                target.map(|(peer, _)| peer).or_else(|| self.exchange.select_holder(model, key, &route.rejected));
             let Some(peer) = selected else {
                 route.rejected.clear();
                 return Ok(false);
@@ -128,7 +138,9 @@ impl Downloader<'_> {
                 Ok((Response::Busy, connection)) => {
                     self.connections.keep_connection(connection);
                     match target {
-                        Some((_, redirected_at)) if redirected_at.elapsed() > MAX_BUSY_DURATION => route.reject_peer(peer),
+                        Some((_, redirected_at)) if redirected_at.elapsed() > MAX_BUSY_DURATION => {
+                            route.reject_peer(peer)
+                        }
                         _ => route.target = target,
                     }
                     sleep(RETRY_INTERVAL).await;
@@ -148,7 +160,8 @@ impl Downloader<'_> {
         };
         route.visited.push(peer);
         let is_usable = |target: &NodeId| {
-            !route.visited.contains(target) && self.exchange.peers.estimate_download_rate(*target).is_some_and(|rate| !is_too_slow(rate))
+            !route.visited.contains(target)
+                && self.exchange.peers.estimate_download_rate(*target).is_some_and(|rate| !is_too_slow(rate))
         };
         match targets.iter().copied().filter(is_usable).choose(&mut rand::rng()) {
             Some(target) => route.target = Some((target, Instant::now())),
@@ -205,7 +218,8 @@ impl Downloader<'_> {
 
     /// Whether this is a background download and another download has started.
     fn must_yield(&self) -> bool {
-        self.priority == Priority::Background && self.exchange.download_permits.available_permits() + 1 < MAX_DOWNLOAD_COUNT
+        self.priority == Priority::Background
+            && self.exchange.download_permits.available_permits() + 1 < MAX_DOWNLOAD_COUNT
     }
 }
 
@@ -213,13 +227,18 @@ impl ShardExchange {
     /// Whether `peer` has just verified its copy of `shard` and is not evicting it.
     pub(crate) async fn confirm_copy(&self, shard: &Shard, peer: NodeId, connections: &mut ConnectionCache) -> bool {
         let request = Request::Confirm { model: shard.model.hash, key: shard.get_key() };
-        let answer = connections.ask_peer(self, peer, &request, get_confirmation_timeout(shard.get_manifest().byte_count));
+        let answer =
+            connections.ask_peer(self, peer, &request, get_confirmation_timeout(shard.get_manifest().byte_count));
         matches!(run_while_alive(self, peer, answer).await, Ok((Response::Confirmed, _)))
     }
 }
 
 /// Ends `operation` early when membership has declared `peer` dead.
-async fn run_while_alive<T>(exchange: &ShardExchange, peer: NodeId, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+async fn run_while_alive<T>(
+    exchange: &ShardExchange,
+    peer: NodeId,
+    operation: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
     let mut operation = std::pin::pin!(operation);
     loop {
         match timeout(LIVENESS_INTERVAL, &mut operation).await {

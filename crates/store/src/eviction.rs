@@ -36,10 +36,14 @@ impl ShardExchange {
                 is_contended = true;
                 continue;
             };
-            for peer in self.peers.list_holders(shard.model.hash, shard.get_key()).into_iter().take(MAX_CONFIRMATION_COUNT) {
+            for peer in
+                self.peers.list_holders(shard.model.hash, shard.get_key()).into_iter().take(MAX_CONFIRMATION_COUNT)
+            {
                 if self.confirm_copy(&shard, peer, connections).await {
                     self.store.update_index(|index| {
-                        if index.has_file(shard.get_hash()) && !list_protected(index, requested).contains(&shard.get_hash()) {
+                        if index.has_file(shard.get_hash())
+                            && !list_protected(index, requested).contains(&shard.get_hash())
+                        {
                             self.store.remove_file(index, shard.get_hash());
                         }
                     });
@@ -63,7 +67,8 @@ fn list_current_shards<'a>(index: &'a Index, requested: &'a [Shard]) -> impl Ite
 }
 
 fn list_protected(index: &Index, requested: &[Shard]) -> BTreeSet<ContentHash> {
-    let is_pinned = |shard: &Shard| index.pins.get(&shard.model.hash).is_some_and(|keys| keys.contains(&shard.get_key()));
+    let is_pinned =
+        |shard: &Shard| index.pins.get(&shard.model.hash).is_some_and(|keys| keys.contains(&shard.get_key()));
     let pinned = list_current_shards(index, requested).filter(is_pinned);
     pinned.chain(requested.iter().cloned()).map(|shard| shard.get_hash()).collect()
 }

@@ -82,13 +82,15 @@ impl ShardExchange {
         let model = self.fetch_model(model, &mut first_connections).await?;
         let find_shard = |&key| model.find_shard(key).ok_or(StoreError::Missing { model: model.hash, key });
         let shards: Vec<Shard> = keys.iter().map(find_shard).collect::<Result<_, _>>()?;
-        let mut missing: Vec<&Shard> = shards.iter().filter(|shard| !self.store.lock_index().has_shard(shard)).collect();
+        let mut missing: Vec<&Shard> =
+            shards.iter().filter(|shard| !self.store.lock_index().has_shard(shard)).collect();
         // Nodes that need the same shards take them in different orders, and so can serve each other sooner.
         missing.shuffle(&mut rand::rng());
         let total_bytes: u64 = shards.iter().map(|shard| shard.get_manifest().byte_count).sum();
         let missing_bytes: u64 = missing.iter().map(|shard| shard.get_manifest().byte_count).sum();
         let done_bytes = AtomicU64::new(total_bytes - missing_bytes);
-        let add_progress = |byte_count| progress(done_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count, total_bytes);
+        let add_progress =
+            |byte_count| progress(done_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count, total_bytes);
         add_progress(0);
 
         let downloader_count = match priority {
@@ -99,12 +101,17 @@ impl ShardExchange {
         let mut first_connections = Some(first_connections);
         let downloads = (0..downloader_count).map(|_| {
             let connections = first_connections.take().unwrap_or_default();
-            Downloader { exchange: self, requested: &shards, priority, add_progress: &add_progress, connections }.fetch_queue(&queue)
+            Downloader { exchange: self, requested: &shards, priority, add_progress: &add_progress, connections }
+                .fetch_queue(&queue)
         });
         try_join_all(downloads).await.map(drop)
     }
 
-    async fn fetch_model(&self, hash: ContentHash, connections: &mut ConnectionCache) -> Result<Arc<Model>, StoreError> {
+    async fn fetch_model(
+        &self,
+        hash: ContentHash,
+        connections: &mut ConnectionCache,
+    ) -> Result<Arc<Model>, StoreError> {
         let mut rejected = Vec::new();
         loop {
             if let Some(model) = self.store.find_model(hash) {
@@ -129,7 +136,8 @@ impl ShardExchange {
     /// A random one of the fast holders.
     pub(crate) fn select_holder(&self, model: ContentHash, key: ShardKey, rejected: &[NodeId]) -> Option<NodeId> {
         let holders = self.peers.list_holders(model, key).into_iter().filter(|peer| !rejected.contains(peer));
-        let mut rated: Vec<_> = holders.filter_map(|peer| Some((peer, self.peers.estimate_download_rate(peer)?))).collect();
+        let mut rated: Vec<_> =
+            holders.filter_map(|peer| Some((peer, self.peers.estimate_download_rate(peer)?))).collect();
         let best_rate = rated.iter().map(|&(_, rate)| rate).max()?;
         rated.shuffle(&mut rand::rng());
         rated.into_iter().find(|&(_, rate)| rate >= best_rate / SLOW_HOLDER_RATIO).map(|(peer, _)| peer)

@@ -35,7 +35,8 @@ impl Reservation {
             file => file.map_or(0, |file| file.byte_count),
         };
         let byte_count = shard.get_manifest().byte_count;
-        let missing_bytes = (index.sum_used_bytes() - counted_bytes + byte_count).saturating_sub(index.disk_budget_bytes);
+        let missing_bytes =
+            (index.sum_used_bytes() - counted_bytes + byte_count).saturating_sub(index.disk_budget_bytes);
         if missing_bytes > 0 {
             return ReservationOutcome::OverBudget { missing_bytes };
         }

@@ -25,7 +25,10 @@ pub(crate) enum Request {
         rejected: Vec<NodeId>,
     },
     /// Asks the peer to verify its whole copy, which it drops if that fails, and to say whether it keeps it.
-    Confirm { model: ContentHash, key: ShardKey },
+    Confirm {
+        model: ContentHash,
+        key: ShardKey,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,7 +44,11 @@ pub(crate) enum Response {
     Confirmed,
 }
 
-pub(crate) async fn send_request(connection: &mut Connection, request: &Request, timeout: Duration) -> io::Result<Response> {
+pub(crate) async fn send_request(
+    connection: &mut Connection,
+    request: &Request,
+    timeout: Duration,
+) -> io::Result<Response> {
     let exchange_messages = async {
         write_message(connection, request).await?;
         read_message(connection, MAX_RESPONSE_BYTES).await

@@ -2,7 +2,9 @@
 
 use crate::{ShardReader, StoreError};
 use layerpool_transport::{read_state_file, write_state_file};
-use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes};
+use layerpool_types::{
+    ContentHash, Manifest, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
+};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -232,7 +234,10 @@ impl Index {
     }
 
     pub fn find_source(&self, shard: &Shard) -> Option<&Arc<dyn ShardSource>> {
-        self.sources.get(&shard.model.hash).filter(|(_, keys)| keys.contains(&shard.get_key())).map(|(source, _)| source)
+        self.sources
+            .get(&shard.model.hash)
+            .filter(|(_, keys)| keys.contains(&shard.get_key()))
+            .map(|(source, _)| source)
     }
 
     pub fn sum_used_bytes(&self) -> u64 {

@@ -27,7 +27,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// By then gossip has announced a recipient's copy, and requesters choose among all holders by themselves.
 const RECIPIENT_LIFETIME: Duration = Duration::from_secs(300);
 /// Further connections wait in the transport's queue.
-const MAX_CONNECTION_COUNT: usize = 256;
+const MAX_CONNECTION_COUNT: usize = 512;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Background uploads leave this many uploads to foreground ones.
 const RESERVED_UPLOAD_COUNT: usize = MAX_UPLOAD_COUNT - 2;
@@ -62,9 +62,11 @@ impl Uploader {
         let mut idle_timeout = IO_TIMEOUT;
         loop {
             let response = match timeout(idle_timeout, read_message(&mut connection, MAX_REQUEST_BYTES)).await?? {
-                Request::Manifest(hash) => {
-                    Some(self.store.find_model(hash).map_or(Response::Missing, |model| Response::Manifest(model.manifest.clone())))
-                }
+                Request::Manifest(hash) => Some(
+                    self.store
+                        .find_model(hash)
+                        .map_or(Response::Missing, |model| Response::Manifest(model.manifest.clone())),
+                ),
                 Request::Shard { model, key, offset, priority, rejected } => match self.store.find_shard(model, key) {
                     Some(shard) if offset <= shard.get_manifest().byte_count => {
                         self.serve_shard(&mut connection, &shard, offset, priority, &rejected).await?
@@ -95,7 +97,8 @@ impl Uploader {
         let peer = connection.get_peer();
         let is_known = |store: &Store| {
             let index = store.lock_index();
-            index.has_shard(shard) || index.files.get(&shard.get_hash()).is_some_and(|file| file.state == FileState::Writing)
+            index.has_shard(shard)
+                || index.files.get(&shard.get_hash()).is_some_and(|file| file.state == FileState::Writing)
         };
         if !is_known(&self.store) {
             return Ok(Some(Response::Missing));
@@ -153,7 +156,8 @@ impl Uploader {
         let (store, shard) = (self.store.clone(), shard.clone());
         run_blocking(move || {
             let Ok(reader) = store.open_shard(shard.model.hash, shard.get_key()) else { return false };
-            let is_intact = io::copy(&mut io::BufReader::with_capacity(shard.model.buffer_bytes, reader), &mut io::sink()).is_ok();
+            let is_intact =
+                io::copy(&mut io::BufReader::with_capacity(shard.model.buffer_bytes, reader), &mut io::sink()).is_ok();
             let index = store.lock_index();
             is_intact && index.has_shard(&shard) && !index.evicting.contains(&shard.get_hash())
         })

@@ -132,7 +132,13 @@ fn to_keys(layers: &[u32]) -> ShardSet {
 }
 
 fn list_keys(store: &Store, model: ContentHash) -> ShardSet {
-    store.watch_holdings().borrow().iter().filter(|(hash, _)| *hash == model).flat_map(|(_, keys)| keys.clone()).collect()
+    store
+        .watch_holdings()
+        .borrow()
+        .iter()
+        .filter(|(hash, _)| *hash == model)
+        .flat_map(|(_, keys)| keys.clone())
+        .collect()
 }
 
 /// The first node has `model` as its source, and is the only one announced.
