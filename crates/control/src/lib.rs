@@ -1,23 +1,38 @@
 //! The control plane: a few voters commit numbered plans, and every node learns them.
+//!
+//! `node` is the state machine without I/O, and `driver` runs it. This crate knows nothing about tokens.
 
+mod commands;
+mod consensus;
+mod coordinator;
+mod distribution;
+mod driver;
+mod members;
+mod message;
+mod network;
+mod node;
+mod reporter;
+mod state;
+mod storage;
+mod table;
 mod view;
 
+pub use layerpool_planner::Workload;
+pub use storage::StorageError;
 pub use view::*;
 
-use layerpool_types::{ContentHash, ModelProfile, NodeId, WorkerReport};
-use serde::{Deserialize, Serialize};
+use commands::Request;
+use consensus::DurableState;
+use driver::{Driver, ReplySender};
+use layerpool_membership::Membership;
+use layerpool_transport::Transport;
+use layerpool_types::{NodeId, WorkerReport};
+use node::ControlNode;
 use std::{path::PathBuf, sync::Arc};
-use tokio::sync::watch;
+use storage::Storage;
+use tokio::sync::{mpsc, oneshot, watch};
 
-/// What the cluster is asked to serve.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Workload {
-    /// The hash of the model's manifest.
-    pub model: ContentHash,
-    pub profile: ModelProfile,
-    pub session_count: u32,
-    pub context_tokens: u32,
-}
+const REQUEST_QUEUE_LENGTH: usize = 16;
 
 pub struct ControlOptions {
     /// The node's data directory; the state is kept in `control.redb`.
@@ -35,33 +50,61 @@ pub enum ControlError {
     /// Retrying later can help.
     #[error("{0}")]
     Unavailable(String),
-    #[error("{0}")]
-    Storage(String),
+    #[error("cannot use {}: {error}", path.display())]
+    Storage { path: PathBuf, error: StorageError },
 }
 
-/// A handle to this node's control plane. `Control::start(transport, membership, options)` creates it.
+/// A handle to this node's control plane, which stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct Control {
     view: watch::Receiver<Arc<ControlView>>,
+    requests: mpsc::Sender<(Request, ReplySender)>,
 }
 
 impl Control {
+    /// Must be called inside a tokio runtime. On return, the view and the transport's admission are those on disk.
+    pub fn start(transport: Transport, membership: Membership, options: ControlOptions) -> Result<Self, ControlError> {
+        let id = transport.get_node_id();
+        let mut storage = Storage::new(&options.data_directory);
+        let path = storage.get_path().to_owned();
+        let attach_path = |error| ControlError::Storage { path: path.clone(), error };
+        let mut durable = storage.load_state().map_err(attach_path)?;
+        let is_new_cluster = durable.is_none() && options.is_creator;
+        if is_new_cluster {
+            storage.save_state(durable.insert(DurableState::create_cluster(id))).map_err(attach_path)?;
+        }
+        let node = ControlNode::new(id, durable.unwrap_or_default(), is_new_cluster, rand::random());
+        let mut driver = Driver::new(node, transport, membership, storage);
+        driver.advance_node();
+        let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+        let view = driver.watch_view();
+        tokio::spawn(driver.run_node(options.reports, receiver));
+        Ok(Self { view, requests })
+    }
+
     pub fn watch_view(&self) -> watch::Receiver<Arc<ControlView>> {
         self.view.clone()
     }
 
     /// Commits `workload` as the requested one. If it does not fit, the current chains keep serving.
-    pub async fn set_model(&self, _workload: Workload) -> Result<(), ControlError> {
-        todo!()
+    pub async fn set_model(&self, workload: Workload) -> Result<(), ControlError> {
+        self.submit_request(Request::SetWorkload(Arc::new(workload))).await
     }
 
-    /// Revokes `node` and rotates the cluster's secret.
-    pub async fn remove_node(&self, _node: NodeId) -> Result<(), ControlError> {
-        todo!()
+    /// Revokes `node`, and rotates the cluster's secret unless `node` is this one.
+    pub async fn remove_node(&self, node: NodeId) -> Result<(), ControlError> {
+        self.submit_request(Request::RemoveNode(node)).await
     }
 
     /// Makes this node the only voter of a new generation. Refused while a leader is alive.
     pub async fn recover(&self) -> Result<(), ControlError> {
-        todo!()
+        self.submit_request(Request::Recover).await
+    }
+
+    async fn submit_request(&self, request: Request) -> Result<(), ControlError> {
+        let (reply, result) = oneshot::channel();
+        // A failed send drops `reply`, which the next line reports.
+        let _ = self.requests.send((request, reply)).await;
+        result.await.unwrap_or_else(|_| Err(ControlError::Unavailable("the node is shutting down".into())))
     }
 }

@@ -1,6 +1,10 @@
 //! What the rest of a node may know about the cluster's committed state.
 
-use crate::Workload;
+use crate::{
+    members::{Members, is_alive},
+    state::{State, WorkloadRole},
+};
+use layerpool_planner::Workload;
 use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -71,7 +75,7 @@ pub enum ClusterCondition {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
     pub name: String,
-    /// The declared budget that the latest plan naming this node was checked against.
+    /// The declared budget that the latest plan naming this node was checked against, or the one at admission.
     pub budget_bytes: u64,
     /// Why the node is or is not used.
     pub reason: String,
@@ -84,6 +88,79 @@ pub struct PlanRecord {
     pub unix_seconds: u64,
     /// Why the plan was made.
     pub reason: String,
-    /// The chains that the plan created.
+    /// The chains that the plan created; only the first eight of a larger plan.
     pub chains: Vec<Arc<Chain>>,
+}
+
+/// `leader` is the leader that currently answers the node `id`.
+pub(crate) fn build_view(
+    id: NodeId,
+    state: &State,
+    members: &Members,
+    leader: Option<NodeId>,
+    is_confirmed: bool,
+) -> ControlView {
+    let list_absent = |nodes: &mut dyn Iterator<Item = NodeId>| -> Vec<NodeId> {
+        nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
+    };
+    // Without a leader the committed flags are stale, and gossip is the only evidence.
+    let chains = state.list_chains().map(|(id, chain, status)| {
+        let has_absent_stage = !list_absent(&mut chain.stages.iter().map(|stage| stage.node)).is_empty();
+        let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage };
+        ChainView { id, chain: chain.clone(), phase: status.phase, is_broken }
+    });
+    let requested_workload = state.workloads.get(&WorkloadRole::Requested).cloned();
+    let summary = state.summary.get(&()).cloned().unwrap_or_default();
+    let mut view = ControlView {
+        is_confirmed,
+        leader,
+        voters: state.header.voters.iter().collect(),
+        missing_voters: list_absent(&mut state.header.voters.iter()),
+        active_epoch: state.header.active_epoch,
+        workload: state.workloads.get(&WorkloadRole::Served).cloned().or(requested_workload.clone()),
+        requested_workload,
+        chains: chains.collect(),
+        shortfall_bytes: summary.shortfall_bytes,
+        indispensable_nodes: summary.indispensable_nodes.clone(),
+        nodes: state.nodes.iter().map(|(id, record)| (id, record.clone())).collect(),
+        backup_shards: state.backups.get(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
+        plans: state.plans.iter().map(|(_, plan)| plan.clone()).collect(),
+        ..ControlView::default()
+    };
+    let (condition, activity) = describe_activity(&view, state);
+    let problem = match leader {
+        Some(_) => summary.problem.clone(),
+        None if view.missing_voters.is_empty() => String::new(),
+        None => format!(
+            "the voters have no quorum, so the plan cannot change: switch on {}, or run `layerpool recover` if they \
+             are gone for good",
+            state.join_node_names(&view.missing_voters)
+        ),
+    };
+    view.condition = condition;
+    view.explanation = if problem.is_empty() { activity } else { format!("{activity}; {problem}") };
+    view
+}
+
+fn describe_activity(view: &ControlView, state: &State) -> (ClusterCondition, String) {
+    let select_chains = |phase| view.chains.iter().filter(move |chain| chain.phase == phase);
+    let slot_count: u32 =
+        select_chains(ChainPhase::Active).filter(|chain| !chain.is_broken).map(|chain| chain.chain.slot_count).sum();
+    let pending_epoch = select_chains(ChainPhase::Pending).map(|chain| chain.id.epoch).max();
+    let has_served = view.active_epoch > 0;
+    match (&view.workload, pending_epoch) {
+        _ if state.version.index == 0 => (ClusterCondition::Waiting, "Looking for the cluster's other machines".into()),
+        (Some(workload), _) if slot_count > 0 && view.is_confirmed => {
+            let loading = pending_epoch.map(|epoch| format!(", and loading plan {epoch}")).unwrap_or_default();
+            let (name, session_count) = (&workload.profile.name, workload.session_count);
+            (ClusterCondition::Serving, format!("Serving {name} with {slot_count} of {session_count} slots{loading}"))
+        }
+        _ if view.leader.is_none() => (ClusterCondition::Waiting, "Waiting for a leader".into()),
+        (None, _) => (ClusterCondition::Waiting, "Waiting for a model".into()),
+        (_, Some(epoch)) if has_served => (ClusterCondition::Repairing, format!("Loading plan {epoch}")),
+        (_, Some(epoch)) => (ClusterCondition::Loading, format!("Loading plan {epoch}")),
+        _ if has_served && view.shortfall_bytes == 0 => (ClusterCondition::Repairing, "No chain is complete".into()),
+        _ if has_served => (ClusterCondition::Waiting, "No chain is complete".into()),
+        _ => (ClusterCondition::Waiting, "Measuring the machines for a plan".into()),
+    }
 }

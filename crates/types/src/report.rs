@@ -24,7 +24,7 @@ pub enum ChainReport {
         is_linked: bool,
         /// The next stage's node, while this node cannot reach it.
         unreachable_node: Option<NodeId>,
-        /// Whether requests are running. Only the first stage reports it, and only while the chain drains.
+        /// Only the first stage's value counts. It is `false` only once that stage has seen the chain drain and is idle.
         has_requests: bool,
     },
     /// This node cannot hold its part: a lower budget, a full disk, a paused node.

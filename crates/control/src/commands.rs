@@ -1,0 +1,138 @@
+//! The commands that this node has issued and that have not yet taken effect.
+
+use crate::{
+    ControlError,
+    consensus::Consensus,
+    message::{Command, Message},
+    state::{State, WorkloadRole},
+};
+use layerpool_planner::Workload;
+use layerpool_types::{ContentHash, NodeId};
+use std::{sync::Arc, time::Duration};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a recovery collects the entries of the voters that are still up.
+const RECOVERY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    SetWorkload(Arc<Workload>),
+    RemoveNode(NodeId),
+    Recover,
+}
+
+pub type RequestResult = (u64, Result<(), ControlError>);
+
+struct PendingRequest {
+    request_id: u64,
+    request: Request,
+    start_time: Duration,
+    retry_due: Duration,
+}
+
+pub struct Commands {
+    id: NodeId,
+    pending: Vec<PendingRequest>,
+    /// The leader has proposed this node's own removal.
+    has_left: bool,
+    results: Vec<RequestResult>,
+}
+
+/// The value that `Command::SetWorkload::replaced` is compared with.
+pub fn hash_requested_workload(state: &State) -> ContentHash {
+    ContentHash::hash_value(&state.workloads.get(&WorkloadRole::Requested))
+}
+
+impl Commands {
+    pub fn new(id: NodeId) -> Self {
+        Self { id, pending: Vec::new(), has_left: false, results: Vec::new() }
+    }
+
+    pub fn submit_request(&mut self, now: Duration, request_id: u64, request: Request) {
+        self.pending.push(PendingRequest { request_id, request, start_time: now, retry_due: now });
+    }
+
+    pub fn handle_leave_reply(&mut self) {
+        self.has_left = true;
+    }
+
+    pub fn take_results(&mut self) -> Vec<RequestResult> {
+        std::mem::take(&mut self.results)
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.pending.iter().map(|pending| pending.retry_due).min()
+    }
+
+    /// `leader` is the leader that currently answers this node.
+    pub fn advance(&mut self, now: Duration, leader: Option<NodeId>, consensus: &mut Consensus) {
+        for mut pending in std::mem::take(&mut self.pending) {
+            match self.advance_request(now, leader, consensus, &mut pending) {
+                Some(result) => self.results.push((pending.request_id, result)),
+                None => self.pending.push(pending),
+            }
+        }
+    }
+
+    fn advance_request(
+        &self,
+        now: Duration,
+        leader: Option<NodeId>,
+        consensus: &mut Consensus,
+        pending: &mut PendingRequest,
+    ) -> Option<Result<(), ControlError>> {
+        let state = consensus.get_committed().clone();
+        let refuse = |reason: String| Some(Err(ControlError::Refused(reason)));
+        let is_first_attempt = pending.retry_due == pending.start_time;
+        let is_due = now >= pending.retry_due;
+        if is_due {
+            pending.retry_due = now + RETRY_INTERVAL;
+        }
+        let command = match &pending.request {
+            Request::SetWorkload(workload) if state.workloads.get(&WorkloadRole::Requested) == Some(workload) => {
+                return leader.map(|_| Ok(())).or_else(|| check_timeout(now, pending));
+            }
+            Request::SetWorkload(_) if !is_due => return None,
+            Request::SetWorkload(workload) => {
+                Command::SetWorkload { workload: workload.clone(), replaced: hash_requested_workload(&state) }
+            }
+            Request::RemoveNode(node) if state.is_removed(node) || *node == self.id && self.has_left => {
+                return Some(Ok(()));
+            }
+            Request::RemoveNode(node) if !state.is_admitted(node) => {
+                return refuse(format!("node {node} is not a member of this cluster"));
+            }
+            Request::RemoveNode(node) if state.nodes.iter().all(|(id, record)| id == *node || record.is_removed) => {
+                return refuse(format!("{} is the cluster's only member", state.get_node_name(node)));
+            }
+            Request::RemoveNode(node) => Command::RemoveNode(*node),
+            Request::Recover => {
+                if let Some(leader) = leader {
+                    let name = state.get_node_name(&leader);
+                    return refuse(format!(
+                        "no recovery is needed: the voters have a quorum, and {name} is the leader"
+                    ));
+                } else if state.version.index == 0 {
+                    return refuse("this node has no cluster state; run the command on an existing member".into());
+                } else if is_first_attempt {
+                    consensus.prepare_recovery(now);
+                } else if now >= pending.start_time + RECOVERY_DELAY {
+                    consensus.force_recovery(now);
+                    return Some(Ok(()));
+                }
+                return None;
+            }
+        };
+        if let Some(recipient) = state.header.leader.filter(|_| is_due) {
+            consensus.outbox.send(recipient, Message::Command(command));
+        }
+        check_timeout(now, pending)
+    }
+}
+
+fn check_timeout(now: Duration, pending: &PendingRequest) -> Option<Result<(), ControlError>> {
+    let seconds = COMMAND_TIMEOUT.as_secs();
+    let build_error = || ControlError::Unavailable(format!("no leader committed the command within {seconds} s"));
+    (now >= pending.start_time + COMMAND_TIMEOUT).then(|| Err(build_error()))
+}

@@ -1,0 +1,98 @@
+//! Pre-vote and vote.
+
+use super::{Consensus, ConsensusMessage, ELECTION_TIMEOUT, Role};
+use crate::state::Version;
+use layerpool_types::NodeId;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+pub(super) struct Campaign {
+    term: u64,
+    /// The voters that granted the pre-vote, with their markers.
+    markers: BTreeMap<NodeId, u64>,
+    /// `None` during the pre-vote.
+    votes: Option<BTreeSet<NodeId>>,
+}
+
+impl Consensus {
+    pub(super) fn start_pre_vote(&mut self, now: Duration) {
+        self.become_follower(now);
+        let term = self.durable.term + 1;
+        self.role = Role::Candidate(Campaign { term, markers: BTreeMap::new(), votes: None });
+        let accepted = self.durable.accepted.clone();
+        for voter in accepted.header.voters.iter() {
+            self.send(voter, ConsensusMessage::VoteRequest { term, is_pre_vote: true, accepted: accepted.version });
+        }
+    }
+
+    pub(super) fn handle_vote_request(
+        &mut self,
+        now: Duration,
+        candidate: NodeId,
+        term: u64,
+        is_pre_vote: bool,
+        accepted: Version,
+    ) {
+        let is_current = accepted.get_log_rank() >= self.durable.accepted.version.get_log_rank();
+        let is_granted = if is_pre_vote {
+            is_current && term > self.durable.term && !self.has_recent_leader(now)
+        } else {
+            self.observe_term(now, term);
+            is_current && term == self.durable.term && self.durable.voted_for.is_none_or(|node| node == candidate)
+        };
+        let term = if is_granted { term } else { self.durable.term };
+        let reply = ConsensusMessage::VoteReply { term, is_pre_vote, is_granted, marker: self.marker };
+        if is_granted && !is_pre_vote {
+            self.durable.voted_for = Some(candidate);
+            self.become_follower(now);
+            self.send_after_write(candidate, reply);
+        } else {
+            self.send(candidate, reply);
+        }
+    }
+
+    pub(super) fn handle_vote(&mut self, now: Duration, voter: NodeId, term: u64, is_pre_vote: bool, marker: u64) {
+        let Role::Candidate(campaign) = &mut self.role else { return };
+        let accepted = self.durable.accepted.clone();
+        let voters = &accepted.header.voters;
+        match &mut campaign.votes {
+            _ if term != campaign.term => {}
+            None if is_pre_vote => {
+                campaign.markers.insert(voter, marker);
+                if voters.has_quorum(|voter| campaign.markers.contains_key(voter)) {
+                    campaign.votes = Some(BTreeSet::new());
+                    self.request_votes(term);
+                }
+            }
+            Some(votes) if !is_pre_vote && campaign.markers.get(&voter) == Some(&marker) => {
+                votes.insert(voter);
+                if voters.has_quorum(|voter| votes.contains(voter)) {
+                    let markers = std::mem::take(&mut campaign.markers);
+                    self.become_leader(now, markers);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn request_votes(&mut self, term: u64) {
+        (self.durable.term, self.durable.voted_for) = (term, Some(self.id));
+        self.last_heartbeat = None;
+        let accepted = self.durable.accepted.clone();
+        for voter in accepted.header.voters.iter() {
+            let message = if voter == self.id {
+                ConsensusMessage::VoteReply { term, is_pre_vote: false, is_granted: true, marker: self.marker }
+            } else {
+                ConsensusMessage::VoteRequest { term, is_pre_vote: false, accepted: accepted.version }
+            };
+            self.send_after_write(voter, message);
+        }
+    }
+
+    fn has_recent_leader(&self, now: Duration) -> bool {
+        matches!(self.role, Role::Leader(_))
+            || self.last_heartbeat.is_some_and(|(_, _, time)| now < time + ELECTION_TIMEOUT.start)
+    }
+}

@@ -1,0 +1,316 @@
+//! Raft without a log: the leader replicates one whole state at a time.
+//!
+//! It has pre-vote, check-quorum, learners and joint consensus, and one addition: a restarted node does not trust its
+//! disk, and takes no part until it has heard from enough voters (`confirmation.rs`).
+//!
+//! Writes are asynchronous. The caller takes a [`DurableState`] from `poll_write`, syncs it and calls
+//! `handle_write_result`. Votes wait for that call, and acknowledgements name only the synced entry.
+
+mod confirmation;
+mod election;
+mod replication;
+
+use crate::{
+    message::{Message, Outbox},
+    state::{Delta, DeltaError, Entry, State, Version, VoterSet},
+};
+use confirmation::Confirmation;
+use election::Campaign;
+use layerpool_types::NodeId;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use replication::Leadership;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
+/// The election timeout is drawn from this range. Pre-vote makes a spurious timeout harmless, so it can be short.
+const ELECTION_TIMEOUT: std::ops::Range<Duration> = Duration::from_millis(600)..Duration::from_millis(1000);
+/// A leader that has not heard from a quorum for this long steps down.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(2500);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A recovery skips this many epochs, since the absent voters may have committed plans that no live node saw.
+const RECOVERY_EPOCH_GAP: u64 = 1000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ConsensusMessage {
+    VoteRequest {
+        term: u64,
+        is_pre_vote: bool,
+        accepted: Version,
+    },
+    /// `term` is that of the request if the vote is granted, and otherwise the sender's.
+    VoteReply {
+        term: u64,
+        is_pre_vote: bool,
+        is_granted: bool,
+        marker: u64,
+    },
+    /// The leader's heartbeat. `entry`, if present, is the state `accepted`.
+    Append {
+        round: u64,
+        accepted: Version,
+        committed: Version,
+        entry: Option<Box<Delta>>,
+    },
+    AppendReply {
+        term: u64,
+        round: u64,
+        marker: u64,
+        accepted: Version,
+        synced: Version,
+        base: Version,
+    },
+    Confirm {
+        nonce: u64,
+        accepted: Version,
+        base: Version,
+    },
+    /// `entry` is present if the sender's log ranks higher than the requester's.
+    ConfirmReply {
+        nonce: u64,
+        term: u64,
+        entry: Option<Box<Delta>>,
+    },
+}
+
+/// Everything that a node keeps on its disk.
+#[derive(Clone, Debug, Default)]
+pub struct DurableState {
+    pub term: u64,
+    pub voted_for: Option<NodeId>,
+    /// The newest entry, which is `committed` or one of its descendants.
+    pub accepted: Entry,
+    pub committed: Entry,
+}
+
+enum Role {
+    Follower,
+    Candidate(Campaign),
+    Leader(Leadership),
+}
+
+/// The write in progress, and the messages that depend on it.
+struct PendingWrite {
+    accepted: Version,
+    messages: Vec<(NodeId, ConsensusMessage)>,
+}
+
+pub struct Consensus {
+    id: NodeId,
+    random: ChaCha8Rng,
+    durable: DurableState,
+    role: Role,
+    /// `None` once this node may vote and acknowledge.
+    confirmation: Option<Confirmation>,
+    /// Changes whenever this node answers a restarted one. See `confirmation.rs`.
+    marker: u64,
+    /// A delta failed its checksum, so this node asks for complete states.
+    is_diverged: bool,
+    election_deadline: Duration,
+    /// The sender, round and arrival time of the latest heartbeat.
+    last_heartbeat: Option<(NodeId, u64, Duration)>,
+    synced: Version,
+    /// When the unwritten changes to `durable` are next offered to `poll_write`.
+    write_due: Option<Duration>,
+    pending_write: Option<PendingWrite>,
+    /// Messages that wait for the write after `pending_write`.
+    deferred_messages: Vec<(NodeId, ConsensusMessage)>,
+    pub outbox: Outbox,
+}
+
+impl DurableState {
+    /// The state of a new cluster whose only voter is `creator`.
+    pub fn create_cluster(creator: NodeId) -> Self {
+        let mut draft = State::default();
+        draft.header.voters.current.insert(creator);
+        let entry = Entry::default().build_successor(draft, 0);
+        Self { term: 0, voted_for: None, accepted: entry.clone(), committed: entry }
+    }
+}
+
+impl Consensus {
+    /// `is_new_cluster` states that `durable` was created by this process, and so needs no confirmation.
+    pub fn new(id: NodeId, durable: DurableState, is_new_cluster: bool, mut random: ChaCha8Rng) -> Self {
+        Self {
+            id,
+            role: Role::Follower,
+            confirmation: (!is_new_cluster).then(|| Confirmation::new(random.random(), Duration::ZERO)),
+            marker: random.random(),
+            is_diverged: false,
+            election_deadline: Duration::ZERO,
+            last_heartbeat: None,
+            synced: durable.accepted.version,
+            write_due: None,
+            pending_write: None,
+            deferred_messages: Vec::new(),
+            outbox: Outbox::default(),
+            durable,
+            random,
+        }
+    }
+
+    pub fn get_committed(&self) -> &Entry {
+        &self.durable.committed
+    }
+
+    pub fn get_accepted(&self) -> &Entry {
+        &self.durable.accepted
+    }
+
+    /// The version against which other nodes should compute deltas for this one.
+    pub fn get_delta_base(&self) -> Version {
+        if self.is_diverged { Version::default() } else { self.durable.committed.version }
+    }
+
+    /// The term in which this node leads, once it has committed an entry in that term.
+    pub fn get_leader_term(&self) -> Option<u64> {
+        let term = self.durable.term;
+        (matches!(self.role, Role::Leader(_)) && self.durable.committed.version.term == term).then_some(term)
+    }
+
+    /// The time at which `handle_tick` next has work.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let role_deadline = match (&self.confirmation, &self.role) {
+            (Some(confirmation), _) => self.needs_confirmation().then_some(confirmation.retry_due),
+            (None, Role::Leader(leadership)) => Some(leadership.heartbeat_due),
+            (None, _) => self.may_campaign().then_some(self.election_deadline),
+        };
+        role_deadline.into_iter().chain(self.write_due.filter(|_| self.pending_write.is_none())).min()
+    }
+
+    /// `live_members` are the other nodes that gossip reports alive.
+    pub fn handle_tick(&mut self, now: Duration, live_members: impl Iterator<Item = NodeId>) {
+        if self.confirmation.is_some() {
+            self.advance_confirmation(now, live_members);
+        } else if matches!(self.role, Role::Leader(_)) {
+            self.advance_leadership(now);
+        } else if self.may_campaign() && now >= self.election_deadline {
+            self.start_pre_vote(now);
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Duration, from: NodeId, message: ConsensusMessage) {
+        use ConsensusMessage::*;
+        match message {
+            // The sender is stale or has forked from an old disk. Its term must not disturb this node.
+            VoteRequest { accepted, .. } | Append { accepted, .. } if accepted < self.durable.committed.version => {
+                self.outbox.send(from, Message::Announce { version: self.durable.committed.version });
+            }
+            Confirm { nonce, accepted, base } => self.handle_confirm(from, nonce, accepted, base),
+            ConfirmReply { nonce, term, entry } => self.handle_confirm_reply(now, from, nonce, term, entry),
+            _ if self.confirmation.is_some() => self.request_confirmation(),
+            VoteRequest { term, is_pre_vote, accepted } => {
+                self.handle_vote_request(now, from, term, is_pre_vote, accepted);
+            }
+            VoteReply { term, is_granted: false, .. } => self.observe_term(now, term),
+            VoteReply { term, is_pre_vote, marker, .. } => self.handle_vote(now, from, term, is_pre_vote, marker),
+            Append { round, accepted, committed, entry } => {
+                self.handle_append(now, from, round, accepted, committed, entry);
+            }
+            AppendReply { term, .. } if term != self.durable.term => self.observe_term(now, term),
+            AppendReply { round, marker, accepted, synced, base, .. } => {
+                self.handle_append_reply(now, from, replication::Reply { round, marker, accepted, synced, base });
+            }
+        }
+    }
+
+    /// Adopts a committed state that another node sent, if it is newer.
+    pub fn handle_committed_delta(&mut self, now: Duration, delta: Delta) {
+        if delta.version <= self.durable.committed.version {
+            return;
+        }
+        let Some(entry) = self.apply_delta(delta) else { return };
+        let accepted = self.durable.accepted.version;
+        if accepted < entry.version || accepted.get_log_rank() < entry.version.get_log_rank() {
+            // Only a sole voter that started from an old disk can learn of an entry that it did not propose.
+            if self.confirmation.is_none() && self.durable.accepted.header.voters.is_only_voter(self.id) {
+                self.confirmation = Some(Confirmation::new(self.random.random(), now));
+            }
+            self.observe_term(now, entry.version.term);
+            self.become_follower(now);
+            self.durable.accepted = entry.clone();
+        }
+        self.durable.committed = entry;
+        self.mark_dirty();
+    }
+
+    /// Starts a new generation whose only voter is this node, from the newest entry that it knows.
+    pub fn force_recovery(&mut self, now: Duration) {
+        let mut draft = State::clone(&self.durable.accepted);
+        let recovery_count = (draft.version.generation >> 32) + 1;
+        draft.version.generation = recovery_count << 32 | u64::from(self.random.random::<u32>());
+        draft.header.voters = VoterSet { current: [self.id].into(), outgoing: Default::default() };
+        draft.header.leader = None;
+        draft.header.epoch += RECOVERY_EPOCH_GAP;
+        let entry = self.durable.accepted.build_successor(draft, self.durable.term);
+        (self.durable.accepted, self.durable.committed) = (entry.clone(), entry);
+        (self.confirmation, self.role, self.election_deadline) = (None, Role::Follower, now);
+        self.mark_dirty();
+    }
+
+    /// Returns the state to sync. At most one write is in progress.
+    pub fn poll_write(&mut self, now: Duration) -> Option<DurableState> {
+        if self.pending_write.is_some() || self.write_due.is_none_or(|due| now < due) {
+            return None;
+        }
+        self.write_due = None;
+        let messages = std::mem::take(&mut self.deferred_messages);
+        self.pending_write = Some(PendingWrite { accepted: self.durable.accepted.version, messages });
+        Some(self.durable.clone())
+    }
+
+    /// A node whose writes fail keeps learning committed states, but neither votes nor acknowledges.
+    pub fn handle_write_result(&mut self, now: Duration, is_synced: bool) {
+        let Some(write) = self.pending_write.take() else { return };
+        if !is_synced {
+            self.deferred_messages.clear();
+            self.write_due = Some(now + WRITE_RETRY_INTERVAL);
+            return;
+        }
+        for (to, message) in write.messages {
+            self.send(to, message);
+        }
+        if std::mem::replace(&mut self.synced, write.accepted) != write.accepted {
+            self.acknowledge_synced_entry(now);
+        }
+    }
+
+    fn apply_delta(&mut self, delta: Delta) -> Option<Entry> {
+        let result = self.durable.committed.apply_delta(delta);
+        self.is_diverged = matches!(result, Err(DeltaError::Diverged));
+        result.ok()
+    }
+
+    /// A node that only an uncommitted entry removes must still campaign, since its log can outrank all others.
+    fn may_campaign(&self) -> bool {
+        [&self.durable.accepted, &self.durable.committed].iter().any(|entry| entry.header.voters.contains(&self.id))
+    }
+
+    fn observe_term(&mut self, now: Duration, term: u64) {
+        if term > self.durable.term {
+            (self.durable.term, self.durable.voted_for) = (term, None);
+            self.last_heartbeat = None;
+            self.mark_dirty();
+            self.become_follower(now);
+        }
+    }
+
+    fn become_follower(&mut self, now: Duration) {
+        self.role = Role::Follower;
+        self.election_deadline = now + self.random.random_range(ELECTION_TIMEOUT);
+    }
+
+    fn mark_dirty(&mut self) {
+        self.write_due.get_or_insert(Duration::ZERO);
+    }
+
+    fn send(&mut self, to: NodeId, message: ConsensusMessage) {
+        self.outbox.send(to, Message::Consensus(message));
+    }
+
+    fn send_after_write(&mut self, to: NodeId, message: ConsensusMessage) {
+        self.mark_dirty();
+        self.deferred_messages.push((to, message));
+    }
+}

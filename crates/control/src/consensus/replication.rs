@@ -1,0 +1,205 @@
+//! Heartbeats, replication of the one uncommitted entry, and commitment.
+
+use super::{Consensus, ConsensusMessage, HEARTBEAT_INTERVAL, QUORUM_TIMEOUT, Role};
+use crate::state::{Delta, State, Version};
+use layerpool_types::NodeId;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// An entry can be large, so it is resent less often than a heartbeat.
+const RESEND_INTERVAL: Duration = Duration::from_millis(300);
+
+pub(super) struct Leadership {
+    pub(super) heartbeat_due: Duration,
+    /// Only acknowledgements of the same round form a quorum.
+    round: u64,
+    /// Candidates for the voter set, which receive entries and are not counted.
+    learners: BTreeSet<NodeId>,
+    followers: BTreeMap<NodeId, Follower>,
+    start_time: Duration,
+}
+
+#[derive(Default)]
+struct Follower {
+    marker: Option<u64>,
+    /// The round and the entry of the newest acknowledgement.
+    acknowledged: Option<(u64, Version)>,
+    reply_time: Option<Duration>,
+    /// When the follower was last known to have synced the committed state.
+    current_time: Option<Duration>,
+    resend_due: Duration,
+}
+
+pub(super) struct Reply {
+    pub round: u64,
+    pub marker: u64,
+    pub accepted: Version,
+    pub synced: Version,
+    pub base: Version,
+}
+
+impl Consensus {
+    /// Whether this node leads and has no uncommitted entry.
+    pub fn can_propose(&self) -> bool {
+        self.get_leader_term().is_some() && self.durable.accepted.version == self.durable.committed.version
+    }
+
+    /// Replicates `draft`, an edited copy of the accepted state, as the next entry.
+    pub fn propose_state(&mut self, now: Duration, mut draft: State) {
+        draft.header.leader = Some(self.id);
+        self.durable.accepted = self.durable.accepted.build_successor(draft, self.durable.term);
+        self.mark_dirty();
+        let entry = self.durable.accepted.compute_delta(self.durable.committed.version);
+        self.broadcast_append(now, Some(entry));
+    }
+
+    pub fn set_learners(&mut self, learners: BTreeSet<NodeId>) {
+        if let Role::Leader(leadership) = &mut self.role {
+            let voters = &self.durable.accepted.header.voters;
+            leadership.followers.retain(|node, _| learners.contains(node) || voters.contains(node));
+            leadership.learners = learners;
+        }
+    }
+
+    /// When `node` was last known to be confirmed and to have the committed state on its disk.
+    pub fn get_current_time(&self, now: Duration, node: &NodeId) -> Option<Duration> {
+        match &self.role {
+            Role::Leader(_) if *node == self.id => (self.synced >= self.durable.committed.version).then_some(now),
+            Role::Leader(leadership) => leadership.followers.get(node)?.current_time,
+            _ => None,
+        }
+    }
+
+    pub(super) fn become_leader(&mut self, now: Duration, markers: BTreeMap<NodeId, u64>) {
+        let build_follower = |(node, marker)| (node, Follower { marker: Some(marker), ..Follower::default() });
+        let followers = markers.into_iter().map(build_follower).collect();
+        let learners = BTreeSet::new();
+        self.role = Role::Leader(Leadership { heartbeat_due: now, round: 0, learners, followers, start_time: now });
+        self.propose_state(now, State::clone(&self.durable.accepted));
+    }
+
+    pub(super) fn advance_leadership(&mut self, now: Duration) {
+        let Role::Leader(leadership) = &self.role else { return };
+        let is_responsive = |voter: &NodeId| {
+            let reply_time = leadership.followers.get(voter).and_then(|follower| follower.reply_time);
+            *voter == self.id || now < reply_time.unwrap_or(leadership.start_time) + QUORUM_TIMEOUT
+        };
+        if !self.durable.accepted.header.voters.has_quorum(is_responsive) {
+            self.become_follower(now);
+        } else if now >= leadership.heartbeat_due {
+            self.broadcast_append(now, None);
+        }
+    }
+
+    fn broadcast_append(&mut self, now: Duration, entry: Option<Box<Delta>>) {
+        let Role::Leader(leadership) = &mut self.role else { return };
+        leadership.heartbeat_due = now + HEARTBEAT_INTERVAL;
+        let voters = self.durable.accepted.header.voters.iter();
+        let mut targets: BTreeSet<NodeId> = voters.chain(leadership.learners.iter().copied()).collect();
+        targets.remove(&self.id);
+        for target in targets {
+            self.send_append(now, target, entry.clone());
+        }
+    }
+
+    fn send_append(&mut self, now: Duration, to: NodeId, entry: Option<Box<Delta>>) {
+        let Role::Leader(leadership) = &mut self.role else { return };
+        if entry.is_some() {
+            leadership.followers.entry(to).or_default().resend_due = now + RESEND_INTERVAL;
+        }
+        let (accepted, committed) = (self.durable.accepted.version, self.durable.committed.version);
+        let message = ConsensusMessage::Append { round: leadership.round, accepted, committed, entry };
+        self.send(to, message);
+    }
+
+    pub(super) fn handle_append(
+        &mut self,
+        now: Duration,
+        leader: NodeId,
+        round: u64,
+        accepted: Version,
+        committed: Version,
+        entry: Option<Box<Delta>>,
+    ) {
+        self.observe_term(now, accepted.term);
+        if accepted.term == self.durable.term {
+            self.become_follower(now);
+            self.last_heartbeat = Some((leader, round, now));
+            self.commit_accepted_entry(committed);
+            if accepted.get_log_rank() > self.durable.accepted.version.get_log_rank()
+                && let Some(entry) = entry.and_then(|delta| self.apply_delta(*delta))
+            {
+                self.durable.accepted = entry;
+                self.mark_dirty();
+                self.commit_accepted_entry(committed);
+            }
+        }
+        self.send_append_reply(leader, round);
+    }
+
+    fn commit_accepted_entry(&mut self, committed: Version) {
+        if self.durable.accepted.version == committed && self.durable.committed.version != committed {
+            self.durable.committed = self.durable.accepted.clone();
+            self.mark_dirty();
+        }
+    }
+
+    fn send_append_reply(&mut self, leader: NodeId, round: u64) {
+        let reply = ConsensusMessage::AppendReply {
+            term: self.durable.term,
+            round,
+            marker: self.marker,
+            accepted: self.durable.accepted.version,
+            synced: self.synced,
+            base: self.get_delta_base(),
+        };
+        self.send(leader, reply);
+    }
+
+    pub(super) fn acknowledge_synced_entry(&mut self, now: Duration) {
+        match (&self.role, self.last_heartbeat) {
+            (Role::Leader(_), _) => self.commit_if_replicated(now),
+            (_, Some((leader, round, _))) if self.confirmation.is_none() => self.send_append_reply(leader, round),
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_append_reply(&mut self, now: Duration, from: NodeId, reply: Reply) {
+        let Role::Leader(leadership) = &mut self.role else { return };
+        let follower = leadership.followers.entry(from).or_default();
+        follower.reply_time = Some(now);
+        follower.acknowledged = follower.acknowledged.max(Some((reply.round, reply.synced)));
+        if reply.synced >= self.durable.committed.version {
+            follower.current_time = Some(now);
+        }
+        let needs_entry = reply.accepted != self.durable.accepted.version && now >= follower.resend_due;
+        if follower.marker.replace(reply.marker) != Some(reply.marker) {
+            leadership.round += 1;
+            self.broadcast_append(now, None);
+        }
+        if needs_entry {
+            self.send_append(now, from, Some(self.durable.accepted.compute_delta(reply.base)));
+        }
+        self.commit_if_replicated(now);
+    }
+
+    fn commit_if_replicated(&mut self, now: Duration) {
+        let Role::Leader(leadership) = &self.role else { return };
+        let version = self.durable.accepted.version;
+        let has_synced = |voter: &NodeId| match leadership.followers.get(voter) {
+            _ if *voter == self.id => self.synced == version,
+            follower => follower.is_some_and(|follower| follower.acknowledged == Some((leadership.round, version))),
+        };
+        let voters = &self.durable.accepted.header.voters;
+        if version != self.durable.committed.version && voters.has_quorum(has_synced) {
+            let is_voter = voters.contains(&self.id);
+            self.commit_accepted_entry(version);
+            self.broadcast_append(now, None);
+            if !is_voter {
+                self.become_follower(now);
+            }
+        }
+    }
+}

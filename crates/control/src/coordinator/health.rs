@@ -1,0 +1,146 @@
+//! Which nodes the leader can count on: their reports, pings, refusals and failures.
+//!
+//! Gossip takes seconds to declare a death. When a chain reports trouble, the leader pings its nodes itself.
+
+use super::Step;
+use crate::{members::is_alive, message::Message, reporter::REPORT_INTERVAL};
+use layerpool_types::{Availability, NodeFacts, NodeId, WorkerReport};
+use std::{collections::BTreeMap, time::Duration};
+
+/// A node that leaves pings unanswered for this long is silent.
+const PING_TIMEOUT: Duration = Duration::from_millis(500);
+const PING_INTERVAL: Duration = Duration::from_millis(80);
+const SILENT_PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that works reports more often than this.
+pub(super) const MAX_REPORT_AGE: Duration = REPORT_INTERVAL.saturating_mul(2);
+
+struct Contact {
+    start_id: u64,
+    sequence: u64,
+    report: WorkerReport,
+    time: Duration,
+}
+
+struct Ping {
+    start_time: Duration,
+    retry_due: Duration,
+}
+
+/// The declarations under which a node refused. The refusal no longer applies once they change.
+type Declaration = (Availability, u64, u64);
+
+#[derive(Default)]
+struct NodeHealth {
+    contact: Option<Contact>,
+    ping: Option<Ping>,
+    exclusion: Option<(Duration, Declaration)>,
+    /// The start id under which gossip reported the node alive at the previous step.
+    live_start_id: Option<u64>,
+    availability: Availability,
+}
+
+#[derive(Default)]
+pub(super) struct Health {
+    nodes: BTreeMap<NodeId, NodeHealth>,
+}
+
+fn get_declaration(facts: &NodeFacts) -> Declaration {
+    (facts.availability, facts.budget_bytes, facts.disk_budget_bytes)
+}
+
+impl Health {
+    /// Returns whether the report tells anything new.
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        from: NodeId,
+        start_id: u64,
+        sequence: u64,
+        report: WorkerReport,
+    ) -> bool {
+        let node = self.nodes.entry(from).or_default();
+        let was_silent = node.ping.take().is_some_and(|ping| now >= ping.start_time + PING_TIMEOUT);
+        match &mut node.contact {
+            Some(contact) if contact.start_id == start_id && sequence <= contact.sequence => {
+                contact.time = now;
+                was_silent
+            }
+            contact => {
+                *contact = Some(Contact { start_id, sequence, report, time: now });
+                true
+            }
+        }
+    }
+
+    /// Repeats pings, and records a penalty for each death, restart and memory shortage that gossip shows.
+    pub fn update_nodes(&mut self, step: &mut Step) {
+        for (id, member) in step.members.iter() {
+            let node = self.nodes.entry(*id).or_default();
+            let live_start_id = is_alive(step.members, id).then_some(member.start_id);
+            let availability = member.facts.availability;
+            let was_stopping = matches!(node.availability, Availability::Paused | Availability::Draining);
+            // After a cold start, gossip may list a node's previous process, which never reported to this leader.
+            let was_running = node.live_start_id.is_some() && node.contact.is_some();
+            let has_failed = was_running && node.live_start_id != live_start_id && !was_stopping;
+            if has_failed || availability == Availability::MemoryPressure && node.availability != availability {
+                step.update_policy(|policy, clock_ms| policy.record_node_failure(*id, clock_ms));
+            }
+            (node.live_start_id, node.availability) = (live_start_id, availability);
+            let declaration = get_declaration(&member.facts);
+            node.exclusion.take_if(|(end_time, refused)| step.now >= *end_time || *refused != declaration);
+        }
+        for (id, node) in &mut self.nodes {
+            let Some(ping) = node.ping.as_mut().filter(|ping| step.now >= ping.retry_due) else { continue };
+            let is_silent = step.now >= ping.start_time + PING_TIMEOUT;
+            // A node that gossip has given up on reports by itself when it returns.
+            if !is_silent || node.live_start_id.is_some() {
+                step.outbox.send(*id, Message::Ping);
+                ping.retry_due = step.now + if is_silent { SILENT_PING_INTERVAL } else { PING_INTERVAL };
+            }
+        }
+    }
+
+    /// Pings `id` unless its last report is at most `max_age` old.
+    pub fn request_report(&mut self, step: &mut Step, id: NodeId, max_age: Duration) {
+        let node = self.nodes.entry(id).or_default();
+        if node.ping.is_none() && node.contact.as_ref().is_none_or(|contact| step.now > contact.time + max_age) {
+            node.ping = Some(Ping { start_time: step.now, retry_due: step.now + PING_INTERVAL });
+            step.outbox.send(id, Message::Ping);
+        }
+    }
+
+    /// Gives `id` no layers for `duration`, or until it declares other budgets.
+    pub fn exclude_node(&mut self, step: &Step, id: NodeId, duration: Duration) {
+        if let Some(member) = step.members.get(&id) {
+            self.nodes.entry(id).or_default().exclusion = Some((step.now + duration, get_declaration(&member.facts)));
+        }
+    }
+
+    pub fn readmit_node(&mut self, id: &NodeId) {
+        self.nodes.entry(*id).or_default().exclusion = None;
+    }
+
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.nodes.values().any(|node| node.ping.as_ref().is_some_and(|ping| now < ping.start_time + PING_TIMEOUT))
+    }
+
+    pub fn is_silent(&self, now: Duration, id: &NodeId) -> bool {
+        let ping = self.nodes.get(id).and_then(|node| node.ping.as_ref());
+        ping.is_some_and(|ping| now >= ping.start_time + PING_TIMEOUT)
+    }
+
+    pub fn is_excluded(&self, id: &NodeId) -> bool {
+        self.nodes.get(id).is_some_and(|node| node.exclusion.is_some())
+    }
+
+    /// Whether `id` has reported at any time in this leader's term.
+    pub fn has_reported(&self, id: &NodeId) -> bool {
+        self.nodes.get(id).is_some_and(|node| node.contact.is_some())
+    }
+
+    /// The latest report of `id`, unless the node has fallen silent since.
+    pub fn get_report(&self, now: Duration, id: &NodeId) -> Option<&WorkerReport> {
+        let contact = self.nodes.get(id)?.contact.as_ref()?;
+        (!self.is_silent(now, id)).then_some(&contact.report)
+    }
+}

@@ -1,0 +1,197 @@
+//! Moves committed chains through their phases: pending, active, draining, gone.
+
+use super::{
+    Step,
+    diagnosis::{Diagnoses, Diagnosis},
+};
+use crate::{
+    PlanRecord,
+    state::{ChainStatus, State, WorkloadRole},
+};
+use layerpool_planner::{ChainLayout, Workload};
+use layerpool_types::{Chain, ChainId, ChainPhase, NodeId};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+/// Streams that are still open after this long end with an error.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(300);
+const PLAN_HISTORY_LENGTH: usize = 64;
+const RECORDED_CHAIN_COUNT: usize = 8;
+const ABORT_NOTE: &str = " (a chain was aborted: ";
+
+/// New chains, and the committed ones whose place they take.
+pub(super) struct Replacement {
+    pub replaced: Vec<ChainId>,
+    pub added: Vec<ChainLayout>,
+    pub reason: String,
+}
+
+pub(super) fn is_chain_for(chain: &Chain, workload: &Workload) -> bool {
+    chain.model == workload.model && chain.context_tokens == workload.context_tokens
+}
+
+/// The chains that remain once every pending chain has activated.
+pub(super) fn list_target_chains(state: &State) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {
+    state.list_chains().filter(|(_, _, status)| status.phase != ChainPhase::Draining && status.successors.is_empty())
+}
+
+/// Adds the next numbered plan to the draft, with its chains pending. `replacements` is not empty.
+pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Vec<Replacement>) {
+    let state = &mut step.draft;
+    state.header.epoch += 1;
+    let epoch = state.header.epoch;
+    let mut reason = replacements[0].reason.clone();
+    match replacements.iter().filter(|replacement| replacement.reason != reason).count() {
+        0 => {}
+        other_count => reason += &format!("; and {other_count} more changes"),
+    }
+    tracing::info!("committing plan {epoch}: {reason}");
+    let mut record = PlanRecord { epoch, unix_seconds: step.unix_seconds, reason, chains: Vec::new() };
+    for Replacement { replaced, added, .. } in replacements {
+        let is_repair = replaced.iter().any(|id| state.statuses.get(id).is_some_and(|status| status.is_broken));
+        let mut ids = Vec::new();
+        for layout in added {
+            let chain = Arc::new(layout.into_chain(epoch, workload));
+            let id = chain.compute_id();
+            let status =
+                ChainStatus { phase: ChainPhase::Pending, is_broken: false, is_repair, successors: Vec::new() };
+            state.chains.insert(id, chain.clone());
+            state.statuses.insert(id, status);
+            record.chains.push(chain);
+            ids.push(id);
+        }
+        for old_id in replaced {
+            supersede_chain(state, old_id, &ids);
+        }
+    }
+    record.chains.truncate(RECORDED_CHAIN_COUNT);
+    state.plans.insert(epoch, record);
+    let expired_epoch = state.plans.iter().rev().nth(PLAN_HISTORY_LENGTH).map(|(epoch, _)| epoch);
+    expired_epoch.inspect(|epoch| state.plans.remove(epoch));
+}
+
+fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
+    let Some(old_chain) = state.chains.get(&old_id) else { return };
+    let old_nodes: BTreeSet<NodeId> = old_chain.stages.iter().map(|stage| stage.node).collect();
+    let shares_node = |id: &&ChainId| {
+        state.chains.get(id).is_some_and(|chain| chain.stages.iter().any(|stage| old_nodes.contains(&stage.node)))
+    };
+    let mut successors: Vec<ChainId> = added.iter().filter(shares_node).copied().collect();
+    if successors.is_empty() {
+        successors.extend(added.first());
+    }
+    if get_phase(state, &old_id) == Some(ChainPhase::Pending) {
+        remove_pending_chain(state, old_id, &successors);
+    } else {
+        state.statuses.update(old_id, |status| status.successors = successors);
+    }
+}
+
+pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
+    let (now, state) = (step.now, &mut step.draft);
+    let previous = state.clone();
+    let list_phase = |phase| {
+        let chains = previous.list_chains().filter(move |(_, _, status)| status.phase == phase);
+        chains.filter_map(|(id, chain, _)| Some((id, chain, diagnoses.get(&id)?)))
+    };
+    for (id, _, diagnosis) in list_phase(ChainPhase::Active) {
+        state.statuses.update(id, |status| {
+            status.is_broken = diagnosis.is_troubled || status.is_broken && !diagnosis.is_linked;
+        });
+    }
+    for (id, _, diagnosis) in list_phase(ChainPhase::Draining) {
+        if !diagnosis.has_requests || diagnosis.is_troubled || now >= diagnosis.phase_time + DRAIN_TIMEOUT {
+            state.remove_chain(&id);
+        }
+    }
+    for (id, chain, diagnosis) in list_phase(ChainPhase::Pending) {
+        if let Some(reason) = find_abort_reason(state, id, chain, diagnosis) {
+            abort_chain(state, id, reason);
+        } else if diagnosis.is_linked && diagnosis.is_fetched {
+            tracing::info!("activating a chain of plan {}", id.epoch);
+            state.statuses.update(id, |status| status.phase = ChainPhase::Active);
+            state.header.active_epoch = state.header.active_epoch.max(id.epoch);
+        }
+    }
+    update_served_workload(state);
+    retire_superseded_chains(state, diagnoses);
+}
+
+fn find_abort_reason(state: &State, id: ChainId, chain: &Chain, diagnosis: &Diagnosis) -> Option<&'static str> {
+    let mut predecessors = state.statuses.iter().filter(|(_, status)| status.successors.contains(&id)).peekable();
+    let is_repair = state.statuses.get(&id).is_some_and(|status| status.is_repair);
+    if !state.workloads.iter().any(|(_, workload)| is_chain_for(chain, workload)) {
+        Some("the model changed")
+    } else if predecessors.peek().is_none() {
+        // With nothing to fall back to, a faulty pending chain stays as the base of its own repair.
+        None
+    } else if diagnosis.is_faulty() {
+        Some("a node refused, stalled or failed")
+    } else {
+        let has_recovered = is_repair && predecessors.all(|(_, status)| !status.is_broken);
+        (has_recovered && !diagnosis.is_linked).then_some("the broken chain recovered")
+    }
+}
+
+fn abort_chain(state: &mut State, id: ChainId, reason: &str) {
+    tracing::info!("aborting a chain of plan {}: {reason}", id.epoch);
+    remove_pending_chain(state, id, &[]);
+    state.plans.update(id.epoch, |plan| {
+        if !plan.reason.contains(ABORT_NOTE) {
+            plan.reason += &format!("{ABORT_NOTE}{reason})");
+        }
+    });
+}
+
+/// Removes the chain `id`, and gives its predecessors `successors` in its place.
+fn remove_pending_chain(state: &mut State, id: ChainId, successors: &[ChainId]) {
+    state.remove_chain(&id);
+    for (predecessor, _) in state.statuses.clone().iter().filter(|(_, status)| status.successors.contains(&id)) {
+        state.statuses.update(predecessor, |status| {
+            status.successors.retain(|successor| *successor != id);
+            status.successors.extend(successors);
+        });
+    }
+}
+
+/// Requests are tokenized for one model, so the first active chain of a new one retires all chains of the old one.
+fn update_served_workload(state: &mut State) {
+    let Some(requested) = state.workloads.get(&WorkloadRole::Requested).cloned() else { return };
+    let active_chains = state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active);
+    let (current, outdated): (Vec<_>, Vec<_>) = active_chains
+        .map(|(id, chain, _)| (id, is_chain_for(chain, &requested)))
+        .partition(|(_, is_current)| *is_current);
+    if !current.is_empty() {
+        state.workloads.insert(WorkloadRole::Served, requested);
+        for (id, _) in outdated {
+            retire_chain(state, id);
+        }
+    }
+}
+
+/// A superseded chain serves until its successors have activated, or until they need nothing more than its memory.
+fn retire_superseded_chains(state: &mut State, diagnoses: &Diagnoses) {
+    let previous = state.clone();
+    let is_pending = |id: &ChainId| get_phase(&previous, id) == Some(ChainPhase::Pending);
+    let pending_ids = previous.chains.iter().map(|(id, _)| id).filter(is_pending);
+    let waiting_nodes: BTreeSet<&NodeId> =
+        pending_ids.filter_map(|id| diagnoses.get(&id)).flat_map(|diagnosis| &diagnosis.waiting_nodes).collect();
+    for (id, chain, status) in previous.list_chains().filter(|(_, _, status)| !status.successors.is_empty()) {
+        let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
+        let is_fetched = |id: &ChainId| diagnoses.get(id).is_some_and(|diagnosis| diagnosis.is_fetched);
+        if status.successors.iter().all(|id| !is_pending(id) || is_memory_needed && is_fetched(id)) {
+            retire_chain(state, id);
+        }
+    }
+}
+
+fn retire_chain(state: &mut State, id: ChainId) {
+    if state.statuses.get(&id).is_some_and(|status| status.is_broken) {
+        state.remove_chain(&id);
+    } else {
+        state.statuses.update(id, |status| (status.phase, status.successors) = (ChainPhase::Draining, Vec::new()));
+    }
+}
+
+fn get_phase(state: &State, id: &ChainId) -> Option<ChainPhase> {
+    state.statuses.get(id).map(|status| status.phase)
+}

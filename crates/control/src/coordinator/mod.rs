@@ -1,0 +1,230 @@
+//! The leader's job: it turns gossip, worker reports and commands into the next state.
+//!
+//! Everything here is rebuilt by each new leader. What must survive a change of leader is in the replicated state.
+
+mod diagnosis;
+mod health;
+mod hops;
+mod job;
+mod lifecycle;
+mod offer;
+mod planning;
+mod voters;
+
+pub use job::{PlanJob, PlanOutcome};
+
+use crate::{
+    NodeRecord,
+    commands::hash_requested_workload,
+    consensus::Consensus,
+    members::{Members, is_alive},
+    message::{Command, Message, Outbox},
+    node::Effects,
+    state::{State, WorkloadRole},
+};
+use diagnosis::Diagnoses;
+use health::Health;
+use layerpool_membership::HopError;
+use layerpool_planner::{Hop, PolicyState, Workload};
+use layerpool_transport::ClusterSecret;
+use layerpool_types::{LinkEstimate, NodeId};
+use planning::Planning;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use voters::VoterSelector;
+
+/// A step takes time linear in the cluster's size, so events that arrive together share one.
+const MIN_STEP_INTERVAL: Duration = Duration::from_millis(20);
+const BUSY_STEP_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_STEP_INTERVAL: Duration = Duration::from_millis(500);
+/// Every entry travels to every node, so a crowd of new members is admitted in batches.
+const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
+/// A removal is forgotten this long after its sender stops repeating it.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The inputs and outputs of one step.
+struct Step<'a> {
+    now: Duration,
+    /// Cluster time.
+    clock_ms: u64,
+    unix_seconds: u64,
+    members: &'a Arc<Members>,
+    /// The next state, which is proposed if it differs from the committed one.
+    draft: State,
+    outbox: &'a mut Outbox,
+}
+
+impl Step<'_> {
+    fn update_policy(&mut self, change: impl FnOnce(&mut PolicyState, u64)) {
+        let mut policy = self.draft.policy.get(&()).map(|policy| PolicyState::clone(policy)).unwrap_or_default();
+        change(&mut policy, self.clock_ms);
+        self.draft.policy.insert((), policy);
+    }
+}
+
+pub struct Coordinator {
+    term: u64,
+    random: ChaCha8Rng,
+    /// The cluster time at `start_time`.
+    start_clock_ms: u64,
+    start_time: Duration,
+    step_time: Duration,
+    step_due: Duration,
+    admission_due: Duration,
+    requested_workload: Option<Arc<Workload>>,
+    /// Nodes to remove, with the time and the sender of the latest request.
+    removals: BTreeMap<NodeId, (Duration, NodeId)>,
+    health: Health,
+    diagnoses: Diagnoses,
+    voter_selector: VoterSelector,
+    planning: Planning,
+}
+
+impl Coordinator {
+    /// `committed` is the first entry of this node's term.
+    pub fn new(now: Duration, committed: &State, is_cold_start: bool, random: ChaCha8Rng) -> Self {
+        Self {
+            term: committed.version.term,
+            random,
+            start_clock_ms: committed.header.clock_milliseconds,
+            start_time: now,
+            step_time: Duration::ZERO,
+            step_due: now,
+            admission_due: now,
+            requested_workload: None,
+            removals: BTreeMap::new(),
+            health: Health::default(),
+            diagnoses: Diagnoses::default(),
+            voter_selector: VoterSelector::default(),
+            planning: Planning::new(now, committed.version.term, is_cold_start),
+        }
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.step_due
+    }
+
+    pub fn handle_message(&mut self, now: Duration, from: NodeId, message: Message, consensus: &mut Consensus) {
+        match message {
+            Message::Report { start_id, sequence, report } => {
+                let version = consensus.get_committed().version;
+                consensus.outbox.send(from, Message::ReportReply { start_id, sequence, version });
+                if !self.health.handle_report(now, from, start_id, sequence, report) {
+                    return;
+                }
+            }
+            Message::OfferReply { offer_id, result } => self.planning.handle_offer_reply(from, offer_id, result),
+            Message::Command(Command::SetWorkload { workload, replaced })
+                if replaced == hash_requested_workload(consensus.get_accepted()) =>
+            {
+                self.requested_workload = Some(workload);
+            }
+            Message::Command(Command::RemoveNode(node)) => _ = self.removals.insert(node, (now, from)),
+            _ => return,
+        }
+        self.request_step();
+    }
+
+    pub fn handle_plan_outcome(&mut self, outcome: PlanOutcome) {
+        if self.planning.handle_outcome(outcome) {
+            self.request_step();
+        }
+    }
+
+    pub fn handle_hop_result(&mut self, now: Duration, hop: Hop, result: Result<LinkEstimate, HopError>) {
+        self.planning.handle_hop_result(self.get_clock_ms(now), hop, result);
+        self.request_step();
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        unix_seconds: u64,
+        members: &Arc<Members>,
+        consensus: &mut Consensus,
+        effects: &mut Effects,
+    ) {
+        if now < self.step_due {
+            return;
+        }
+        if !consensus.can_propose() {
+            self.step_due = now + MIN_STEP_INTERVAL;
+            return;
+        }
+        self.step_time = now;
+        let (committed, clock_ms) = (consensus.get_committed().clone(), self.get_clock_ms(now));
+        let mut outbox = std::mem::take(&mut consensus.outbox);
+        let draft = State::clone(&committed);
+        let mut step = Step { now, clock_ms, unix_seconds, members, draft, outbox: &mut outbox };
+
+        self.apply_commands(&mut step);
+        self.admit_members(&mut step);
+        self.voter_selector.update_voters(&mut step, consensus, |node| self.removals.contains_key(node));
+        self.health.update_nodes(&mut step);
+        self.diagnoses.update_chains(&mut step, &mut self.health);
+        lifecycle::advance_chains(&mut step, &self.diagnoses);
+        self.planning.advance(&mut step, &mut self.health, &self.diagnoses, effects);
+
+        let mut draft = step.draft;
+        consensus.outbox = outbox;
+        let is_busy = self.health.is_busy(now) || self.planning.is_busy();
+        self.step_due = now + if is_busy { BUSY_STEP_INTERVAL } else { IDLE_STEP_INTERVAL };
+        if draft.has_table_changes() || draft.header != committed.header {
+            draft.header.clock_milliseconds = clock_ms;
+            consensus.propose_state(now, draft);
+            self.request_step();
+        }
+    }
+
+    fn request_step(&mut self) {
+        self.step_due = self.step_due.min(self.step_time + MIN_STEP_INTERVAL);
+    }
+
+    fn get_clock_ms(&self, now: Duration) -> u64 {
+        self.start_clock_ms + (now - self.start_time).as_millis() as u64
+    }
+
+    fn apply_commands(&mut self, step: &mut Step) {
+        if let Some(workload) = self.requested_workload.take() {
+            step.draft.workloads.insert(WorkloadRole::Requested, workload);
+        }
+        self.removals.retain(|node, (time, _)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);
+        // A voter is replaced first, since revoking it could cost the quorum.
+        for (&node, &(_, sender)) in &self.removals {
+            if !step.draft.header.voters.contains(&node) {
+                let reason = if sender == node { "left the cluster" } else { "removed from the cluster" };
+                step.draft.nodes.update(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
+                step.draft.backups.remove(&node);
+                if sender == node {
+                    step.outbox.send(node, Message::LeaveReply);
+                } else {
+                    step.draft.header.rotated_secret = Some(ClusterSecret(self.random.random()));
+                }
+            }
+        }
+    }
+
+    /// Gossip carries only nodes that have proved to hold the cluster's secret.
+    fn admit_members(&mut self, step: &mut Step) {
+        if step.now < self.admission_due {
+            return;
+        }
+        for (id, member) in step.members.iter().filter(|(id, _)| is_alive(step.members, id)) {
+            let name = &member.facts.name;
+            match step.draft.nodes.get(id) {
+                Some(record) if record.name == *name => continue,
+                Some(_) => step.draft.nodes.update(*id, |record| record.name = name.clone()),
+                None => {
+                    let (name, budget_bytes) = (name.clone(), member.facts.budget_bytes);
+                    step.draft.nodes.insert(*id, NodeRecord { name, budget_bytes, ..NodeRecord::default() });
+                }
+            }
+            self.admission_due = step.now + ADMISSION_INTERVAL;
+        }
+    }
+}

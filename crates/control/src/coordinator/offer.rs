@@ -1,0 +1,98 @@
+//! Before a plan is committed, each of its nodes checks its part against its own budgets.
+
+use super::{
+    Step,
+    health::Health,
+    lifecycle::{Replacement, commit_plan, list_target_chains},
+};
+use crate::message::Message;
+use layerpool_planner::{Workload, get_shard_disk_bytes};
+use layerpool_types::{NodeId, ShardSet, Stage};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(80);
+const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that refuses an offer or does not answer gets no layers for this long.
+const EXCLUSION: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Part {
+    memory_bytes: u64,
+    shards: ShardSet,
+    reply: Option<Result<u64, String>>,
+}
+
+pub(super) struct Offer {
+    id: u64,
+    workload: Arc<Workload>,
+    replacements: Vec<Replacement>,
+    parts: BTreeMap<NodeId, Part>,
+    deadline: Duration,
+    retry_due: Duration,
+}
+
+fn list_stages(replacement: &Replacement) -> impl Iterator<Item = &Stage> {
+    replacement.added.iter().flat_map(|layout| &layout.stages)
+}
+
+impl Offer {
+    /// A node's part includes its stages in the chains that `replacements` keep.
+    pub fn new(step: &Step, id: u64, workload: Arc<Workload>, replacements: Vec<Replacement>) -> Self {
+        let mut parts = BTreeMap::<NodeId, Part>::new();
+        for stage in replacements.iter().flat_map(list_stages) {
+            let part = parts.entry(stage.node).or_default();
+            part.memory_bytes += stage.memory.get_total_bytes();
+            part.shards.extend(stage.list_shards(workload.profile.layers.len() as u32));
+        }
+        let is_kept = |id| !replacements.iter().any(|replacement| replacement.replaced.contains(&id));
+        let kept_chains = list_target_chains(&step.draft).filter(|(id, _, _)| is_kept(*id));
+        for stage in kept_chains.flat_map(|(_, chain, _)| &chain.stages) {
+            parts.entry(stage.node).and_modify(|part| part.memory_bytes += stage.memory.get_total_bytes());
+        }
+        Self { id, workload, replacements, parts, deadline: step.now + OFFER_TIMEOUT, retry_due: step.now }
+    }
+
+    pub fn handle_reply(&mut self, from: NodeId, offer_id: u64, result: Result<u64, String>) {
+        if let Some(part) = self.parts.get_mut(&from).filter(|_| offer_id == self.id) {
+            part.reply = Some(result);
+        }
+    }
+
+    /// Asks the nodes that have not replied, and returns whether the offer is ready for `commit_accepted`.
+    pub fn collect_replies(&mut self, step: &mut Step) -> bool {
+        let mut unanswered = self.parts.iter().filter(|(_, part)| part.reply.is_none()).peekable();
+        if unanswered.peek().is_none() || step.now >= self.deadline {
+            return true;
+        }
+        if step.now >= self.retry_due {
+            self.retry_due = step.now + RETRY_INTERVAL;
+            for (node, part) in unanswered {
+                let disk_bytes = part.shards.iter().map(|key| get_shard_disk_bytes(&self.workload.profile, *key)).sum();
+                step.outbox
+                    .send(*node, Message::Offer { offer_id: self.id, memory_bytes: part.memory_bytes, disk_bytes });
+            }
+        }
+        false
+    }
+
+    /// Commits the replacements whose nodes have all accepted, and records the budgets that they declared.
+    pub fn commit_accepted(mut self, step: &mut Step, health: &mut Health) {
+        let mut budgets = BTreeMap::new();
+        for (node, part) in self.parts {
+            match part.reply.unwrap_or_else(|| Err("it did not answer".into())) {
+                Ok(budget_bytes) => _ = budgets.insert(node, budget_bytes),
+                Err(reason) => {
+                    tracing::info!("{} did not accept its part of a plan: {reason}", step.draft.get_node_name(&node));
+                    health.exclude_node(step, node, EXCLUSION);
+                }
+            }
+        }
+        self.replacements.retain(|replacement| list_stages(replacement).all(|stage| budgets.contains_key(&stage.node)));
+        for stage in self.replacements.iter().flat_map(list_stages) {
+            step.draft.nodes.update(stage.node, |record| record.budget_bytes = budgets[&stage.node]);
+        }
+        if !self.replacements.is_empty() {
+            commit_plan(step, &self.workload, self.replacements);
+        }
+    }
+}

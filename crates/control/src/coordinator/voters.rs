@@ -1,0 +1,164 @@
+//! Chooses the voters, and replaces them through learners and joint consensus.
+
+use super::Step;
+use crate::{consensus::Consensus, members::is_reachable};
+use layerpool_membership::Member;
+use layerpool_types::{Availability, LinkEstimate, NodeId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// A voter or learner that has not synced the committed state for this long is dead, cut off or out of disk space.
+const LAG_TIMEOUT: Duration = Duration::from_secs(5);
+/// A learner that lagged is no candidate for this long.
+const LAG_PENALTY: Duration = Duration::from_secs(20);
+/// A new voter set is proposed only if all its members answered this recently.
+const PROMOTION_FRESHNESS: Duration = Duration::from_millis(500);
+/// How long a different choice must last before it is made: to add voters or replace a failed one; to replace a
+/// working one; to have fewer.
+const REPAIR_DELAY: Duration = Duration::from_millis(500);
+const UPGRADE_DELAY: Duration = Duration::from_secs(5);
+const SHRINK_DELAY: Duration = Duration::from_secs(30);
+/// Voters are drawn again when the cluster has grown by this factor. Machines that start together often share a switch,
+/// and node ids are random, so the lowest ids among all members are spread over the switches.
+const REDRAW_GROWTH_FACTOR: usize = 8;
+const REDRAW_MIN_MEMBER_COUNT: usize = 32;
+/// A link counts as wired if it is this fast, or if it is lossless with at most this round trip.
+const WIRED_BITS_PER_SECOND: u64 = 600_000_000;
+const WIRED_ROUND_TRIP_MICROSECONDS: u32 = 1500;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Suitability {
+    Wired,
+    Wireless,
+    /// On battery, or being drained.
+    Departing,
+}
+
+#[derive(Default)]
+pub(super) struct VoterSelector {
+    /// When each voter and learner began to receive this leader's heartbeats.
+    tracking_times: BTreeMap<NodeId, Duration>,
+    excluded_until: BTreeMap<NodeId, Duration>,
+    /// Since when the choice has differed from the voter set.
+    difference_time: Option<Duration>,
+    /// The number of admitted nodes when this leader took over or last drew the voters.
+    drawn_node_count: Option<usize>,
+}
+
+impl VoterSelector {
+    pub fn update_voters(&mut self, step: &mut Step, consensus: &mut Consensus, is_leaving: impl Fn(&NodeId) -> bool) {
+        let now = step.now;
+        if !step.draft.header.voters.outgoing.is_empty() {
+            return step.draft.header.voters.outgoing.clear();
+        }
+        let current = step.draft.header.voters.current.clone();
+        let lagging = self.list_lagging_nodes(now, consensus);
+        self.excluded_until.retain(|_, time| now < *time);
+        self.excluded_until.extend(lagging.difference(&current).map(|learner| (*learner, now + LAG_PENALTY)));
+        // A voter that answers heartbeats stays a candidate whatever gossip says of it.
+        let is_candidate = |node: &NodeId| {
+            let is_available = is_reachable(step.members, node) && !self.excluded_until.contains_key(node);
+            (is_available || current.contains(node)) && !lagging.contains(node) && !is_leaving(node)
+        };
+        let admitted = step.draft.nodes.iter().filter(|(node, record)| !record.is_removed && is_candidate(node));
+        let candidates = admitted.map(|(node, _)| (rate_member(step.members.get(&node)), node)).collect();
+        let node_count = step.draft.nodes.iter().len();
+        let drawn_node_count = *self.drawn_node_count.get_or_insert(node_count);
+        let is_redraw = node_count >= REDRAW_MIN_MEMBER_COUNT.max(REDRAW_GROWTH_FACTOR * drawn_node_count);
+        let leader = step.draft.header.leader;
+        let chosen = choose_voters(candidates, |node| current.contains(node) && (!is_redraw || leader == Some(*node)));
+
+        let learners: BTreeSet<NodeId> = chosen.difference(&current).copied().collect();
+        self.tracking_times.retain(|node, _| current.contains(node) || learners.contains(node));
+        for node in current.union(&learners) {
+            self.tracking_times.entry(*node).or_insert(now);
+        }
+        consensus.set_learners(learners);
+        if chosen == current || chosen.is_empty() {
+            self.difference_time = None;
+            return;
+        }
+        let delay = if current.iter().any(is_leaving) {
+            Duration::ZERO
+        } else if chosen.len() < current.len() {
+            SHRINK_DELAY
+        } else if chosen.len() > current.len() || !current.is_disjoint(&lagging) {
+            REPAIR_DELAY
+        } else {
+            UPGRADE_DELAY
+        };
+        let is_fresh =
+            |node| consensus.get_current_time(now, node).is_some_and(|time| now < time + PROMOTION_FRESHNESS);
+        if now >= *self.difference_time.get_or_insert(now) + delay && chosen.iter().all(is_fresh) {
+            tracing::info!("changing the voters to {}", step.draft.join_node_names(&chosen));
+            (step.draft.header.voters.current, step.draft.header.voters.outgoing) = (chosen, current);
+            self.difference_time = None;
+            if is_redraw {
+                self.drawn_node_count = Some(node_count);
+            }
+        }
+    }
+
+    fn list_lagging_nodes(&self, now: Duration, consensus: &Consensus) -> BTreeSet<NodeId> {
+        let is_lagging = |(node, tracking_time): &(&NodeId, &Duration)| {
+            now >= consensus.get_current_time(now, node).unwrap_or(**tracking_time) + LAG_TIMEOUT
+        };
+        self.tracking_times.iter().filter(is_lagging).map(|(node, _)| *node).collect()
+    }
+}
+
+/// A node that gossip has not yet described is a voter of a cluster that has just started, and keeps its place.
+fn rate_member(member: Option<&Member>) -> Suitability {
+    let is_wired = |link: LinkEstimate| {
+        link.bits_per_second >= WIRED_BITS_PER_SECOND
+            || link.round_trip_microseconds <= WIRED_ROUND_TRIP_MICROSECONDS && link.loss_per_million == 0
+    };
+    match member {
+        Some(member) if matches!(member.facts.availability, Availability::OnBattery | Availability::Draining) => {
+            Suitability::Departing
+        }
+        Some(member) if !member.link.uplink.is_some_and(is_wired) => Suitability::Wireless,
+        _ => Suitability::Wired,
+    }
+}
+
+/// One voter for one or two candidates, five if at least five are wired, and otherwise three.
+fn choose_voters(
+    mut candidates: Vec<(Suitability, NodeId)>,
+    is_incumbent: impl Fn(&NodeId) -> bool,
+) -> BTreeSet<NodeId> {
+    let wired_count = candidates.iter().filter(|(suitability, _)| *suitability == Suitability::Wired).count();
+    let voter_count = match candidates.len() {
+        0..=2 => 1,
+        _ if wired_count >= 5 => 5,
+        _ => 3,
+    };
+    candidates.sort_by_cached_key(|(suitability, node)| (*suitability, !is_incumbent(node)));
+    candidates.into_iter().take(voter_count).map(|(_, node)| node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Suitability::*, *};
+
+    fn check_choice(suitabilities: &[Suitability], incumbents: &[u8], expected: &[u8]) {
+        let candidates = suitabilities.iter().zip(0..).map(|(suitability, index)| (*suitability, NodeId([index; 32])));
+        let chosen = choose_voters(candidates.collect(), |node| incumbents.contains(&node.0[0]));
+        assert_eq!(chosen.iter().map(|node| node.0[0]).collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn voter_count_follows_the_number_of_wired_members() {
+        check_choice(&[Wired; 2], &[1], &[1]);
+        check_choice(&[Wired; 4], &[3], &[0, 1, 3]);
+        check_choice(&[Wired; 6], &[5], &[0, 1, 2, 3, 5]);
+        check_choice(&[Wireless; 9], &[], &[0, 1, 2]);
+    }
+
+    #[test]
+    fn wired_members_displace_wireless_incumbents() {
+        check_choice(&[Departing, Wireless, Wireless, Wired, Wired], &[0, 2], &[2, 3, 4]);
+    }
+}

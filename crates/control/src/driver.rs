@@ -1,0 +1,166 @@
+//! Runs a [`ControlNode`] on tokio: sockets, the disk, the clock and the planner's thread.
+
+use crate::{
+    ControlError, ControlView,
+    commands::Request,
+    coordinator::PlanOutcome,
+    network::Network,
+    node::{ControlNode, Effects},
+    state::{State, Version},
+    storage::{Storage, StorageError},
+};
+use layerpool_membership::{Beacon, HopError, Membership};
+use layerpool_planner::Hop;
+use layerpool_transport::{Admission, Transport};
+use layerpool_types::{LinkEstimate, WorkerReport};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+pub type ReplySender = oneshot::Sender<Result<(), ControlError>>;
+
+enum Completion {
+    Write(Storage, Result<(), StorageError>),
+    Plan(PlanOutcome),
+    Hop(Hop, Result<LinkEstimate, HopError>),
+}
+
+pub struct Driver {
+    node: ControlNode,
+    start_time: Instant,
+    transport: Transport,
+    membership: Membership,
+    network: Network,
+    /// `None` while a write has it.
+    storage: Option<Storage>,
+    has_write_failed: bool,
+    tasks: JoinSet<Completion>,
+    replies: BTreeMap<u64, ReplySender>,
+    request_count: u64,
+    view: watch::Sender<Arc<ControlView>>,
+}
+
+impl Driver {
+    pub fn new(node: ControlNode, transport: Transport, membership: Membership, storage: Storage) -> Self {
+        Self {
+            node,
+            start_time: Instant::now(),
+            network: Network::new(transport.clone()),
+            transport,
+            membership,
+            storage: Some(storage),
+            has_write_failed: false,
+            tasks: JoinSet::new(),
+            replies: BTreeMap::new(),
+            request_count: 0,
+            view: watch::Sender::default(),
+        }
+    }
+
+    pub fn watch_view(&self) -> watch::Receiver<Arc<ControlView>> {
+        self.view.subscribe()
+    }
+
+    /// Returns when the last sender of `requests` is dropped.
+    pub async fn run_node(
+        mut self,
+        mut reports: watch::Receiver<WorkerReport>,
+        mut requests: mpsc::Receiver<(Request, ReplySender)>,
+    ) {
+        let (mut members, mut beacon) = (self.membership.watch_members(), self.membership.watch_beacon());
+        self.node.set_members(members.borrow_and_update().clone());
+        beacon.mark_changed();
+        reports.mark_changed();
+        loop {
+            let deadline = self.advance_node();
+            tokio::select! {
+                () = sleep_until(deadline) => {}
+                (from, message) = self.network.receive_message() => {
+                    self.node.handle_message(self.start_time.elapsed(), from, message);
+                }
+                Ok(()) = members.changed() => self.node.set_members(members.borrow_and_update().clone()),
+                Ok(()) = beacon.changed() => {
+                    let Beacon([generation, voter_epoch, index, term]) = *beacon.borrow_and_update();
+                    self.node.handle_beacon(self.start_time.elapsed(), Version { generation, voter_epoch, index, term });
+                }
+                Ok(()) = reports.changed() => {
+                    self.node.set_report(self.start_time.elapsed(), reports.borrow_and_update().clone());
+                }
+                Some(completion) = self.tasks.join_next() => {
+                    self.handle_completion(completion.expect("a control task has panicked"));
+                }
+                request = requests.recv() => {
+                    let Some((request, reply)) = request else { return };
+                    self.request_count += 1;
+                    self.replies.insert(self.request_count, reply);
+                    self.node.submit_request(self.start_time.elapsed(), self.request_count, request);
+                }
+            }
+        }
+    }
+
+    /// Carries out the node's effects, and returns its next deadline.
+    pub fn advance_node(&mut self) -> Instant {
+        let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        let Effects { messages, write, plan_jobs, hops, committed, view, results, deadline } =
+            self.node.advance(self.start_time.elapsed(), unix_seconds);
+        for (to, message) in messages {
+            self.network.send_message(to, message);
+        }
+        if let Some(state) = write {
+            let mut storage = self.storage.take().expect("at most one write is in progress");
+            self.tasks.spawn_blocking(move || {
+                let result = storage.save_state(&state);
+                Completion::Write(storage, result)
+            });
+        }
+        for job in plan_jobs {
+            self.tasks.spawn_blocking(|| Completion::Plan(job.run_planner()));
+        }
+        for (from, to) in hops {
+            let membership = self.membership.clone();
+            self.tasks.spawn(async move { Completion::Hop((from, to), membership.measure_hop(from, to).await) });
+        }
+        committed.inspect(|state| self.publish_state(state));
+        if let Some(view) = view.filter(|view| *view != **self.view.borrow()) {
+            self.view.send_replace(Arc::new(view));
+        }
+        for (request_id, result) in results {
+            // The caller may have given up.
+            let _ = self.replies.remove(&request_id).map(|reply| reply.send(result));
+        }
+        self.start_time + deadline
+    }
+
+    fn publish_state(&self, state: &State) {
+        let Version { generation, voter_epoch, index, term } = state.version;
+        self.membership.set_beacon(Beacon([generation, voter_epoch, index, term]));
+        let select_nodes = |is_removed| {
+            state.nodes.iter().filter(|(_, record)| record.is_removed == is_removed).map(|(id, _)| id).collect()
+        };
+        let secret = state.header.rotated_secret.unwrap_or(self.transport.get_credentials().secret);
+        self.transport.set_admission(Admission { admitted: select_nodes(false), revoked: select_nodes(true), secret });
+    }
+
+    fn handle_completion(&mut self, completion: Completion) {
+        let now = self.start_time.elapsed();
+        match completion {
+            Completion::Write(storage, result) => {
+                let was_failing = std::mem::replace(&mut self.has_write_failed, result.is_err());
+                if let (Err(error), false) = (&result, was_failing) {
+                    tracing::warn!(
+                        "cannot write {}, so this node does not vote: {error}",
+                        storage.get_path().display()
+                    );
+                }
+                self.storage = Some(storage);
+                self.node.handle_write_result(now, result.is_ok());
+            }
+            Completion::Plan(outcome) => self.node.handle_plan_outcome(outcome),
+            Completion::Hop(hop, result) => self.node.handle_hop_result(now, hop, result),
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Questions about the member list that gossip maintains.
+
+use layerpool_membership::MemberState;
+use layerpool_types::NodeId;
+
+pub use layerpool_membership::MemberMap as Members;
+
+/// A suspect counts as alive.
+pub fn is_alive(members: &Members, node: &NodeId) -> bool {
+    members.get(node).is_some_and(|member| member.state != MemberState::Dead)
+}
+
+/// Whether `node` is alive and accepts connections, as a stage or a voter must.
+pub fn is_reachable(members: &Members, node: &NodeId) -> bool {
+    members.get(node).is_some_and(|member| member.state != MemberState::Dead && !member.link.is_inbound_blocked)
+}
+
+pub fn list_live_peers(members: &Members, own_id: NodeId) -> impl Iterator<Item = NodeId> {
+    members.iter().filter(move |(id, member)| **id != own_id && member.state == MemberState::Alive).map(|(id, _)| *id)
+}

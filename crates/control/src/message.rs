@@ -1,0 +1,80 @@
+//! The control plane's messages. Any of them may be lost, duplicated or reordered.
+
+use crate::{
+    consensus::ConsensusMessage,
+    state::{Delta, Version},
+};
+use layerpool_planner::Workload;
+use layerpool_types::{ContentHash, NodeId, WorkerReport};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Consensus(ConsensusMessage),
+    /// The sender has committed `version`.
+    Announce {
+        version: Version,
+    },
+    Fetch {
+        start_id: u64,
+        base: Version,
+    },
+    /// `delta` is present if `version` is newer than the requester's base.
+    FetchReply {
+        start_id: u64,
+        version: Version,
+        delta: Option<Box<Delta>>,
+    },
+    /// Asks for a `Report` at once.
+    Ping,
+    Report {
+        start_id: u64,
+        sequence: u64,
+        report: WorkerReport,
+    },
+    /// Only a leader that has committed in its term sends this.
+    ReportReply {
+        start_id: u64,
+        sequence: u64,
+        version: Version,
+    },
+    /// Asks a node whether it can hold its part of a plan that is about to be committed.
+    Offer {
+        offer_id: u64,
+        memory_bytes: u64,
+        disk_bytes: u64,
+    },
+    /// Carries the declared budget that the node checked, or the reason for its refusal.
+    OfferReply {
+        offer_id: u64,
+        result: Result<u64, String>,
+    },
+    Command(Command),
+    /// Answers a node that removes itself, which will not be sent the committed state.
+    LeaveReply,
+}
+
+/// A request to the leader. The sender repeats it until the committed state shows its effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Applies only while the requested workload hashes to `replaced`, so a late duplicate undoes nothing.
+    SetWorkload {
+        workload: Arc<Workload>,
+        replaced: ContentHash,
+    },
+    RemoveNode(NodeId),
+}
+
+#[derive(Debug, Default)]
+pub struct Outbox(Vec<(NodeId, Message)>);
+
+impl Outbox {
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.0.push((to, message));
+    }
+
+    pub fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
+        std::mem::take(&mut self.0)
+    }
+}

@@ -1,0 +1,249 @@
+//! One node's control plane as a state machine without I/O.
+//!
+//! The caller passes inputs to the `handle_*` and `set_*` methods and then calls [`ControlNode::advance`], which it
+//! also does at the deadline that the previous call returned. Time is the monotonic time since the process started.
+
+use crate::{
+    ControlView,
+    commands::{Commands, Request, RequestResult},
+    consensus::{Consensus, DurableState},
+    coordinator::{Coordinator, PlanJob, PlanOutcome},
+    distribution::{Fetcher, list_tree_children},
+    members::{Members, list_live_peers},
+    message::Message,
+    reporter::Reporter,
+    state::{Entry, Version},
+    view::build_view,
+};
+use layerpool_membership::HopError;
+use layerpool_planner::{Hop, get_usable_bytes};
+use layerpool_types::{Availability, LinkEstimate, NodeId, WorkerReport, format_size};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{sync::Arc, time::Duration};
+
+/// What the caller must do after [`ControlNode::advance`].
+#[derive(Default)]
+pub struct Effects {
+    pub messages: Vec<(NodeId, Message)>,
+    /// To sync and then report through `handle_write_result`.
+    pub write: Option<DurableState>,
+    /// To run on another thread and then report through `handle_plan_outcome`.
+    pub plan_jobs: Vec<PlanJob>,
+    /// To measure and then report through `handle_hop_result`.
+    pub hops: Vec<Hop>,
+    /// Present when the committed state has changed.
+    pub committed: Option<Entry>,
+    /// Present when the view may have changed.
+    pub view: Option<ControlView>,
+    pub results: Vec<RequestResult>,
+    pub deadline: Duration,
+}
+
+pub struct ControlNode {
+    id: NodeId,
+    /// Distinguishes replies to this process from replies to its predecessors.
+    start_id: u64,
+    random: ChaCha8Rng,
+    members: Arc<Members>,
+    consensus: Consensus,
+    fetcher: Fetcher,
+    reporter: Reporter,
+    commands: Commands,
+    coordinator: Option<Coordinator>,
+    /// The process started from a stored state, and has not met a running leader since.
+    is_cold_start: bool,
+    published_version: Option<Version>,
+    /// The leader and the confirmation flag of the last view; `None` if the view is outdated.
+    published_view: Option<(Option<NodeId>, bool)>,
+}
+
+impl ControlNode {
+    /// `is_new_cluster` states that `durable` was created by this process.
+    pub fn new(id: NodeId, durable: DurableState, is_new_cluster: bool, seed: [u8; 32]) -> Self {
+        let mut random = ChaCha8Rng::from_seed(seed);
+        let start_id = random.random();
+        Self {
+            id,
+            start_id,
+            members: Arc::default(),
+            consensus: Consensus::new(id, durable, is_new_cluster, ChaCha8Rng::from_rng(&mut random)),
+            fetcher: Fetcher::new(id, start_id, ChaCha8Rng::from_rng(&mut random)),
+            reporter: Reporter::new(id, start_id),
+            commands: Commands::new(id),
+            coordinator: None,
+            is_cold_start: !is_new_cluster,
+            published_version: None,
+            published_view: None,
+            random,
+        }
+    }
+
+    pub fn set_members(&mut self, members: Arc<Members>) {
+        self.members = members;
+        // Only a view without a leader depends on gossip.
+        self.published_view.take_if(|(leader, _)| leader.is_none());
+    }
+
+    pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
+        self.reporter.set_report(now, report);
+    }
+
+    /// The result appears in [`Effects::results`] under `request_id`.
+    pub fn submit_request(&mut self, now: Duration, request_id: u64, request: Request) {
+        self.commands.submit_request(now, request_id, request);
+    }
+
+    /// `version` is the highest that gossip has carried.
+    pub fn handle_beacon(&mut self, now: Duration, version: Version) {
+        self.fetcher.handle_rumor(now, version, self.consensus.get_committed().version);
+    }
+
+    pub fn handle_write_result(&mut self, now: Duration, is_synced: bool) {
+        self.consensus.handle_write_result(now, is_synced);
+    }
+
+    pub fn handle_plan_outcome(&mut self, outcome: PlanOutcome) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_plan_outcome(outcome);
+        }
+    }
+
+    pub fn handle_hop_result(&mut self, now: Duration, hop: Hop, result: Result<LinkEstimate, HopError>) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_hop_result(now, hop, result);
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Duration, from: NodeId, message: Message) {
+        let committed = self.consensus.get_committed().clone();
+        let reply = match message {
+            _ if committed.is_removed(&from) => return,
+            Message::Consensus(message) => return self.consensus.handle_message(now, from, message),
+            Message::Announce { version } => {
+                return self.fetcher.handle_announcement(now, from, version, committed.version);
+            }
+            Message::Fetch { start_id, base } => {
+                let delta = (committed.version > base).then(|| committed.compute_delta(base));
+                Message::FetchReply { start_id, version: committed.version, delta }
+            }
+            Message::FetchReply { start_id, version, delta } => {
+                if let Some(delta) = delta {
+                    self.consensus.handle_committed_delta(now, *delta);
+                }
+                let own_version = self.consensus.get_committed().version;
+                if start_id == self.start_id && version <= own_version {
+                    self.reporter.add_witness(from);
+                }
+                self.fetcher.handle_reply(now, from);
+                return self.fetcher.handle_announcement(now, from, version, own_version);
+            }
+            Message::Ping => self.reporter.build_report(),
+            Message::ReportReply { start_id, sequence, version } => {
+                if start_id == self.start_id && version.get_log_rank() >= self.get_term_start() {
+                    self.reporter.handle_reply(now, sequence, version);
+                    self.is_cold_start &= from == self.id;
+                }
+                return self.fetcher.handle_rumor(now, version, committed.version);
+            }
+            Message::Offer { offer_id, memory_bytes, disk_bytes } => {
+                Message::OfferReply { offer_id, result: self.check_offer(memory_bytes, disk_bytes) }
+            }
+            Message::LeaveReply => return self.commands.handle_leave_reply(),
+            Message::Report { .. } | Message::OfferReply { .. } | Message::Command(_) => {
+                match &mut self.coordinator {
+                    Some(coordinator) => coordinator.handle_message(now, from, message, &mut self.consensus),
+                    // The sender's state may name a former leader.
+                    None if from != self.id && committed.header.leader != Some(self.id) => {
+                        self.consensus.outbox.send(from, Message::Announce { version: committed.version });
+                    }
+                    None => {}
+                }
+                return;
+            }
+        };
+        self.consensus.outbox.send(from, reply);
+    }
+
+    /// `unix_seconds` only dates the plan history.
+    pub fn advance(&mut self, now: Duration, unix_seconds: u64) -> Effects {
+        let mut effects = Effects::default();
+        loop {
+            self.run_components(now, unix_seconds, &mut effects);
+            let mut messages = self.consensus.outbox.take_messages();
+            let own_messages: Vec<_> = messages.extract_if(.., |(to, _)| *to == self.id).collect();
+            effects.messages.append(&mut messages);
+            if own_messages.is_empty() {
+                break;
+            }
+            for (_, message) in own_messages {
+                self.handle_message(now, self.id, message);
+            }
+        }
+        effects.write = self.consensus.poll_write(now);
+        effects.results = self.commands.take_results();
+        let (leader, is_confirmed) = (self.get_leader(now), self.reporter.is_confirmed());
+        let committed = self.consensus.get_committed();
+        if self.published_view.replace((leader, is_confirmed)) != Some((leader, is_confirmed)) {
+            effects.view = Some(build_view(self.id, committed, &self.members, leader, is_confirmed));
+        }
+        let deadlines = [
+            self.consensus.get_deadline(),
+            self.fetcher.get_deadline(committed.version),
+            self.commands.get_deadline(),
+            self.coordinator.as_ref().map(Coordinator::get_deadline),
+        ];
+        effects.deadline = deadlines.into_iter().flatten().fold(self.reporter.get_deadline(), Duration::min);
+        effects
+    }
+
+    fn run_components(&mut self, now: Duration, unix_seconds: u64, effects: &mut Effects) {
+        self.consensus.handle_tick(now, list_live_peers(&self.members, self.id));
+        self.commands.advance(now, self.get_leader(now), &mut self.consensus);
+        let leader_term = self.consensus.get_leader_term();
+        self.coordinator.take_if(|coordinator| Some(coordinator.get_term()) != leader_term);
+        let (committed, base) = (self.consensus.get_committed().clone(), self.consensus.get_delta_base());
+        if leader_term.is_some() {
+            let coordinator = self.coordinator.get_or_insert_with(|| {
+                Coordinator::new(now, &committed, self.is_cold_start, ChaCha8Rng::from_rng(&mut self.random))
+            });
+            coordinator.advance(now, unix_seconds, &self.members, &mut self.consensus, effects);
+        }
+        let outbox = &mut self.consensus.outbox;
+        if self.published_version.replace(committed.version) != Some(committed.version) {
+            for child in list_tree_children(self.id, &committed, &self.members) {
+                outbox.send(child, Message::Announce { version: committed.version });
+            }
+            effects.committed = Some(committed.clone());
+            self.published_view = None;
+        }
+        self.fetcher.send_fetch(now, &committed, base, &self.members, outbox);
+        self.reporter.advance(now, &committed, &self.members, outbox);
+    }
+
+    fn get_leader(&self, now: Duration) -> Option<NodeId> {
+        self.consensus.get_committed().header.leader.filter(|_| self.reporter.has_leader(now))
+    }
+
+    /// Ranks below every entry of the committed term, and above every entry of a deposed leader.
+    fn get_term_start(&self) -> (u64, u64, u64) {
+        Version { index: 0, ..self.consensus.get_committed().version }.get_log_rank()
+    }
+
+    /// Returns this node's declared budget if it can hold the offered part of a plan.
+    fn check_offer(&self, memory_bytes: u64, disk_bytes: u64) -> Result<u64, String> {
+        let facts = &self.members.get(&self.id).ok_or("it has not declared a budget")?.facts;
+        let describe_excess = |bytes, resource, budget_bytes| {
+            Err(format!("{} exceeds its {resource} budget of {}", format_size(bytes), format_size(budget_bytes)))
+        };
+        if matches!(facts.availability, Availability::Paused | Availability::MemoryPressure) {
+            Err("it has given up its memory".into())
+        } else if memory_bytes > get_usable_bytes(facts.budget_bytes) {
+            describe_excess(memory_bytes, "usable memory", get_usable_bytes(facts.budget_bytes))
+        } else if disk_bytes > facts.disk_budget_bytes {
+            describe_excess(disk_bytes, "disk", facts.disk_budget_bytes)
+        } else {
+            Ok(facts.budget_bytes)
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Keeps the leader informed of this node's worker, and confirms the node's state after a restart.
+
+use crate::{
+    members::{Members, is_alive},
+    message::{Message, Outbox},
+    state::{State, Version},
+};
+use layerpool_types::{ChainPhase, ChainReport, NodeId, WorkerReport};
+use std::{collections::BTreeSet, mem::discriminant, time::Duration};
+
+pub const REPORT_INTERVAL: Duration = Duration::from_secs(3);
+/// A report that changes only a byte count waits at most this long.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A leader that has not answered for this long is taken to be gone.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a restarted node waits for a leader before it confirms with the stages of a chain instead.
+const STAGE_CONFIRMATION_DELAY: Duration = Duration::from_secs(4);
+
+pub struct Reporter {
+    id: NodeId,
+    start_id: u64,
+    report: WorkerReport,
+    sequence: u64,
+    /// The leader and the term that the last report went to.
+    recipient: Option<(NodeId, u64)>,
+    send_due: Duration,
+    unanswered_count: u32,
+    reply_time: Option<Duration>,
+    /// The oldest version that a leader has called current since this process started.
+    required_version: Option<Version>,
+    /// Nodes that have shown since this process started that they know no newer state.
+    witnesses: BTreeSet<NodeId>,
+    is_confirmed: bool,
+}
+
+impl Reporter {
+    pub fn new(id: NodeId, start_id: u64) -> Self {
+        Self {
+            id,
+            start_id,
+            report: WorkerReport::new(),
+            sequence: 0,
+            recipient: None,
+            send_due: Duration::ZERO,
+            unanswered_count: 0,
+            reply_time: None,
+            required_version: None,
+            witnesses: [id].into(),
+            is_confirmed: false,
+        }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    pub fn has_leader(&self, now: Duration) -> bool {
+        self.reply_time.is_some_and(|time| now < time + LEADER_TIMEOUT)
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.send_due
+    }
+
+    pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
+        if report == self.report {
+            return;
+        }
+        let is_progress = |old: &ChainReport, new: &ChainReport| {
+            let has_byte_count = matches!(new, ChainReport::Fetching { .. } | ChainReport::Loading { .. });
+            old == new || has_byte_count && discriminant(old) == discriminant(new)
+        };
+        let is_only_progress = report.keys().eq(self.report.keys())
+            && self.report.values().zip(report.values()).all(|(old, new)| is_progress(old, new));
+        self.send_due = self.send_due.min(if is_only_progress { now + PROGRESS_INTERVAL } else { now });
+        self.sequence += 1;
+        self.report = report;
+    }
+
+    pub fn build_report(&self) -> Message {
+        Message::Report { start_id: self.start_id, sequence: self.sequence, report: self.report.clone() }
+    }
+
+    pub fn handle_reply(&mut self, now: Duration, sequence: u64, version: Version) {
+        self.reply_time = Some(now);
+        self.required_version.get_or_insert(version);
+        self.unanswered_count = 0;
+        if sequence == self.sequence {
+            self.send_due = now + REPORT_INTERVAL;
+        }
+    }
+
+    pub fn add_witness(&mut self, node: NodeId) {
+        if !self.is_confirmed {
+            self.witnesses.insert(node);
+        }
+    }
+
+    pub fn advance(&mut self, now: Duration, state: &State, members: &Members, outbox: &mut Outbox) {
+        self.is_confirmed |= self.required_version.is_some_and(|version| version <= state.version);
+        let recipient = state.header.leader.map(|leader| (leader, state.version.term));
+        if std::mem::replace(&mut self.recipient, recipient) != recipient {
+            (self.send_due, self.unanswered_count) = (now, 0);
+        }
+        if now < self.send_due {
+            return;
+        }
+        self.unanswered_count += 1;
+        self.send_due = now + (RETRY_INTERVAL * self.unanswered_count).min(MAX_RETRY_INTERVAL);
+        if let Some((leader, _)) = recipient {
+            outbox.send(leader, self.build_report());
+        }
+        if !self.is_confirmed && self.required_version.is_none() && now >= STAGE_CONFIRMATION_DELAY {
+            self.confirm_with_stages(state, members, outbox);
+        }
+    }
+
+    /// Asks the stages of one live active chain, preferably this node's own, whether they know a newer state.
+    fn confirm_with_stages(&mut self, state: &State, members: &Members, outbox: &mut Outbox) {
+        let active_chains = state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active);
+        let stage_sets = active_chains.map(|(_, chain, _)| chain.stages.iter().map(|stage| stage.node).collect());
+        let live_sets = stage_sets.filter(|nodes: &BTreeSet<NodeId>| nodes.iter().all(|node| is_alive(members, node)));
+        let Some(nodes) = live_sets.max_by_key(|nodes| nodes.contains(&self.id)) else { return };
+        self.is_confirmed = nodes.is_subset(&self.witnesses);
+        for node in nodes.difference(&self.witnesses) {
+            outbox.send(*node, Message::Fetch { start_id: self.start_id, base: state.version });
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! The replicated state. Each Raft entry is a whole state, so there is no log; it travels as a delta.
+
+use crate::{
+    NodeRecord, PlanRecord,
+    table::{Table, TableDelta},
+};
+use layerpool_planner::{PolicyState, Workload};
+use layerpool_transport::ClusterSecret;
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardSet};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
+
+const MAX_LISTED_NAME_COUNT: usize = 12;
+
+/// Identifies a state. The derived order ranks committed states: within one history every field is monotonic, and a
+/// history that a node forked from an old disk ranks below the one that has since changed its voters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    /// The high half counts recoveries. The low half is random, which orders two concurrent recoveries.
+    pub generation: u64,
+    /// The number of changes to the voter set.
+    pub voter_epoch: u64,
+    /// Zero only in the empty state of a node that has not yet heard from its cluster.
+    pub index: u64,
+    pub term: u64,
+}
+
+impl Version {
+    /// The order in which Raft compares two logs.
+    pub fn get_log_rank(&self) -> (u64, u64, u64) {
+        (self.generation, self.term, self.index)
+    }
+}
+
+/// A Raft configuration. It is joint while `outgoing` is not empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterSet {
+    pub current: BTreeSet<NodeId>,
+    pub outgoing: BTreeSet<NodeId>,
+}
+
+impl VoterSet {
+    pub fn contains(&self, node: &NodeId) -> bool {
+        self.current.contains(node) || self.outgoing.contains(node)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = NodeId> {
+        self.current.union(&self.outgoing).copied()
+    }
+
+    /// Whether the voters that satisfy `agrees` are a majority of each half.
+    pub fn has_quorum(&self, agrees: impl Fn(&NodeId) -> bool) -> bool {
+        let has_majority = |half: &BTreeSet<NodeId>| half.iter().filter(|voter| agrees(voter)).count() > half.len() / 2;
+        has_majority(&self.current) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
+    }
+
+    pub fn is_only_voter(&self, node: NodeId) -> bool {
+        self.iter().eq([node])
+    }
+}
+
+/// The small values, which every delta carries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// The leader that proposed this state.
+    pub leader: Option<NodeId>,
+    pub voters: VoterSet,
+    /// The newest committed plan.
+    pub epoch: u64,
+    pub active_epoch: u64,
+    /// Replaces the cluster's original secret once a node has been removed.
+    pub rotated_secret: Option<ClusterSecret>,
+    /// Monotonic cluster time, which each leader continues from its predecessor's last entry.
+    pub clock_milliseconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WorkloadRole {
+    /// The argument of the latest `set_model`.
+    Requested,
+    /// The workload of the chain that activated last.
+    Served,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainStatus {
+    pub phase: ChainPhase,
+    pub is_broken: bool,
+    /// The chain was planned for a broken one, and is aborted if that one recovers first.
+    pub is_repair: bool,
+    /// The chains that take this one's place once none of them is pending.
+    pub successors: Vec<ChainId>,
+}
+
+/// The planner's findings about the pool as a whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Why the requested workload is not fully served; empty if it is.
+    pub problem: String,
+    pub shortfall_bytes: u64,
+    pub indispensable_nodes: Vec<NodeId>,
+}
+
+macro_rules! define_state {
+    ($($(#[$doc:meta])* $table:ident: $key:ty => $value:ty,)*) => {
+        #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+        pub struct State {
+            pub version: Version,
+            pub header: Header,
+            $($(#[$doc])* pub $table: Table<$key, $value>,)*
+        }
+
+        /// Turns any committed state from `base_index` onwards into the state `version`.
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub struct Delta {
+            pub version: Version,
+            base_index: u64,
+            checksum: ContentHash,
+            header: Header,
+            $($table: Option<TableDelta<$key, $value>>,)*
+        }
+
+        impl State {
+            pub fn has_table_changes(&self) -> bool {
+                false $(|| self.$table.has_changes())*
+            }
+
+            fn stamp_changes(&mut self) {
+                $(self.$table.stamp_changes(self.version.index);)*
+            }
+        }
+
+        impl Entry {
+            /// The delta for a node whose committed state is `base`.
+            pub fn compute_delta(&self, base: Version) -> Box<Delta> {
+                let is_ancestor = base.generation == self.version.generation && base.index < self.version.index;
+                let base_index = if is_ancestor { base.index } else { 0 };
+                Box::new(Delta {
+                    version: self.version,
+                    base_index,
+                    checksum: self.checksum,
+                    header: self.header.clone(),
+                    $($table: self.$table.compute_delta(base_index),)*
+                })
+            }
+
+            pub fn apply_delta(&self, delta: Delta) -> Result<Entry, DeltaError> {
+                if delta.base_index > self.version.index {
+                    return Err(DeltaError::BaseTooNew);
+                }
+                let mut state = if delta.base_index == 0 { State::default() } else { State::clone(self) };
+                (state.version, state.header) = (delta.version, delta.header);
+                $(state.$table.apply_delta(delta.$table);)*
+                let entry = Entry::from(state);
+                if entry.checksum == delta.checksum { Ok(entry) } else { Err(DeltaError::Diverged) }
+            }
+        }
+    };
+}
+
+define_state! {
+    workloads: WorkloadRole => Workload,
+    /// Every node that was ever admitted.
+    nodes: NodeId => NodeRecord,
+    chains: ChainId => Chain,
+    /// Has the keys of `chains`. It is separate so that a change of phase does not resend the chain.
+    statuses: ChainId => ChainStatus,
+    backups: NodeId => ShardSet,
+    plans: u64 => PlanRecord,
+    policy: () => PolicyState,
+    summary: () => Summary,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeltaError {
+    /// This node lacks changes that the delta omits.
+    BaseTooNew,
+    /// The two states belong to different histories, so only a complete state helps.
+    Diverged,
+}
+
+impl State {
+    pub fn list_chains(&self) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {
+        self.chains.iter().zip(self.statuses.iter()).map(|((id, chain), (_, status))| (id, chain, status))
+    }
+
+    pub fn remove_chain(&mut self, id: &ChainId) {
+        self.chains.remove(id);
+        self.statuses.remove(id);
+    }
+
+    pub fn update_summary(&mut self, change: impl FnOnce(&mut Summary)) {
+        let mut summary = self.summary.get(&()).map(|summary| Summary::clone(summary)).unwrap_or_default();
+        change(&mut summary);
+        self.summary.insert((), summary);
+    }
+
+    pub fn is_admitted(&self, node: &NodeId) -> bool {
+        self.nodes.get(node).is_some_and(|record| !record.is_removed)
+    }
+
+    pub fn is_removed(&self, node: &NodeId) -> bool {
+        self.nodes.get(node).is_some_and(|record| record.is_removed)
+    }
+
+    /// The node's name, or the start of its id if it has no record.
+    pub fn get_node_name(&self, node: &NodeId) -> String {
+        self.nodes.get(node).map_or_else(|| format!("{node:?}"), |record| record.name.clone())
+    }
+
+    pub fn join_node_names<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> String {
+        let mut nodes = nodes.into_iter();
+        let names: Vec<_> = nodes.by_ref().take(MAX_LISTED_NAME_COUNT).map(|node| self.get_node_name(node)).collect();
+        match nodes.count() {
+            0 => names.join(", "),
+            other_count => format!("{} and {other_count} more", names.join(", ")),
+        }
+    }
+}
+
+/// An immutable state with its checksum.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    state: Arc<State>,
+    checksum: ContentHash,
+}
+
+impl Entry {
+    /// Seals `draft`, an edited copy of this entry, as its successor in `term`.
+    pub fn build_successor(&self, mut draft: State, term: u64) -> Entry {
+        draft.version.voter_epoch += u64::from(draft.header.voters != self.header.voters);
+        draft.version.index += 1;
+        draft.version.term = term;
+        draft.stamp_changes();
+        draft.into()
+    }
+
+    #[cfg(test)]
+    pub fn get_checksum(&self) -> ContentHash {
+        self.checksum
+    }
+}
+
+impl Default for Entry {
+    fn default() -> Self {
+        State::default().into()
+    }
+}
+
+impl From<State> for Entry {
+    fn from(state: State) -> Self {
+        Self { checksum: ContentHash::hash_value(&state), state: Arc::new(state) }
+    }
+}
+
+impl std::ops::Deref for Entry {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.state
+    }
+}

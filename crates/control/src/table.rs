@@ -1,0 +1,147 @@
+//! A map that can list what changed after a given state index.
+
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Marks a change that [`Table::stamp_changes`] has not yet given an index.
+const UNSTAMPED: u64 = u64::MAX;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Row<V> {
+    changed_index: u64,
+    value: Arc<V>,
+}
+
+impl<V> Clone for Row<V> {
+    fn clone(&self) -> Self {
+        Self { changed_index: self.changed_index, value: self.value.clone() }
+    }
+}
+
+/// Cloning is constant time, and consecutive states share their unchanged tables and rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Table<K: Ord, V> {
+    rows: Arc<BTreeMap<K, Row<V>>>,
+    changed_index: u64,
+    removal_index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableDelta<K, V> {
+    rows: Vec<(K, Row<V>)>,
+    /// The keys of the unchanged rows, if any row was removed. This takes the place of tombstones.
+    retained_keys: Option<Vec<K>>,
+    changed_index: u64,
+    removal_index: u64,
+}
+
+impl<K: Ord, V> Default for Table<K, V> {
+    fn default() -> Self {
+        Self { rows: Arc::default(), changed_index: 0, removal_index: 0 }
+    }
+}
+
+impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
+    pub fn get(&self, key: &K) -> Option<&Arc<V>> {
+        self.rows.get(key).map(|row| &row.value)
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (K, &Arc<V>)> + ExactSizeIterator {
+        self.rows.iter().map(|(key, row)| (*key, &row.value))
+    }
+
+    /// Storing an equal value is not a change.
+    pub fn insert(&mut self, key: K, value: impl Into<Arc<V>>) {
+        let value = value.into();
+        if self.get(&key) != Some(&value) {
+            Arc::make_mut(&mut self.rows).insert(key, Row { changed_index: UNSTAMPED, value });
+            self.changed_index = UNSTAMPED;
+        }
+    }
+
+    /// Applies `change` to the value of `key`, if there is one.
+    pub fn update(&mut self, key: K, change: impl FnOnce(&mut V))
+    where
+        V: Clone,
+    {
+        if let Some(mut value) = self.get(&key).map(|value| V::clone(value)) {
+            change(&mut value);
+            self.insert(key, value);
+        }
+    }
+
+    pub fn remove(&mut self, key: &K) {
+        if self.rows.contains_key(key) {
+            Arc::make_mut(&mut self.rows).remove(key);
+            (self.changed_index, self.removal_index) = (UNSTAMPED, UNSTAMPED);
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.changed_index == UNSTAMPED
+    }
+
+    /// Attributes every change since the previous call to the state `index`.
+    pub fn stamp_changes(&mut self, index: u64) {
+        if self.has_changes() {
+            let rows = Arc::make_mut(&mut self.rows).values_mut().map(|row| &mut row.changed_index);
+            for stamp in rows.chain([&mut self.changed_index, &mut self.removal_index]) {
+                *stamp = index.min(*stamp);
+            }
+        }
+    }
+
+    /// Returns `None` if nothing changed after `base_index`.
+    pub fn compute_delta(&self, base_index: u64) -> Option<TableDelta<K, V>> {
+        let select =
+            |is_changed| self.rows.iter().filter(move |(_, row)| (row.changed_index > base_index) == is_changed);
+        (self.changed_index > base_index).then(|| TableDelta {
+            rows: select(true).map(|(key, row)| (*key, row.clone())).collect(),
+            retained_keys: (self.removal_index > base_index).then(|| select(false).map(|(key, _)| *key).collect()),
+            changed_index: self.changed_index,
+            removal_index: self.removal_index,
+        })
+    }
+
+    /// `self` must be at least as new as the base of `delta`.
+    pub fn apply_delta(&mut self, delta: Option<TableDelta<K, V>>) {
+        let Some(delta) = delta else { return };
+        let rows = Arc::make_mut(&mut self.rows);
+        if let Some(retained_keys) = delta.retained_keys {
+            rows.retain(|key, _| retained_keys.binary_search(key).is_ok());
+        }
+        rows.extend(delta.rows);
+        (self.changed_index, self.removal_index) = (delta.changed_index, delta.removal_index);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn delta_updates_every_state_between_its_base_and_its_source(
+            changes in prop::collection::vec((0u8..6, prop::option::of(0u8..3)), 1..20),
+        ) {
+            let mut history = vec![Table::<u8, u8>::default()];
+            for (key, value) in changes {
+                let mut table = history[history.len() - 1].clone();
+                match value {
+                    Some(value) => table.insert(key, value),
+                    None => table.remove(&key),
+                }
+                table.stamp_changes(history.len() as u64);
+                history.push(table);
+            }
+            let newest = &history[history.len() - 1];
+            for base_index in 0..history.len() {
+                for mut table in history[base_index..].iter().cloned() {
+                    table.apply_delta(newest.compute_delta(base_index as u64));
+                    prop_assert_eq!(postcard::to_stdvec(&table), postcard::to_stdvec(newest));
+                }
+            }
+        }
+    }
+}
