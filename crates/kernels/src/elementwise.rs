@@ -1,28 +1,90 @@
 //! Normalization and activation functions on rows of any length.
 
-use crate::Isa;
+use std::convert::identity;
 
-/// `e^x` without the platform's math library.
+use crate::Isa;
+use crate::math::{self, Maximum, Sum, pad_tile, sum_squares};
+use crate::simd::scalar::Scalar;
+use crate::simd::{Simd, dispatch};
+
+/// `e^x` without the platform's math library. The relative error is below 3e-7 in `-87..=88`; the result is zero
+/// below -87.7 and infinite above 88.4.
 pub fn compute_exp(x: f32) -> f32 {
-    todo!()
+    math::compute_exp(Scalar, x)
 }
 
 /// `output = input / sqrt(mean(input^2) + epsilon) * weights`.
 pub fn apply_rms_norm(isa: Isa, input: &[f32], weights: &[f32], epsilon: f32, output: &mut [f32]) {
-    todo!()
+    assert!(input.len() == weights.len() && input.len() == output.len(), "input, weights and output differ in length");
+    dispatch!(isa, |simd| {
+        let factor = 1.0 / (sum_squares(simd, input) / input.len() as f32 + epsilon).sqrt();
+        for index in 0..input.len() {
+            output[index] = input[index] * factor * weights[index];
+        }
+    })
 }
 
 /// `gate = silu(gate) * up`.
 pub fn apply_silu_gate(isa: Isa, gate: &mut [f32], up: &[f32]) {
-    todo!()
+    assert_eq!(gate.len(), up.len(), "gate and up differ in length");
+    dispatch!(isa, |simd| {
+        update_vectors(
+            simd,
+            gate,
+            #[inline(always)]
+            |x| {
+                let exponential = math::compute_exp(simd, simd.subtract(simd.splat(0.0), x));
+                simd.divide(x, simd.add(simd.splat(1.0), exponential))
+            },
+        );
+        for index in 0..gate.len() {
+            gate[index] *= up[index];
+        }
+    })
 }
 
-/// Replaces `values` with their softmax.
+/// The largest of `values` that is not NaN, or negative infinity if there is none.
+pub fn find_maximum(isa: Isa, values: &[f32]) -> f32 {
+    dispatch!(isa, |simd| Maximum::reduce_slice(simd, values, identity))
+}
+
+/// Replaces `values` with their softmax. Negative infinity gives exactly zero.
 pub fn apply_softmax(isa: Isa, values: &mut [f32]) {
-    todo!()
+    let maximum = find_maximum(isa, values);
+    dispatch!(isa, |simd| {
+        update_vectors(
+            simd,
+            values,
+            #[inline(always)]
+            |x| math::compute_exp(simd, simd.subtract(x, simd.splat(maximum))),
+        );
+        let factor = 1.0 / Sum::reduce_slice(simd, values, identity);
+        for value in values.iter_mut() {
+            *value *= factor;
+        }
+    })
 }
 
 /// `sums = fma(values, scale, sums)`.
 pub fn add_scaled(isa: Isa, sums: &mut [f32], values: &[f32], scale: f32) {
-    todo!()
+    assert_eq!(sums.len(), values.len(), "sums and values differ in length");
+    dispatch!(isa, |_simd| {
+        for (sum, value) in sums.iter_mut().zip(values) {
+            *sum = value.mul_add(scale, *sum);
+        }
+    })
+}
+
+#[inline(always)]
+fn update_vectors<S: Simd>(simd: S, values: &mut [f32], transform: impl Fn(S::Floats) -> S::Floats) {
+    let mut vectors = values.chunks_exact_mut(S::LANES);
+    for vector in &mut vectors {
+        simd.store(transform(simd.load(vector)), vector);
+    }
+    let tail = vectors.into_remainder();
+    if !tail.is_empty() {
+        let mut tile = pad_tile(tail, 0.0);
+        simd.store(transform(simd.load(&tile)), &mut tile);
+        tail.copy_from_slice(&tile[..tail.len()]);
+    }
 }

@@ -3,23 +3,34 @@
 //! Every function is single-threaded and allocates nothing; the caller splits the work. No result depends on the
 //! instruction set, on the other rows of a batch, or on how the work is split. A slice of the wrong length is a
 //! programming error and panics.
-#![allow(unused_variables, dead_code)]
+
+// Kernels index several register arrays with one constant loop counter.
+#![allow(clippy::needless_range_loop)]
+
+#[cfg(target_endian = "big")]
+compile_error!("the packed layouts and GGUF files are little-endian");
 
 mod attention;
+mod block_format;
 mod elementwise;
 mod input;
 mod isa;
+mod math;
 mod matrix;
 mod output;
+mod prefetch;
 mod rope;
+pub mod samples;
 mod self_test;
+mod simd;
 mod tensor_type;
+mod tiling;
 
 pub use attention::{
     AttentionQueries, CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS, compute_attention, compute_attention_chunks,
     merge_attention_chunks, store_position,
 };
-pub use elementwise::{add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp};
+pub use elementwise::{add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum};
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, quantize_input};
 pub use isa::{Isa, IsaError};
 pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};

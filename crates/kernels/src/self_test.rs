@@ -1,6 +1,28 @@
 //! Checks the kernels against known hashes.
 
-use crate::Isa;
+use crate::samples::{SampleGenerator, pack_matrix};
+use crate::*;
+
+/// In the order of [`TensorType::ALL`].
+const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
+    0x415a2120c166e6c8,
+    0x1c3cd8e480e2ccfc,
+    0x0cecf57d2d3f35a4,
+    0x4c93259d7a1d17ae,
+    0xebeb5647c1a8331f,
+    0x0a91baf23dfe0295,
+    0x0f523f12926fddc0,
+    0xe595889646fed6dd,
+    0x23777a0c47111c2b,
+    0x88a63f02860ba756,
+    0x78cdebb5f72816fc,
+    0x614ab4e4e1738c00,
+    0xbcb0192e64d9dfb7,
+    0x239ffed616ad8986,
+    0x20218bd8a48a8274,
+];
+const ATTENTION_HASH: u64 = 0xb81986e9158ff3c2;
+const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {isa} kernel for {kernel} gave hash {actual:#018x}; expected {expected:#018x}")]
@@ -13,5 +35,88 @@ pub struct SelfTestError {
 
 /// Runs every kernel on seeded data and compares the results with known hashes. Takes a few milliseconds.
 pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
-    todo!()
+    let check_results = |kernel: &str, results: Vec<f32>, expected: u64| {
+        let actual = hash_values(&results);
+        if actual == expected {
+            Ok(())
+        } else {
+            Err(SelfTestError { isa, kernel: kernel.to_owned(), actual, expected })
+        }
+    };
+    for (tensor_type, expected) in TensorType::ALL.into_iter().zip(MATRIX_HASHES) {
+        check_results(&format!("{tensor_type} matrices"), run_matrix_kernels(isa, tensor_type), expected)?;
+    }
+    check_results("attention", run_attention_kernels(isa), ATTENTION_HASH)?;
+    check_results("elementwise functions", run_elementwise_kernels(isa), ELEMENTWISE_HASH)
+}
+
+/// FNV-1a over 32-bit words.
+fn hash_values(values: &[f32]) -> u64 {
+    values
+        .iter()
+        .fold(0xCBF2_9CE4_8422_2325, |hash, value| (hash ^ u64::from(value.to_bits())).wrapping_mul(0x100_0000_01B3))
+}
+
+fn run_matrix_kernels(isa: Isa, tensor_type: TensorType) -> Vec<f32> {
+    let (row_count, column_count, input_count) = (GROUP_ROWS + 3, 512, 7);
+    let shape = MatrixShape::new(tensor_type, row_count, column_count).expect("512 is a multiple of every block size");
+    let mut generator = SampleGenerator::new(tensor_type.get_ggml_id().into());
+    let source_rows = generator.generate_source_rows(&shape);
+    let values = generator.generate_values(input_count * column_count, 4.0);
+    let mut blocks = vec![InputBlock::default(); values.len() / INPUT_BLOCK_COLUMNS];
+    quantize_input(isa, &values, &mut blocks);
+
+    let mut results = vec![0.0; input_count * row_count + column_count];
+    let (products, first_row) = results.split_at_mut(input_count * row_count);
+    let input = MatrixInput { values: &values, blocks: &blocks, row_indices: None };
+    let packed = pack_matrix(isa, &shape, &source_rows);
+    multiply_matrix(isa, &shape, &packed, 0..shape.get_group_count(), input, OutputRows::new(products, row_count));
+    tensor_type.dequantize_row(&source_rows[..shape.get_source_row_bytes()], first_row);
+    results
+}
+
+fn run_attention_kernels(isa: Isa) -> Vec<f32> {
+    let (key_width, value_width, row_count, head_count) = (48, 80, 4, 3);
+    let shape = KvShape::new(key_width, value_width).expect("both widths are multiples of 16");
+    let first_position = CHUNK_POSITIONS - 2;
+    let mut generator = SampleGenerator::new(100);
+    let memory = generator.generate_pages(isa, shape, first_position + row_count);
+    let page_table: Vec<u32> = (0..(memory.len() / shape.get_page_bytes()) as u32).collect();
+    let pages = KvPages { shape, memory: &memory, page_stride: shape.get_page_bytes(), page_table: &page_table };
+    let row_stride = head_count * key_width;
+    let values = generator.generate_values(row_count * row_stride, 4.0);
+    let queries = AttentionQueries { values: &values, row_stride, row_count, head_count, first_position, scale: 0.25 };
+    let mut results = vec![0.0; row_count * head_count * value_width];
+    compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, head_count * value_width));
+    results
+}
+
+fn run_elementwise_kernels(isa: Isa) -> Vec<f32> {
+    let (head_width, length) = (50, 150);
+    let mut generator = SampleGenerator::new(101);
+    let [input, weights] = [(); 2].map(|()| generator.generate_values(length, 3.0));
+    let mut values = vec![0.0; length];
+    apply_rms_norm(isa, &input, &weights, 1e-5, &mut values);
+    let mut table = [0.0; 40];
+    fill_rope_table(isa, 31_999, &generator.generate_values(table.len() / 2, 1.0), 1.25, &mut table);
+    apply_rope(isa, RopeStyle::Interleaved, &table, head_width, &mut values);
+    apply_rope(isa, RopeStyle::Halves, &table, head_width, &mut values);
+    apply_silu_gate(isa, &mut values, &weights);
+    add_scaled(isa, &mut values, &input, 0.3);
+    let mut probabilities = values.clone();
+    apply_softmax(isa, &mut probabilities);
+    [values, probabilities, input.into_iter().map(compute_exp).collect()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_instruction_set_gives_the_golden_hashes() {
+        for isa in Isa::list_supported() {
+            assert_eq!(run_self_test(isa), Ok(()));
+            println!("{isa} gives the golden hashes");
+        }
+    }
 }

@@ -29,8 +29,15 @@ impl TensorType {
     pub const ALL: [TensorType; 15] =
         [F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q5_0, Q5_1, Q2_K, Q3_K, Q4_K, Q5_K, Q6_K, IQ4_NL, IQ4_XS];
 
-    pub fn from_ggml_id(id: u32) -> Option<TensorType> {
-        TensorType::ALL.into_iter().find(|tensor_type| tensor_type.get_ggml_id() == id)
+    pub const fn from_ggml_id(id: u32) -> Option<TensorType> {
+        let mut candidates = TensorType::ALL.as_slice();
+        while let [candidate, rest @ ..] = candidates {
+            if candidate.get_ggml_id() == id {
+                return Some(*candidate);
+            }
+            candidates = rest;
+        }
+        None
     }
 
     pub const fn get_ggml_id(self) -> u32 {
@@ -75,12 +82,22 @@ impl TensorType {
         let is_whole = column_count.is_multiple_of(self.get_block_columns());
         (column_count / self.get_block_columns()).checked_mul(self.get_block_bytes()).filter(|_| is_whole)
     }
-
-    /// Converts whole blocks in the file format (any alignment) to `output.len()` values.
-    pub fn dequantize_row(self, source: &[u8], output: &mut [f32]) {
-        todo!()
-    }
 }
+
+/// Evaluates `$quantized` with the constant `$id` equal to the ggml id of `$tensor_type`, or `$float` likewise for a
+/// floating-point type, so that each type gets its own compiled kernel.
+macro_rules! with_constant_type {
+    ($tensor_type:expr, |$id:ident| float: $float:expr, quantized: $quantized:expr) => {
+        with_constant_type!(@each $tensor_type, $id, $float, [F32 F16 BF16], $quantized,
+            [Q8_0 Q4_0 Q4_1 Q5_0 Q5_1 Q2_K Q3_K Q4_K Q5_K Q6_K IQ4_NL IQ4_XS])
+    };
+    (@each $tensor_type:expr, $id:ident, $($body:expr, [$($variant:ident)*]),*) => {
+        match $tensor_type {
+            $($(TensorType::$variant => { const $id: u32 = TensorType::$variant.get_ggml_id(); $body })*)*
+        }
+    };
+}
+pub(crate) use with_constant_type;
 
 impl fmt::Display for TensorType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

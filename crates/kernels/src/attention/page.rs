@@ -1,0 +1,108 @@
+//! The layout of a KV page, and the quantization of keys, values and queries to 16-bit integers.
+//!
+//! A page has four sections. Each 32-bit word holds two codes that are summed over in a product.
+//!
+//! | Section | Contents |
+//! | --- | --- |
+//! | keys | for each pair of adjacent dimensions, one word for each position |
+//! | values | panels of up to 64 dimensions: for each pair of positions, one word for each dimension |
+//! | key scales | one BF16 for each position |
+//! | value scales | one BF16 for each position |
+
+use super::{KvShape, PAGE_POSITIONS};
+use crate::Isa;
+use crate::math::{find_largest_magnitude, round_product, sum_squares};
+use crate::simd::{MAX_LANES, Simd, dispatch, write_prefix};
+
+/// Key and query codes have at most this Euclidean norm before rounding, so their dot product fits 31 bits.
+const CODE_NORM: f32 = 32_700.0;
+
+pub const MAX_VALUE_CODE: i32 = 8191;
+
+/// Keeps the reciprocal of a scale finite, and products of scales normal.
+const MIN_SCALE: f32 = 1e-15;
+
+pub const PANEL_WIDTH: usize = 64;
+
+/// Within each span of this many positions, position `i` is paired with `i + MAX_LANES`. Two vectors of weights then
+/// combine into pairs with no exchange between lanes.
+pub const SPAN_POSITIONS: usize = 2 * MAX_LANES;
+
+impl KvShape {
+    #[inline(always)]
+    pub(super) fn get_value_section_start(&self) -> usize {
+        2 * PAGE_POSITIONS * self.key_width
+    }
+
+    #[inline(always)]
+    pub(super) fn get_key_scale_section_start(&self) -> usize {
+        2 * PAGE_POSITIONS * (self.key_width + self.value_width)
+    }
+
+    #[inline(always)]
+    pub(super) fn get_value_scale_section_start(&self) -> usize {
+        self.get_key_scale_section_start() + 2 * PAGE_POSITIONS
+    }
+
+    /// Bytes of one page of one KV head, a multiple of 64. The contents are opaque.
+    pub fn get_page_bytes(&self) -> usize {
+        self.get_value_scale_section_start() + 2 * PAGE_POSITIONS
+    }
+}
+
+/// Writes one key and value to `page` (`get_page_bytes` bytes), at `position % PAGE_POSITIONS`.
+pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize, key: &[f32], value: &[f32]) {
+    assert_eq!((key.len(), value.len()), (shape.key_width, shape.value_width), "key or value has the wrong length");
+    let slot = position % PAGE_POSITIONS;
+    dispatch!(isa, |simd| {
+        let key_scale = choose_norm_scale(simd, key);
+        write_prefix(get_bf16_bits(key_scale), &mut page[shape.get_key_scale_section_start() + 2 * slot..]);
+        for (line, pair) in page.chunks_exact_mut(4 * PAGE_POSITIONS).zip(key.as_chunks().0) {
+            write_prefix(quantize_pair(pair, 1.0 / key_scale), &mut line[4 * slot..]);
+        }
+
+        let value_scale = round_scale_up(find_largest_magnitude(value) / MAX_VALUE_CODE as f32);
+        write_prefix(get_bf16_bits(value_scale), &mut page[shape.get_value_scale_section_start() + 2 * slot..]);
+        let (line, half) = (slot / SPAN_POSITIONS * MAX_LANES + slot % MAX_LANES, slot / MAX_LANES % 2);
+        let panels = page[shape.get_value_section_start()..].chunks_mut(2 * PAGE_POSITIONS * PANEL_WIDTH);
+        for (panel, values) in panels.zip(value.chunks(PANEL_WIDTH)) {
+            let words = panel[line * 4 * values.len()..].as_chunks_mut::<4>().0;
+            for (word, &value) in words.iter_mut().zip(values) {
+                let code = round_product(value, 1.0 / value_scale) & 0xFFFF;
+                let other_code = u32::from_le_bytes(*word) & (0xFFFF_0000 >> (16 * half));
+                *word = (other_code | (code << (16 * half))).to_le_bytes();
+            }
+        }
+    })
+}
+
+/// Quantizes `query` into `pairs` and returns its scale.
+#[inline(always)]
+pub fn quantize_query<S: Simd>(simd: S, query: &[f32], pairs: &mut [u32]) -> f32 {
+    let scale = choose_norm_scale(simd, query);
+    for (word, pair) in pairs.iter_mut().zip(query.as_chunks().0) {
+        *word = quantize_pair(pair, 1.0 / scale);
+    }
+    scale
+}
+
+#[inline(always)]
+fn quantize_pair(&[first, second]: &[f32; 2], factor: f32) -> u32 {
+    (round_product(first, factor) & 0xFFFF) | (round_product(second, factor) << 16)
+}
+
+#[inline(always)]
+fn choose_norm_scale<S: Simd>(simd: S, values: &[f32]) -> f32 {
+    round_scale_up(sum_squares(simd, values).sqrt() / CODE_NORM)
+}
+
+/// The smallest BF16 value that is at least `scale` and `MIN_SCALE`, or NaN if `scale` is not finite.
+#[inline(always)]
+fn round_scale_up(scale: f32) -> f32 {
+    if scale.is_finite() { f32::from_bits((scale.max(MIN_SCALE).to_bits() + 0xFFFF) & 0xFFFF_0000) } else { f32::NAN }
+}
+
+#[inline(always)]
+fn get_bf16_bits(scale: f32) -> u16 {
+    (scale.to_bits() >> 16) as u16
+}

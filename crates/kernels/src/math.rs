@@ -1,0 +1,154 @@
+//! Exponentials and fixed-shape reductions, built from correctly rounded operations only.
+
+use std::f32::consts::LOG2_E;
+
+use bytemuck::cast;
+
+use crate::simd::{MAX_LANES, ROUNDING_BIAS, Simd, read_prefix};
+
+/// Adding this rounds to an integer `n` and leaves the biased `f32` exponent of `2^n` in the low bits.
+const EXPONENT_BIAS: f32 = ROUNDING_BIAS + 127.0;
+
+/// Evaluates the polynomial with `coefficients` (highest degree first) at `x`, and multiplies by the power of two in
+/// `biased_exponent`. The power `2^-127` is zero, and `2^128` is infinite.
+#[inline(always)]
+fn evaluate_scaled<S: Simd>(simd: S, coefficients: &[f32], x: S::Floats, biased_exponent: S::Floats) -> S::Floats {
+    let mut value = simd.splat(coefficients[0]);
+    for &coefficient in &coefficients[1..] {
+        value = simd.multiply_add(value, x, simd.splat(coefficient));
+    }
+    simd.multiply(value, cast(simd.shift_left(cast(biased_exponent), 23)))
+}
+
+/// `e^x` with a relative error below 3e-7 in `-87..=88`. Zero below -87.7, and infinite above 88.4.
+#[inline(always)]
+pub fn compute_exp<S: Simd>(simd: S, x: S::Floats) -> S::Floats {
+    const TAYLOR_SERIES: [f32; 7] = [1.0 / 720.0, 1.0 / 120.0, 1.0 / 24.0, 1.0 / 6.0, 0.5, 1.0, 1.0];
+    const LN_2_PARTS: [f32; 2] = [355.0 / 512.0, -2.121_944_4e-4];
+    let mut x = simd.select_minimum(simd.splat(89.0), simd.select_maximum(simd.splat(-88.0), x));
+    let biased_exponent = simd.multiply_add(x, simd.splat(LOG2_E), simd.splat(EXPONENT_BIAS));
+    let exponent = simd.subtract(biased_exponent, simd.splat(EXPONENT_BIAS));
+    for part in LN_2_PARTS {
+        x = simd.multiply_add(exponent, simd.splat(-part), x);
+    }
+    evaluate_scaled(simd, &TAYLOR_SERIES, x, biased_exponent)
+}
+
+/// `2^x` for `x <= 0`, with a relative error below 4e-6. Exactly 1 at 0, and exactly 0 below -126.5.
+#[inline(always)]
+pub fn approximate_exp2<S: Simd>(simd: S, x: S::Floats) -> S::Floats {
+    const CHEBYSHEV_FIT: [f32; 5] = [0.009_666_368, 0.055_921_976, 0.240_223_5, 0.693_121, 1.0];
+    let x = simd.select_maximum(simd.splat(-127.0), x);
+    let biased_exponent = simd.add(x, simd.splat(EXPONENT_BIAS));
+    let fraction = simd.subtract(x, simd.subtract(biased_exponent, simd.splat(EXPONENT_BIAS)));
+    evaluate_scaled(simd, &CHEBYSHEV_FIT, fraction, biased_exponent)
+}
+
+/// A sum or a maximum whose order of operations does not depend on the lane count: element `i` goes to partial
+/// result `i % MAX_LANES`, and the partial results are combined by halving.
+#[derive(Clone, Copy)]
+pub struct Reduction<S: Simd, const IS_SUM: bool> {
+    simd: S,
+    /// The first `MAX_LANES / S::LANES` are used.
+    partials: [S::Floats; MAX_LANES],
+}
+
+pub type Sum<S> = Reduction<S, true>;
+pub type Maximum<S> = Reduction<S, false>;
+
+impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
+    const IDENTITY: f32 = if IS_SUM { 0.0 } else { f32::NEG_INFINITY };
+    /// Vectors in `MAX_LANES` elements.
+    pub const VECTOR_COUNT: usize = MAX_LANES / S::LANES;
+
+    #[inline(always)]
+    pub fn new(simd: S) -> Self {
+        Reduction { simd, partials: [simd.splat(Self::IDENTITY); MAX_LANES] }
+    }
+
+    /// Includes the elements from `vector_index * S::LANES`.
+    #[inline(always)]
+    pub fn include(&mut self, vector_index: usize, values: S::Floats) {
+        let index = vector_index % Self::VECTOR_COUNT;
+        self.partials[index] = self.combine(values, self.partials[index]);
+    }
+
+    #[inline(always)]
+    pub fn finish(mut self) -> f32 {
+        for level in (0..MAX_LANES.ilog2()).rev() {
+            let vector_distance = (1 << level) / S::LANES;
+            for index in 0..vector_distance {
+                self.partials[index] = self.combine(self.partials[index], self.partials[index + vector_distance]);
+            }
+            if vector_distance == 0 {
+                self.partials[0] = self.combine(self.partials[0], self.simd.swap_lanes(self.partials[0], 1 << level));
+            }
+        }
+        get_first_lane::<S>(self.partials[0])
+    }
+
+    /// Reduces `transform` of `values`. `transform` must map the reduction's identity to itself.
+    #[inline(always)]
+    pub fn reduce_slice(simd: S, values: &[f32], transform: impl Fn(S::Floats) -> S::Floats) -> f32 {
+        let mut reduction = Self::new(simd);
+        let (tiles, tail) = values.as_chunks::<MAX_LANES>();
+        for tile in tiles {
+            reduction.include_tile(tile, &transform);
+        }
+        if !tail.is_empty() {
+            reduction.include_tile(&pad_tile(tail, Self::IDENTITY), &transform);
+        }
+        reduction.finish()
+    }
+
+    #[inline(always)]
+    fn include_tile(&mut self, tile: &[f32; MAX_LANES], transform: &impl Fn(S::Floats) -> S::Floats) {
+        for index in 0..Self::VECTOR_COUNT {
+            self.include(index, transform(self.simd.load(&tile[index * S::LANES..])));
+        }
+    }
+
+    #[inline(always)]
+    fn combine(&self, a: S::Floats, b: S::Floats) -> S::Floats {
+        if IS_SUM { self.simd.add(a, b) } else { self.simd.select_maximum(a, b) }
+    }
+}
+
+#[inline(always)]
+pub fn sum_squares<S: Simd>(simd: S, values: &[f32]) -> f32 {
+    Sum::reduce_slice(
+        simd,
+        values,
+        #[inline(always)]
+        |x| simd.multiply(x, x),
+    )
+}
+
+/// The largest magnitude. An integer maximum has no rounding and no order, so the compiler may vectorize it.
+#[inline(always)]
+pub fn find_largest_magnitude(values: &[f32]) -> f32 {
+    let mut largest = 0;
+    for value in values {
+        largest = largest.max(value.abs().to_bits());
+    }
+    f32::from_bits(largest)
+}
+
+/// `value * factor` rounded to the nearest integer, in the low 16 bits.
+#[inline(always)]
+pub fn round_product(value: f32, factor: f32) -> u32 {
+    value.mul_add(factor, ROUNDING_BIAS).to_bits()
+}
+
+#[inline(always)]
+pub fn get_first_lane<S: Simd>(vector: S::Floats) -> f32 {
+    read_prefix(bytemuck::bytes_of(&vector))
+}
+
+/// `values`, which has at most `MAX_LANES` elements, followed by `padding`.
+#[inline(always)]
+pub fn pad_tile(values: &[f32], padding: f32) -> [f32; MAX_LANES] {
+    let mut tile = [padding; MAX_LANES];
+    tile[..values.len()].copy_from_slice(values);
+    tile
+}

@@ -1,0 +1,105 @@
+//! Products with F32, F16 and BF16 matrices. A group is stored column by column, and each output is the recurrence
+//! `sum = fma(weight, input, sum)` over the columns in order.
+
+use super::{GROUP_ROWS, Group};
+use crate::TensorType;
+use crate::block_format::load_floats;
+use crate::input::InputRows;
+use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher};
+use crate::simd::Simd;
+use crate::tiling::{REGISTER_TILE_ROWS, split_evenly, with_constant_rows};
+
+const fn get_value_bytes(id: u32) -> usize {
+    TensorType::from_ggml_id(id).unwrap().get_block_bytes()
+}
+
+pub fn pack_rows<const TYPE: u32>(source_rows: &[u8], row_bytes: usize, group: &mut [u8]) {
+    /// Bytes of a row that are transposed together, so that the destination stays in the first-level cache.
+    const STRIP_BYTES: usize = 256;
+    let value_bytes = const { get_value_bytes(TYPE) };
+    for (strip_index, strip) in group.chunks_mut(STRIP_BYTES * GROUP_ROWS).enumerate() {
+        for (row, source) in source_rows.chunks_exact(row_bytes).enumerate() {
+            let values = source[strip_index * STRIP_BYTES..].chunks_exact(value_bytes);
+            for (column, value) in strip.chunks_exact_mut(GROUP_ROWS * value_bytes).zip(values) {
+                column[row * value_bytes..][..value_bytes].copy_from_slice(value);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+pub fn multiply_group<S: Simd, const TYPE: u32>(simd: S, group: &mut Group, inputs: InputRows<f32>) {
+    let tiles = split_evenly(inputs.count_rows(), REGISTER_TILE_ROWS);
+    let mut prefetcher = group.create_prefetcher(tiles.len());
+    for tile in tiles {
+        let mut sums = [[0.0; GROUP_ROWS]; REGISTER_TILE_ROWS];
+        with_constant_rows!(tile.len(), |ROWS| {
+            let rows: [&[f32]; ROWS] = std::array::from_fn(|row| inputs.get_row(tile.start + row));
+            // Few rows need more vectors of outputs to hide the latency of the recurrence.
+            if const { S::LANES == 16 || (S::LANES == 8 && ROWS > 3) } {
+                multiply_tile::<S, TYPE, ROWS, 2>(simd, group.bytes, rows, &mut sums, &mut prefetcher)
+            } else {
+                multiply_tile::<S, TYPE, ROWS, 4>(simd, group.bytes, rows, &mut sums, &mut prefetcher)
+            }
+        });
+        for (output_row, sums) in tile.zip(&sums) {
+            group.write_sums(output_row, sums);
+        }
+    }
+}
+
+#[inline(always)]
+fn multiply_tile<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usize>(
+    simd: S,
+    group: &[u8],
+    rows: [&[f32]; ROWS],
+    output: &mut [[f32; GROUP_ROWS]; REGISTER_TILE_ROWS],
+    shared_prefetcher: &mut Prefetcher,
+) {
+    /// Columns computed for all outputs before the next ones, when the registers hold only some of the outputs.
+    const STRIP_COLUMNS: usize = 64;
+    simd.call_compiled(
+        #[inline(always)]
+        move || {
+            let value_bytes = const { get_value_bytes(TYPE) };
+            let (column_bytes, tile_width) = (GROUP_ROWS * value_bytes, VECTORS * S::LANES);
+            let strip_columns = if tile_width == GROUP_ROWS { group.len() / column_bytes } else { STRIP_COLUMNS };
+            let mut prefetcher = *shared_prefetcher;
+            for (strip_index, strip) in group.chunks(strip_columns * column_bytes).enumerate() {
+                let column_count = strip.len() / column_bytes;
+                let mut inputs = rows;
+                for row in 0..ROWS {
+                    inputs[row] = &rows[row][strip_index * strip_columns..][..column_count];
+                }
+                for slice in 0..GROUP_ROWS / tile_width {
+                    let first_lane = slice * tile_width;
+                    let mut sums = [[simd.splat(0.0); VECTORS]; ROWS];
+                    for row in 0..ROWS {
+                        for vector in 0..VECTORS {
+                            sums[row][vector] = simd.load(&output[row][first_lane + vector * S::LANES..]);
+                        }
+                    }
+                    for (column, bytes) in (0..column_count).zip(strip.chunks_exact(column_bytes)) {
+                        if slice == 0 {
+                            prefetcher.prefetch_lines(column_bytes / CACHE_LINE_BYTES);
+                        }
+                        for vector in 0..VECTORS {
+                            let offset = (first_lane + vector * S::LANES) * value_bytes;
+                            let weights = load_floats::<S, TYPE>(simd, &bytes[offset..]);
+                            for row in 0..ROWS {
+                                let input = simd.splat(inputs[row][column]);
+                                sums[row][vector] = simd.multiply_add(weights, input, sums[row][vector]);
+                            }
+                        }
+                    }
+                    for row in 0..ROWS {
+                        for vector in 0..VECTORS {
+                            simd.store(sums[row][vector], &mut output[row][first_lane + vector * S::LANES..]);
+                        }
+                    }
+                }
+            }
+            *shared_prefetcher = prefetcher;
+        },
+    )
+}

@@ -1,0 +1,156 @@
+//! Packed weight matrices and their products.
+
+mod bit_fields;
+mod float;
+mod layout;
+mod quantized;
+
+use std::ops::Range;
+
+use crate::block_format::BlockFormat;
+use crate::input::InputRows;
+use crate::prefetch::Prefetcher;
+use crate::simd::dispatch;
+use crate::tensor_type::with_constant_type;
+use crate::{INPUT_BLOCK_COLUMNS, Isa, MatrixInput, OutputRows, ShapeError, TensorType};
+
+/// Matrix rows (outputs) that are packed and computed together: the unit of loading and of work splitting.
+pub const GROUP_ROWS: usize = 32;
+
+/// How far ahead of a single pass over the weights they are prefetched.
+const PREFETCH_DISTANCE_BYTES: usize = 4096;
+
+/// The type and size of a matrix with one row per output. The caller owns the packed bytes: the groups in order,
+/// with any alignment (64 bytes is fastest). The packed layout is the same for every instruction set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MatrixShape {
+    tensor_type: TensorType,
+    row_count: usize,
+    column_count: usize,
+}
+
+impl MatrixShape {
+    pub fn new(tensor_type: TensorType, row_count: usize, column_count: usize) -> Result<MatrixShape, ShapeError> {
+        if column_count == 0 || !column_count.is_multiple_of(tensor_type.get_block_columns()) {
+            return Err(ShapeError::ColumnCount { tensor_type, column_count });
+        }
+        // No type takes more than 4 bytes for each value.
+        let byte_bound = row_count.checked_next_multiple_of(GROUP_ROWS).and_then(|rows| rows.checked_mul(column_count));
+        if row_count == 0 || byte_bound.and_then(|value_count| value_count.checked_mul(4)).is_none() {
+            return Err(ShapeError::MatrixSize { row_count, column_count });
+        }
+        Ok(MatrixShape { tensor_type, row_count, column_count })
+    }
+
+    pub fn get_tensor_type(&self) -> TensorType {
+        self.tensor_type
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn get_column_count(&self) -> usize {
+        self.column_count
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        self.row_count.div_ceil(GROUP_ROWS)
+    }
+
+    /// Bytes of one row in the file format.
+    pub fn get_source_row_bytes(&self) -> usize {
+        self.column_count / self.tensor_type.get_block_columns() * self.tensor_type.get_block_bytes()
+    }
+
+    /// Bytes of one packed group, a multiple of 64.
+    pub fn get_group_bytes(&self) -> usize {
+        match BlockFormat::from_tensor_type(self.tensor_type) {
+            Some(format) => self.column_count / format.column_count * format.get_packed_bytes(),
+            None => self.get_source_row_bytes() * GROUP_ROWS,
+        }
+    }
+
+    pub fn get_packed_bytes(&self) -> usize {
+        self.get_group_count() * self.get_group_bytes()
+    }
+
+    /// Packs 1 to `GROUP_ROWS` rows in the file format into `group`, which has `get_group_bytes` bytes.
+    pub fn pack_group(&self, isa: Isa, source_rows: &[u8], group: &mut [u8]) {
+        let row_bytes = self.get_source_row_bytes();
+        let row_count = source_rows.len() / row_bytes;
+        assert!(
+            (1..=GROUP_ROWS).contains(&row_count) && source_rows.len().is_multiple_of(row_bytes),
+            "source_rows length {} is not 1 to {GROUP_ROWS} rows of {row_bytes} bytes",
+            source_rows.len()
+        );
+        assert_eq!(group.len(), self.get_group_bytes(), "group has the wrong length");
+        if row_count < GROUP_ROWS {
+            group.fill(0);
+        }
+        with_constant_type!(self.tensor_type, |TYPE|
+            float: float::pack_rows::<TYPE>(source_rows, row_bytes, group),
+            quantized: dispatch!(isa, |_simd| layout::pack_rows::<TYPE>(source_rows, row_bytes, group))
+        )
+    }
+}
+
+/// Multiplies the matrix rows in `groups` with every selected input row. `packed` is the whole matrix.
+///
+/// Output row `r` belongs to the `r`-th selected input row, and output column 0 to matrix row
+/// `groups.start * GROUP_ROWS`. Columns beyond the matrix's row count are not written.
+pub fn multiply_matrix(
+    isa: Isa,
+    shape: &MatrixShape,
+    packed: &[u8],
+    groups: Range<usize>,
+    input: MatrixInput<'_>,
+    mut output: OutputRows<'_>,
+) {
+    let (group_bytes, column_count) = (shape.get_group_bytes(), shape.column_count);
+    assert!(groups.end <= shape.get_group_count(), "groups {groups:?} exceed row_count {}", shape.row_count);
+    for index in groups.clone() {
+        let mut group = Group {
+            bytes: &packed[index * group_bytes..][..group_bytes],
+            first_output_column: (index - groups.start) * GROUP_ROWS,
+            row_count: GROUP_ROWS.min(shape.row_count - index * GROUP_ROWS),
+            output: &mut output,
+        };
+        with_constant_type!(shape.tensor_type, |TYPE|
+            float: {
+                let rows = InputRows::new(input.values, column_count, input.row_indices);
+                dispatch!(isa, |simd| float::multiply_group::<_, TYPE>(simd, &mut group, rows))
+            },
+            quantized: {
+                let rows = InputRows::new(input.blocks, column_count / INPUT_BLOCK_COLUMNS, input.row_indices);
+                dispatch!(isa, |simd| quantized::multiply_group::<_, TYPE>(simd, &mut group, rows))
+            }
+        )
+    }
+}
+
+/// One packed group and the destination of its products.
+struct Group<'a, 'b> {
+    bytes: &'a [u8],
+    first_output_column: usize,
+    row_count: usize,
+    output: &'a mut OutputRows<'b>,
+}
+
+impl Group<'_, '_> {
+    /// One pass prefetches just ahead of itself. Several passes prefetch the next group between them.
+    #[inline(always)]
+    fn create_prefetcher(&self, pass_count: usize) -> Prefetcher {
+        let distance = if pass_count > 1 { self.bytes.len() } else { 0 };
+        Prefetcher::new(self.bytes.as_ptr().wrapping_add(distance.max(PREFETCH_DISTANCE_BYTES)), pass_count.max(1))
+    }
+
+    #[inline(always)]
+    fn write_sums(&mut self, output_row: usize, sums: &[f32; GROUP_ROWS]) {
+        let columns = self.output.get_columns(output_row, self.first_output_column, self.row_count);
+        match <&mut [f32; GROUP_ROWS]>::try_from(&mut *columns) {
+            Ok(whole_group) => *whole_group = *sums,
+            Err(_) => columns.copy_from_slice(&sums[..self.row_count]),
+        }
+    }
+}

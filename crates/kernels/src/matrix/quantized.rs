@@ -1,0 +1,232 @@
+//! Products with quantized matrices, for every [`BlockFormat`].
+//!
+//! Each output is a recurrence over its blocks of 32 columns, in order. With exact integer dot products:
+//!
+//! ```text
+//! sum = fma(dot * weight_scale, input_scale, sum)
+//! sum = fma(weight_minimum, input_scaled_sum, sum)     if the type has minimums
+//! ```
+//!
+//! Types with two parts of 16 columns add both parts, with their minimums, before the input scale.
+//!
+//! The weights of 32 columns are unpacked into registers once, and the input rows of a tile pass by them.
+
+use bytemuck::Zeroable;
+
+use super::layout::{LINE_BYTES, SCALE_SECTION_BYTES};
+use super::{GROUP_ROWS, Group};
+use crate::block_format::{BlockFormat, IQ4_CODES, MAX_SUBSCALES};
+use crate::input::InputRows;
+use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher};
+use crate::simd::{Simd, read_prefix, unroll_eight, write_prefix};
+use crate::tiling::split_evenly;
+use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
+
+/// The most input rows in one pass over a group.
+const TILE_ROWS: usize = 16;
+
+/// The running sums of one input row.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct RowSums([f32; GROUP_ROWS]);
+
+/// Subscale `i` of row `r` is byte `i * GROUP_ROWS + r`.
+#[repr(align(64))]
+struct Subscales([u8; MAX_SUBSCALES * GROUP_ROWS]);
+
+/// 32 columns of `S::LANES` matrix rows.
+#[derive(Clone, Copy)]
+struct Weights<S: Simd> {
+    codes: [S::Words; 8],
+    scales: [S::Floats; 2],
+    minimums: [S::Floats; 2],
+}
+
+#[inline(always)]
+pub fn multiply_group<S: Simd, const TYPE: u32>(simd: S, group: &mut Group, inputs: InputRows<InputBlock>) {
+    let tiles = split_evenly(inputs.count_rows(), TILE_ROWS);
+    let mut prefetcher = group.create_prefetcher(tiles.len());
+    for tile in tiles {
+        let mut rows: [&[InputBlock]; TILE_ROWS] = [&[]; TILE_ROWS];
+        for (row, index) in rows.iter_mut().zip(tile.clone()) {
+            *row = inputs.get_row(index);
+        }
+        let mut sums = [RowSums([0.0; GROUP_ROWS]); TILE_ROWS];
+        let (rows, tile_sums) = (&rows[..tile.len()], &mut sums[..tile.len()]);
+        // Two vectors of weights take 16 registers and more, of which AVX2 has only 16.
+        if const { S::LANES == 8 } {
+            multiply_tile::<S, TYPE, 1>(simd, group.bytes, rows, tile_sums, &mut prefetcher);
+        } else {
+            multiply_tile::<S, TYPE, 2>(simd, group.bytes, rows, tile_sums, &mut prefetcher);
+        }
+        for (output_row, sums) in tile.zip(&sums) {
+            group.write_sums(output_row, &sums.0);
+        }
+    }
+}
+
+#[inline(always)]
+fn multiply_tile<S: Simd, const TYPE: u32, const VECTORS: usize>(
+    simd: S,
+    group: &[u8],
+    rows: &[&[InputBlock]],
+    sums: &mut [RowSums],
+    prefetcher: &mut Prefetcher,
+) {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    let segment_count = format.column_count / INPUT_BLOCK_COLUMNS;
+    let mut subscales = Subscales([0; _]);
+    for (block_index, block) in group.chunks_exact(format.get_packed_bytes()).enumerate() {
+        prefetcher.prefetch_lines(format.get_code_section_start() / CACHE_LINE_BYTES);
+        unpack_subscales::<S, TYPE>(simd, block, &mut subscales);
+        for segment in 0..segment_count {
+            prefetcher.prefetch_lines(format.stored_bits * LINE_BYTES / CACHE_LINE_BYTES);
+            let input_index = block_index * segment_count + segment;
+            for slice in 0..GROUP_ROWS / (VECTORS * S::LANES) {
+                let first_lane = slice * VECTORS * S::LANES;
+                let mut weights = [unpack_weights::<S, TYPE>(simd, block, &subscales, segment, first_lane); VECTORS];
+                for vector in 1..VECTORS {
+                    let lane = first_lane + vector * S::LANES;
+                    weights[vector] = unpack_weights::<S, TYPE>(simd, block, &subscales, segment, lane);
+                }
+                let ((row_pairs, last_row), (sum_pairs, last_sums)) = (rows.as_chunks(), sums.as_chunks_mut());
+                for (rows, sums) in row_pairs.iter().zip(sum_pairs) {
+                    add_products::<S, TYPE, VECTORS, 2>(simd, &weights, rows, input_index, sums, first_lane);
+                }
+                if let (Ok(rows), Ok(sums)) = (last_row.try_into(), last_sums.try_into()) {
+                    add_products::<S, TYPE, VECTORS, 1>(simd, &weights, rows, input_index, sums, first_lane);
+                }
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn unpack_subscales<S: Simd, const TYPE: u32>(simd: S, block: &[u8], subscales: &mut Subscales) {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    let fields = format.get_subscale_fields();
+    for vector in 0..GROUP_ROWS / S::LANES {
+        let offset = 4 * vector * S::LANES;
+        let lines = &block[format.get_subscale_section_start() + offset..];
+        unroll_eight!(|field| {
+            if field < fields.field_count {
+                let bytes = fields.unpack_field(simd, lines, LINE_BYTES, field);
+                write_prefix(bytes, &mut subscales.0[field * LINE_BYTES + offset..]);
+            }
+        });
+    }
+}
+
+/// Unpacks columns `32 * segment..` of `block` for the rows from `lane`.
+#[inline(always)]
+fn unpack_weights<S: Simd, const TYPE: u32>(
+    simd: S,
+    block: &[u8],
+    subscales: &Subscales,
+    segment: usize,
+    lane: usize,
+) -> Weights<S> {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    let mut weights =
+        Weights::<S> { codes: Zeroable::zeroed(), scales: Zeroable::zeroed(), minimums: Zeroable::zeroed() };
+    let segment_bytes = format.stored_bits * LINE_BYTES;
+    let lines = &block[format.get_code_section_start() + segment * segment_bytes..][..segment_bytes][4 * lane..];
+    unroll_eight!(|step| {
+        let stored = format.get_code_fields().unpack_field(simd, lines, LINE_BYTES, step);
+        let codes = if format.has_lookup() { simd.look_up_bytes(IQ4_CODES, stored) } else { stored };
+        weights.codes[step] = simd.prepare_codes(format.codes, codes);
+    });
+    let part_count = INPUT_BLOCK_COLUMNS / format.part_columns;
+    for part in 0..part_count {
+        let index = segment * part_count + part;
+        weights.scales[part] = load_scale::<S, TYPE>(simd, block, subscales, index, lane);
+        if format.has_minimum {
+            let (minimums, index) = (&block[SCALE_SECTION_BYTES..], format.count_parts() + index);
+            weights.minimums[part] = load_scale::<S, TYPE>(simd, minimums, subscales, index, lane);
+        }
+    }
+    weights
+}
+
+/// The F16 values at the start of `section` times subscale `index`. The product is exact.
+#[inline(always)]
+fn load_scale<S: Simd, const TYPE: u32>(
+    simd: S,
+    section: &[u8],
+    subscales: &Subscales,
+    index: usize,
+    lane: usize,
+) -> S::Floats {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    let scale = simd.load_f16(&section[2 * lane..]);
+    if format.subscale_bits == 0 {
+        return scale;
+    }
+    let stored = simd.load_i8(&subscales.0[index * GROUP_ROWS + lane..]);
+    let subscale = simd.subtract_words(stored, simd.splat_word(format.subscale_offset.into()));
+    simd.multiply(scale, simd.convert_integers(subscale))
+}
+
+/// Advances the recurrences of `ROWS` input rows by block `input_index`.
+#[inline(always)]
+fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usize>(
+    simd: S,
+    weights: &[Weights<S>; VECTORS],
+    rows: &[&[InputBlock]; ROWS],
+    input_index: usize,
+    sums: &mut [RowSums; ROWS],
+    first_lane: usize,
+) {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    let (range, steps_per_part) = (format.codes, format.part_columns / 4);
+    let mut inputs = [&rows[0][input_index]; ROWS];
+    for row in 1..ROWS {
+        inputs[row] = &rows[row][input_index];
+    }
+    let mut dots = [[simd.start_code_sum(range, Zeroable::zeroed()); VECTORS]; ROWS];
+    let mut terms = [[simd.splat(0.0); VECTORS]; ROWS];
+    unroll_eight!(|step| {
+        let part = step / steps_per_part;
+        for row in 0..ROWS {
+            let negated_sum = load_negated_sum(simd, inputs[row], format.part_columns, part);
+            let input_codes = simd.splat_word(read_prefix(&inputs[row].codes[4 * step..]));
+            for vector in 0..VECTORS {
+                let (weights, dot, term) = (&weights[vector], &mut dots[row][vector], &mut terms[row][vector]);
+                if step.is_multiple_of(steps_per_part) {
+                    *dot = simd.start_code_sum(range, negated_sum);
+                }
+                *dot = simd.add_code_products(range, step, *dot, weights.codes[step], input_codes);
+                if (step + 1).is_multiple_of(steps_per_part) {
+                    let (dot, scale) = (simd.convert_integers(simd.finish_code_sum(*dot)), weights.scales[part]);
+                    *term = if part == 0 { simd.multiply(dot, scale) } else { simd.multiply_add(dot, scale, *term) };
+                    if format.has_minimum && format.part_columns < INPUT_BLOCK_COLUMNS {
+                        let input_sum = simd.convert_integers(simd.subtract_words(Zeroable::zeroed(), negated_sum));
+                        *term = simd.multiply_add(weights.minimums[part], input_sum, *term);
+                    }
+                }
+            }
+        }
+    });
+    for row in 0..ROWS {
+        let (scale, scaled_sum) = (simd.splat(inputs[row].scale), simd.splat(inputs[row].scaled_sum));
+        for vector in 0..VECTORS {
+            let lanes = &mut sums[row].0[first_lane + vector * S::LANES..];
+            let mut sum = simd.multiply_add(terms[row][vector], scale, simd.load(lanes));
+            if format.has_minimum && format.part_columns == INPUT_BLOCK_COLUMNS {
+                sum = simd.multiply_add(weights[vector].minimums[0], scaled_sum, sum);
+            }
+            simd.store(sum, lanes);
+        }
+    }
+}
+
+/// Minus the sum of the input codes in `part`.
+#[inline(always)]
+fn load_negated_sum<S: Simd>(simd: S, input: &InputBlock, part_columns: usize, part: usize) -> S::Words {
+    let (whole, half) = (simd.splat_word(input.negated_sum as u32), simd.splat_word(input.negated_half_sum as u32));
+    match (part_columns, part) {
+        (INPUT_BLOCK_COLUMNS, _) => whole,
+        (_, 0) => half,
+        _ => simd.subtract_words(whole, half),
+    }
+}

@@ -1,0 +1,193 @@
+//! The vector operations that every kernel is written over.
+//!
+//! Each lane is an independent output, and each operation is either exact or rounded as IEEE 754 prescribes. A kernel
+//! therefore gives the same bits at every lane count. [`scalar::Scalar`], with one lane, is the definition.
+
+use bytemuck::Pod;
+
+/// Implements operations of a vector instruction set whose bodies call intrinsics.
+macro_rules! define_operations {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) -> $result:ty $body:block)*) => {$(
+        #[inline(always)]
+        fn $name(self, $($parameter: $type),*) -> $result {
+            // SAFETY: `self` exists only on a CPU with its instruction set, and no body dereferences a pointer.
+            unsafe { $body }
+        }
+    )*};
+}
+
+/// Defines a type whose values prove that the CPU supports `$isa`.
+macro_rules! define_instruction_set {
+    ($isa:ident, $features:literal) => {
+        #[derive(Clone, Copy)]
+        pub struct $isa(());
+
+        impl $isa {
+            #[inline]
+            pub fn detect() -> Option<$isa> {
+                crate::Isa::$isa.is_supported().then_some($isa(()))
+            }
+        }
+
+        impl super::Compile for $isa {
+            #[inline(always)]
+            fn call_compiled<R>(self, kernel: impl FnOnce() -> R) -> R {
+                #[target_feature(enable = $features)]
+                #[inline(never)]
+                fn call<R>(kernel: impl FnOnce() -> R) -> R {
+                    kernel()
+                }
+                // SAFETY: `detect`, the only constructor, has checked these target features.
+                unsafe { call(kernel) }
+            }
+        }
+    };
+}
+
+#[cfg(target_arch = "x86_64")]
+pub mod avx2;
+#[cfg(target_arch = "x86_64")]
+pub mod avx512;
+#[cfg(target_arch = "aarch64")]
+pub mod neon;
+pub mod scalar;
+
+/// Evaluates `$body` with `$simd` bound to the implementation of `$isa`, and compiled for its target features.
+macro_rules! dispatch {
+    ($isa:expr, |$simd:ident| $body:expr) => {
+        match $isa {
+            crate::Isa::Scalar => dispatch!(@call Some(crate::simd::scalar::Scalar), $simd, $body),
+            #[cfg(target_arch = "x86_64")]
+            crate::Isa::Avx2 => dispatch!(@call crate::simd::avx2::Avx2::detect(), $simd, $body),
+            #[cfg(target_arch = "x86_64")]
+            crate::Isa::Avx512 => dispatch!(@call crate::simd::avx512::Avx512::detect(), $simd, $body),
+            #[cfg(target_arch = "aarch64")]
+            crate::Isa::Neon => dispatch!(@call crate::simd::neon::Neon::detect(), $simd, $body),
+            _ => None,
+        }
+        .unwrap_or_else(|| panic!("{}", crate::IsaError::Unsupported($isa)))
+    };
+    (@call $detected:expr, $simd:ident, $body:expr) => {
+        $detected.map(|$simd| crate::simd::Compile::call_compiled($simd, #[inline(always)] || $body))
+    };
+}
+pub(crate) use dispatch;
+
+/// Repeats `$body` for `$index` in `0..8`, so that the index is a constant whatever the size of the body.
+macro_rules! unroll_eight {
+    (|$index:ident| $body:block) => {
+        unroll_eight!(@each $index, $body, 0 1 2 3 4 5 6 7)
+    };
+    (@each $index:ident, $body:block, $($value:literal)*) => {{
+        $({ let $index: usize = $value; $body })*
+    }};
+}
+pub(crate) use unroll_eight;
+
+/// The most 32-bit lanes of any instruction set, and the number of partial sums in a floating-point reduction.
+pub const MAX_LANES: usize = 16;
+
+/// Adding this to a value below 2^22 in magnitude rounds it to an integer, held in the low bits of the sum.
+pub const ROUNDING_BIAS: f32 = 12_582_912.0;
+
+/// Unsigned weight codes of `bits` bits that stand for `code - offset`. The offset of 8-bit codes is 128.
+#[derive(Clone, Copy)]
+pub struct CodeRange {
+    pub bits: usize,
+    pub offset: u8,
+}
+
+pub trait Compile: Copy {
+    /// Calls `kernel`, an `#[inline(always)]` closure, in a separate function with this instruction set enabled.
+    fn call_compiled<R>(self, kernel: impl FnOnce() -> R) -> R;
+}
+
+pub trait Simd: Compile {
+    const LANES: usize;
+    type Floats: Pod;
+    /// 32-bit lanes, which some operations read as four bytes or two 16-bit integers.
+    type Words: Pod;
+    /// A running sum of products of weight codes and input codes.
+    type CodeSum: Copy;
+    /// A running sum of products of 16-bit integers.
+    type PairSum: Pod;
+
+    fn splat(self, value: f32) -> Self::Floats;
+    fn add(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    fn subtract(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    fn multiply(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    fn divide(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    /// `a * b + c` with one rounding.
+    fn multiply_add(self, a: Self::Floats, b: Self::Floats, c: Self::Floats) -> Self::Floats;
+    /// `if a > b { a } else { b }`.
+    fn select_maximum(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    /// `if a < b { a } else { b }`.
+    fn select_minimum(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    /// Exchanges lane `i` with lane `i ^ distance`, where `distance` is a power of two below `LANES`.
+    fn swap_lanes(self, values: Self::Floats, distance: usize) -> Self::Floats;
+    /// Converts signed 32-bit integers.
+    fn convert_integers(self, integers: Self::Words) -> Self::Floats;
+
+    fn splat_word(self, word: u32) -> Self::Words;
+    fn subtract_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    fn mask_words(self, words: Self::Words, mask: u32) -> Self::Words;
+    fn or_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    fn shift_left(self, words: Self::Words, bit_count: usize) -> Self::Words;
+    fn shift_right(self, words: Self::Words, bit_count: usize) -> Self::Words;
+    /// Replaces each byte, which is below 16, with that entry of `table`.
+    fn look_up_bytes(self, table: [u8; 16], indices: Self::Words) -> Self::Words;
+
+    fn load_f16(self, bytes: &[u8]) -> Self::Floats;
+    /// Zero-extends one 16-bit integer into each lane.
+    fn load_u16(self, bytes: &[u8]) -> Self::Words;
+    /// Sign-extends one byte into each lane.
+    fn load_i8(self, bytes: &[u8]) -> Self::Words;
+
+    /// Converts four codes in each lane to the form that `add_code_products` takes.
+    fn prepare_codes(self, range: CodeRange, codes: Self::Words) -> Self::Words;
+    /// Starts a sum. `negated_input_sum` is minus the sum of all input codes that will be added to it.
+    fn start_code_sum(self, range: CodeRange, negated_input_sum: Self::Words) -> Self::CodeSum;
+    /// Adds the four products `(code - offset) * input` of each lane. Inputs are in `-127..=127`. `step` numbers the
+    /// calls on one sum consecutively: `0..8`, `0..4` or `4..8`.
+    fn add_code_products(
+        self,
+        range: CodeRange,
+        step: usize,
+        sum: Self::CodeSum,
+        codes: Self::Words,
+        inputs: Self::Words,
+    ) -> Self::CodeSum;
+    fn finish_code_sum(self, sum: Self::CodeSum) -> Self::Words;
+
+    /// Adds the two products of signed 16-bit integers in each lane, wrapping on overflow.
+    fn add_pair_products(self, sum: Self::PairSum, a: Self::Words, b: Self::Words) -> Self::PairSum;
+    fn finish_pair_sum(self, sum: Self::PairSum) -> Self::Words;
+
+    #[inline(always)]
+    fn load(self, values: &[f32]) -> Self::Floats {
+        read_prefix(values)
+    }
+
+    #[inline(always)]
+    fn store(self, vector: Self::Floats, values: &mut [f32]) {
+        write_prefix(vector, values);
+    }
+
+    #[inline(always)]
+    fn load_bf16(self, bytes: &[u8]) -> Self::Floats {
+        bytemuck::cast(self.shift_left(self.load_u16(bytes), 16))
+    }
+}
+
+/// Reads a `T` from the start of `elements`, at any alignment.
+#[inline(always)]
+pub fn read_prefix<T: Pod, E: Pod>(elements: &[E]) -> T {
+    bytemuck::pod_read_unaligned(bytemuck::cast_slice(&elements[..size_of::<T>() / size_of::<E>()]))
+}
+
+/// Writes `value` to the start of `elements`, at any alignment.
+#[inline(always)]
+pub fn write_prefix<T: Pod, E: Pod>(value: T, elements: &mut [E]) {
+    bytemuck::cast_slice_mut(&mut elements[..size_of::<T>() / size_of::<E>()])
+        .copy_from_slice(bytemuck::bytes_of(&value));
+}

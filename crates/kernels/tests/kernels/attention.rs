@@ -1,0 +1,170 @@
+use std::ops::Range;
+
+use layerpool_kernels::samples::SampleGenerator;
+use layerpool_kernels::*;
+use proptest::prelude::*;
+
+use crate::{assert_close, compute_dot, create_config, get_bits};
+
+/// A sequence whose last `row_count` positions have queries.
+struct Sequence {
+    shape: KvShape,
+    keys: Vec<Vec<f32>>,
+    values: Vec<Vec<f32>>,
+    queries: Vec<f32>,
+    row_count: usize,
+    head_count: usize,
+}
+
+struct Cache {
+    shape: KvShape,
+    memory: Vec<u8>,
+    page_table: Vec<u32>,
+}
+
+impl Cache {
+    fn get_pages(&self) -> KvPages<'_> {
+        let Cache { shape, memory, page_table } = self;
+        KvPages { shape: *shape, memory, page_stride: shape.get_page_bytes(), page_table }
+    }
+}
+
+impl Sequence {
+    fn generate(widths: (usize, usize), position_count: usize, row_count: usize, head_count: usize) -> Sequence {
+        let mut generator = SampleGenerator::new(position_count as u64);
+        let mut generate_rows = |width| (0..position_count).map(|_| generator.generate_values(width, 1.0)).collect();
+        let (keys, values) = (generate_rows(widths.0), generate_rows(widths.1));
+        let queries = generator.generate_values(row_count * head_count * widths.0, 10.0);
+        Sequence { shape: KvShape::new(widths.0, widths.1).unwrap(), keys, values, queries, row_count, head_count }
+    }
+
+    /// Stores `position_count` positions in pages of reverse order, whose other bytes are `stale_byte`.
+    fn store(&self, isa: Isa, position_count: usize, stale_byte: u8) -> Cache {
+        let (page_count, page_bytes) = (position_count.div_ceil(PAGE_POSITIONS), self.shape.get_page_bytes());
+        let page_table: Vec<u32> = (0..page_count as u32).rev().collect();
+        let mut memory = vec![stale_byte; page_count * page_bytes];
+        for position in 0..position_count {
+            let page = &mut memory[page_table[position / PAGE_POSITIONS] as usize * page_bytes..][..page_bytes];
+            store_position(isa, self.shape, page, position, &self.keys[position], &self.values[position]);
+        }
+        Cache { shape: self.shape, memory, page_table }
+    }
+
+    fn get_scale(&self) -> f32 {
+        1.0 / (self.shape.get_key_width() as f32).sqrt()
+    }
+
+    fn select_queries(&self, rows: Range<usize>, heads: Range<usize>) -> AttentionQueries<'_> {
+        let row_stride = self.head_count * self.shape.get_key_width();
+        AttentionQueries {
+            values: &self.queries[rows.start * row_stride + heads.start * self.shape.get_key_width()..],
+            row_stride,
+            row_count: rows.len(),
+            head_count: heads.len(),
+            first_position: self.keys.len() - self.row_count + rows.start,
+            scale: self.get_scale(),
+        }
+    }
+
+    fn attend_all(&self, isa: Isa) -> Vec<f32> {
+        let row_stride = self.head_count * self.shape.get_value_width();
+        let mut results = vec![f32::NAN; self.row_count * row_stride];
+        let (cache, queries) =
+            (self.store(isa, self.keys.len(), 0), self.select_queries(0..self.row_count, 0..self.head_count));
+        compute_attention(isa, &cache.get_pages(), &queries, OutputRows::new(&mut results, row_stride));
+        results
+    }
+
+    /// Checks each result within `tolerance`, and returns the root mean square error relative to the results.
+    fn assert_accurate(&self, tolerance: f64) -> f64 {
+        let results = self.attend_all(Isa::detect_best());
+        let (mut error_squares, mut result_squares) = (0.0, 0.0);
+        let queries = self.queries.chunks(self.shape.get_key_width());
+        for (index, (query, results)) in queries.zip(results.chunks(self.shape.get_value_width())).enumerate() {
+            let keys = &self.keys[..=self.keys.len() - self.row_count + index / self.head_count];
+            let scores: Vec<f64> =
+                keys.iter().map(|key| compute_dot(query, key) * f64::from(self.get_scale())).collect();
+            let maximum = scores.iter().copied().fold(f64::MIN, f64::max);
+            let weights: Vec<f64> = scores.iter().map(|score| libm::exp(score - maximum)).collect();
+            let weight_sum: f64 = weights.iter().sum();
+            for (column, &result) in results.iter().enumerate() {
+                let terms = weights.iter().zip(&self.values).map(|(weight, value)| weight * f64::from(value[column]));
+                let expected = terms.sum::<f64>() / weight_sum;
+                assert_close(result, expected, tolerance);
+                error_squares += (f64::from(result) - expected) * (f64::from(result) - expected);
+                result_squares += expected * expected;
+            }
+        }
+        (error_squares / result_squares).sqrt()
+    }
+}
+
+#[test]
+fn attention_matches_double_precision() {
+    for (widths, position_count) in [((64, 64), 5), ((128, 128), 3000), ((80, 80), 258), ((576, 512), 300)] {
+        let relative_error = Sequence::generate(widths, position_count, 4, 3).assert_accurate(3e-3);
+        assert!(relative_error < 1e-3, "widths {widths:?} have relative error {relative_error}");
+    }
+}
+
+#[test]
+fn outlier_channels_and_a_dominant_position_stay_accurate() {
+    let mut sequence = Sequence::generate((128, 128), 700, 2, 4);
+    sequence.keys.iter_mut().for_each(|key| key[3] += 50.0);
+    sequence.queries.chunks_mut(128).for_each(|query| query[3] = 10.0);
+    sequence.keys[0][3] += 12.0;
+    sequence.values[0].iter_mut().for_each(|value| *value *= 0.01);
+    assert!(sequence.assert_accurate(1e-2) < 5e-3);
+}
+
+#[test]
+fn extreme_codes_do_not_overflow() {
+    for fill_value in [1.0, -1.0, 0.0] {
+        let mut sequence = Sequence::generate((1024, 16), 2 * CHUNK_POSITIONS, 1, 1);
+        sequence.keys.iter_mut().chain(&mut sequence.values).for_each(|row| row.fill(fill_value));
+        sequence.queries.fill(fill_value);
+        sequence.assert_accurate(1e-3);
+    }
+}
+
+#[test]
+fn invalid_widths_are_refused() {
+    for width in [0, 100, 1040] {
+        assert_eq!(KvShape::new(width, 64), Err(ShapeError::HeadWidth { width }));
+        assert_eq!(KvShape::new(64, width), Err(ShapeError::HeadWidth { width }));
+    }
+}
+
+proptest! {
+    #![proptest_config(create_config(24))]
+
+    #[test]
+    fn bits_do_not_depend_on_instruction_set_batch_split_or_stale_bytes(
+        widths in prop::sample::select(vec![(16, 16), (64, 64), (48, 80), (128, 128), (576, 32)]),
+        first_position in prop_oneof![0usize..800, 240usize..260],
+        row_count in 1usize..24,
+        head_count in 1usize..14,
+        stale_byte in prop::sample::select(vec![0x7F, 0x80, 0xFF]),
+    ) {
+        let sequence = Sequence::generate(widths, first_position + row_count, row_count, head_count);
+        let expected = sequence.attend_all(Isa::Scalar);
+        for isa in Isa::list_supported() {
+            prop_assert_eq!(get_bits(&sequence.attend_all(isa)), get_bits(&expected), "{}", isa);
+
+            // One row and some of its heads, before the later positions are stored, with each chunk computed apart.
+            let (row, heads) = (row_count / 2, head_count / 3..head_count);
+            let cache = sequence.store(isa, first_position + row + 1, stale_byte);
+            let queries = sequence.select_queries(row..row + 1, heads.clone());
+            let partial_length = sequence.shape.get_partial_length(heads.len());
+            let mut partials = vec![f32::NAN; (queries.first_position / CHUNK_POSITIONS + 1) * partial_length];
+            let (first_partial, other_partials) = partials.split_at_mut(partial_length);
+            let other_chunks = 1..1 + other_partials.len() / partial_length;
+            compute_attention_chunks(isa, &cache.get_pages(), &queries, other_chunks, other_partials);
+            compute_attention_chunks(isa, &cache.get_pages(), &queries, 0..1, first_partial);
+            let mut merged = vec![f32::NAN; heads.len() * widths.1];
+            merge_attention_chunks(isa, sequence.shape, &partials, &mut merged);
+            let expected = &expected[(row * head_count + heads.start) * widths.1..][..merged.len()];
+            prop_assert_eq!(get_bits(&merged), get_bits(expected), "{}", isa);
+        }
+    }
+}

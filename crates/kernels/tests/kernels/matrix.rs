@@ -1,0 +1,133 @@
+use std::ops::Range;
+
+use layerpool_kernels::samples::{SampleGenerator, pack_matrix};
+use layerpool_kernels::*;
+use proptest::prelude::*;
+
+use crate::{assert_close, compute_dot, create_config, get_bits};
+
+struct Product {
+    shape: MatrixShape,
+    source_rows: Vec<u8>,
+    values: Vec<f32>,
+}
+
+impl Product {
+    fn generate(tensor_type: TensorType, row_count: usize, column_count: usize, input_count: usize) -> Product {
+        let shape = MatrixShape::new(tensor_type, row_count, column_count).unwrap();
+        let mut generator = SampleGenerator::new((row_count * column_count + input_count) as u64);
+        let source_rows = generator.generate_source_rows(&shape);
+        Product { shape, source_rows, values: generator.generate_values(input_count * column_count, 2.0) }
+    }
+
+    /// Rows of the full width, with NaN in the columns outside `groups`.
+    fn multiply(&self, isa: Isa, groups: Range<usize>, row_indices: Option<&[u32]>) -> Vec<f32> {
+        let mut blocks = Vec::new();
+        if self.shape.get_tensor_type().is_quantized() {
+            blocks.resize(self.values.len() / INPUT_BLOCK_COLUMNS, InputBlock::default());
+            quantize_input(isa, &self.values, &mut blocks);
+        }
+        let input_count = row_indices.map_or(self.values.len() / self.shape.get_column_count(), <[u32]>::len);
+        let mut results = vec![f32::NAN; input_count * self.shape.get_row_count()];
+        let output = OutputRows::new(&mut results[groups.start * GROUP_ROWS..], self.shape.get_row_count());
+        let input = MatrixInput { values: &self.values, blocks: &blocks, row_indices };
+        multiply_matrix(isa, &self.shape, &pack_matrix(isa, &self.shape, &self.source_rows), groups, input, output);
+        results
+    }
+
+    /// Checks each result within `relative_tolerance` of the product of the two vectors' norms.
+    fn assert_accurate(&self, isa: Isa, relative_tolerance: f64) {
+        let results = self.multiply(isa, 0..self.shape.get_group_count(), None);
+        let mut weights = vec![0.0; self.shape.get_column_count()];
+        for (row, source) in self.source_rows.chunks(self.shape.get_source_row_bytes()).enumerate() {
+            self.shape.get_tensor_type().dequantize_row(source, &mut weights);
+            for (input, results) in self.values.chunks(weights.len()).zip(results.chunks(self.shape.get_row_count())) {
+                let norm_product = (compute_dot(&weights, &weights) * compute_dot(input, input)).sqrt();
+                assert_close(results[row], compute_dot(&weights, input), relative_tolerance * norm_product);
+            }
+        }
+    }
+}
+
+#[test]
+fn products_match_dequantized_weights() {
+    for tensor_type in TensorType::ALL {
+        let mut product = Product::generate(tensor_type, 37, 768, 3);
+        product.assert_accurate(Isa::Scalar, 1e-3);
+        // Integers up to 127 quantize exactly, which leaves only the rounding of the sums.
+        for block in product.values.chunks_mut(INPUT_BLOCK_COLUMNS) {
+            block.iter_mut().for_each(|value| *value = (*value * 63.0).round());
+            block[5] = 127.0;
+        }
+        product.assert_accurate(Isa::Scalar, 1e-6);
+    }
+}
+
+#[test]
+fn extreme_codes_do_not_overflow() {
+    for tensor_type in TensorType::ALL.into_iter().filter(|tensor_type| tensor_type.is_quantized()) {
+        // Every byte becomes `code_byte`, except where that would make an F16 scale NaN.
+        for (code_byte, input_value) in [(0xFF, 1.0), (0xFF, -1.0), (0x80, -1.0), (0x7F, 1.0), (0x00, 1.0), (0xFF, 0.0)]
+        {
+            let mut product = Product::generate(tensor_type, 1, 256, 1);
+            let mut weights = [0.0; 256];
+            for index in 0..product.source_rows.len() {
+                let previous = std::mem::replace(&mut product.source_rows[index], code_byte);
+                tensor_type.dequantize_row(&product.source_rows, &mut weights);
+                if weights.iter().any(|weight| !weight.is_finite()) {
+                    product.source_rows[index] = previous;
+                }
+            }
+            product.values.fill(input_value);
+            Isa::list_supported().for_each(|isa| product.assert_accurate(isa, 1e-5));
+        }
+    }
+}
+
+#[test]
+fn packed_matrices_take_their_file_size() {
+    for tensor_type in TensorType::ALL {
+        let shape = MatrixShape::new(tensor_type, GROUP_ROWS, 256).unwrap();
+        let extra_bytes = if tensor_type == TensorType::IQ4_XS { 2 } else { 0 };
+        assert_eq!(shape.get_packed_bytes(), GROUP_ROWS * (shape.get_source_row_bytes() + extra_bytes));
+    }
+}
+
+#[test]
+fn invalid_shapes_are_refused() {
+    assert!(matches!(MatrixShape::new(TensorType::Q4_K, 1, 576), Err(ShapeError::ColumnCount { .. })));
+    assert!(matches!(MatrixShape::new(TensorType::F32, 1, 0), Err(ShapeError::ColumnCount { .. })));
+    assert!(matches!(MatrixShape::new(TensorType::F32, 0, 1), Err(ShapeError::MatrixSize { .. })));
+    assert!(matches!(MatrixShape::new(TensorType::F32, usize::MAX / 64, 64), Err(ShapeError::MatrixSize { .. })));
+}
+
+proptest! {
+    #![proptest_config(create_config(12))]
+
+    #[test]
+    fn bits_do_not_depend_on_instruction_set_batch_or_split(
+        row_count in 1usize..100,
+        minimum_column_count in 1usize..600,
+        row_indices in prop::collection::vec(0u32..9, 1..40),
+        first_group in 0usize..4,
+    ) {
+        for tensor_type in TensorType::ALL {
+            let column_count = minimum_column_count.next_multiple_of(tensor_type.get_block_columns());
+            let product = Product::generate(tensor_type, row_count, column_count, 9);
+            let group_count = product.shape.get_group_count();
+            let first_group = first_group % group_count;
+            let all_results = product.multiply(Isa::Scalar, 0..group_count, None);
+            let mut expected = Vec::new();
+            for &index in &row_indices {
+                expected.extend(vec![f32::NAN; first_group * GROUP_ROWS]);
+                expected.extend(&all_results[index as usize * row_count..][first_group * GROUP_ROWS..row_count]);
+            }
+            for isa in Isa::list_supported() {
+                for input_count in [1, row_indices.len().min(2 + row_count % 5), row_indices.len()] {
+                    let actual = product.multiply(isa, first_group..group_count, Some(&row_indices[..input_count]));
+                    prop_assert_eq!(get_bits(&actual), get_bits(&expected[..actual.len()]), "{} {}", isa, tensor_type);
+                }
+            }
+        }
+    }
+}
