@@ -1,6 +1,7 @@
 //! Pools the memory of machines on a LAN to serve one language model.
 
 mod commands;
+mod node;
 
 use clap::Parser;
 use std::process::ExitCode;

@@ -36,7 +36,7 @@ pub fn resolve_cache_directory() -> anyhow::Result<PathBuf> {
 pub struct ComputeOptions {
     /// Compute threads [default: one for each physical core that the process may use]
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(1..=MAX_THREAD_COUNT as u64))]
-    threads: Option<usize>,
+    pub threads: Option<usize>,
     /// The instruction set, which never changes the output: scalar, avx2, avx512 or neon [default: the fastest]
     #[arg(long, value_name = "ISA")]
     kernels: Option<Isa>,
@@ -44,12 +44,16 @@ pub struct ComputeOptions {
 
 impl ComputeOptions {
     pub fn get_thread_count(&self) -> usize {
-        self.threads.unwrap_or_else(|| num_cpus::get().min(num_cpus::get_physical()).min(MAX_THREAD_COUNT))
+        self.threads.unwrap_or_else(get_default_thread_count)
     }
 
     pub fn get_isa(&self) -> Isa {
         self.kernels.unwrap_or_else(Isa::detect_best)
     }
+}
+
+pub fn get_default_thread_count() -> usize {
+    num_cpus::get().min(num_cpus::get_physical()).min(MAX_THREAD_COUNT)
 }
 
 /// Applies the default of `--context`, and checks it against the model's `context_limit`.

@@ -1,22 +1,220 @@
 //! `layerpool up`: runs a node.
 
-use super::options::{DEFAULT_API_ADDRESS, DataDirectoryOption, resolve_cache_directory};
+use super::{
+    foreground::attend_node,
+    options::{ComputeOptions, DEFAULT_API_ADDRESS, DataDirectoryOption},
+};
+use crate::node::{
+    Node, NodeBackend,
+    data_directory::{DataDirectory, ModelRequest, Settings},
+    source::{DEFAULT_SESSION_COUNT, format_absolute_source},
+};
+use anyhow::{Context, bail, ensure};
+use clap::value_parser;
+use layerpool_engine::Isa;
+use layerpool_model::ModelSource;
+use layerpool_planner::ForcedStage;
+use layerpool_transport::{ClusterCredentials, JoinCode};
 use layerpool_types::parse_size;
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+
+/// Network tasks need little CPU time. A second thread keeps heartbeats going while the first encrypts shards.
+const RUNTIME_THREAD_COUNT: usize = 2;
+const MAX_NAME_BYTES: usize = 63;
 
 #[derive(clap::Args)]
 pub struct UpOptions {
+    /// The model to serve: a GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
+    #[arg(long, value_name = "SOURCE")]
+    model: Option<ModelSource>,
+    /// The number of concurrent chats [default: 6]
+    #[arg(long, value_name = "N", requires = "model", value_parser = value_parser!(u32).range(1..=100_000))]
+    sessions: Option<u32>,
+    /// The tokens that each chat may hold [default: the smaller of 32768 and the model's limit]
+    #[arg(long, value_name = "TOKENS", requires = "model", value_parser = value_parser!(u32).range(2..=1 << 20))]
+    context: Option<u32>,
+    /// A TOML file of [[stage]] tables with node and layer_count, which replaces the planner's choice
+    #[arg(long, value_name = "FILE", requires = "model")]
+    placement: Option<PathBuf>,
+    /// Create a cluster even if another one is on the LAN
+    #[arg(long, conflicts_with = "join")]
+    new: bool,
+    /// Join the cluster that printed this code
+    #[arg(long, value_name = "CODE", env = "LAYERPOOL_JOIN", hide_env_values = true, num_args = 1..)]
+    join: Vec<String>,
     #[command(flatten)]
-    data_directory: DataDirectoryOption,
-    /// The memory that this node may use
+    node: NodeOptions,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Node options (all but --kernels are remembered for the next start)")]
+struct NodeOptions {
+    /// The memory that this node may use [default: RAM less the larger of 4 GiB and 10%]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
-    /// The address of the HTTP API
-    #[arg(long, value_name = "ADDR:PORT", default_value = DEFAULT_API_ADDRESS)]
-    api_listen: std::net::SocketAddr,
+    /// The disk space that this node's shards may use [default: most of the free space]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    disk: Option<u64>,
+    /// This node's name in status [default: the host name]
+    #[arg(long, value_parser = parse_name)]
+    name: Option<String>,
+    /// The address for other nodes, TCP and UDP [default: 0.0.0.0:7181]
+    #[arg(long, value_name = "ADDR:PORT")]
+    listen: Option<SocketAddr>,
+    /// The address of the HTTP API [default: 127.0.0.1:7180]
+    #[arg(long, value_name = "ADDR:PORT")]
+    api_listen: Option<SocketAddr>,
+    /// A node to contact besides those that discovery finds; repeatable
+    #[arg(long = "peer", value_name = "HOST:PORT", value_parser = parse_peer)]
+    peers: Vec<String>,
+    /// Neither announce this node nor listen for others by multicast
+    #[arg(long)]
+    no_discovery: bool,
+    /// Undo an earlier --no-discovery
+    #[arg(long, conflicts_with = "no_discovery")]
+    discovery: bool,
+    #[command(flatten)]
+    compute: ComputeOptions,
+    #[command(flatten)]
+    data_directory: DataDirectoryOption,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlacementFile {
+    stage: Vec<ForcedStage>,
 }
 
 pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
-    let _ = (options.data_directory.resolve_path()?, resolve_cache_directory()?, options.memory, options.api_listen);
-    let _ = super::foreground::attend_node;
-    todo!()
+    // The code is parsed here, because a command-line error would repeat the secret.
+    let join_code = (!options.join.is_empty()).then(|| options.join.concat().parse::<JoinCode>()).transpose()?;
+    let request = options.build_model_request()?;
+    let directory = DataDirectory::open(options.node.data_directory.resolve_path()?)?;
+    if let Some(request) = request.as_ref().filter(|&request| Some(request) != directory.get_settings().model.as_ref())
+    {
+        request.read_profile().with_context(|| format!("cannot serve {}", request.source))?;
+    }
+    directory.update_settings(|settings| options.node.override_settings(settings))?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
+    let result = runtime.block_on(async {
+        let credentials = establish_cluster(&directory, &options, join_code, &request).await?;
+        run_node(directory, credentials, options.node.compute.get_isa(), request).await
+    });
+    // A download or a hash may still be running.
+    runtime.shutdown_background();
+    result
+}
+
+/// Decides which cluster the data directory belongs to, and stores that.
+async fn establish_cluster(
+    directory: &DataDirectory,
+    options: &UpOptions,
+    join_code: Option<JoinCode>,
+    request: &Option<ModelRequest>,
+) -> anyhow::Result<ClusterCredentials> {
+    let path = directory.get_path();
+    let credentials = match (ClusterCredentials::load(path)?, join_code) {
+        (Some(stored), None) => return Ok(stored),
+        (stored, Some(JoinCode { credentials, hints })) => {
+            if let Some(stored) = stored {
+                ensure!(
+                    stored.cluster_id == credentials.cluster_id,
+                    "{} belongs to cluster {} and the join code to cluster {}; pass another --data-dir, or delete it",
+                    path.display(),
+                    stored.cluster_id,
+                    credentials.cluster_id
+                );
+            }
+            directory.update_settings(|settings| {
+                settings.hints = hints;
+                settings.is_creator &= stored.is_some();
+            })?;
+            if stored == Some(credentials) {
+                return Ok(credentials);
+            }
+            credentials
+        }
+        (None, None) if options.new || request.is_some() => {
+            directory.update_settings(|settings| (settings.is_creator, settings.model) = (true, request.clone()))?;
+            ClusterCredentials::generate()
+        }
+        (None, None) => bail!("this machine is in no cluster: pass --model SOURCE to create one, or --join CODE"),
+    };
+    credentials.save(path)?;
+    Ok(credentials)
+}
+
+async fn run_node(
+    directory: DataDirectory,
+    credentials: ClusterCredentials,
+    isa: Isa,
+    request: Option<ModelRequest>,
+) -> anyhow::Result<()> {
+    let settings = directory.get_settings();
+    let api_listen = settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?;
+    let node = Node::start(directory, credentials, isa).await?;
+    let backend = Arc::new(NodeBackend(node.clone()));
+    let server = layerpool_api::start_api(api_listen, Some(node.data_directory.get_path()), backend.clone()).await;
+    let server = server.with_context(|| format!("cannot serve the API on {api_listen}; pass another --api-listen"))?;
+    if settings.is_creator {
+        // The code holds the cluster's secret, which stays out of log files.
+        let is_terminal = std::io::IsTerminal::is_terminal(&std::io::stdout());
+        let code = if is_terminal {
+            node.transport.create_join_code().to_string()
+        } else {
+            "CODE    (`layerpool invite` prints CODE)".into()
+        };
+        println!("On each other machine, run:\n\n  layerpool up --join {code}\n");
+    }
+    tokio::select! {
+        result = attend_node(&*backend, &server) => result,
+        Err(error) = node.clone().resume_source(request) => Err(error),
+        error = node.membership.wait_for_duplicate() => Err(error.into()),
+    }
+}
+
+impl UpOptions {
+    fn build_model_request(&self) -> anyhow::Result<Option<ModelRequest>> {
+        let Some(source) = &self.model else { return Ok(None) };
+        let read_placement = |path: &PathBuf| {
+            let parse_file = || anyhow::Ok(toml::from_str::<PlacementFile>(&std::fs::read_to_string(path)?)?.stage);
+            parse_file().with_context(|| format!("cannot read --placement {}", path.display()))
+        };
+        Ok(Some(ModelRequest {
+            source: format_absolute_source(source)?,
+            session_count: self.sessions.unwrap_or(DEFAULT_SESSION_COUNT),
+            context_tokens: self.context,
+            forced_placement: self.placement.as_ref().map(read_placement).transpose()?,
+        }))
+    }
+}
+
+impl NodeOptions {
+    fn override_settings(&self, settings: &mut Settings) {
+        settings.name = self.name.clone().or(settings.name.take());
+        settings.memory_bytes = self.memory.or(settings.memory_bytes);
+        settings.disk_bytes = self.disk.or(settings.disk_bytes);
+        settings.thread_count = self.compute.threads.or(settings.thread_count);
+        settings.listen = self.listen.or(settings.listen);
+        settings.api_listen = self.api_listen.or(settings.api_listen);
+        if !self.peers.is_empty() {
+            settings.peers = self.peers.clone();
+        }
+        settings.is_discovery_disabled = self.no_discovery || (settings.is_discovery_disabled && !self.discovery);
+    }
+}
+
+fn parse_name(text: &str) -> Result<String, String> {
+    let name = text.trim();
+    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
+    is_valid
+        .then(|| name.to_owned())
+        .ok_or_else(|| format!("a name has 1 to {MAX_NAME_BYTES} bytes and no control character"))
+}
+
+fn parse_peer(text: &str) -> Result<String, String> {
+    let peer = text.trim();
+    let is_valid = peer.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    is_valid.then(|| peer.to_owned()).ok_or_else(|| "expected HOST:PORT, such as 192.168.1.20:7181".into())
 }

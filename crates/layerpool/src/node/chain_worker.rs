@@ -1,0 +1,221 @@
+//! This node's part of one chain: fetch, reserve, load, run, and report each step to the leader.
+
+use super::{
+    Limits, Node,
+    ledger::{Reservation, ResidentShard},
+    metadata::fetch_metadata,
+};
+use anyhow::Context;
+use futures::{StreamExt, TryStreamExt, future::select_all};
+use layerpool_control::ChainView;
+use layerpool_engine::{EngineError, LoadedShard, StageModel, load_shard};
+use layerpool_model::ModelHeader;
+use layerpool_pipeline::{RunningStage, StageResources};
+use layerpool_planner::{compute_node_bytes, get_shard_disk_bytes, get_usable_bytes};
+use layerpool_store::Priority;
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, ModelProfile, ShardSet, format_size};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use tokio::sync::{oneshot, watch};
+
+/// How long a local failure, such as a full disk, is reported before the next attempt.
+const RETRY_DELAY: Duration = Duration::from_secs(10);
+
+pub struct ChainWorker {
+    node: Arc<Node>,
+    id: ChainId,
+    chain: Arc<Chain>,
+    profile: Arc<ModelProfile>,
+    phases: watch::Receiver<ChainPhase>,
+    keys: ShardSet,
+    /// Shards of an older chain, kept resident until this chain has its own reservation.
+    inherited_shards: Vec<Arc<ResidentShard>>,
+}
+
+impl ChainWorker {
+    pub fn new(
+        node: Arc<Node>,
+        view: &ChainView,
+        profile: Arc<ModelProfile>,
+        phases: watch::Receiver<ChainPhase>,
+    ) -> Self {
+        let keys = node.list_own_shards(&view.chain);
+        let inherited_shards = node.ledger.find_resident_shards(view.chain.model, &keys);
+        Self { node, id: view.id, chain: view.chain.clone(), profile, phases, keys, inherited_shards }
+    }
+
+    /// Runs until dropped, which frees the chain's memory.
+    pub async fn run_chain(mut self) {
+        let mut limits = self.node.limits.subscribe();
+        loop {
+            let refusal = self.find_refusal(&limits.borrow_and_update());
+            if let Some(reason) = refusal {
+                self.inherited_shards.clear();
+                self.publish_report(ChainReport::Refused { reason });
+                _ = tokio::time::timeout(RETRY_DELAY, limits.changed()).await;
+                continue;
+            }
+            let error = tokio::select! {
+                Err(error) = self.load_and_serve() => error,
+                _ = limits.wait_for(|limits| describe_withdrawal(limits.availability).is_some()) => continue,
+            };
+            tracing::warn!(epoch = self.chain.epoch, "cannot load this node's layers: {error:#}");
+            if !is_corrupt_shard(&error) {
+                self.publish_report(ChainReport::Refused { reason: format!("{error:#}") });
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// A budget that falls after loading is only a request, so this is checked before loading alone.
+    fn find_refusal(&self, limits: &Limits) -> Option<String> {
+        if let Some(reason) = describe_withdrawal(limits.availability) {
+            return Some(reason.into());
+        }
+        let view = self.node.get_view();
+        let is_active = *self.phases.borrow() == ChainPhase::Active;
+        let others = self
+            .node
+            .list_own_chains(&view)
+            .filter(|other| is_active && other.phase == ChainPhase::Active && other.id != self.id);
+        let chains: Vec<&Chain> = others.map(|other| &*other.chain).chain([&*self.chain]).collect();
+        let assigned_bytes = compute_node_bytes(&self.profile, &chains, self.node.get_id());
+        (assigned_bytes > get_usable_bytes(limits.budget_bytes)).then(|| {
+            let (assigned, budget) = (format_size(assigned_bytes), format_size(limits.budget_bytes));
+            format!("its assignment of {assigned} does not fit its budget of {budget}")
+        })
+    }
+
+    async fn load_and_serve(&mut self) -> anyhow::Result<Infallible> {
+        self.publish_report(ChainReport::Fetching { done_bytes: 0, total_bytes: 0 });
+        let header = Arc::new(fetch_metadata(&self.node, self.chain.model).await?.header);
+        let report_progress =
+            |done_bytes, total_bytes| self.publish_report(ChainReport::Fetching { done_bytes, total_bytes });
+        self.node.exchange.fetch_shards(self.chain.model, &self.keys, Priority::Foreground, report_progress).await?;
+        let reservation = Arc::new(self.reserve_memory().await?);
+        self.inherited_shards.clear();
+        let shards = self.load_shards(&header, &reservation).await?;
+
+        let mut stages = Vec::new();
+        for (stage_index, stage) in self.node.list_own_stages(&self.chain) {
+            let (header, shards, reservation) = (header.clone(), shards.clone(), reservation.clone());
+            let (layers, page_count) = (stage.get_layers(), self.chain.get_page_count());
+            let resources = run_at_lowest_priority(move || {
+                Ok(StageResources { model: StageModel::new(&header, layers, shards, page_count)?, reservation })
+            });
+            let stage = self.node.host.start_stage(self.chain.clone(), stage_index, resources.await?, &self.profile);
+            stages.push((stage_index, stage));
+        }
+        drop((shards, reservation));
+        self.serve_stages(&stages).await
+    }
+
+    async fn reserve_memory(&self) -> anyhow::Result<Reservation> {
+        let own_stages = self.node.list_own_stages(&self.chain);
+        let stage_bytes = own_stages.map(|(_, stage)| stage.memory.cache_bytes + stage.memory.scratch_bytes).sum();
+        let (mut charged_bytes, mut limits) = (self.node.ledger.watch_charged_bytes(), self.node.limits.subscribe());
+        loop {
+            let limits_now = *limits.borrow_and_update();
+            if let Some(reason) = self.find_refusal(&limits_now) {
+                anyhow::bail!(reason);
+            }
+            let model = (self.chain.model, &*self.profile);
+            if let Some(reservation) =
+                self.node.ledger.try_reserve(limits_now.budget_bytes, model, &self.keys, stage_bytes)
+            {
+                return Ok(reservation);
+            }
+            self.publish_report(ChainReport::WaitingForMemory);
+            tokio::select! {
+                result = charged_bytes.changed() => result?,
+                result = limits.changed() => result?,
+            }
+        }
+    }
+
+    async fn load_shards(
+        &self,
+        header: &Arc<ModelHeader>,
+        reservation: &Reservation,
+    ) -> anyhow::Result<Vec<Arc<LoadedShard>>> {
+        let total_bytes = self.keys.iter().map(|&key| get_shard_disk_bytes(&self.profile, key)).sum();
+        let mut done_bytes = 0;
+        self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
+        let load_resident = |shard: Arc<ResidentShard>| {
+            let (node, header, model) = (self.node.clone(), header.clone(), self.chain.model);
+            run_at_lowest_priority(move || {
+                let mut weights = shard.weights.lock();
+                if weights.is_none() {
+                    let mut reader = node.store.open_shard(model, shard.key)?;
+                    *weights = Some(Arc::new(load_shard(&header, shard.key, node.isa, &mut reader)?));
+                }
+                weights.clone().context("the shard was loaded")
+            })
+        };
+        futures::stream::iter(reservation.shards.clone())
+            .map(load_resident)
+            .buffer_unordered(self.node.load_thread_count)
+            .inspect_ok(|shard| {
+                done_bytes += get_shard_disk_bytes(&self.profile, shard.get_key());
+                self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
+            })
+            .try_collect()
+            .await
+    }
+
+    async fn serve_stages(&mut self, stages: &[(usize, RunningStage)]) -> anyhow::Result<Infallible> {
+        let mut statuses: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_status()).collect();
+        self.phases.mark_changed();
+        loop {
+            tokio::select! {
+                result = self.phases.changed() => {
+                    result?;
+                    stages.iter().for_each(|(_, stage)| stage.set_phase(*self.phases.borrow()));
+                }
+                (result, ..) = select_all(statuses.iter_mut().map(|status| Box::pin(status.changed()))) => result?,
+            }
+            let current: Vec<_> =
+                stages.iter().zip(&statuses).map(|((index, _), status)| (*index, *status.borrow())).collect();
+            let get_next_node = |index: usize| self.chain.stages[(index + 1) % self.chain.stages.len()].node;
+            self.publish_report(ChainReport::Loaded {
+                is_linked: current.iter().all(|(_, status)| status.is_linked),
+                unreachable_node: current
+                    .iter()
+                    .find(|(_, status)| status.is_next_unreachable)
+                    .map(|&(index, _)| get_next_node(index)),
+                has_requests: current.iter().any(|(index, status)| *index == 0 && !status.is_drained),
+            });
+        }
+    }
+
+    /// Does nothing once the chain has left the plan.
+    fn publish_report(&self, report: ChainReport) {
+        self.node.reports.send_if_modified(|reports| {
+            reports.get_mut(&self.id).is_some_and(|current| std::mem::replace(current, report.clone()) != report)
+        });
+    }
+}
+
+/// Why a node in this state holds no weights in memory.
+fn describe_withdrawal(availability: Availability) -> Option<&'static str> {
+    match availability {
+        Availability::Paused => Some("its owner paused it"),
+        Availability::MemoryPressure => Some("its machine is short of memory"),
+        Availability::Available | Availability::OnBattery | Availability::Draining => None,
+    }
+}
+
+/// The store has dropped such a shard, so the next attempt fetches it again.
+fn is_corrupt_shard(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(EngineError::ShardRead { source, .. }) if source.kind() == io::ErrorKind::InvalidData)
+}
+
+/// Runs `task` on a new thread, since a thread cannot raise its priority again.
+async fn run_at_lowest_priority<T: Send + 'static>(
+    task: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let (sender, result) = oneshot::channel();
+    let run_task =
+        move || sender.send(layerpool_platform::lower_thread_priority().map_err(Into::into).and_then(|()| task()));
+    std::thread::Builder::new().name("load".into()).spawn(move || drop(run_task()))?;
+    result.await?
+}

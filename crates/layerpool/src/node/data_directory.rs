@@ -1,0 +1,112 @@
+//! The data directory's lock and the settings that `layerpool up` resumes with.
+
+use anyhow::{Context, bail, ensure};
+use layerpool_planner::ForcedStage;
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+/// The version of the data directory's layout.
+const FORMAT_VERSION: u32 = 1;
+const SETTINGS_FILE_NAME: &str = "settings.json";
+
+/// The options of earlier starts. `None` selects the default, which is worked out anew at each start.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    pub name: Option<String>,
+    pub memory_bytes: Option<u64>,
+    pub disk_bytes: Option<u64>,
+    pub thread_count: Option<usize>,
+    pub listen: Option<SocketAddr>,
+    pub api_listen: Option<SocketAddr>,
+    pub peers: Vec<String>,
+    /// The addresses in the join code.
+    pub hints: Vec<SocketAddr>,
+    pub is_discovery_disabled: bool,
+    /// The node that created the cluster, which matters only until the first state is committed.
+    pub is_creator: bool,
+    /// The latest model that was requested through this node, which keeps serving its shards from that source.
+    pub model: Option<ModelRequest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelRequest {
+    /// A `ModelSource`, with an absolute path.
+    pub source: String,
+    pub session_count: u32,
+    /// `None` selects the smaller of the default and the model's limit.
+    pub context_tokens: Option<u32>,
+    pub forced_placement: Option<Vec<ForcedStage>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    format_version: u32,
+    #[serde(flatten)]
+    content: T,
+}
+
+/// Exclusive use of a data directory, for as long as this value lives.
+pub struct DataDirectory {
+    path: PathBuf,
+    settings: parking_lot::Mutex<Settings>,
+    _lock: File,
+}
+
+impl DataDirectory {
+    pub fn open(path: PathBuf) -> anyhow::Result<Self> {
+        let describe_error = || format!("cannot use the data directory {}", path.display());
+        fs::create_dir_all(&path).with_context(describe_error)?;
+        let lock = File::create(path.join("lock")).with_context(describe_error)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another layerpool process uses {}; stop it, or pass another --data-dir", path.display())
+            }
+            result => result.with_context(describe_error)?,
+        }
+        let settings = read_settings(&path.join(SETTINGS_FILE_NAME)).with_context(describe_error)?;
+        Ok(Self { path, settings: settings.into(), _lock: lock })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_settings(&self) -> Settings {
+        self.settings.lock().clone()
+    }
+
+    /// Stores the result of `update` durably. Unchanged settings are not written, so a node resumes on a full disk.
+    pub fn update_settings(&self, update: impl FnOnce(&mut Settings)) -> anyhow::Result<()> {
+        let mut stored = self.settings.lock();
+        let mut content = stored.clone();
+        update(&mut content);
+        if content != *stored {
+            let text = serde_json::to_string_pretty(&Versioned { format_version: FORMAT_VERSION, content: &content })?;
+            let path = self.path.join(SETTINGS_FILE_NAME);
+            layerpool_transport::write_file_durably(&path, text.as_bytes())?;
+            *stored = content;
+        }
+        Ok(())
+    }
+}
+
+fn read_settings(path: &Path) -> anyhow::Result<Settings> {
+    let text = match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Settings::default()),
+        result => result?,
+    };
+    let describe_error = || format!("{SETTINGS_FILE_NAME} is corrupt");
+    let Versioned { format_version, content } =
+        serde_json::from_str::<Versioned<serde_json::Value>>(&text).with_context(describe_error)?;
+    ensure!(
+        format_version == FORMAT_VERSION,
+        "it has format version {format_version} and this release reads version {FORMAT_VERSION}; install a newer release"
+    );
+    serde_json::from_value(content).with_context(describe_error)
+}

@@ -1,0 +1,114 @@
+//! Charges the memory of chains against the node's budget, before it is allocated and until it is freed.
+
+use layerpool_engine::LoadedShard;
+use layerpool_planner::{get_shard_resident_bytes, get_usable_bytes};
+use layerpool_types::{ContentHash, ModelProfile, ShardKey, ShardSet};
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+};
+use tokio::sync::watch;
+
+#[derive(Default)]
+pub struct MemoryLedger {
+    charged_bytes: watch::Sender<u64>,
+    shards: Mutex<HashMap<(ContentHash, ShardKey), Weak<ResidentShard>>>,
+}
+
+/// One copy of a shard's weights, shared by every chain that needs it.
+pub struct ResidentShard {
+    pub key: ShardKey,
+    /// Locked while the shard loads.
+    pub weights: Mutex<Option<Arc<LoadedShard>>>,
+    _charge: Charge,
+}
+
+/// All memory of this node's stages in one chain.
+pub struct Reservation {
+    pub shards: Vec<Arc<ResidentShard>>,
+    _charge: Charge,
+}
+
+struct Charge {
+    byte_count: u64,
+    charged_bytes: watch::Sender<u64>,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.charged_bytes.send_modify(|bytes| *bytes -= self.byte_count);
+    }
+}
+
+impl MemoryLedger {
+    pub fn watch_charged_bytes(&self) -> watch::Receiver<u64> {
+        self.charged_bytes.subscribe()
+    }
+
+    /// Those of `keys` that are resident. Holding them keeps them so.
+    pub fn find_resident_shards(&self, model: ContentHash, keys: &ShardSet) -> Vec<Arc<ResidentShard>> {
+        let shards = self.shards.lock();
+        keys.iter().filter_map(|&key| shards.get(&(model, key))?.upgrade()).collect()
+    }
+
+    /// Charges `stage_bytes` and the shards of `keys` that are not resident, or nothing if that exceeds the budget.
+    pub fn try_reserve(
+        &self,
+        budget_bytes: u64,
+        (model, profile): (ContentHash, &ModelProfile),
+        keys: &ShardSet,
+        stage_bytes: u64,
+    ) -> Option<Reservation> {
+        let mut index = self.shards.lock();
+        index.retain(|_, shard| shard.strong_count() > 0);
+        let residents: Vec<_> =
+            keys.iter().map(|&key| (key, index.get(&(model, key)).and_then(Weak::upgrade))).collect();
+        let missing_keys = residents.iter().filter(|(_, shard)| shard.is_none()).map(|&(key, _)| key);
+        let missing_bytes: u64 = missing_keys.map(|key| get_shard_resident_bytes(profile, key)).sum();
+        if *self.charged_bytes.borrow() + missing_bytes + stage_bytes > get_usable_bytes(budget_bytes) {
+            return None;
+        }
+        let mut create_shard = |key| {
+            let _charge = self.charge_bytes(get_shard_resident_bytes(profile, key));
+            let shard = Arc::new(ResidentShard { key, weights: Mutex::default(), _charge });
+            index.insert((model, key), Arc::downgrade(&shard));
+            shard
+        };
+        let shards = residents.into_iter().map(|(key, shard)| shard.unwrap_or_else(|| create_shard(key))).collect();
+        Some(Reservation { shards, _charge: self.charge_bytes(stage_bytes) })
+    }
+
+    fn charge_bytes(&self, byte_count: u64) -> Charge {
+        self.charged_bytes.send_modify(|bytes| *bytes += byte_count);
+        Charge { byte_count, charged_bytes: self.charged_bytes.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_types::ShardProfile;
+
+    #[test]
+    fn shared_shards_are_charged_once_and_until_their_last_chain_ends() {
+        let layer = ShardProfile { resident_bytes: 200, ..ShardProfile::default() };
+        let profile = ModelProfile { layers: vec![layer; 5], ..ModelProfile::default() };
+        let ledger = MemoryLedger::default();
+        let reserve_layers = |layers: std::ops::Range<u32>, stage_bytes| {
+            ledger.try_reserve(
+                1000,
+                (ContentHash([0; 32]), &profile),
+                &layers.map(ShardKey::Layer).collect(),
+                stage_bytes,
+            )
+        };
+        let old = reserve_layers(0..3, 100).unwrap();
+        assert!(reserve_layers(1..4, 71).is_none(), "971 bytes exceed 97% of the budget");
+        let new = reserve_layers(1..4, 70).unwrap();
+        drop(old);
+        assert_eq!(*ledger.watch_charged_bytes().borrow(), 670);
+        drop(new);
+        assert_eq!(*ledger.watch_charged_bytes().borrow(), 0);
+    }
+}

@@ -1,0 +1,228 @@
+//! A running node: connects the crates to each other.
+
+mod admin;
+mod backend;
+mod chain_worker;
+pub mod data_directory;
+mod ledger;
+mod metadata;
+mod peers;
+pub mod source;
+mod speed;
+mod status;
+mod worker;
+
+pub use backend::NodeBackend;
+
+use crate::commands::options::get_default_thread_count;
+use anyhow::Context;
+use data_directory::DataDirectory;
+use layerpool_api::{Progress, ServedModel};
+use layerpool_control::{ChainView, Control, ControlOptions, ControlView};
+use layerpool_engine::{Isa, MAX_CONCURRENT_LOAD_COUNT};
+use layerpool_membership::{Membership, MembershipConfig};
+use layerpool_pipeline::{ComputeThread, Route, Router, RoutingTable, StageHost};
+use layerpool_planner::get_usable_bytes;
+use layerpool_store::{Priority, ShardExchange, Store};
+use layerpool_transport::{ClusterCredentials, DEFAULT_PORT, Identity, Transport};
+use layerpool_types::{Availability, Chain, ChainPhase, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
+use ledger::MemoryLedger;
+use parking_lot::Mutex;
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+use tokio::sync::watch;
+
+/// The delay after a background task has failed for a local reason, such as a full disk.
+const RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// What the machine's owner allows now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub budget_bytes: u64,
+    pub availability: Availability,
+}
+
+pub struct Node {
+    pub data_directory: DataDirectory,
+    pub transport: Transport,
+    pub membership: Membership,
+    control: Control,
+    store: Store,
+    exchange: ShardExchange,
+    host: Arc<StageHost>,
+    router: Router,
+    ledger: MemoryLedger,
+    isa: Isa,
+    load_thread_count: usize,
+    limits: watch::Sender<Limits>,
+    reports: watch::Sender<WorkerReport>,
+    /// The error says why there is none.
+    served_model: Mutex<Result<Arc<ServedModel>, String>>,
+    source_progress: Mutex<Option<Progress>>,
+}
+
+impl Node {
+    /// Starts a node whose tasks run until the process exits.
+    pub async fn start(
+        data_directory: DataDirectory,
+        credentials: ClusterCredentials,
+        isa: Isa,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (path, settings) = (data_directory.get_path().to_owned(), data_directory.get_settings());
+        let budget_bytes = settings.memory_bytes.unwrap_or_else(layerpool_platform::get_default_memory_budget);
+        let thread_count = settings.thread_count.unwrap_or_else(get_default_thread_count);
+        let listen = settings.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into());
+        let transport = Transport::bind(Identity::load_or_create(&path)?, credentials, listen).await;
+        let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
+
+        let compute = ComputeThread::start(thread_count, isa)?;
+        let speed = speed::obtain_speed(&compute, &path, (thread_count, isa), get_usable_bytes(budget_bytes)).await;
+        let store = Store::open(&path.join("shards"), 0)?;
+        let get_default_disk = || layerpool_platform::get_default_disk_budget(&path, store.get_used_bytes());
+        let disk_budget_bytes = settings.disk_bytes.map_or_else(get_default_disk, Ok)?;
+        store.set_disk_budget(disk_budget_bytes);
+        let facts = NodeFacts {
+            name: settings.name.unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into_owned()),
+            version: env!("CARGO_PKG_VERSION").into(),
+            budget_bytes,
+            disk_budget_bytes,
+            speed: speed.inspect_err(|error| tracing::error!("this node will take no layers: {error:#}")).ok(),
+            availability: Availability::Available,
+            holdings: store.watch_holdings().borrow().clone(),
+        };
+        let config = MembershipConfig {
+            is_discovery_enabled: !settings.is_discovery_disabled,
+            is_founder: settings.is_creator,
+            peers: settings.peers,
+            hints: settings.hints,
+            data_directory: Some(path.clone()),
+        };
+        let membership = Membership::start(transport.clone(), config, facts)?;
+        let reports = watch::Sender::default();
+        let options =
+            ControlOptions { data_directory: path, is_creator: settings.is_creator, reports: reports.subscribe() };
+        let control = Control::start(transport.clone(), membership.clone(), options)?;
+        let directory =
+            peers::GossipDirectory { node_id: transport.get_node_id(), members: membership.watch_members() };
+        let routing_table = watch::Sender::default();
+        let node = Arc::new(Self {
+            exchange: ShardExchange::start(store.clone(), transport.clone(), Arc::new(directory)),
+            host: StageHost::start(transport.clone(), compute),
+            router: Router::new(transport.clone(), routing_table.subscribe()),
+            data_directory,
+            transport,
+            membership,
+            control,
+            store,
+            ledger: MemoryLedger::default(),
+            isa,
+            load_thread_count: thread_count.min(MAX_CONCURRENT_LOAD_COUNT),
+            limits: watch::Sender::new(Limits { budget_bytes, availability: Availability::Available }),
+            reports,
+            served_model: Mutex::new(Err("the cluster has no model yet".into())),
+            source_progress: Mutex::default(),
+        });
+        tokio::spawn(worker::reconcile_chains(node.clone()));
+        tokio::spawn(metadata::follow_served_model(node.clone()));
+        tokio::spawn(node.clone().publish_facts());
+        tokio::spawn(node.clone().publish_routes(routing_table));
+        tokio::spawn(node.clone().copy_backup_shards());
+        Ok(node)
+    }
+
+    fn get_id(&self) -> NodeId {
+        self.transport.get_node_id()
+    }
+
+    fn get_view(&self) -> Arc<ControlView> {
+        self.control.watch_view().borrow().clone()
+    }
+
+    fn list_own_chains<'a>(&'a self, view: &'a ControlView) -> impl Iterator<Item = &'a ChainView> {
+        view.chains.iter().filter(|chain| self.list_own_stages(&chain.chain).next().is_some())
+    }
+
+    fn list_own_stages<'a>(&self, chain: &'a Chain) -> impl Iterator<Item = (usize, &'a Stage)> + use<'a> {
+        let id = self.get_id();
+        chain.stages.iter().enumerate().filter(move |(_, stage)| stage.node == id)
+    }
+
+    fn list_own_shards(&self, chain: &Chain) -> ShardSet {
+        self.list_own_stages(chain).flat_map(|(_, stage)| stage.list_shards(chain.get_layer_count())).collect()
+    }
+
+    /// Runs `apply_value` for each new value that `select_value` finds in the view. A newer value cancels the run, and a
+    /// failed run is repeated.
+    async fn follow_view<T: Clone + PartialEq, F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        select_value: impl Fn(&ControlView) -> Option<T>,
+        apply_value: impl Fn(T) -> F,
+    ) {
+        let mut views = self.control.watch_view();
+        loop {
+            let value = select_value(&views.borrow_and_update());
+            let apply_until_done = async {
+                while let Some(value) = value.clone()
+                    && let Err(error) = apply_value(value).await
+                {
+                    tracing::warn!("{error:#}");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = apply_until_done => {}
+                result = views.wait_for(|view| select_value(view) != value) => if result.is_err() { return },
+            }
+        }
+    }
+
+    async fn publish_facts(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+        let (mut holdings, mut limits) = (self.store.watch_holdings(), self.limits.subscribe());
+        loop {
+            self.membership.update_facts(|facts| {
+                facts.holdings = holdings.borrow_and_update().clone();
+                Limits { budget_bytes: facts.budget_bytes, availability: facts.availability } =
+                    *limits.borrow_and_update();
+            });
+            tokio::select! {
+                result = holdings.changed() => result?,
+                result = limits.changed() => result?,
+            }
+        }
+    }
+
+    async fn publish_routes(self: Arc<Self>, table: watch::Sender<RoutingTable>) {
+        let build_table = |view: &ControlView| {
+            let list_chains = |phase| view.chains.iter().filter(move |chain| chain.phase == phase);
+            let build_route = |ChainView { id, chain, is_broken, .. }: &ChainView| Route {
+                chain: *id,
+                model: chain.model,
+                first_node: chain.stages[0].node,
+                is_broken: *is_broken,
+            };
+            Some(RoutingTable {
+                routes: list_chains(ChainPhase::Active).map(build_route).collect(),
+                loading_models: list_chains(ChainPhase::Pending).map(|chain| chain.chain.model).collect(),
+                explanation: view.explanation.clone(),
+            })
+        };
+        self.follow_view(build_table, async |value| {
+            table.send_replace(value);
+            Ok(())
+        })
+        .await;
+    }
+
+    async fn copy_backup_shards(self: Arc<Self>) {
+        let select_shards = |view: &ControlView| {
+            Some((view.workload.as_ref().filter(|_| view.is_confirmed)?.model, view.backup_shards.clone()))
+        };
+        self.follow_view(select_shards, async |(model, keys)| {
+            self.exchange
+                .fetch_shards(model, &keys, Priority::Background, |_, _| {})
+                .await
+                .context("cannot copy backup shards")
+        })
+        .await;
+    }
+}

@@ -1,0 +1,36 @@
+//! Tells the store what gossip knows about other nodes' shards.
+
+use layerpool_membership::{MemberMap, MemberState};
+use layerpool_store::PeerDirectory;
+use layerpool_types::{ContentHash, NodeId, ShardKey};
+use std::sync::Arc;
+use tokio::sync::watch;
+
+/// Assumed for a link that has not been measured.
+const DEFAULT_BITS_PER_SECOND: u64 = 100_000_000;
+
+pub struct GossipDirectory {
+    pub node_id: NodeId,
+    pub members: watch::Receiver<Arc<MemberMap>>,
+}
+
+impl PeerDirectory for GossipDirectory {
+    fn list_holders(&self, model: ContentHash, key: ShardKey) -> Vec<NodeId> {
+        let members = self.members.borrow().clone();
+        let peers = members.iter().filter(|&(&id, member)| id != self.node_id && member.state != MemberState::Dead);
+        let holders = peers.filter(|(_, member)| {
+            member.facts.holdings.iter().any(|(hash, keys)| *hash == model && keys.contains(&key))
+        });
+        holders.map(|(&id, _)| id).collect()
+    }
+
+    fn estimate_download_rate(&self, peer: NodeId) -> Option<u64> {
+        let members = self.members.borrow();
+        let uplink = members.get(&peer).filter(|member| member.state != MemberState::Dead)?.link.uplink;
+        let downlink = members.get(&self.node_id).and_then(|member| member.link.downlink);
+        [uplink, downlink]
+            .map(|link| link.map_or(DEFAULT_BITS_PER_SECOND, |link| link.bits_per_second))
+            .into_iter()
+            .min()
+    }
+}

@@ -1,0 +1,207 @@
+//! Builds `/cluster/status` and `/cluster/plans` from gossip and the committed state.
+
+use super::Node;
+use layerpool_api as api;
+use layerpool_control::{ChainView, ClusterCondition, ControlView};
+use layerpool_membership::{MemberMap, MemberState};
+use layerpool_planner::{compute_node_bytes, get_shard_disk_bytes, list_weight_shards};
+use layerpool_transport::Incompatibility;
+use layerpool_types::{Chain, ChainPhase, ChainReport, NodeId};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+/// Each node's name, followed by the start of its id where several nodes have that name.
+pub struct DisplayNames(BTreeMap<NodeId, String>);
+
+impl DisplayNames {
+    pub fn new(view: &ControlView, members: &MemberMap) -> Self {
+        let records = view.nodes.iter().map(|(&id, record)| (id, record.name.as_str()));
+        let names: BTreeMap<NodeId, &str> =
+            records.chain(members.iter().map(|(&id, member)| (id, member.facts.name.as_str()))).collect();
+        let mut name_counts: HashMap<&str, usize> = HashMap::new();
+        names
+            .iter()
+            .filter(|(id, _)| !is_removed(view, id))
+            .for_each(|(_, name)| *name_counts.entry(name).or_default() += 1);
+        let format_name = |id: NodeId, name: &str| match name_counts.get(name) {
+            Some(2..) => format!("{name}-{id:.6}"),
+            _ => name.to_owned(),
+        };
+        Self(names.iter().map(|(&id, name)| (id, format_name(id, name))).collect())
+    }
+
+    pub fn get_name(&self, id: &NodeId) -> String {
+        self.0.get(id).cloned().unwrap_or_else(|| format!("{id:.8}"))
+    }
+}
+
+fn is_removed(view: &ControlView, id: &NodeId) -> bool {
+    view.nodes.get(id).is_some_and(|record| record.is_removed)
+}
+
+impl Node {
+    pub(super) fn build_status(&self) -> api::ClusterStatus {
+        let (view, members) = (self.get_view(), self.membership.watch_members().borrow().clone());
+        let names = DisplayNames::new(&view, &members);
+        let describe_chains = |is_pending| {
+            let chains = view.chains.iter().filter(|chain| (chain.phase == ChainPhase::Pending) == is_pending);
+            chains.map(|chain| self.describe_current_chain(chain, &names)).collect()
+        };
+        let incompatible_peers = self.transport.list_incompatible_peers();
+        let get_cluster = |(_, reason): &(_, Incompatibility)| match reason {
+            Incompatibility::Cluster(id) => Some(id.to_string()),
+            _ => None,
+        };
+        let counters = self.membership.get_counters();
+        api::ClusterStatus {
+            cluster_id: self.transport.get_cluster_id().to_string(),
+            state: match view.condition {
+                ClusterCondition::Waiting => api::ClusterState::Waiting,
+                ClusterCondition::Loading => api::ClusterState::Loading,
+                ClusterCondition::Serving => api::ClusterState::Serving,
+                ClusterCondition::Repairing => api::ClusterState::Repairing,
+            },
+            explanation: view.explanation.clone(),
+            shortfall_bytes: view.shortfall_bytes,
+            epoch: view.active_epoch,
+            leader: view.leader.map(|id| names.get_name(&id)),
+            voters: view.voters.iter().map(|id| names.get_name(id)).collect(),
+            model: view.workload.as_ref().map(|workload| api::ModelStatus {
+                name: workload.profile.name.clone(),
+                layer_count: workload.profile.layers.len() as u32,
+                weight_bytes: list_weight_shards(&workload.profile)
+                    .map(|key| get_shard_disk_bytes(&workload.profile, key))
+                    .sum(),
+                sessions: workload.session_count,
+                context_tokens: workload.context_tokens,
+            }),
+            members: describe_members(&view, &members, &names),
+            chains: describe_chains(false),
+            pending_chains: describe_chains(true),
+            indispensable_nodes: view.indispensable_nodes.iter().map(|id| names.get_name(id)).collect(),
+            foreign_clusters: incompatible_peers
+                .iter()
+                .filter_map(get_cluster)
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect(),
+            pairing_requests: Vec::new(),
+            warnings: incompatible_peers
+                .iter()
+                .filter(|peer| get_cluster(peer).is_none())
+                .map(|(address, reason)| format!("cannot use the node at {address}: {reason}"))
+                .collect(),
+            local: api::LocalStatus {
+                name: names.get_name(&self.get_id()),
+                probe_count: counters.probe_count,
+                probe_bytes_sent: counters.probe_bytes_sent,
+                gossip_bytes_sent: counters.gossip_bytes_sent,
+                shard_bytes_received: self.store.get_received_bytes(),
+                shard_bytes_sent: self.transport.get_traffic(layerpool_transport::Service::Shards).sent_bytes,
+                progress: self.source_progress.lock().clone(),
+                pipeline: self.host.get_counters(),
+            },
+        }
+    }
+
+    pub(super) fn list_plans(&self) -> Vec<api::PlanRecord> {
+        let view = self.get_view();
+        let names = DisplayNames::new(&view, &self.membership.watch_members().borrow());
+        let describe_created = |chain: &Chain| match view.chains.iter().find(|current| *current.chain == *chain) {
+            Some(current) => self.describe_current_chain(current, &names),
+            None => describe_chain(chain, api::ChainState::Retired, &names),
+        };
+        let plans = view.plans.iter().map(|plan| api::PlanRecord {
+            epoch: plan.epoch,
+            unix_seconds: plan.unix_seconds,
+            reason: plan.reason.clone(),
+            chains: plan.chains.iter().map(|chain| describe_created(chain)).collect(),
+        });
+        plans.collect()
+    }
+
+    fn describe_current_chain(&self, view: &ChainView, names: &DisplayNames) -> api::ChainStatus {
+        let state = match view.phase {
+            ChainPhase::Pending => api::ChainState::Loading,
+            ChainPhase::Active if view.is_broken => api::ChainState::Broken,
+            ChainPhase::Active => api::ChainState::Serving,
+            ChainPhase::Draining => api::ChainState::Draining,
+        };
+        let mut status = describe_chain(&view.chain, state, names);
+        let progress = match self.reports.borrow().get(&view.id) {
+            Some(&ChainReport::Fetching { done_bytes, total_bytes }) => Some(("fetching", done_bytes, total_bytes)),
+            Some(&ChainReport::Loading { done_bytes, total_bytes }) => Some(("loading", done_bytes, total_bytes)),
+            _ => None,
+        };
+        for (index, _) in self.list_own_stages(&view.chain) {
+            status.stages[index].progress = progress.map(|(activity, done_bytes, total_bytes)| api::Progress {
+                activity: activity.into(),
+                done_bytes,
+                total_bytes,
+            });
+        }
+        status
+    }
+}
+
+fn describe_chain(chain: &Chain, state: api::ChainState, names: &DisplayNames) -> api::ChainStatus {
+    let stages = chain.stages.iter().map(|stage| api::StageStatus {
+        node: names.get_name(&stage.node),
+        first_layer: stage.first_layer,
+        layer_count: stage.layer_count,
+        weight_bytes: stage.memory.weight_bytes,
+        cache_bytes: stage.memory.cache_bytes,
+        scratch_bytes: stage.memory.scratch_bytes,
+        link: None,
+        progress: None,
+    });
+    api::ChainStatus {
+        epoch: chain.epoch,
+        state,
+        slot_count: chain.slot_count,
+        context_tokens: chain.context_tokens,
+        stages: stages.collect(),
+    }
+}
+
+/// Nodes that the committed state knows and gossip does not are dead.
+fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayNames) -> Vec<api::MemberStatus> {
+    let mut chains_by_node: HashMap<NodeId, Vec<&Chain>> = HashMap::new();
+    for chain in view.chains.iter().filter(|chain| chain.phase != ChainPhase::Pending) {
+        let nodes: BTreeSet<NodeId> = chain.chain.stages.iter().map(|stage| stage.node).collect();
+        nodes.into_iter().for_each(|node| chains_by_node.entry(node).or_default().push(&chain.chain));
+    }
+    let count_assigned_bytes = |id: &NodeId| {
+        let chains = chains_by_node.get(id)?;
+        Some(compute_node_bytes(&view.find_workload(chains.last()?.model)?.profile, chains, *id))
+    };
+    let describe_member = |id: &NodeId| {
+        let record = view.nodes.get(id);
+        let mut status = api::MemberStatus {
+            id: id.to_string(),
+            name: names.get_name(id),
+            state: api::MemberState::Dead,
+            budget_bytes: record.map_or(0, |record| record.budget_bytes),
+            assigned_bytes: count_assigned_bytes(id).unwrap_or(0),
+            reason: record.map(|record| record.reason.clone()).unwrap_or_default(),
+            ..api::MemberStatus::default()
+        };
+        if let Some(member) = members.get(id) {
+            status.state = match member.state {
+                MemberState::Alive => api::MemberState::Alive,
+                MemberState::Suspect => api::MemberState::Suspect,
+                MemberState::Dead => api::MemberState::Dead,
+            };
+            status.budget_bytes = member.facts.budget_bytes;
+            status.version = member.facts.version.clone();
+            status.availability = member.facts.availability.into();
+            status.disk_budget_bytes = member.facts.disk_budget_bytes;
+            status.read_bytes_per_second = member.facts.speed.map(|speed| speed.read_bytes_per_second);
+            status.link = member.link.uplink;
+        }
+        status
+    };
+    let ids: BTreeSet<&NodeId> = view.nodes.keys().chain(members.keys()).filter(|id| !is_removed(view, id)).collect();
+    let mut statuses: Vec<_> = ids.into_iter().map(describe_member).collect();
+    statuses.sort_by(|a, b| a.name.cmp(&b.name));
+    statuses
+}

@@ -1,0 +1,170 @@
+//! The main job on real processes over loopback: exact output, failover, restart and a pool that is too small.
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, future::join_all};
+use layerpool_engine::Isa;
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Reference, Testbed, TestbedOptions,
+    load::{ChatClient, Outcome, RequestRecord, create_single_turn_request},
+};
+use rand::{
+    Rng, SeedableRng,
+    seq::{IndexedRandom, index::sample},
+};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use std::{sync::Arc, time::Duration};
+
+const TIMEOUT: Duration = Duration::from_secs(180);
+const LAYER_COUNT: usize = 96;
+
+/// Six sessions of this model need about 330 MB, nearly all of it cache.
+fn create_options() -> ClusterOptions {
+    ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 6, 2048)
+}
+
+fn create_testbed(node_count: usize, budget: &str) -> Result<Arc<Testbed>> {
+    let fleet = format!(
+        "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {node_count}\nbudget = '{budget}'\ncores = 1\n\
+         links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
+    );
+    Testbed::create(fleet.parse()?, &TestbedOptions::new(Isolation::Loopback))
+}
+
+/// Sends concurrent requests with prompts of over 600 tokens, alternately sampled and greedy, and checks that all complete.
+async fn run_requests(cluster: &Cluster, request_count: u32, seed: u32) -> Vec<RequestRecord> {
+    let endpoints = cluster.list_endpoints();
+    let run_request = async |index: u32| {
+        let mut request = create_single_turn_request(600 + 37 * index as usize, 16, seed * 100 + index);
+        request["temperature"] = json!([0.8, 0.0][index as usize % 2]);
+        (request["logprobs"], request["top_logprobs"]) = (json!(true), json!(3));
+        ChatClient::new(&endpoints[index as usize % endpoints.len()], TIMEOUT).record_request(request).await
+    };
+    let records = join_all((0..request_count).map(run_request)).await;
+    records.iter().for_each(|record| assert_eq!((&record.outcome, record.logprobs.len()), (&Outcome::Completed, 16)));
+    records
+}
+
+async fn verify_records(testbed: &Testbed, records: &[RequestRecord]) -> Result<()> {
+    Reference::start(testbed, &create_options(), 2).await?.verify_records(records).await
+}
+
+async fn run_random_placement(seed: u32) -> Result<Vec<RequestRecord>> {
+    let mut random = ChaCha8Rng::seed_from_u64(seed.into());
+    let testbed = create_testbed(3, "500 MB")?;
+    let cut_count = random.random_range(0..5);
+    let mut cuts: Vec<usize> = sample(&mut random, LAYER_COUNT - 1, cut_count).iter().map(|cut| cut + 1).collect();
+    cuts.extend([0, LAYER_COUNT]);
+    cuts.sort();
+    let stages: Vec<_> =
+        cuts.windows(2).map(|cut| (format!("node-{}", random.random_range(0..3)), cut[1] - cut[0])).collect();
+    let format_stage =
+        |(node, layer_count): &(String, usize)| format!("[[stage]]\nnode = '{node}'\nlayer_count = {layer_count}\n");
+    let placement_path = testbed.get_directory().join("placement.toml");
+    std::fs::write(&placement_path, stages.iter().map(format_stage).collect::<String>())?;
+
+    let mut options = create_options();
+    options.creator_arguments.push(format!("--placement={}", placement_path.display()));
+    let mut cluster = Cluster::prepare(&testbed, &options, 0..3)?;
+    let instruction_sets: Vec<Isa> = Isa::list_supported().collect();
+    for node in &mut cluster.nodes {
+        node.thread_count = random.random_range(1..=3);
+        node.extra_arguments.push(format!("--kernels={}", instruction_sets.choose(&mut random).unwrap().get_name()));
+    }
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    let status = cluster.wait_until_serving(TIMEOUT).await?;
+    let actual: Vec<_> =
+        status.chains[0].stages.iter().map(|stage| (stage.node.clone(), stage.layer_count as usize)).collect();
+    assert_eq!(actual, stages);
+    Ok(run_requests(&cluster, 2, seed).await)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn twenty_random_placements_equal_the_reference() -> Result<()> {
+    let concurrency = std::thread::available_parallelism()?.get().div_ceil(4);
+    let records =
+        futures::stream::iter(0..20).map(run_random_placement).buffer_unordered(concurrency).try_concat().await?;
+    verify_records(&*create_testbed(1, "1 GB")?, &records).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Result<()> {
+    let testbed = create_testbed(5, "130 MB")?;
+    let mut cluster = Cluster::start(&testbed, &create_options()).await?;
+    let before = cluster.wait_until_serving(TIMEOUT).await?;
+    let chain = before.chains.iter().max_by_key(|chain| chain.stages.len()).unwrap();
+    let victim = chain.stages.iter().map(|stage| stage.node.clone()).find(|name| name != "node-0").unwrap();
+    let victim_index = cluster.find_node(&victim)?;
+
+    let clients = (0..6).map(|_| ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT)).collect::<Vec<_>>();
+    let (started, mut started_count) = tokio::sync::watch::channel(0);
+    let run_stream = async |(client, seed): (&ChatClient, u32)| {
+        let count_start =
+            |record: &RequestRecord| started.send_modify(|count| *count += usize::from(record.chunk_times.len() == 1));
+        client.observe_request(create_single_turn_request(20, 1900, seed), count_start).await
+    };
+    let kill_victim = async {
+        started_count.wait_for(|&count| count == clients.len()).await.unwrap();
+        cluster.nodes[victim_index].kill_process();
+    };
+    let (mut records, ()) = tokio::join!(join_all(clients.iter().zip(0..).map(run_stream)), kill_victim);
+    assert!(records.iter().any(|record| matches!(record.outcome, Outcome::ErrorEvent(_))));
+    assert!(records.iter().all(|record| matches!(record.outcome, Outcome::ErrorEvent(_) | Outcome::Completed)));
+
+    let is_repaired =
+        |status: &layerpool_testbed::status::ClusterStatus| status.epoch > before.epoch && status.state == "serving";
+    let after = cluster.wait_for_status("a new plan serves", TIMEOUT, is_repaired).await?;
+    assert!(after.list_serving_chains().flat_map(|chain| &chain.stages).all(|stage| stage.node != victim));
+    records.extend(run_requests(&cluster, 6, 1).await);
+    verify_records(&testbed, &records).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restart_of_all_nodes_restores_the_plan_without_transfer() -> Result<()> {
+    let testbed = create_testbed(3, "130 MB")?;
+    let mut cluster = Cluster::start(&testbed, &create_options()).await?;
+    let before = cluster.wait_until_serving(TIMEOUT).await?;
+    // Background copies are transfers too, so they have to end first.
+    let count_received_bytes = async |cluster: &Cluster| {
+        let statuses = join_all(cluster.nodes.iter().map(|node| node.endpoint.fetch_status())).await;
+        statuses.into_iter().map(|status| status.unwrap().local.shard_bytes_received).sum::<u64>()
+    };
+    let mut received_bytes = 0;
+    while std::mem::replace(&mut received_bytes, count_received_bytes(&cluster).await) != received_bytes {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    }
+
+    for node in &mut cluster.nodes {
+        node.kill_process();
+        node.role_arguments.clear();
+    }
+    cluster.start_remaining_nodes()?;
+    let after = cluster.wait_until_serving(TIMEOUT).await?;
+    assert_eq!((after.epoch, &after.chains), (before.epoch, &before.chains));
+    let records = run_requests(&cluster, 6, 2).await;
+    assert_eq!(count_received_bytes(&cluster).await, 0);
+    verify_records(&testbed, &records).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pool_that_is_too_small_waits_and_reports_the_missing_bytes() -> Result<()> {
+    let testbed = create_testbed(3, "130 MB")?;
+    let mut cluster = Cluster::prepare(&testbed, &create_options(), 0..3)?;
+    cluster.start_creator().await?;
+    cluster.nodes[1].start_process()?;
+    let is_short =
+        |status: &layerpool_testbed::status::ClusterStatus| (1..100_000_000).contains(&status.shortfall_bytes);
+    let status = cluster.wait_for_status("two nodes report the shortfall", TIMEOUT, is_short).await?;
+    assert_eq!((status.state.as_str(), status.epoch), ("waiting", 0));
+    assert!(
+        status.explanation.contains(&layerpool_types::format_size(status.shortfall_bytes)),
+        "{}",
+        status.explanation
+    );
+    assert!(cluster.nodes[0].endpoint.check_health().await.is_err());
+
+    cluster.start_remaining_nodes()?;
+    assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.shortfall_bytes, 0);
+    Ok(())
+}

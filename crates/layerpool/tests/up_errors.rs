@@ -1,0 +1,63 @@
+//! `layerpool up` refuses bad input with a message that names the cause, before it creates or joins a cluster.
+
+use layerpool_transport::{ClusterCredentials, JoinCode};
+use std::{fs, path::Path, process::Command};
+
+fn expect_error(directory: &Path, arguments: &[&str], expected: &str) {
+    let output = Command::new(env!("CARGO_BIN_EXE_layerpool"))
+        .args(["up", "--no-discovery", "--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0", "--data-dir=data"])
+        .args(arguments)
+        .current_dir(directory)
+        .env_remove("LAYERPOOL_JOIN")
+        .env("LAYERPOOL_CACHE_DIR", directory.join("cache"))
+        .output()
+        .unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(matches!(output.status.code(), Some(1 | 2)), "{arguments:?}: {}: {message}", output.status);
+    assert!(message.contains(expected), "{arguments:?}: expected {expected:?} in {message:?}");
+}
+
+#[test]
+fn bad_options_and_files_create_no_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("text.gguf"), "This is not a model file at all.").unwrap();
+    fs::write(directory.path().join("short.toml"), "\u{feff}[[stage]]\r\nnode = 'a'\r\nlayer_count = 95\r\n").unwrap();
+    let mut damaged_code = JoinCode { credentials: ClusterCredentials::generate(), hints: Vec::new() }.to_string();
+    damaged_code.truncate(damaged_code.len() - 3);
+    let cases: &[(&[&str], &str)] = &[
+        (&["--memory=plenty"], "plenty"),
+        (&["--threads=0"], "--threads"),
+        (&["--kernels=sse"], "sse"),
+        (&["--peer=workstation"], "HOST:PORT"),
+        (&["--name= "], "--name"),
+        (&["--sessions=2"], "--model"),
+        (&["--join=hello"], "join code"),
+        (&["--join", &damaged_code], "join code"),
+        (&["--model=missing.gguf"], "missing.gguf"),
+        (&["--model=text.gguf"], "GGUF"),
+        (&["--model=synthetic:huge"], "huge"),
+        (&["--model=synthetic:micro", "--context=1000000"], "--context"),
+        (&["--model=synthetic:micro", "--placement=short.toml"], "95 layers"),
+    ];
+    for (arguments, expected) in cases {
+        expect_error(directory.path(), arguments, expected);
+        assert_eq!(ClusterCredentials::load(&directory.path().join("data")).unwrap(), None, "{arguments:?}");
+    }
+}
+
+#[test]
+fn data_directory_of_another_cluster_process_or_release_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let data_directory = directory.path().join("data");
+    ClusterCredentials::generate().save(&data_directory).unwrap();
+    let code = JoinCode { credentials: ClusterCredentials::generate(), hints: Vec::new() }.to_string();
+    let (first_half, second_half) = code.split_at(20);
+    expect_error(directory.path(), &["--join", first_half, second_half], "belongs to cluster");
+
+    fs::write(data_directory.join("settings.json"), r#"{"format_version": 2, "name": 7}"#).unwrap();
+    expect_error(directory.path(), &[], "format version 2");
+
+    let lock = fs::File::create(data_directory.join("lock")).unwrap();
+    lock.lock().unwrap();
+    expect_error(directory.path(), &[], "another layerpool process");
+}
