@@ -10,6 +10,7 @@ mod cluster;
 mod command;
 mod cores;
 mod endpoint;
+pub mod faults;
 pub mod load;
 mod network;
 mod node;

@@ -86,6 +86,7 @@ pub struct PipelineCounters {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlanRecord {
     pub epoch: u64,
+    pub unix_seconds: u64,
     pub reason: String,
     pub chains: Vec<ChainStatus>,
 }

@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod exec;
+pub mod faults;
 pub mod load;
 pub mod up;
 

@@ -1,0 +1,226 @@
+//! Random faults, each aimed at a role and a phase, with a required recovery after each.
+
+use super::harness::{CONTEXT_TOKENS, Harness, SESSION_COUNT};
+use super::injection::{ActiveFault, FaultKind};
+use crate::status::{ChainStatus, ClusterStatus};
+use crate::wait_until;
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// This share of the faults lasts until the remaining nodes serve again, or [`LONG_FAULT_LIMIT`] at most.
+const LONG_FAULT_SHARE: f64 = 0.35;
+const LONG_FAULT_LIMIT: Duration = Duration::from_secs(18);
+/// Longer than the detection of a silent stage takes.
+const LONG_FAULT_MINIMUM: Duration = Duration::from_secs(6);
+const SHORT_FAULT_SECONDS: std::ops::Range<f64> = 0.0..3.0;
+/// This share of the faults comes with a burst of twice as many requests as there are slots.
+const BURST_SHARE: f64 = 0.3;
+const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct CampaignOptions {
+    /// The number of faults that each cluster gets
+    #[arg(long = "faults-per-cluster", value_name = "N", default_value_t = 25)]
+    pub fault_count: usize,
+    /// The kinds of fault to draw from, separated by commas [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub kinds: Vec<FaultKind>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Role {
+    FirstStage,
+    MiddleStage,
+    LastStage,
+    Leader,
+    ClientNode,
+    ModelSource,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// A new chain is committed and its stages fetch and load.
+    Load,
+    /// The leader has just reported a new chain as active.
+    Activation,
+    Prefill,
+    Decode,
+}
+
+const ROLES: [Role; 6] =
+    [Role::FirstStage, Role::MiddleStage, Role::LastStage, Role::Leader, Role::ClientNode, Role::ModelSource];
+const PHASES: [Phase; 6] =
+    [Phase::Load, Phase::Activation, Phase::Prefill, Phase::Prefill, Phase::Decode, Phase::Decode];
+
+/// Forms the cluster and injects faults. `counts` gets the number of faults of each kind, role and phase, and their
+/// total under `all`. A kill that only provokes a new plan is not counted.
+pub async fn run_campaign(
+    harness: &mut Harness,
+    options: &CampaignOptions,
+    counts: &mut BTreeMap<String, usize>,
+) -> Result<()> {
+    let kinds = if options.kinds.is_empty() { FaultKind::value_variants() } else { &options.kinds };
+    if kinds.contains(&FaultKind::ClockJump) {
+        harness.enable_clock_jumps()?;
+    }
+    let mut status = harness.form_cluster().await?;
+    harness.start_load(&harness.list_started_nodes());
+    for _ in 0..options.fault_count {
+        for node_index in harness.list_started_nodes() {
+            if !harness.get_snapshot_path(node_index).exists() {
+                harness.take_snapshot(node_index)?;
+            }
+        }
+        let kind = *kinds.choose(&mut harness.random).expect("not empty");
+        let role = *ROLES.choose(&mut harness.random).expect("not empty");
+        let phase = *PHASES.choose(&mut harness.random).expect("not empty");
+        for label in run_fault(harness, &status, kind, role, phase).await? {
+            *counts.entry(label).or_default() += 1;
+        }
+        status = harness.wait_until_recovered().await?;
+    }
+    Ok(())
+}
+
+/// Returns the labels under which the fault counts.
+async fn run_fault(
+    harness: &mut Harness,
+    status: &ClusterStatus,
+    mut kind: FaultKind,
+    role: Role,
+    mut phase: Phase,
+) -> Result<[String; 4]> {
+    let serving_chains: Vec<_> = status.list_serving_chains().collect();
+    let mut chain = (*serving_chains.choose(&mut harness.random).expect("the cluster has recovered")).clone();
+    let (mut status, mut provocation) = (status.clone(), None);
+    if matches!(phase, Phase::Load | Phase::Activation) {
+        provocation = provoke_new_plan(harness, &status, &chain).await?;
+        match wait_for_new_chain(harness, &status, phase, provocation.is_some()).await? {
+            Some((new_status, new_chain)) => (status, chain) = (new_status, new_chain),
+            None => phase = Phase::Decode,
+        }
+    }
+    let started_nodes = harness.list_started_nodes();
+    let client_index = *started_nodes.choose(&mut harness.random).expect("a node is started");
+    let (node_index, neighbour_index) = select_nodes(harness, &status, &chain, role, client_index)?;
+    if !is_within_guarantee(harness, &status, kind, node_index) {
+        kind = FaultKind::PowerLoss;
+    }
+    harness.add_note(format!("aiming at {role:?} during {phase:?}"));
+    if harness.random.random_bool(BURST_SHARE) {
+        for &index in started_nodes.iter().cycle().take(2 * SESSION_COUNT as usize) {
+            let (prompt_bytes, max_tokens) = (harness.random.random_range(8..300), harness.random.random_range(1..40));
+            harness.send_request(index, prompt_bytes, max_tokens);
+        }
+    }
+    match phase {
+        Phase::Prefill => {
+            harness.send_request(client_index, CONTEXT_TOKENS as usize * 7 / 8, 16);
+            tokio::time::sleep(Duration::from_millis(harness.random.random_range(20..250))).await;
+        }
+        // An error means that the request has ended without a token, which the checker judges.
+        Phase::Decode => drop(harness.send_request(client_index, 30, 120).changed().await),
+        Phase::Load | Phase::Activation => drop(harness.send_request(client_index, 30, 40)),
+    }
+    let fault = harness.inject_fault(kind, node_index, neighbour_index).await?;
+    hold_fault(harness, &fault, kind).await?;
+    harness.undo_fault(fault).await?;
+    if let Some(fault) = provocation.filter(|fault| !harness.cluster.nodes[fault.node_index].is_started()) {
+        harness.undo_fault(fault).await?;
+    }
+    Ok(["all".to_owned(), format!("kind {kind:?}"), format!("role {role:?}"), format!("phase {phase:?}")])
+}
+
+/// Kills a stage of `chain`, if the remaining nodes can then commit a plan.
+async fn provoke_new_plan(
+    harness: &mut Harness,
+    status: &ClusterStatus,
+    chain: &ChainStatus,
+) -> Result<Option<ActiveFault>> {
+    if status.voters.len() < 3 {
+        return Ok(None);
+    }
+    let stage = chain.stages.choose(&mut harness.random).expect("a chain has stages");
+    let node_index = harness.find_node(&stage.node)?;
+    harness.inject_fault(FaultKind::Kill, node_index, node_index).await.map(Some)
+}
+
+/// Polls the leader until a chain newer than `earlier` is in `phase`. Returns `None` if that is not seen in time.
+async fn wait_for_new_chain(
+    harness: &mut Harness,
+    earlier: &ClusterStatus,
+    phase: Phase,
+    is_provoked: bool,
+) -> Result<Option<(ClusterStatus, ChainStatus)>> {
+    let deadline = Instant::now() + LONG_FAULT_LIMIT;
+    let mut observer_index = harness.list_started_nodes()[0];
+    while is_provoked && Instant::now() < deadline {
+        let status = harness.cluster.nodes[observer_index].endpoint.fetch_status().await?;
+        let chains = if phase == Phase::Load { &status.pending_chains } else { &status.chains };
+        if let Some(chain) = chains.iter().find(|chain| chain.epoch > earlier.epoch) {
+            return Ok(Some((status.clone(), chain.clone())));
+        }
+        let leader_index = status.leader.map(|name| harness.find_node(&name)).transpose()?;
+        observer_index =
+            leader_index.filter(|&index| harness.cluster.nodes[index].is_started()).unwrap_or(observer_index);
+        tokio::time::sleep(PHASE_POLL_INTERVAL).await;
+    }
+    Ok(None)
+}
+
+/// Returns the node that has `role`, or the client's node if that one is down, and the next stage's node.
+fn select_nodes(
+    harness: &Harness,
+    status: &ClusterStatus,
+    chain: &ChainStatus,
+    role: Role,
+    client_index: usize,
+) -> Result<(usize, usize)> {
+    let stage_nodes = chain.stages.iter().map(|stage| harness.find_node(&stage.node)).collect::<Result<Vec<_>>>()?;
+    let node_index = match (role, &status.leader) {
+        (Role::FirstStage, _) => stage_nodes[0],
+        (Role::MiddleStage, _) => stage_nodes[stage_nodes.len() / 2],
+        (Role::LastStage, _) => stage_nodes[stage_nodes.len() - 1],
+        (Role::Leader, Some(name)) => harness.find_node(name)?,
+        (Role::ClientNode | Role::Leader, _) => client_index,
+        (Role::ModelSource, _) => 0,
+    };
+    let node_index = if harness.cluster.nodes[node_index].is_started() { node_index } else { client_index };
+    let next_position = stage_nodes.iter().position(|&index| index == node_index).map_or(0, |position| position + 1);
+    Ok((node_index, stage_nodes[next_position % stage_nodes.len()]))
+}
+
+/// Losing the state of a voter is only survived unaided while the other voters, with their disks, are a majority.
+fn is_within_guarantee(harness: &Harness, status: &ClusterStatus, kind: FaultKind, node_index: usize) -> bool {
+    let is_voter = status.voters.contains(&harness.cluster.nodes[node_index].name);
+    let is_intact =
+        |name: &&String| Some(*name) == harness.find_node(name).ok().map(|index| &harness.cluster.nodes[index].name);
+    let other_voter_count = status.voters.iter().filter(is_intact).count() - usize::from(is_voter);
+    let loses_state = matches!(kind, FaultKind::EmptyDisk | FaultKind::OldDisk);
+    !(loses_state && is_voter) || other_voter_count > status.voters.len() / 2
+}
+
+async fn hold_fault(harness: &mut Harness, fault: &ActiveFault, kind: FaultKind) -> Result<()> {
+    let short_duration = Duration::from_secs_f64(harness.random.random_range(SHORT_FAULT_SECONDS));
+    let is_observer = |index: &usize| *index != fault.node_index || kind.leaves_node_reachable();
+    let observer_index = harness.list_started_nodes().into_iter().find(is_observer);
+    let Some(observer_index) = observer_index.filter(|_| harness.random.random_bool(LONG_FAULT_SHARE)) else {
+        return harness.monitor_for(short_duration).await;
+    };
+    harness.monitor_for(LONG_FAULT_MINIMUM).await?;
+    let endpoint = &harness.cluster.nodes[observer_index].endpoint;
+    let check_repaired = async || {
+        let status = endpoint.fetch_status().await?;
+        ensure!(status.state == "serving" && status.pending_chains.is_empty(), "the state is {}", status.state);
+        Ok(())
+    };
+    // Too few nodes may remain for a repair; the recovery after the fault is what is required.
+    if wait_until("the cluster is repaired", LONG_FAULT_LIMIT - LONG_FAULT_MINIMUM, check_repaired).await.is_err() {
+        harness.add_note("not repaired while the fault lasted");
+    }
+    harness.monitor_for(short_duration / 3).await
+}

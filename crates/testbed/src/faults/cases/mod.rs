@@ -1,0 +1,151 @@
+//! Scripted scenarios. Each has limits of its own, on top of the promises that every history is checked against.
+
+mod clients;
+mod isolation;
+mod outages;
+mod soak;
+mod stage_failures;
+
+use super::{FaultKind, Harness, Topology};
+use crate::load::RequestRecord;
+use crate::status::{ChainStatus, ClusterStatus};
+use anyhow::{Context, Result, ensure};
+use std::time::Duration;
+
+/// A plan that has lasted this long is taken as settled.
+const SETTLE_DURATION: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Case {
+    /// Streams fail within 1 s of the death of a stage, and other chains are untouched
+    KilledStage,
+    /// Streams fail within 6 s when a stage is paused
+    PausedStage,
+    /// Streams fail within 6 s when a stage is cut off
+    CutOffStage,
+    /// A spare that has the layers on disk takes over within detection + load time + 2 s
+    SpareTakeover,
+    /// A stage that restarts within the grace period keeps its plan and its shards
+    QuickRestart,
+    /// All nodes lose power, and restore the same plan with no transfer
+    Blackout,
+    /// After a power cut two of three voters stay off, and status names them until `recover` is run
+    VotersStayOff,
+    /// No stream fails when the leader dies and the quorum is then lost; the chain also serves after a power cut
+    QuorumLoss,
+    /// The creator dies with the only model file
+    CreatorLoss,
+    /// All eight laptops leave, the creator among them
+    LaptopsLeave,
+    /// A desktop dies with no laptop present
+    EveningFailure,
+    /// Two clusters with the same names, swapped addresses and crossed --peer options
+    TwoClusters,
+    /// Clients that disconnect free their slots within 2 s
+    ClientDisconnects,
+    /// A client that stops reading frees its slot and disturbs nobody
+    ClientStalls,
+    /// Full CPU load with shaky Wi-Fi for --soak-minutes; not run unless named
+    Soak,
+}
+
+impl Case {
+    pub fn get_topology(self) -> Topology {
+        match self {
+            Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Mixed,
+            Self::CreatorLoss | Self::TwoClusters => Topology::Mixed,
+            Self::SpareTakeover => Topology::Triple,
+            Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
+            Self::ClientDisconnects | Self::ClientStalls => Topology::Pair,
+            Self::QuorumLoss => Topology::Spacious,
+            Self::LaptopsLeave | Self::EveningFailure | Self::Soak => Topology::Studio,
+        }
+    }
+
+    /// Returns what the case measured.
+    pub async fn run_script(self, harness: &mut Harness, soak_duration: Duration) -> Result<String> {
+        match self {
+            Self::KilledStage => stage_failures::time_stream_errors(harness, FaultKind::Kill, 1.0).await,
+            Self::PausedStage => stage_failures::time_stream_errors(harness, FaultKind::Pause, 6.0).await,
+            Self::CutOffStage => stage_failures::time_stream_errors(harness, FaultKind::OutboundLoss, 6.0).await,
+            Self::SpareTakeover => stage_failures::time_spare_takeover(harness).await,
+            Self::QuickRestart => stage_failures::restart_each_stage(harness).await,
+            Self::Blackout => outages::restart_all_nodes(harness).await,
+            Self::VotersStayOff => outages::recover_without_quorum(harness).await,
+            Self::QuorumLoss => outages::serve_without_quorum(harness).await,
+            Self::CreatorLoss => outages::lose_creator(harness).await,
+            Self::LaptopsLeave => outages::remove_laptops(harness).await,
+            Self::EveningFailure => outages::lose_desktop_without_laptops(harness).await,
+            Self::TwoClusters => isolation::run_two_clusters(harness).await,
+            Self::ClientDisconnects => clients::disconnect_clients(harness).await,
+            Self::ClientStalls => clients::stall_client(harness).await,
+            Self::Soak => soak::run_soak(harness, soak_duration).await,
+        }
+    }
+}
+
+impl Harness {
+    /// Forms the cluster, and waits until its plan has settled.
+    async fn form_settled_cluster(&mut self) -> Result<ClusterStatus> {
+        self.form_cluster().await?;
+        self.wait_until_settled().await
+    }
+
+    async fn wait_until_settled(&mut self) -> Result<ClusterStatus> {
+        let mut earlier = self.wait_until_recovered().await?;
+        for _ in 0..10 {
+            self.monitor_for(SETTLE_DURATION).await?;
+            let status = self.wait_until_recovered().await?;
+            if (&status.chains, &status.voters) == (&earlier.chains, &earlier.voters) {
+                return Ok(status);
+            }
+            earlier = status;
+        }
+        anyhow::bail!("the plan or the voters keep changing without any fault")
+    }
+
+    fn list_stage_nodes<'a>(&self, chains: impl IntoIterator<Item = &'a ChainStatus>) -> Result<Vec<usize>> {
+        chains.into_iter().flat_map(|chain| &chain.stages).map(|stage| self.find_node(&stage.node)).collect()
+    }
+
+    fn list_other_nodes(&self, excluded_indices: &[usize]) -> Vec<usize> {
+        self.list_started_nodes().into_iter().filter(|index| !excluded_indices.contains(index)).collect()
+    }
+
+    fn find_leader(&self, status: &ClusterStatus) -> Result<usize> {
+        self.find_node(status.leader.as_deref().context("there is no leader")?)
+    }
+
+    async fn fetch_status(&self, node_index: usize) -> Result<ClusterStatus> {
+        self.cluster.nodes[node_index].endpoint.fetch_status().await
+    }
+
+    /// Stops the load, and returns the requests that ended after `start_time`.
+    async fn collect_requests(&mut self, start_time: f64) -> Vec<RequestRecord> {
+        self.stop_load().await;
+        self.recorder.lock().requests.iter().filter(|record| record.end_time > start_time).cloned().collect()
+    }
+
+    /// Stops the load, and fails if a request failed after `start_time`. Returns the number of requests.
+    async fn check_no_request_failed(&mut self, start_time: f64) -> Result<usize> {
+        let records = self.collect_requests(start_time).await;
+        let failures: Vec<_> =
+            records.iter().filter(|record| record.has_failed()).map(|record| (&record.node, &record.outcome)).collect();
+        ensure!(!records.is_empty(), "no request ended");
+        ensure!(
+            failures.is_empty(),
+            "{} of {} requests failed, the first with {:?}",
+            failures.len(),
+            records.len(),
+            failures[0]
+        );
+        Ok(records.len())
+    }
+}
+
+fn check_same_plan(status: &ClusterStatus, expected: &ClusterStatus) -> Result<()> {
+    let is_same =
+        (status.epoch, &status.chains) == (expected.epoch, &expected.chains) && status.pending_chains.is_empty();
+    ensure!(is_same, "the plan changed from {} to {}", expected.describe_state(), status.describe_state());
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! Cases in which one stage fails.
+
+use super::check_same_plan;
+use crate::faults::harness::{RECOVERY_TIMEOUT, SESSION_COUNT};
+use crate::faults::{FaultKind, Harness};
+use crate::load::{Outcome, get_unix_time};
+use crate::wait_until;
+use anyhow::{Context, Result, ensure};
+use std::time::{Duration, Instant};
+
+/// The limit on detecting a killed stage.
+const DETECTION_SECONDS: f64 = 1.0;
+const TAKEOVER_MARGIN_SECONDS: f64 = 2.0;
+
+/// Fails a first, a middle and a last stage in turn while every slot streams.
+pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_seconds: f64) -> Result<String> {
+    harness.form_cluster().await?;
+    let (mut longest_seconds, mut failed_count, mut untouched_count) = (0.0f64, 0, 0);
+    for position_share in [0.0, 0.5, 0.99] {
+        let status = harness.wait_until_settled().await?;
+        let stage_nodes = harness.list_stage_nodes(status.chains.first())?;
+        let victim = stage_nodes[(position_share * stage_nodes.len() as f64) as usize];
+        let contains_victim =
+            |chain: &&_| harness.list_stage_nodes([*chain]).is_ok_and(|nodes| nodes.contains(&victim));
+        let affected_slots: u32 = status.chains.iter().filter(contains_victim).map(|chain| chain.slot_count).sum();
+        // One at a time, so that each finds a free slot and none waits in a queue.
+        for client_index in harness.list_other_nodes(&[victim]).into_iter().cycle().take(SESSION_COUNT as usize) {
+            harness.send_request(client_index, 20, 900).changed().await.context("a request ended without a token")?;
+        }
+        let fault_time = get_unix_time();
+        let fault = harness.inject_fault(kind, victim, victim).await?;
+        let records = harness.collect_requests(fault_time).await;
+        ensure!(records.len() == SESSION_COUNT as usize, "only {} streams were open at the fault", records.len());
+        let (failed, untouched): (Vec<_>, Vec<_>) = records.iter().partition(|record| record.has_failed());
+        ensure!(failed.len() == affected_slots as usize, "{} streams failed, expected {affected_slots}", failed.len());
+        for record in &failed {
+            let seconds = record.end_time - fault_time;
+            ensure!(matches!(record.outcome, Outcome::ErrorEvent(_)), "a stream ended with {:?}", record.outcome);
+            ensure!(
+                seconds <= limit_seconds,
+                "a stream got its error after {seconds:.2} s, expected {limit_seconds} s at most"
+            );
+            longest_seconds = longest_seconds.max(seconds);
+        }
+        (failed_count, untouched_count) = (failed_count + failed.len(), untouched_count + untouched.len());
+        harness.undo_fault(fault).await?;
+    }
+    Ok(format!(
+        "{failed_count} streams got their error within {longest_seconds:.3} s; {untouched_count} on other chains completed"
+    ))
+}
+
+/// Kills a stage after background copying has finished.
+pub async fn time_spare_takeover(harness: &mut Harness) -> Result<String> {
+    let status = harness.form_settled_cluster().await?;
+    let stage_nodes = harness.list_stage_nodes(&status.chains)?;
+    // The creator holds every layer, and is not the victim.
+    let victim = *stage_nodes.iter().find(|&&index| index != 0).context("only the creator is a stage")?;
+    harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
+    harness.monitor_for(Duration::from_secs(5)).await?;
+    harness.start_load(&[0]);
+    harness.monitor_for(Duration::from_secs(2)).await?;
+    let survivors = harness.list_other_nodes(&[victim]);
+    let received_before = sum_received_bytes(harness, &survivors).await?;
+    let start = Instant::now();
+    harness.inject_fault(FaultKind::Kill, victim, victim).await?;
+    let check_repaired = async || {
+        let record = harness.probe_node(0).await?;
+        ensure!(record.get_epoch() > Some(status.epoch), "the old epoch still answers");
+        Ok(())
+    };
+    wait_until("a new chain answers", RECOVERY_TIMEOUT, check_repaired).await?;
+    let seconds = start.elapsed().as_secs_f64();
+    let transferred_bytes = sum_received_bytes(harness, &survivors).await? - received_before;
+    // The local load time is left out, which only makes the limit stricter.
+    let limit_seconds = DETECTION_SECONDS + TAKEOVER_MARGIN_SECONDS;
+    ensure!(
+        seconds <= limit_seconds,
+        "serving resumed after {seconds:.2} s, expected {limit_seconds} s at most; {transferred_bytes} bytes were fetched"
+    );
+    Ok(format!("a new chain answered {seconds:.2} s after the kill; {transferred_bytes} bytes were fetched"))
+}
+
+/// Stale KV would show as a difference from the reference in the follow-up turns.
+pub async fn restart_each_stage(harness: &mut Harness) -> Result<String> {
+    let status = harness.form_settled_cluster().await?;
+    harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
+    harness.start_load(&harness.list_started_nodes());
+    let mut longest_seconds = 0.0f64;
+    let stage_nodes = harness.list_stage_nodes(&status.chains)?;
+    for &node_index in &stage_nodes {
+        harness.monitor_for(Duration::from_secs(2)).await?;
+        let fault = harness.inject_fault(FaultKind::Kill, node_index, node_index).await?;
+        harness.monitor_for(Duration::from_secs(3)).await?;
+        let start = Instant::now();
+        harness.undo_fault(fault).await?;
+        check_same_plan(&harness.wait_until_recovered().await?, &status)?;
+        longest_seconds = longest_seconds.max(start.elapsed().as_secs_f64());
+        let received_bytes = sum_received_bytes(harness, &[node_index]).await?;
+        ensure!(
+            received_bytes == 0,
+            "{} fetched {received_bytes} bytes after its restart",
+            harness.get_host_name(node_index)
+        );
+    }
+    Ok(format!(
+        "{} restarts kept the plan and fetched nothing; every node answered within {longest_seconds:.2} s",
+        stage_nodes.len()
+    ))
+}
+
+pub async fn sum_received_bytes(harness: &Harness, node_indices: &[usize]) -> Result<u64> {
+    let statuses = futures::future::try_join_all(node_indices.iter().map(|&index| harness.fetch_status(index))).await?;
+    Ok(statuses.iter().map(|status| status.local.shard_bytes_received).sum())
+}

@@ -1,0 +1,291 @@
+//! Tests a history against the promises. The comparison with the reference is separate, since it needs the model.
+
+use super::history::{History, OutageKind, format_time, get_host_name};
+use crate::load::{Outcome, RequestRecord};
+use crate::status::{ChainStatus, StageStatus};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Of the synthetic models: one KV head of size 64, keys and values, 16 bits each.
+pub const KV_BYTES_PER_TOKEN_AND_LAYER: u64 = 64 * 2 * 2;
+/// The memory of a node's process that is documented as being outside its budget.
+const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Each request is computed under one committed epoch.
+    SingleEpoch,
+    /// Output equals the reference.
+    ExactOutput,
+    /// Every stream completes or ends with an explicit error.
+    ExplicitEnd,
+    /// A committed plan survives restarts.
+    DurablePlan,
+    /// No plan exceeds a budget, cache included.
+    MemoryBudget,
+    /// No request is served by an incomplete chain.
+    CompleteChain,
+    /// The cluster recovers unaided, no process crashes, and a case meets its limits.
+    Recovery,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+/// A chain apart from its state and its display names: (slots, (host, first layer, layer count) of each stage).
+type Placement<'a> = (u32, Vec<(&'a str, u32, u32)>);
+
+struct Checker<'a> {
+    history: &'a History,
+    /// Every chain that any node has reported as committed, by epoch.
+    chains: BTreeMap<u64, BTreeMap<Placement<'a>, &'a ChainStatus>>,
+    violations: BTreeSet<Violation>,
+}
+
+pub fn check_history(history: &History) -> Vec<Violation> {
+    let mut checker = Checker { history, chains: BTreeMap::new(), violations: BTreeSet::new() };
+    let statuses = history.observations.iter().map(|observation| &observation.status);
+    let reported_chains = statuses.flat_map(|status| status.chains.iter().chain(&status.pending_chains));
+    for chain in reported_chains.chain(history.plans.iter().flat_map(|plan| &plan.chains)) {
+        checker.chains.entry(chain.epoch).or_default().insert(get_placement(chain), chain);
+    }
+    checker.check_epochs();
+    checker.check_chains();
+    checker.check_checkpoints();
+    checker.check_process_memory();
+    for record in &history.requests {
+        checker.check_ending(record);
+        if !record.chunk_times.is_empty() {
+            checker.check_serving_chain(record);
+        }
+    }
+    checker.violations.into_iter().collect()
+}
+
+fn get_placement(chain: &ChainStatus) -> Placement<'_> {
+    let stages = chain.stages.iter().map(|stage| (get_host_name(&stage.node), stage.first_layer, stage.layer_count));
+    (chain.slot_count, stages.collect())
+}
+
+fn describe_request(record: &RequestRecord) -> String {
+    format!("the request to {} of {}", record.node, format_time(record.start_time))
+}
+
+impl Checker<'_> {
+    fn require(&mut self, condition: bool, promise: Promise, describe: impl FnOnce() -> String) {
+        if !condition {
+            self.violations.insert(Violation { promise, detail: describe() });
+        }
+    }
+
+    /// An epoch that stands for two plans means that the first was lost.
+    fn check_epochs(&mut self) {
+        let mut first_plans = BTreeMap::new();
+        for plan in &self.history.plans {
+            let first = *first_plans.entry(plan.epoch).or_insert(plan);
+            self.require(
+                (first.unix_seconds, &first.reason) == (plan.unix_seconds, &plan.reason),
+                Promise::DurablePlan,
+                || format!("epoch {} is both {:?} and {:?}", plan.epoch, first.reason, plan.reason),
+            );
+        }
+        for (epoch, chains) in self.chains.clone() {
+            let slot_count: u32 = chains.values().map(|chain| chain.slot_count).sum();
+            self.require(slot_count <= self.history.session_count, Promise::DurablePlan, || {
+                format!("epoch {epoch} has {slot_count} slots in the chains {:?}", chains.keys())
+            });
+        }
+    }
+
+    fn check_chains(&mut self) {
+        let model = self.history.observations.iter().find_map(|observation| observation.status.model.as_ref());
+        let Some(model) = model else {
+            return self.require(false, Promise::Recovery, || "no node ever reported a model".to_owned());
+        };
+        for chain in self.chains.clone().into_values().flat_map(BTreeMap::into_values) {
+            let extend_range = |end, stage: &StageStatus| (stage.first_layer == end).then_some(end + stage.layer_count);
+            self.require(
+                chain.stages.iter().try_fold(0, extend_range) == Some(model.layer_count),
+                Promise::CompleteChain,
+                || format!("{} does not cover each layer once", chain.describe_placement()),
+            );
+            let weight_bytes: u64 = chain.stages.iter().map(|stage| stage.weight_bytes).sum();
+            self.require(weight_bytes >= model.weight_bytes, Promise::MemoryBudget, || {
+                format!(
+                    "{} counts {weight_bytes} of {} bytes of weights",
+                    chain.describe_placement(),
+                    model.weight_bytes
+                )
+            });
+            for stage in &chain.stages {
+                let position_count = u64::from(chain.slot_count) * u64::from(chain.context_tokens);
+                let needed_bytes = KV_BYTES_PER_TOKEN_AND_LAYER * position_count * u64::from(stage.layer_count);
+                self.require(stage.cache_bytes >= needed_bytes, Promise::MemoryBudget, || {
+                    format!(
+                        "epoch {} counts {} of {needed_bytes} bytes of cache on {}",
+                        chain.epoch, stage.cache_bytes, stage.node
+                    )
+                });
+            }
+            self.check_budgets(&[chain], &self.history.budgets);
+        }
+    }
+
+    /// Chains on one host share the weights of the layers that they have in common.
+    fn check_budgets(&mut self, chains: &[&ChainStatus], budgets: &BTreeMap<String, u64>) {
+        let mut assigned_bytes: BTreeMap<&str, u64> = BTreeMap::new();
+        let mut counted_layers = BTreeSet::new();
+        for stage in chains.iter().flat_map(|chain| &chain.stages) {
+            let host = get_host_name(&stage.node);
+            let layers = stage.first_layer..stage.first_layer + stage.layer_count;
+            let new_layer_count = layers.filter(|&layer| counted_layers.insert((host, layer))).count() as u64;
+            let weight_bytes = stage.weight_bytes * new_layer_count / u64::from(stage.layer_count.max(1));
+            *assigned_bytes.entry(host).or_default() += weight_bytes + stage.cache_bytes + stage.scratch_bytes;
+        }
+        for (host, assigned_bytes) in assigned_bytes {
+            let budget_bytes = budgets.get(host).copied().unwrap_or(0);
+            self.require(assigned_bytes <= budget_bytes, Promise::MemoryBudget, || {
+                let epochs: Vec<_> = chains.iter().map(|chain| chain.epoch).collect();
+                format!("epochs {epochs:?} assign {assigned_bytes} bytes to {host}, whose budget is {budget_bytes}")
+            });
+        }
+    }
+
+    fn check_checkpoints(&mut self) {
+        for checkpoint in &self.history.checkpoints {
+            let earlier = self.history.observations.iter().filter(|observation| observation.time < checkpoint.time);
+            let highest_epoch = earlier.map(|observation| observation.status.epoch).max().unwrap_or(0);
+            self.require(checkpoint.status.epoch >= highest_epoch, Promise::DurablePlan, || {
+                let (time, epoch) = (format_time(checkpoint.time), checkpoint.status.epoch);
+                format!("at {time} the cluster serves epoch {epoch}, although epoch {highest_epoch} had activated")
+            });
+            self.check_budgets(&checkpoint.status.list_serving_chains().collect::<Vec<_>>(), &checkpoint.budgets);
+        }
+    }
+
+    fn check_process_memory(&mut self) {
+        for (host, &peak_bytes) in &self.history.peak_memory_bytes {
+            let limit_bytes = self.history.budgets.get(host).unwrap_or(&0) + FIXED_OVERHEAD_BYTES;
+            self.require(peak_bytes <= limit_bytes, Promise::MemoryBudget, || {
+                format!("{host} held {peak_bytes} bytes, and its budget with the fixed overhead is {limit_bytes}")
+            });
+        }
+    }
+
+    /// A broken connection is an explicit error only when the client's own node went down.
+    fn check_ending(&mut self, record: &RequestRecord) {
+        let is_explicit = match record.outcome {
+            Outcome::Completed | Outcome::Cancelled | Outcome::ErrorEvent(_) => true,
+            Outcome::Refused { status, .. } => [429, 503].contains(&status),
+            Outcome::Unreachable(_) | Outcome::TransportError(_) => self.history.outages.iter().any(|outage| {
+                (outage.kind, &outage.host) == (OutageKind::ApiDown, &record.node)
+                    && outage.start_time <= record.end_time
+                    && record.start_time <= outage.get_end_time()
+            }),
+            Outcome::Truncated | Outcome::Malformed(_) | Outcome::TimedOut => false,
+        };
+        self.require(is_explicit, Promise::ExplicitEnd, || {
+            format!("{} ended with {:?}", describe_request(record), record.outcome)
+        });
+    }
+
+    /// Some chain of the stream's epoch must have had no stage halted from the request until the first token.
+    fn check_serving_chain(&mut self, record: &RequestRecord) {
+        let Some(chains) = record.get_epoch().and_then(|epoch| self.chains.get(&epoch)) else {
+            return self.require(false, Promise::SingleEpoch, || {
+                format!(
+                    "{} has the fingerprints {:?}, expected one committed epoch",
+                    describe_request(record),
+                    record.fingerprints
+                )
+            });
+        };
+        let was_halted = |stage: &StageStatus| {
+            self.history.outages.iter().any(|outage| {
+                (outage.kind, outage.host.as_str()) == (OutageKind::Halted, get_host_name(&stage.node))
+                    && outage.start_time < record.start_time
+                    && record.chunk_times[0] < outage.get_end_time()
+            })
+        };
+        let has_complete_chain = chains.values().any(|chain| !chain.stages.iter().any(was_halted));
+        self.require(has_complete_chain, Promise::CompleteChain, || {
+            format!("{} got tokens under {:?} while a stage was down", describe_request(record), record.fingerprints)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::history::{Checkpoint, Observation, Outage};
+    use super::*;
+    use crate::status::{ClusterStatus, ModelStatus};
+
+    fn build_valid_history() -> History {
+        let build_stage = |node: &str, first_layer| StageStatus {
+            node: node.to_owned(),
+            first_layer,
+            layer_count: 1,
+            weight_bytes: 1000,
+            cache_bytes: 2560,
+            scratch_bytes: 40,
+        };
+        let stages = vec![build_stage("a", 0), build_stage("b.1", 1)];
+        let status = ClusterStatus {
+            epoch: 2,
+            model: Some(ModelStatus { layer_count: 2, weight_bytes: 2000 }),
+            chains: vec![ChainStatus { epoch: 2, state: "serving".into(), slot_count: 1, context_tokens: 10, stages }],
+            ..Default::default()
+        };
+        let budgets = BTreeMap::from([("a".to_owned(), 3600), ("b".to_owned(), 3600)]);
+        History {
+            session_count: 1,
+            requests: vec![RequestRecord {
+                node: "a".into(),
+                start_time: 2.0,
+                chunk_times: vec![3.0],
+                end_time: 4.0,
+                fingerprints: ["epoch-2".to_owned()].into(),
+                outcome: Outcome::Completed,
+                ..Default::default()
+            }],
+            observations: vec![Observation { time: 1.0, host: "a".into(), status: status.clone() }],
+            checkpoints: vec![Checkpoint { time: 5.0, status, budgets: budgets.clone() }],
+            budgets,
+            ..Default::default()
+        }
+    }
+
+    #[test]
+    fn each_defect_breaks_exactly_its_promise() {
+        assert_eq!(check_history(&build_valid_history()), []);
+        let check_defect = |expected: Promise, plant_defect: fn(&mut History)| {
+            let mut history = build_valid_history();
+            plant_defect(&mut history);
+            let promises: BTreeSet<_> = check_history(&history).iter().map(|violation| violation.promise).collect();
+            assert_eq!(promises, [expected].into());
+        };
+        check_defect(Promise::SingleEpoch, |history| history.requests[0].fingerprints.extend(["epoch-3".to_owned()]));
+        check_defect(Promise::SingleEpoch, |history| history.requests[0].fingerprints = ["epoch-3".to_owned()].into());
+        check_defect(Promise::ExplicitEnd, |history| history.requests[0].outcome = Outcome::Truncated);
+        check_defect(Promise::ExplicitEnd, |history| history.requests[0].outcome = Outcome::TransportError("".into()));
+        check_defect(Promise::DurablePlan, |history| history.checkpoints[0].status.epoch = 1);
+        check_defect(Promise::MemoryBudget, |history| {
+            history.observations[0].status.chains[0].stages[0].cache_bytes = 0
+        });
+        check_defect(Promise::MemoryBudget, |history| history.checkpoints[0].budgets.extend([("b".to_owned(), 3599)]));
+        check_defect(Promise::MemoryBudget, |history| history.peak_memory_bytes.extend([("a".to_owned(), 1 << 30)]));
+        check_defect(Promise::CompleteChain, |history| {
+            history.observations[0].status.chains[0].stages[1].first_layer = 2
+        });
+        check_defect(Promise::CompleteChain, |history| {
+            history.outages.push(Outage {
+                host: "b".into(),
+                kind: OutageKind::Halted,
+                start_time: 1.5,
+                end_time: None,
+            });
+        });
+    }
+}

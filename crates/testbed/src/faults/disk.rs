@@ -1,0 +1,100 @@
+//! A node's disk as an ext4 file system in an image file, so that it can fill up, lose power and be rolled back.
+
+use crate::run_to_completion;
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+/// `EXT4_IOC_SHUTDOWN` and its flag `EXT4_GOING_FLAGS_NOLOGFLUSH`, from the kernel's `ext4.h`.
+const SHUTDOWN_REQUEST: libc::Ioctl = 0x8004_587d_u32 as libc::Ioctl;
+const SHUTDOWN_WITHOUT_FLUSH: u32 = 2;
+/// A process that another thread has forked holds this process's descriptors until it calls exec.
+const UNMOUNT_ATTEMPT_COUNT: usize = 50;
+
+pub struct Disk {
+    mount_point: PathBuf,
+}
+
+impl Disk {
+    /// The image is `MOUNT_POINT.image`, which the sandbox knows to unmount.
+    pub fn create(mount_point: &Path, byte_count: u64) -> Result<Self> {
+        let disk = Self { mount_point: mount_point.to_owned() };
+        std::fs::create_dir_all(mount_point)?;
+        File::create(disk.get_image_path())?.set_len(byte_count)?;
+        // No blocks are reserved for root, as which the nodes run.
+        run_to_completion(Command::new("mkfs.ext4").args(["-q", "-m", "0"]).arg(disk.get_image_path()))?;
+        disk.mount_image()?;
+        Ok(disk)
+    }
+
+    /// Discards every write that has not been synced. Processes that use the disk get errors from then on.
+    pub fn cut_power(&self) -> Result<()> {
+        let root = File::open(&self.mount_point)?;
+        // SAFETY: this request reads one u32 through the pointer, which is valid for the call.
+        let result = unsafe { libc::ioctl(root.as_raw_fd(), SHUTDOWN_REQUEST, &SHUTDOWN_WITHOUT_FLUSH) };
+        nix::errno::Errno::result(result).map(drop).context("cannot shut the file system down")
+    }
+
+    /// Mounts the disk again, which replays its journal. No process may be using it.
+    pub fn restore_power(&self) -> Result<()> {
+        let unmount = || run_to_completion(Command::new("umount").arg(&self.mount_point));
+        let mut result = unmount();
+        for _ in 0..UNMOUNT_ATTEMPT_COUNT {
+            if result.is_err() {
+                std::thread::sleep(Duration::from_millis(100));
+                result = unmount();
+            }
+        }
+        result.and_then(|_| self.mount_image())
+    }
+
+    /// Allocates all free space to one file.
+    pub fn fill_up(&self) -> Result<()> {
+        let filler = File::create(self.get_filler_path())?;
+        let mut offset = 0;
+        for step_bytes in [1 << 24, 1 << 18, 1 << 10] {
+            while nix::fcntl::posix_fallocate(&filler, offset, step_bytes).is_ok() {
+                offset += step_bytes;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn free_space(&self) -> Result<()> {
+        Ok(std::fs::remove_file(self.get_filler_path())?)
+    }
+
+    /// `noauto_da_alloc` turns off ext4's leniency toward programs that rename a file without syncing it.
+    fn mount_image(&self) -> Result<()> {
+        let mut command = Command::new("mount");
+        command.args(["-o", "loop,noauto_da_alloc"]).arg(self.get_image_path()).arg(&self.mount_point);
+        run_to_completion(&mut command).map(drop)
+    }
+
+    fn get_image_path(&self) -> PathBuf {
+        self.mount_point.with_extension("image")
+    }
+
+    fn get_filler_path(&self) -> PathBuf {
+        self.mount_point.join("filler")
+    }
+}
+
+/// Replaces the directory `destination` with a copy of `source`.
+pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    if destination.exists() {
+        std::fs::remove_dir_all(destination)?;
+    }
+    run_to_completion(Command::new("cp").arg("-a").arg(source).arg(destination)).map(drop)
+}
+
+/// The complete shard files in a data directory, sorted. Each is named by its content hash.
+pub fn list_shard_files(data_directory: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(data_directory.join("shards")).into_iter().flatten().flatten();
+    let mut paths: Vec<_> = entries.map(|entry| entry.path()).filter(|path| path.extension().is_none()).collect();
+    paths.sort();
+    paths
+}

@@ -1,0 +1,76 @@
+//! The fleets of the fault runs. Budgets are stated in layers, each with its KV for all sessions.
+
+use super::checker::KV_BYTES_PER_TOKEN_AND_LAYER;
+use crate::ClusterOptions;
+use anyhow::Result;
+use layerpool_fleet::Fleet;
+
+pub const LAYER_COUNT: u64 = 96;
+/// Scratch memory and buffers of one node, with the share of its budget that stays unassigned.
+const BUFFER_BYTES: u64 = 8_000_000;
+/// A layer of the studio's full-scale model with its KV.
+const STUDIO_LAYER_BYTES: f64 = 5.2e9;
+
+/// The delay keeps the token rate, and with it the CPU time of one cluster, low enough to run several at once.
+const WIRED_LINK: &str = r#"{ to = "core", rate = "1 Gbit/s", delay_ms = 1 }"#;
+const WIRELESS_LINK: &str =
+    r#"{ to = "cell", rate = "300 Mbit/s", min_rate = "60 Mbit/s", delay_ms = 1, jitter_ms = 2, loss_percent = 0.1 }"#;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Topology {
+    /// One node
+    Single,
+    /// Two nodes, both needed
+    Pair,
+    /// Three nodes, two needed
+    Triple,
+    /// Four wired nodes, all needed for six slots
+    Tight,
+    /// Five nodes, two needed
+    Spacious,
+    /// Six wired nodes and two on Wi-Fi; a chain needs at least three
+    Mixed,
+    /// Five nodes on Wi-Fi, four needed for six slots
+    Wireless,
+    /// The 14 machines of the studio
+    Studio,
+}
+
+impl Topology {
+    /// The last machine is an extra one that runs no node at first.
+    pub fn build_fleet(self, options: &ClusterOptions) -> Result<Fleet> {
+        let cache_bytes = KV_BYTES_PER_TOKEN_AND_LAYER * u64::from(options.session_count * options.context_tokens);
+        let layer_bytes = std::fs::metadata(&options.model)?.len() / LAYER_COUNT + cache_bytes;
+        let mut fleet = match self {
+            Self::Single => build_uniform_fleet(1, 0, 104 * layer_bytes)?,
+            Self::Pair => build_uniform_fleet(2, 0, 50 * layer_bytes)?,
+            Self::Triple => build_uniform_fleet(3, 0, 50 * layer_bytes)?,
+            Self::Tight => build_uniform_fleet(4, 0, 25 * layer_bytes)?,
+            Self::Spacious => build_uniform_fleet(5, 0, 50 * layer_bytes)?,
+            Self::Mixed => build_uniform_fleet(6, 2, 25 * layer_bytes)?,
+            Self::Wireless => build_uniform_fleet(0, 5, 25 * layer_bytes)?,
+            Self::Studio => Fleet::load_studio(),
+        };
+        let scale = layer_bytes as f64 / STUDIO_LAYER_BYTES;
+        fleet.scale_budgets((fleet.model_bytes.unwrap_or(0) as f64 * scale) as u64, BUFFER_BYTES);
+        fleet.machines.iter_mut().for_each(|machine| machine.core_count = 1);
+        fleet.machines.push(layerpool_fleet::Machine { name: "extra".to_owned(), ..fleet.machines[0].clone() });
+        Ok(fleet)
+    }
+}
+
+fn build_uniform_fleet(wired_count: usize, wireless_count: usize, budget_bytes: u64) -> Result<Fleet> {
+    let mut text = r#"
+        switch = [{ name = "core" }]
+        wifi_cell = [{ name = "cell", rate = "600 Mbit/s", uplink = { to = "core", rate = "1 Gbit/s" } }]
+    "#
+    .to_owned();
+    for (name, count, link) in [("desktop", wired_count, WIRED_LINK), ("laptop", wireless_count, WIRELESS_LINK)] {
+        if count > 0 {
+            text += &format!(
+                "[[machine]]\nname = '{name}'\ncount = {count}\nbudget = '{budget_bytes}'\ncores = 1\nlinks = [{link}]\n"
+            );
+        }
+    }
+    Ok(text.parse()?)
+}

@@ -1,0 +1,116 @@
+//! The record of a fault run. Times are seconds since the Unix epoch, and hosts are named as in the fleet.
+
+use crate::load::{RequestRecord, get_unix_time};
+use crate::status::{ClusterStatus, PlanRecord};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub type Recorder = Arc<Mutex<History>>;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    pub session_count: u32,
+    /// The largest `--memory` that each host was given.
+    pub budgets: BTreeMap<String, u64>,
+    /// The most anonymous resident memory that was sampled on each host.
+    pub peak_memory_bytes: BTreeMap<String, u64>,
+    pub requests: Vec<RequestRecord>,
+    /// Each change in any node's status, in order of time.
+    pub observations: Vec<Observation>,
+    /// Each distinct entry of any node's `/cluster/plans`.
+    pub plans: Vec<PlanRecord>,
+    pub outages: Vec<Outage>,
+    pub checkpoints: Vec<Checkpoint>,
+    /// (time, what the harness did).
+    pub notes: Vec<(f64, String)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Observation {
+    /// When the answer arrived.
+    pub time: f64,
+    pub host: String,
+    pub status: ClusterStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutageKind {
+    /// From just before the signal until the restarted process answers HTTP.
+    ApiDown,
+    /// The process certainly did not run: it had been killed or stopped.
+    Halted,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outage {
+    pub host: String,
+    pub kind: OutageKind,
+    pub start_time: f64,
+    /// `None` while it lasts.
+    pub end_time: Option<f64>,
+}
+
+/// The cluster after it has recovered from a fault.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Before `status` was requested.
+    pub time: f64,
+    pub status: ClusterStatus,
+    /// The `--memory` in force on each host.
+    pub budgets: BTreeMap<String, u64>,
+}
+
+impl Outage {
+    pub fn get_end_time(&self) -> f64 {
+        self.end_time.unwrap_or(f64::INFINITY)
+    }
+}
+
+/// A node that lost its disk is named `HOST.N`, and status may append to that.
+pub fn get_host_name(node_name: &str) -> &str {
+    node_name.split_once('.').map_or(node_name, |(host, _)| host)
+}
+
+/// The time of day in UTC, as in the nodes' logs.
+pub fn format_time(unix_time: f64) -> String {
+    let seconds = unix_time % 86_400.0;
+    format!("{:02}:{:02}:{:06.3}", (seconds / 3600.0) as u32, (seconds / 60.0) as u32 % 60, seconds % 60.0)
+}
+
+impl History {
+    pub fn add_note(&mut self, text: impl Into<String>) {
+        self.notes.push((get_unix_time(), text.into()));
+    }
+
+    pub fn begin_outage(&mut self, host: &str, kind: OutageKind) {
+        self.outages.push(Outage { host: host.to_owned(), kind, start_time: get_unix_time(), end_time: None });
+    }
+
+    pub fn end_outage(&mut self, host: &str, kind: OutageKind) {
+        for outage in self.outages.iter_mut().filter(|outage| outage.host == host && outage.kind == kind) {
+            outage.end_time.get_or_insert_with(get_unix_time);
+        }
+    }
+
+    /// Notes, changes of status and failed requests, one on each line.
+    pub fn format_timeline(&self) -> String {
+        let mut lines: Vec<_> = self.notes.iter().map(|(time, text)| (*time, format!("== {text}"))).collect();
+        let mut last_descriptions = BTreeMap::new();
+        for Observation { time, host, status } in &self.observations {
+            let description = format!("{}; voters {}", status.describe_state(), status.voters.join(" "));
+            if last_descriptions.insert(host, description.clone()).as_ref() != Some(&description) {
+                lines.push((*time, format!("{host}: {description}")));
+            }
+        }
+        for record in self.requests.iter().filter(|record| record.has_failed()) {
+            let (start, chunk_count) = (format_time(record.start_time), record.chunk_times.len());
+            let text = format!("request to {} of {start}, {chunk_count} chunks: {:?}", record.node, record.outcome);
+            lines.push((record.end_time, text));
+        }
+        lines.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let plans = self.plans.iter().map(|plan| format!("plan {}: {}\n", plan.epoch, plan.reason));
+        lines.iter().map(|(time, text)| format!("{} {text}\n", format_time(*time))).chain(plans).collect()
+    }
+}

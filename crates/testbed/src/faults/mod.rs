@@ -1,0 +1,24 @@
+//! Fault injection under load.
+//!
+//! A [`Harness`] runs a cluster under chat traffic and records a [`History`]: every request, every status that any
+//! node reported, and every outage. [`check_history`] tests the record against the five promises. A campaign draws
+//! faults at random; a [`Case`] is one scripted scenario with limits of its own.
+
+mod campaign;
+mod cases;
+mod checker;
+mod disk;
+mod fleets;
+mod harness;
+mod history;
+mod injection;
+mod observer;
+
+pub use campaign::{CampaignOptions, run_campaign};
+pub use cases::Case;
+pub use checker::{Promise, Violation, check_history};
+pub use fleets::Topology;
+pub use harness::{Harness, HarnessOptions, Verdict};
+pub use history::{History, Recorder};
+pub use injection::FaultKind;
+pub use observer::observe_node;

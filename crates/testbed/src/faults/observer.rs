@@ -1,0 +1,32 @@
+//! Records what one node reports.
+
+use super::history::{Observation, Recorder};
+use crate::Endpoint;
+use crate::load::get_unix_time;
+use crate::status::{ClusterStatus, LocalStatus};
+use std::time::Duration;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Adds each change in the status and the plans of `endpoint` to the history, until the future is dropped.
+pub async fn observe_node(endpoint: Endpoint, recorder: Recorder) {
+    let mut previous = ClusterStatus::default();
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let Ok(status) = endpoint.fetch_status().await else { continue };
+        // The counters change all the time.
+        let status = ClusterStatus { local: LocalStatus::default(), ..status };
+        if status == previous {
+            continue;
+        }
+        previous = status.clone();
+        recorder.lock().observations.push(Observation { time: get_unix_time(), host: endpoint.name.clone(), status });
+        for mut plan in endpoint.fetch_plans().await.unwrap_or_default() {
+            plan.chains.iter_mut().for_each(|chain| chain.state.clear());
+            let known_plans = &mut recorder.lock().plans;
+            if !known_plans.contains(&plan) {
+                known_plans.push(plan);
+            }
+        }
+    }
+}
