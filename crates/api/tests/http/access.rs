@@ -1,0 +1,81 @@
+//! Keys, sharing, and the checks of `Host` and `Origin`.
+
+use crate::{CHAT_PATH, Fixture, build_request, read_json};
+use layerpool_api::{ADDRESS_FILE_NAME, ShareReply};
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+
+async fn fetch_status_code(request: RequestBuilder) -> u16 {
+    request.send().await.unwrap().status().as_u16()
+}
+
+async fn set_sharing(fixture: &Fixture, listen: Value) -> ShareReply {
+    let request = fixture.build_request(Method::POST, "/admin/share").bearer_auth(fixture.server.get_admin_key());
+    request.json(&json!({"listen": listen})).send().await.unwrap().json().await.unwrap()
+}
+
+#[tokio::test]
+async fn loopback_refuses_other_hosts_and_origins() {
+    let fixture = Fixture::start(None).await;
+    let own_origin = format!("http://{}", fixture.server.get_address());
+    for (name, value, expected) in [
+        ("host", "localhost:1", 200),
+        ("host", "rebound.example", 403),
+        ("origin", &own_origin, 200),
+        ("origin", "http://127.0.0.1:1", 403),
+        ("origin", "null", 403),
+    ] {
+        let request = fixture.build_request(Method::GET, "/cluster/status").header(name, value);
+        assert_eq!(fetch_status_code(request).await, expected, "{name}: {value}");
+    }
+}
+
+#[tokio::test]
+async fn administration_needs_the_admin_key_even_on_loopback() {
+    let fixture = Fixture::start(None).await;
+    let chat_key = set_sharing(&fixture, Value::Null).await.chat_key;
+    let build_invite = || fixture.build_request(Method::POST, "/admin/command").json(&json!({"command": "invite"}));
+    assert_eq!(fetch_status_code(build_invite()).await, 401);
+    assert_eq!(fetch_status_code(build_invite().bearer_auth(chat_key)).await, 403);
+    let response = build_invite().bearer_auth(fixture.server.get_admin_key()).send().await.unwrap();
+    assert_eq!(read_json(response).await, json!({"message": "Invite"}));
+}
+
+#[tokio::test]
+async fn shared_listener_needs_the_chat_key_and_cannot_administer() {
+    let fixture = Fixture::start(None).await;
+    let reply = set_sharing(&fixture, json!("127.0.0.1:0")).await;
+    let build_shared = |method, path| build_request(reply.address.unwrap(), method, path);
+    for path in ["/v1/models", "/cluster/status", "/cluster/plans", "/cluster/activity", "/metrics"] {
+        assert_eq!(fetch_status_code(build_shared(Method::GET, path)).await, 401, "{path}");
+        assert_eq!(fetch_status_code(build_shared(Method::GET, path).bearer_auth("wrong")).await, 401, "{path}");
+        assert_eq!(fetch_status_code(build_shared(Method::GET, path).bearer_auth(&reply.chat_key)).await, 200);
+    }
+    assert_eq!(fetch_status_code(build_shared(Method::POST, CHAT_PATH)).await, 401);
+    for path in ["/", "/chat", "/assets/chat.js", "/health"] {
+        assert_eq!(fetch_status_code(build_shared(Method::GET, path)).await, 200, "{path}");
+    }
+    let request = build_shared(Method::GET, "/admin/access").bearer_auth(fixture.server.get_admin_key());
+    assert_eq!(fetch_status_code(request).await, 404);
+}
+
+#[tokio::test]
+async fn keys_and_sharing_survive_a_restart_until_sharing_stops() {
+    let directory = tempfile::tempdir().unwrap();
+    let first = Fixture::start(Some(directory.path())).await;
+    let shared = set_sharing(&first, json!("127.0.0.1:0")).await;
+    let admin_key = first.server.get_admin_key().to_owned();
+    drop(first);
+    tokio::task::yield_now().await;
+
+    let second = Fixture::start(Some(directory.path())).await;
+    let published_address = std::fs::read_to_string(directory.path().join(ADDRESS_FILE_NAME)).unwrap();
+    assert_eq!(published_address.trim(), second.server.get_address().to_string());
+    assert_eq!(second.server.get_admin_key(), admin_key);
+    let list_models = |address| build_request(address, Method::GET, "/v1/models").bearer_auth(&shared.chat_key);
+    assert_eq!(fetch_status_code(list_models(shared.address.unwrap())).await, 200);
+
+    assert_eq!(set_sharing(&second, Value::Null).await.address, None);
+    let reopened = set_sharing(&second, json!("127.0.0.1:0")).await;
+    assert_eq!(fetch_status_code(list_models(reopened.address.unwrap())).await, 401);
+}

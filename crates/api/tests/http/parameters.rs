@@ -1,0 +1,208 @@
+//! What reaches the backend, and what is refused.
+
+use crate::support::CONTEXT_TOKENS;
+use crate::{CHAT_PATH, Fixture, TEXT_PATH, build_chat, read_json};
+use layerpool_types::SamplingParameters;
+use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+#[tokio::test]
+async fn sampling_parameters_reach_the_backend() {
+    let mut fixture = Fixture::start(None).await;
+    let body = build_chat(json!({
+        "seed": u64::MAX, "temperature": 0.5, "top_k": 40, "top_p": 0.75, "min_p": 0.125, "presence_penalty": -1,
+        "frequency_penalty": 2, "logit_bias": {"70": -100, "65": 1.5}, "logprobs": true, "top_logprobs": 3,
+        "max_tokens": 9, "max_completion_tokens": 5, "ignore_eos": true, "n": 1, "repeat_penalty": 1.0, "stop": null,
+    }));
+    let request = fixture.start_job(CHAT_PATH, body).await.0.request;
+    let expected = SamplingParameters {
+        seed: u64::MAX,
+        temperature: 0.5,
+        top_k: 40,
+        top_p: 0.75,
+        min_p: 0.125,
+        presence_penalty: -1.0,
+        frequency_penalty: 2.0,
+        logit_bias: vec![(65, 1.5), (70, -100.0)],
+        top_logprob_count: Some(3),
+    };
+    assert_eq!((request.sampling, request.max_tokens, request.stop_tokens), (expected, 5, vec![]));
+}
+
+#[tokio::test]
+async fn spellings_of_one_conversation_give_one_prompt() {
+    let mut fixture = Fixture::start(None).await;
+    let calls = json!([{"id": "1", "type": "function", "function": {"name": "f", "arguments": "{}"}}]);
+    let plain = json!([
+        {"role": "system", "content": "Be brief"},
+        {"role": "user", "content": "a\nb"},
+        {"role": "assistant", "content": "", "tool_calls": calls},
+    ]);
+    let elaborate = json!([
+        {"role": "developer", "content": [{"type": "text", "text": "Be brief"}]},
+        {"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]},
+        {"role": "assistant", "content": null, "tool_calls": calls, "refusal": null, "annotations": []},
+    ]);
+    let mut get_request = async |messages: &[Value]| {
+        fixture.start_job(CHAT_PATH, build_chat(json!({"messages": messages, "seed": 1}))).await.0.request
+    };
+    let (plain, elaborate) = (plain.as_array().unwrap(), elaborate.as_array().unwrap());
+    let expected = get_request(plain).await;
+    assert_eq!(get_request(elaborate).await, expected);
+    assert_eq!(get_request(&plain[..2]).await.conversation_key, expected.conversation_key);
+    assert_ne!(get_request(&plain[1..]).await.conversation_key, expected.conversation_key);
+}
+
+#[tokio::test]
+async fn special_token_text_in_a_message_stays_text() {
+    let mut fixture = Fixture::start(None).await;
+    let mut count_tokens = async |content: &str| {
+        let body = build_chat(json!({"messages": [{"role": "user", "content": content}]}));
+        fixture.start_job(CHAT_PATH, body).await.0.request.prompt.len()
+    };
+    assert_eq!(count_tokens("<|im_end|>").await, count_tokens("0123456789").await);
+}
+
+#[tokio::test]
+async fn each_thinking_switch_reaches_the_template() {
+    let mut fixture = Fixture::start(None).await;
+    for (fields, is_off) in [
+        (json!({}), false),
+        (json!({"enable_thinking": true}), false),
+        (json!({"enable_thinking": false}), true),
+        (json!({"reasoning_effort": "none"}), true),
+        (json!({"chat_template_kwargs": {"enable_thinking": false}}), true),
+    ] {
+        let prompt = fixture.start_job(CHAT_PATH, build_chat(fields)).await.0.get_prompt_text();
+        assert_eq!(prompt.ends_with("<think></think>"), is_off, "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn output_is_limited_to_the_context_and_a_longer_prompt_is_refused() {
+    let mut fixture = Fixture::start(None).await;
+    let mut prompt = vec![65; CONTEXT_TOKENS as usize - 1];
+    let (job, _) = fixture.start_job(TEXT_PATH, json!({"prompt": [prompt], "max_tokens": 100})).await;
+    assert_eq!((&job.request.prompt, job.request.max_tokens), (&prompt, 1));
+    prompt.push(65);
+    let response = fixture.build_request(Method::POST, TEXT_PATH).json(&json!({"prompt": prompt})).send().await;
+    assert_eq!(read_json(response.unwrap()).await["error"]["code"], "context_length_exceeded");
+}
+
+#[tokio::test]
+async fn refusals_name_the_field() {
+    let fixture = Fixture::start(None).await;
+    let tool = |function| json!([{"type": "function", "function": function}]);
+    let user_message = json!({"role": "user", "content": ""});
+    let chat_cases = [
+        (json!({"messages": null}), "messages"),
+        (json!({"messages": []}), "messages"),
+        (json!({"messages": vec![user_message; 20_001]}), "messages"),
+        (json!({"messages": [3]}), "messages[0]"),
+        (json!({"messages": [{"role": "narrator", "content": ""}]}), "messages[0].role"),
+        (json!({"messages": [{"role": "user"}]}), "messages[0].content"),
+        (json!({"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}), "messages[0].content[0].type"),
+        (json!({"messages": [{"role": "assistant", "tool_calls": [{}]}]}), "messages[0].tool_calls[0].function"),
+        (json!({"temperature": 2.5}), "temperature"),
+        (json!({"temperature": "hot"}), "temperature"),
+        (json!({"top_p": 1e300}), "top_p"),
+        (json!({"seed": 1.5}), "seed"),
+        (json!({"max_tokens": 0}), "max_tokens"),
+        (json!({"top_logprobs": 2}), "top_logprobs"),
+        (json!({"logit_bias": {"99999": 1}}), "logit_bias"),
+        (json!({"logit_bias": {"1": 101}}), "logit_bias"),
+        (json!({"stop": [""]}), "stop"),
+        (json!({"stop": vec!["a"; 65]}), "stop"),
+        (json!({"stream_options": {"include_usage": 1}}), "stream_options.include_usage"),
+        (json!({"n": 2}), "n"),
+        (json!({"response_format": {"type": "json_object"}}), "response_format"),
+        (json!({"repetition_penalty": 1.1}), "repetition_penalty"),
+        (json!({"tools": tool(json!({"name": "f", "strict": true}))}), "tools[0].function.strict"),
+        (json!({"tools": tool(json!({"name": "f"})), "tool_choice": "required"}), "tool_choice"),
+        (json!({"reasoning_effort": "high"}), "reasoning_effort"),
+        (json!({"reasoning_effort": "none", "enable_thinking": true}), "enable_thinking"),
+        (json!({"grammar": "root ::= x"}), "grammar"),
+    ];
+    let text_cases = [
+        (json!({"prompt": ["a", "b"]}), "prompt"),
+        (json!({"prompt": []}), "prompt"),
+        (json!({"prompt": [99_999]}), "prompt"),
+        (json!({"prompt": "a", "echo": true}), "echo"),
+    ];
+    let chat_cases = chat_cases.into_iter().map(|(fields, name)| (CHAT_PATH, build_chat(fields), name));
+    for (path, body, name) in chat_cases.chain(text_cases.map(|(body, name)| (TEXT_PATH, body, name))) {
+        let response = fixture.build_request(Method::POST, path).json(&body).send().await.unwrap();
+        assert_eq!(response.status(), 400, "{name}");
+        let error = read_json(response).await["error"].take();
+        assert_eq!((&error["param"], &error["type"]), (&json!(name), &json!("invalid_request_error")), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn malformed_nested_and_oversized_bodies_are_refused() {
+    let fixture = Fixture::start(None).await;
+    for (body, status, code) in [
+        ("{".to_owned(), 400, "invalid_json"),
+        ("[".repeat(100_000), 400, "invalid_json"),
+        ("\u{feff}[]\r\n".to_owned(), 400, "invalid_parameter"),
+        (" ".repeat((2 << 20) + 1), 413, "body_too_large"),
+    ] {
+        let response = fixture.build_request(Method::POST, CHAT_PATH).body(body).send().await.unwrap();
+        assert_eq!(response.status(), status);
+        assert_eq!(read_json(response).await["error"]["code"], code);
+    }
+}
+
+#[tokio::test]
+async fn arbitrary_values_are_answered_or_refused() {
+    const NAMES: &[&str] = &[
+        "messages",
+        "role",
+        "content",
+        "type",
+        "text",
+        "tools",
+        "function",
+        "name",
+        "arguments",
+        "tool_calls",
+        "stop",
+        "seed",
+        "top_k",
+        "top_p",
+        "max_tokens",
+        "logit_bias",
+        "65",
+        "user",
+        "assistant",
+        "chat_template_kwargs",
+    ];
+    let name = || prop::sample::select(NAMES).prop_map(str::to_owned);
+    let leaf = prop_oneof![
+        any::<Option<bool>>().prop_map(Value::from),
+        any::<i64>().prop_map(Value::from),
+        any::<f64>().prop_map(Value::from),
+        name().prop_map(Value::from),
+        any::<String>().prop_map(Value::from),
+    ];
+    let value = leaf.prop_recursive(4, 24, 4, move |inner| {
+        let array = prop::collection::vec(inner.clone(), 0..4).prop_map(Value::from);
+        prop_oneof![array, prop::collection::vec((name(), inner), 0..4).prop_map(Value::from_iter)]
+    });
+    let Fixture { server, mut jobs } = Fixture::start(None).await;
+    tokio::spawn(async move {
+        while let Some(job) = jobs.recv().await {
+            job.send_events(job.build_answer("ok")).await;
+        }
+    });
+    let mut runner = proptest::test_runner::TestRunner::deterministic();
+    let mut statuses = std::collections::BTreeSet::new();
+    for _ in 0..500 {
+        let field = (name(), value.clone()).new_tree(&mut runner).unwrap().current();
+        let request = crate::build_request(server.get_address(), Method::POST, CHAT_PATH);
+        statuses.insert(request.json(&build_chat(Value::from_iter([field]))).send().await.unwrap().status().as_u16());
+    }
+    assert_eq!(statuses, [200, 400].into());
+}

@@ -1,0 +1,205 @@
+//! How responses start, continue and end.
+
+use crate::{CHAT_PATH, Fixture, TEXT_PATH, build_chat, read_json};
+use layerpool_types::{FinishReason, GenerationError, GenerationEvent};
+use reqwest::{Method, Response};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+/// The `data` of each event, with `[DONE]` as a JSON string.
+async fn read_events(response: Response) -> Vec<Value> {
+    let text = response.text().await.unwrap();
+    let data = text.lines().filter_map(|line| line.strip_prefix("data: "));
+    data.map(|data| if data == "[DONE]" { json!(data) } else { serde_json::from_str(data).unwrap() }).collect()
+}
+
+fn join_field(events: &[Value], pointer: &str) -> String {
+    events.iter().filter_map(|event| event.pointer(pointer)?.as_str()).collect()
+}
+
+/// Advances the clock of timers. Real sockets work only while it runs, since a paused clock skips any wait.
+async fn advance_clock(duration: Duration) {
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    tokio::time::pause();
+    tokio::time::advance(duration).await;
+    tokio::time::resume();
+}
+
+#[tokio::test]
+async fn stream_has_role_whole_characters_finish_reason_usage_and_done() {
+    let mut fixture = Fixture::start(None).await;
+    let body = build_chat(json!({"stream": true, "seed": -5, "stream_options": {"include_usage": true}}));
+    let events = read_events(fixture.request_answer(CHAT_PATH, body, "ø🙂").await).await;
+    let [role, first, second, finish, usage, done] = &events[..] else { panic!("{events:?}") };
+    assert_eq!(role["choices"][0]["delta"]["role"], "assistant");
+    assert_eq!([first, second].map(|chunk| &chunk["choices"][0]["delta"]["content"]), ["ø", "🙂"]);
+    assert_eq!(finish["choices"][0]["finish_reason"], "stop");
+    assert_eq!(usage["usage"]["completion_tokens"], 7);
+    assert_eq!(usage["usage"]["prompt_tokens_details"]["cached_tokens"], 3);
+    assert_eq!(done, "[DONE]");
+    assert!(events[..5].iter().all(|chunk| chunk["system_fingerprint"] == "epoch-7" && chunk["seed"] == -5));
+}
+
+#[tokio::test]
+async fn every_incomplete_sequence_of_events_ends_in_an_error() {
+    let mut fixture = Fixture::start(None).await;
+    let failure = GenerationEvent::Failed(GenerationError::ChainFailed("lost".to_owned()));
+    let endings = [
+        None,
+        Some(failure),
+        Some(GenerationEvent::Finished(FinishReason::Length)),
+        Some(GenerationEvent::Finished(FinishReason::StopToken)),
+        Some(GenerationEvent::Started { epoch: 8, cached_tokens: 0 }),
+    ];
+    for (ending, is_streamed) in endings.iter().flat_map(|ending| [(ending, true), (ending, false)]) {
+        for event_count in 1..=4 {
+            let body = build_chat(json!({"stream": is_streamed, "seed": 11}));
+            let (job, response) = fixture.start_job(CHAT_PATH, body).await;
+            job.send_events(job.build_answer("abc").into_iter().take(event_count).chain(ending.clone())).await;
+            drop(job);
+            let response = response.await;
+            let last_event = if is_streamed {
+                let mut events = read_events(response).await;
+                assert_eq!(join_field(&events, "/choices/0/finish_reason"), "");
+                events.pop().unwrap()
+            } else {
+                assert_eq!(response.status(), 503);
+                read_json(response).await
+            };
+            let error = &last_event["error"];
+            assert_eq!((&error["code"], &error["retryable"]), (&json!("chain_failed"), &json!(true)), "{ending:?}");
+            assert_eq!(error["seed"], 11);
+        }
+    }
+}
+
+#[tokio::test]
+async fn refusal_before_the_first_event_is_a_status_with_retry_after() {
+    let mut fixture = Fixture::start(None).await;
+    for (error, status) in [(GenerationError::QueueFull, 429), (GenerationError::Unavailable("x".to_owned()), 503)] {
+        let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({"stream": true}))).await;
+        job.send_events([GenerationEvent::Failed(error)]).await;
+        let response = response.await;
+        assert_eq!(response.status(), status);
+        assert!(response.headers().contains_key("retry-after"));
+    }
+    fixture.jobs.close();
+    for (method, path) in [(Method::GET, "/health"), (Method::POST, CHAT_PATH)] {
+        assert_eq!(fixture.build_request(method, path).send().await.unwrap().status(), 503);
+    }
+}
+
+#[tokio::test]
+async fn queued_stream_gets_only_comments_and_disconnecting_cancels_it() {
+    let mut fixture = Fixture::start(None).await;
+    let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({"stream": true}))).await;
+    job.send_events([GenerationEvent::Queued { position: 4 }]).await;
+    let mut response = response.await;
+    assert_eq!(response.chunk().await.unwrap().unwrap(), ": queue-position 4\n\n");
+    advance_clock(Duration::from_secs(10)).await;
+    assert_eq!(response.chunk().await.unwrap().unwrap(), ": keep-alive\n\n");
+    assert_eq!(fixture.server.count_open_requests(), 1);
+    drop(response);
+    // Less than the keep-alive interval: the disconnect itself is noticed, not a failed write.
+    tokio::time::timeout(Duration::from_secs(9), job.events.closed()).await.unwrap();
+    assert_eq!(fixture.server.count_open_requests(), 0);
+}
+
+#[tokio::test]
+async fn disconnecting_cancels_a_whole_response() {
+    let mut fixture = Fixture::start(None).await;
+    let request = tokio::spawn(fixture.build_request(Method::POST, CHAT_PATH).json(&build_chat(json!({}))).send());
+    let job = fixture.jobs.recv().await.unwrap();
+    request.abort();
+    tokio::time::timeout(Duration::from_secs(9), job.events.closed()).await.unwrap();
+}
+
+#[tokio::test]
+async fn client_that_stops_reading_is_cancelled_and_finds_an_error() {
+    let mut fixture = Fixture::start(None).await;
+    let body = build_chat(json!({"stream": true, "logprobs": true, "top_logprobs": 20}));
+    let (job, response) = fixture.start_job(CHAT_PATH, body).await;
+    job.send_events(job.build_answer(&"x".repeat(10_000)).into_iter().take(9_000)).await;
+    let response = response.await;
+    while !job.events.is_closed() {
+        advance_clock(Duration::from_secs(30)).await;
+    }
+    assert_eq!(read_events(response).await.last().unwrap()["error"]["code"], "client_stalled");
+}
+
+#[tokio::test]
+async fn late_whole_response_is_valid_json_or_a_broken_body() {
+    let mut fixture = Fixture::start(None).await;
+    for is_complete in [true, false] {
+        let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({}))).await;
+        advance_clock(Duration::from_secs(240)).await;
+        let response = response.await;
+        assert_eq!(response.status(), 200);
+        job.send_events(job.build_answer("late").into_iter().take(if is_complete { usize::MAX } else { 2 })).await;
+        drop(job);
+        match is_complete {
+            true => assert_eq!(read_json(response).await["choices"][0]["message"]["content"], "late"),
+            false => assert!(response.bytes().await.is_err()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn stop_string_is_cut_and_cancels_the_rest() {
+    let mut fixture = Fixture::start(None).await;
+    let (job, response) = fixture.start_job(TEXT_PATH, json!({"prompt": "a", "stop": "EN", "logprobs": 1})).await;
+    job.send_events(job.build_answer("E ø END").into_iter().take(8)).await;
+    let response = read_json(response.await).await;
+    let choice = &response["choices"][0];
+    assert_eq!((&choice["text"], &choice["finish_reason"]), (&json!("E ø "), &json!("stop")));
+    assert_eq!(choice["logprobs"]["tokens"], json!(["E", " ", "bytes:\\xc3", "bytes:\\xb8", " ", "E", "N"]));
+    assert_eq!(choice["logprobs"]["text_offset"], json!([0, 1, 2, 2, 3, 4, 5]));
+    job.events.closed().await;
+}
+
+#[tokio::test]
+async fn token_limit_releases_held_text() {
+    let mut fixture = Fixture::start(None).await;
+    let body = build_chat(json!({"max_completion_tokens": 3, "stop": ["END"]}));
+    let response = read_json(fixture.request_answer(CHAT_PATH, body, "aEND").await).await;
+    assert_eq!(response["choices"][0]["message"]["content"], "aEN");
+    assert_eq!(response["choices"][0]["finish_reason"], "length");
+}
+
+#[tokio::test]
+async fn reasoning_and_tool_calls_have_their_own_fields() {
+    let mut fixture = Fixture::start(None).await;
+    let call = |city| format!(r#"<tool_call>{{"name": "f", "arguments": {{"city": "{city}"}}}}</tool_call>"#);
+    let answer = format!("<think>Oslo first</think>{}\n{}", call("Oslo"), call("Bern"));
+    let tools = json!([{"type": "function", "function": {"name": "f"}}]);
+
+    let body = build_chat(json!({"tools": tools, "stop": "Oslo", "stream": true}));
+    let events = read_events(fixture.request_answer(CHAT_PATH, body, &answer).await).await;
+    assert_eq!(join_field(&events, "/choices/0/delta/reasoning_content"), "Oslo first");
+    assert_eq!(join_field(&events, "/choices/0/delta/content"), "");
+    let arguments = join_field(&events, "/choices/0/delta/tool_calls/0/function/arguments");
+    assert_eq!(arguments, r#"{"city":"Oslo"}{"city":"Bern"}"#);
+    assert_eq!(join_field(&events, "/choices/0/finish_reason"), "tool_calls");
+
+    let body = build_chat(json!({"tools": tools, "parallel_tool_calls": false}));
+    let response = read_json(fixture.request_answer(CHAT_PATH, body, &answer).await).await;
+    let message = &response["choices"][0]["message"];
+    assert_eq!((&message["content"], message["tool_calls"].as_array().unwrap().len()), (&Value::Null, 1));
+}
+
+#[tokio::test]
+async fn metrics_count_tokens_and_outcomes() {
+    let mut fixture = Fixture::start(None).await;
+    read_json(fixture.request_answer(CHAT_PATH, build_chat(json!({})), "abc").await).await;
+    let metrics = fixture.build_request(Method::GET, "/metrics").send().await.unwrap().text().await.unwrap();
+    for line in [
+        "layerpool_requests_total{outcome=\"completed\"} 1",
+        "layerpool_output_tokens_total 4",
+        "layerpool_first_token_seconds_count 1",
+        "layerpool_token_gap_seconds_count 3",
+        "layerpool_running_requests 0",
+        "layerpool_epoch 7",
+    ] {
+        assert!(metrics.lines().any(|actual| actual == line), "{line} is missing from {metrics}");
+    }
+}

@@ -1,0 +1,97 @@
+//! A backend whose events are written by the caller, with a byte-level tokenizer.
+
+use layerpool_api::{AdminCommand, AdminError, Backend, ClusterStatus, PlanRecord, ServedModel, async_trait};
+use layerpool_model::{SyntheticSpec, Tokenizer};
+use layerpool_types::{ContentHash, FinishReason, GenerationEvent, GenerationRequest, SampledToken};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+pub const CONTEXT_TOKENS: u32 = 32_768;
+pub const EPOCH: u64 = 7;
+
+/// Appended to the synthetic template, to give it Qwen 3's thinking switch.
+const THINKING_TEMPLATE: &str = "{%- if enable_thinking is false %}<think></think>{% endif -%}";
+
+pub struct ScriptedBackend {
+    model: Arc<ServedModel>,
+    tokenizer: Arc<Tokenizer>,
+    jobs: mpsc::UnboundedSender<Job>,
+}
+
+/// A request that has reached the backend.
+pub struct Job {
+    pub request: GenerationRequest,
+    pub events: mpsc::Sender<GenerationEvent>,
+    tokenizer: Arc<Tokenizer>,
+}
+
+impl ScriptedBackend {
+    pub fn create() -> (Arc<Self>, mpsc::UnboundedReceiver<Job>) {
+        let mut metadata = SyntheticSpec::build_small("llama").open_model().unwrap().get_metadata().clone();
+        metadata.chat_template.as_mut().unwrap().push_str(THINKING_TEMPLATE);
+        let model = Arc::new(ServedModel::new(ContentHash([0; 32]), &metadata, CONTEXT_TOKENS).unwrap());
+        let tokenizer = Arc::new(Tokenizer::new(&metadata.vocabulary).unwrap());
+        let (jobs, job_receiver) = mpsc::unbounded_channel();
+        (Arc::new(Self { model, tokenizer, jobs }), job_receiver)
+    }
+}
+
+impl Job {
+    pub fn get_prompt_text(&self) -> String {
+        let bytes = self.request.prompt.iter().flat_map(|&id| self.tokenizer.get_token_bytes(id)).copied();
+        String::from_utf8_lossy(&bytes.collect::<Vec<_>>()).into_owned()
+    }
+
+    /// The events of a complete answer: one token for each byte of `text`, then a stop token, cut at `max_tokens`.
+    pub fn build_answer(&self, text: &str) -> Vec<GenerationEvent> {
+        let mut ids = self.tokenizer.encode_text(text);
+        ids.push(self.tokenizer.get_stop_tokens()[0]);
+        let max_tokens = self.request.max_tokens as usize;
+        let reason = if ids.len() > max_tokens { FinishReason::Length } else { FinishReason::StopToken };
+        let top_count = self.request.sampling.top_logprob_count;
+        let tokens = ids.into_iter().take(max_tokens).map(|id| {
+            let top_logprobs = (0..top_count.unwrap_or(0).into()).map(|rank| (rank, f32::NEG_INFINITY)).collect();
+            GenerationEvent::Token(SampledToken { id, logprob: top_count.map(|_| -0.25), top_logprobs })
+        });
+        let start = GenerationEvent::Started { epoch: EPOCH, cached_tokens: 3 };
+        std::iter::once(start).chain(tokens).chain([GenerationEvent::Finished(reason)]).collect()
+    }
+
+    /// Stops early if the request is cancelled.
+    pub async fn send_events(&self, events: impl IntoIterator<Item = GenerationEvent>) {
+        for event in events {
+            if self.events.send(event).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for ScriptedBackend {
+    fn get_model(&self) -> Result<Arc<ServedModel>, String> {
+        if self.is_serving() { Ok(self.model.clone()) } else { Err("the script has ended".to_owned()) }
+    }
+
+    fn generate(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+        let (events, receiver) = mpsc::channel(1);
+        let _ = self.jobs.send(Job { request, events, tokenizer: self.tokenizer.clone() });
+        receiver
+    }
+
+    fn is_serving(&self) -> bool {
+        !self.jobs.is_closed()
+    }
+
+    fn get_status(&self) -> ClusterStatus {
+        ClusterStatus { epoch: EPOCH, ..ClusterStatus::default() }
+    }
+
+    fn list_plans(&self) -> Vec<PlanRecord> {
+        Vec::new()
+    }
+
+    async fn run_command(&self, command: AdminCommand) -> Result<String, AdminError> {
+        Ok(format!("{command:?}"))
+    }
+}
