@@ -1,15 +1,26 @@
 //! Discovery, gossip and link probing. This crate knows nothing about models.
 
-#![allow(unused_variables)]
-
+mod contacts;
+mod discovery;
+mod driver;
+mod interfaces;
 mod member;
+mod probe;
+pub mod swim;
 
+pub use discovery::{Announcement, browse_network};
 pub use member::*;
+pub use probe::HopError;
 
-use layerpool_transport::Transport;
+use contacts::RememberedPeers;
+use discovery::{Discovery, DiscoverySocket};
+use driver::Driver;
+use layerpool_transport::{Service, Transport};
 use layerpool_types::{LinkEstimate, NodeFacts, NodeId};
+use probe::{AccessProber, Prober};
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 
 #[derive(Clone, Debug, Default)]
 pub struct MembershipConfig {
@@ -27,64 +38,89 @@ pub struct MembershipConfig {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MembershipCounters {
+    /// Transfers that this node started, each in one direction.
     pub probe_count: u64,
     pub probe_bytes_sent: u64,
     pub gossip_bytes_sent: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("another running node uses a copy of this data directory; delete this copy and join again")]
+pub struct DuplicateNodeError;
+
 /// A handle on the running membership tasks, which end when the last clone is dropped.
 #[derive(Clone)]
-pub struct Membership {}
+pub struct Membership {
+    driver: Arc<Driver>,
+    prober: Arc<Prober>,
+    _tasks: Arc<JoinSet<()>>,
+}
 
 impl Membership {
+    /// Must be called within a tokio runtime.
     pub fn start(transport: Transport, config: MembershipConfig, facts: NodeFacts) -> io::Result<Self> {
-        todo!()
+        let mut tasks = JoinSet::new();
+        let (ping_sender, ping_samples) = mpsc::channel(64);
+        let driver = Driver::start(transport.clone(), facts, ping_sender, &mut tasks);
+        let remembered = config.data_directory.as_deref().map(RememberedPeers::load).unwrap_or_default();
+        if let Some(data_directory) = &config.data_directory {
+            tasks.spawn(contacts::remember_peers(driver.clone(), data_directory.clone(), remembered.clone()));
+        }
+        let (interface_sender, interfaces) = watch::channel(transport.list_interfaces());
+        tasks.spawn(interfaces::follow_interfaces(driver.clone(), interface_sender));
+
+        let (discovered, discovered_receiver) = mpsc::channel(4);
+        if config.is_discovery_enabled && !transport.get_local_address().ip().is_loopback() {
+            let socket = DiscoverySocket::bind().map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot open the mDNS port, which --no-discovery avoids: {error}"))
+            })?;
+            let known_cluster_size = remembered.cluster_size.max(config.is_founder.into());
+            tasks.spawn(Discovery { driver: driver.clone(), socket, interfaces, discovered, known_cluster_size }.run());
+        }
+        tasks.spawn(contacts::contact_peers(driver.clone(), config, remembered, discovered_receiver));
+
+        let prober = Arc::new(Prober::new(driver.clone()));
+        tasks.spawn(prober.clone().serve_requests());
+        tasks.spawn(AccessProber::new(prober.clone(), ping_samples).run());
+        Ok(Self { driver, prober, _tasks: Arc::new(tasks) })
     }
 
     /// Edits this node's facts. Changes are merged and published at a bounded rate, so frequent calls are cheap.
     pub fn update_facts(&self, update: impl FnOnce(&mut NodeFacts)) {
-        todo!()
+        self.driver.update_local_member(|member| update(Arc::make_mut(&mut member.facts)));
     }
 
     pub fn watch_members(&self) -> watch::Receiver<Arc<MemberMap>> {
-        todo!()
+        self.driver.members.subscribe()
     }
 
     /// Ignored unless `beacon` is the highest seen.
     pub fn set_beacon(&self, beacon: Beacon) {
-        todo!()
+        self.driver.call_swim(|swim, _| swim.set_beacon(beacon));
     }
 
     pub fn watch_beacon(&self) -> watch::Receiver<Beacon> {
-        todo!()
+        self.driver.beacon.subscribe()
     }
 
-    /// Has `from` connect to `to` and measures that direction.
+    /// Has `from` connect to `to` and measures that direction, which occupies the path for 15 ms on a cable and up to
+    /// 400 ms on Wi-Fi. The caller limits how often.
     pub async fn measure_hop(&self, from: NodeId, to: NodeId) -> Result<LinkEstimate, HopError> {
-        todo!()
+        self.prober.measure_hop(from, to).await
     }
 
     pub fn get_counters(&self) -> MembershipCounters {
-        todo!()
+        MembershipCounters {
+            probe_count: self.prober.get_probe_count(),
+            probe_bytes_sent: self.driver.transport.get_traffic(Service::Probe).sent_bytes,
+            gossip_bytes_sent: self.driver.transport.get_traffic(Service::Gossip).sent_bytes,
+        }
     }
 
     /// Returns once an older running process is found to have this node's identity. This process must then exit.
     pub async fn wait_for_duplicate(&self) -> DuplicateNodeError {
-        todo!()
+        // `self` keeps the sender alive, so the wait cannot fail.
+        let _ = self.driver.is_duplicate.subscribe().wait_for(|is_duplicate| *is_duplicate).await;
+        DuplicateNodeError
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum HopError {
-    #[error("the first node of the hop cannot connect to the second: {0}")]
-    Blocked(String),
-    /// Says nothing about the hop. A retry can help.
-    #[error("the hop was not measured: {0}")]
-    NotMeasured(String),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the node at {addresses:?} runs from a copy of this data directory; delete this copy and join again")]
-pub struct DuplicateNodeError {
-    pub addresses: Vec<SocketAddr>,
 }

@@ -3,10 +3,10 @@
 use crate::credentials::Token;
 use crate::{ClusterCredentials, ClusterSecret, Incompatibility};
 use layerpool_types::NodeId;
-use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
+use tokio::sync::watch;
 
 /// Committed cluster state. To expel a node, add it to `revoked` and replace `secret`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct Admission {
 /// The current [`Admission`], shared by the endpoint and its connections.
 pub(crate) struct AccessControl {
     initial_credentials: ClusterCredentials,
-    admission: RwLock<Admission>,
+    admission: watch::Sender<Admission>,
     /// Incremented by each change, so that an open connection checks its peer again only then.
     revision: AtomicU64,
 }
@@ -30,11 +30,11 @@ pub(crate) struct AccessControl {
 impl AccessControl {
     pub fn new(credentials: ClusterCredentials) -> Self {
         let admission = Admission { admitted: BTreeSet::new(), revoked: BTreeSet::new(), secret: credentials.secret };
-        Self { initial_credentials: credentials, admission: RwLock::new(admission), revision: AtomicU64::new(1) }
+        Self { initial_credentials: credentials, admission: watch::Sender::new(admission), revision: AtomicU64::new(1) }
     }
 
     pub fn set_admission(&self, admission: Admission) {
-        *self.admission.write() = admission;
+        self.admission.send_replace(admission);
         self.revision.fetch_add(1, Ordering::Release);
     }
 
@@ -43,18 +43,18 @@ impl AccessControl {
     }
 
     pub fn get_credentials(&self) -> ClusterCredentials {
-        ClusterCredentials { secret: self.admission.read().secret, ..self.initial_credentials }
+        ClusterCredentials { secret: self.admission.borrow().secret, ..self.initial_credentials }
     }
 
-    pub fn get_revoked(&self) -> BTreeSet<NodeId> {
-        self.admission.read().revoked.clone()
+    pub fn watch_admission(&self) -> watch::Receiver<Admission> {
+        self.admission.subscribe()
     }
 
     pub fn check_member(&self, node: NodeId, token: &Token) -> Result<(), Incompatibility> {
         let expected_token = self.get_credentials().compute_token(node);
         // `blake3::Hash` compares in constant time.
         let has_secret = blake3::hash(token) == blake3::hash(&expected_token);
-        let admission = self.admission.read();
+        let admission = self.admission.borrow();
         if admission.revoked.contains(&node) {
             Err(Incompatibility::PeerRevoked)
         } else if has_secret || admission.admitted.contains(&node) {

@@ -10,12 +10,12 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use layerpool_types::{ClusterId, NodeId};
 use parking_lot::{Mutex, RwLock};
 use socket2::SockRef;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 use std::{io, sync::Arc};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -113,8 +113,8 @@ impl Transport {
         self.state.handshaker.access.set_admission(admission);
     }
 
-    pub fn get_revoked(&self) -> BTreeSet<NodeId> {
-        self.state.handshaker.access.get_revoked()
+    pub fn watch_admission(&self) -> watch::Receiver<Admission> {
+        self.state.handshaker.access.watch_admission()
     }
 
     /// Replaces the addresses of `node`, fastest first. An empty list removes the entry.

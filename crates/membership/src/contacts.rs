@@ -1,0 +1,148 @@
+//! First contacts: the join code's hints, configured peers and remembered peers. They are retried forever, since a
+//! node that has found some members may still be apart from the rest.
+
+use crate::driver::Driver;
+use crate::{MemberMap, MemberState, MembershipConfig};
+use futures::stream::{FuturesUnordered, StreamExt};
+use layerpool_transport::{Service, read_state_file, write_state_file};
+use layerpool_types::NodeId;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{sync::mpsc, time::sleep};
+
+const FILE_NAME: &str = "peers";
+const MAX_REMEMBERED_COUNT: usize = 64;
+const REMEMBERED_ATTEMPTS_PER_ROUND: usize = 3;
+const MAX_PENDING_ATTEMPTS: usize = 32;
+const ALONE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RememberedPeers {
+    /// Rounded up to a power of two, so that the file is rarely rewritten.
+    pub cluster_size: usize,
+    addresses: BTreeMap<NodeId, Arc<[SocketAddr]>>,
+}
+
+impl RememberedPeers {
+    /// The file is a cache, so an unreadable one counts as empty.
+    pub fn load(data_directory: &Path) -> Self {
+        let result = read_state_file(&data_directory.join(FILE_NAME));
+        result
+            .inspect_err(|error| tracing::warn!(%error, "cannot read the remembered peers"))
+            .ok()
+            .flatten()
+            .unwrap_or_default()
+    }
+
+    /// Refreshes known addresses and adds live members. When full, it replaces the dead.
+    fn merge_members(&mut self, local: NodeId, members: &MemberMap) {
+        let is_live = |node: &NodeId| members.get(node).is_some_and(|member| member.state != MemberState::Dead);
+        for (node, addresses) in &mut self.addresses {
+            if let Some(member) = members.get(node).filter(|member| !member.addresses.is_empty()) {
+                *addresses = member.addresses.clone();
+            }
+        }
+        let live_count = self.addresses.keys().filter(|node| is_live(node)).count();
+        let candidates =
+            members.iter().filter(|(node, _)| **node != local && is_live(node) && !self.addresses.contains_key(node));
+        let added = candidates.choose_multiple(&mut rand::rng(), MAX_REMEMBERED_COUNT.saturating_sub(live_count));
+        if self.addresses.len() + added.len() > MAX_REMEMBERED_COUNT {
+            self.addresses.retain(|node, _| is_live(node));
+        }
+        self.addresses.extend(added.into_iter().map(|(node, member)| (*node, member.addresses.clone())));
+        self.cluster_size = self.cluster_size.max(members.len().next_power_of_two());
+    }
+}
+
+/// Keeps the file of remembered peers current.
+pub(crate) async fn remember_peers(driver: Arc<Driver>, data_directory: PathBuf, mut saved: RememberedPeers) {
+    let mut members = driver.members.subscribe();
+    members.mark_changed();
+    while members.changed().await.is_ok() {
+        let mut peers = saved.clone();
+        peers.merge_members(driver.transport.get_node_id(), &members.borrow_and_update());
+        if peers != saved {
+            let (path, contents) = (data_directory.join(FILE_NAME), peers.clone());
+            match tokio::task::spawn_blocking(move || write_state_file(&path, &contents)).await {
+                Ok(Err(error)) => tracing::warn!(%error, "cannot save the remembered peers"),
+                _ => saved = peers,
+            }
+        }
+        sleep(Duration::from_millis(200 + 20 * driver.count_live() as u64)).await;
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Contact {
+    Address(SocketAddr),
+    /// Resolved again for each attempt.
+    HostAndPort(String),
+}
+
+/// Contacts the configured and remembered peers, and each address from `discovered`.
+pub(crate) async fn contact_peers(
+    driver: Arc<Driver>,
+    config: MembershipConfig,
+    remembered: RememberedPeers,
+    mut discovered: mpsc::Receiver<SocketAddr>,
+) {
+    let hints = config.hints.into_iter().map(Contact::Address);
+    let configured: Vec<_> = hints.chain(config.peers.into_iter().map(Contact::HostAndPort)).collect();
+    // The node that last answered at each contact. While it is a live member, the contact is not needed.
+    let mut answers = BTreeMap::new();
+    let mut attempts = FuturesUnordered::new();
+    let mut retry_timer = std::pin::pin!(sleep(Duration::ZERO));
+    let mut retry_interval = ALONE_RETRY_INTERVAL / 16;
+    loop {
+        let mut contacts = Vec::new();
+        tokio::select! {
+            Some(address) = discovered.recv() => contacts.push(Contact::Address(address)),
+            Some((contact, result)) = attempts.next() => match result {
+                Ok(peer) if configured.contains(&contact) => drop(answers.insert(contact, peer)),
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%error, "first contact failed"),
+            },
+            () = &mut retry_timer => {
+                // The cluster as a whole makes about one round a second.
+                let live_count = driver.count_live();
+                if rand::random_range(0..live_count) == 0 {
+                    let is_needed = |contact: &&Contact| !answers.get(*contact).is_some_and(|peer| driver.is_live(*peer));
+                    contacts.extend(configured.iter().filter(is_needed).cloned());
+                    let absent: Vec<_> = remembered.addresses.iter().filter(|(node, _)| !driver.is_live(**node)).collect();
+                    let selected = absent.choose_multiple(&mut rand::rng(), REMEMBERED_ATTEMPTS_PER_ROUND);
+                    contacts.extend(selected.flat_map(|(_, addresses)| addresses.iter().copied().map(Contact::Address)));
+                }
+                retry_interval = ALONE_RETRY_INTERVAL.min(retry_interval * 2);
+                retry_timer.set(sleep(retry_interval));
+            }
+        }
+        contacts.truncate(MAX_PENDING_ATTEMPTS - attempts.len());
+        attempts.extend(contacts.into_iter().map(|contact| async {
+            let result = attempt_contact(&driver, &contact).await;
+            (contact, result)
+        }));
+    }
+}
+
+/// Exchanges state with the member at `contact`, unless it is already known to be live.
+async fn attempt_contact(driver: &Driver, contact: &Contact) -> io::Result<NodeId> {
+    let addresses = match contact {
+        Contact::Address(address) => vec![*address],
+        Contact::HostAndPort(text) => tokio::net::lookup_host(text).await?.collect(),
+    };
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in addresses {
+        result = driver.transport.connect_path(address.into(), None, Service::Gossip).await.map_err(io::Error::from);
+        if result.is_ok() {
+            break;
+        }
+    }
+    let connection = result?;
+    let peer = connection.get_peer();
+    if !driver.is_live(peer) {
+        driver.start_sync(connection).await?;
+    }
+    Ok(peer)
+}

@@ -1,0 +1,122 @@
+//! DNS-SD messages (RFC 6763). They are unauthenticated and hold no secret: they only suggest an address to dial.
+
+use layerpool_types::{ClusterId, NodeId};
+use simple_dns::rdata::{A, PTR, RData, SRV, TXT};
+use simple_dns::{CLASS, Name, Packet, PacketFlag, Question, ResourceRecord, TYPE};
+use std::net::Ipv4Addr;
+
+const SERVICE_NAME: &str = "_layerpool._tcp.local";
+const TIME_TO_LIVE_SECONDS: u32 = 120;
+
+/// What a node says about itself in an mDNS response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Announcement {
+    Member {
+        cluster_id: ClusterId,
+        node: NodeId,
+        member_count: usize,
+    },
+    /// A machine that waits for approval. `slot` is the public part of its pairing code.
+    Candidate {
+        slot: u8,
+    },
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum DiscoveryPacket {
+    Query,
+    Response { announcement: Announcement, port: u16 },
+}
+
+impl DiscoveryPacket {
+    /// `address` is that of the sending interface.
+    pub fn encode(&self, address: Ipv4Addr) -> simple_dns::Result<Vec<u8>> {
+        let service = Name::new(SERVICE_NAME)?;
+        let Self::Response { announcement, port } = *self else {
+            let mut packet = Packet::new_query(0);
+            packet.questions.push(Question::new(service, TYPE::PTR.into(), CLASS::IN.into(), false));
+            return packet.build_bytes_vec_compressed();
+        };
+        let attributes = match announcement {
+            Announcement::Member { cluster_id, node, member_count } => {
+                vec![format!("cluster={cluster_id}"), format!("node={node}"), format!("members={member_count}")]
+            }
+            Announcement::Candidate { slot } => vec![format!("pairing={slot}")],
+        };
+        let text = attributes.iter().try_fold(TXT::new(), |text, attribute| text.with_string(attribute))?;
+        let label = format!("layerpool-{:08x}-{port}", address.to_bits());
+        let (instance, host) = (format!("{label}.{SERVICE_NAME}"), format!("{label}.local"));
+        let (instance, host) = (Name::new(&instance)?, Name::new(&host)?);
+        let build_record = |name, data| ResourceRecord::new(name, CLASS::IN, TIME_TO_LIVE_SECONDS, data);
+        let mut packet = Packet::new_reply(0);
+        packet.set_flags(PacketFlag::AUTHORITATIVE_ANSWER);
+        packet.answers.push(build_record(service, RData::PTR(PTR(instance.clone()))));
+        packet.additional_records = vec![
+            build_record(instance.clone(), RData::SRV(SRV { priority: 0, weight: 0, port, target: host.clone() })),
+            build_record(instance, RData::TXT(text)),
+            build_record(host, RData::A(A::from(address))),
+        ];
+        packet.build_bytes_vec_compressed()
+    }
+
+    /// Returns `None` for malformed packets and those of other services.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (packet, service) = (Packet::parse(bytes).ok()?, Name::new(SERVICE_NAME).ok()?);
+        if !packet.has_flags(PacketFlag::RESPONSE) {
+            return packet.questions.iter().any(|question| question.qname == service).then_some(Self::Query);
+        }
+        let (mut port, mut attributes) = (None, None);
+        for record in packet.additional_records.iter().filter(|record| record.name.is_subdomain_of(&service)) {
+            match &record.rdata {
+                RData::SRV(location) => port = Some(location.port),
+                RData::TXT(text) => attributes = Some(text.attributes()),
+                _ => {}
+            }
+        }
+        let attributes = attributes?;
+        let get_attribute = |key: &str| attributes.get(key)?.as_deref();
+        let announcement = match get_attribute("pairing") {
+            Some(slot) => Announcement::Candidate { slot: slot.parse().ok()? },
+            None => Announcement::Member {
+                cluster_id: get_attribute("cluster")?.parse().ok()?,
+                node: get_attribute("node")?.parse().ok()?,
+                member_count: get_attribute("members")?.parse().ok()?,
+            },
+        };
+        Some(Self::Response { announcement, port: port? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    fn generate_packet() -> impl Strategy<Value = DiscoveryPacket> {
+        let member = any::<([u8; 16], [u8; 32], usize)>().prop_map(|(cluster, node, member_count)| {
+            Announcement::Member { cluster_id: ClusterId(cluster), node: NodeId(node), member_count }
+        });
+        let announcement = prop_oneof![member, any::<u8>().prop_map(|slot| Announcement::Candidate { slot })];
+        prop::option::of((announcement, any::<u16>())).prop_map(|response| match response {
+            Some((announcement, port)) => DiscoveryPacket::Response { announcement, port },
+            None => DiscoveryPacket::Query,
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn packet_round_trips_and_corruption_never_panics(
+            packet in generate_packet(),
+            address: Ipv4Addr,
+            edits: Vec<(prop::sample::Index, u8)>,
+        ) {
+            let mut bytes = packet.encode(address).unwrap();
+            prop_assert_eq!(DiscoveryPacket::decode(&bytes), Some(packet));
+            for (position, value) in edits {
+                *position.get_mut(&mut bytes) = value;
+                DiscoveryPacket::decode(&bytes);
+                DiscoveryPacket::decode(&bytes[..position.index(bytes.len())]);
+            }
+        }
+    }
+}

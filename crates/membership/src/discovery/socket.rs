@@ -1,0 +1,71 @@
+//! The mDNS socket.
+
+use super::packet::DiscoveryPacket;
+use layerpool_transport::Interface;
+use socket2::{Domain, SockRef, Socket, Type};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use tokio::net::UdpSocket;
+
+const GROUP: Ipv4Addr = Ipv4Addr::new(224, 0, 0, 251);
+const PORT: u16 = 5353;
+
+pub(crate) struct DiscoverySocket {
+    socket: UdpSocket,
+    addresses: Vec<Ipv4Addr>,
+}
+
+impl DiscoverySocket {
+    /// Shares the port with the system's responder.
+    pub fn bind() -> io::Result<Self> {
+        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        socket.set_reuse_address(true)?;
+        #[cfg(unix)]
+        socket.set_reuse_port(true)?;
+        socket.set_multicast_ttl_v4(255)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&SocketAddr::from((Ipv4Addr::UNSPECIFIED, PORT)).into())?;
+        Ok(Self { socket: UdpSocket::from_std(socket.into())?, addresses: Vec::new() })
+    }
+
+    /// Listens and sends on the IPv4 `interfaces` from now on. Returns whether one of them is new.
+    pub fn set_interfaces(&mut self, interfaces: &[Interface]) -> bool {
+        let previous = std::mem::take(&mut self.addresses);
+        for interface in interfaces {
+            let IpAddr::V4(address) = interface.address else { continue };
+            // An interface that changed its address is still in the group.
+            if !previous.contains(&address)
+                && let Err(error) = self.socket.join_multicast_v4(GROUP, address)
+                && error.kind() != io::ErrorKind::AddrInUse
+            {
+                tracing::warn!(interface = interface.name, %error, "cannot join the mDNS group");
+            }
+            self.addresses.push(address);
+        }
+        self.addresses.iter().any(|address| !previous.contains(address))
+    }
+
+    pub async fn send_packet(&self, packet: &DiscoveryPacket) {
+        for address in &self.addresses {
+            let send = async {
+                SockRef::from(&self.socket).set_multicast_if_v4(address)?;
+                self.socket.send_to(&packet.encode(*address).map_err(io::Error::other)?, (GROUP, PORT)).await
+            };
+            if let Err(error) = send.await {
+                tracing::debug!(%address, %error, "cannot send an mDNS packet");
+            }
+        }
+    }
+
+    /// Returns the next packet of this service and its source. Cancel safe.
+    pub async fn receive_packet(&self) -> (DiscoveryPacket, IpAddr) {
+        let mut buffer = [0; 1500];
+        loop {
+            if let Ok((length, source)) = self.socket.recv_from(&mut buffer).await
+                && let Some(packet) = DiscoveryPacket::decode(&buffer[..length])
+            {
+                return (packet, source.ip());
+            }
+        }
+    }
+}

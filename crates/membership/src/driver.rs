@@ -1,0 +1,208 @@
+//! Runs [`Swim`] over a [`Transport`].
+
+use crate::swim::{Output, Route, Swim, SyncMessage};
+use crate::{AccessLink, Beacon, Member, MemberMap, MemberState};
+use layerpool_transport::{Connection, Service, Transport, read_message, write_message};
+use layerpool_types::{NodeFacts, NodeId};
+use parking_lot::Mutex;
+use std::time::{Duration, SystemTime};
+use std::{io, sync::Arc};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+const SYNC_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_SYNC_MESSAGE_BYTES: usize = 8 << 20;
+const MAX_INCOMING_SYNC_COUNT: usize = 32;
+const MAX_OUTGOING_SYNC_COUNT: usize = 3;
+
+/// A member's answer to a gossip probe. The round trip is `None` if the first ping was lost.
+pub(crate) type PingSample = (NodeId, Option<Duration>);
+
+pub(crate) struct Driver {
+    pub transport: Transport,
+    pub members: watch::Sender<Arc<MemberMap>>,
+    pub beacon: watch::Sender<Beacon>,
+    pub is_duplicate: watch::Sender<bool>,
+    swim: Mutex<Swim>,
+    start_time: Instant,
+    deadline_changed: Notify,
+    members_changed: Notify,
+    sync_requests: mpsc::Sender<NodeId>,
+    ping_samples: mpsc::Sender<PingSample>,
+}
+
+impl Driver {
+    pub fn start(
+        transport: Transport,
+        facts: NodeFacts,
+        ping_samples: mpsc::Sender<PingSample>,
+        tasks: &mut JoinSet<()>,
+    ) -> Arc<Self> {
+        // Later processes get higher ids, which decides between two copies of a data directory.
+        let milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let member = Member {
+            state: MemberState::Alive,
+            start_id: milliseconds << 12 | rand::random_range(0..1 << 12),
+            facts: facts.into(),
+            addresses: transport.list_local_addresses().into(),
+            link: AccessLink::default(),
+        };
+        let swim = Swim::new(Duration::ZERO, transport.get_node_id(), member, rand::random());
+        let (sync_requests, sync_receiver) = mpsc::channel(1);
+        let driver = Arc::new(Self {
+            transport,
+            members: watch::Sender::new(swim.build_member_map().into()),
+            beacon: watch::Sender::default(),
+            is_duplicate: watch::Sender::default(),
+            swim: Mutex::new(swim),
+            start_time: Instant::now(),
+            deadline_changed: Notify::new(),
+            members_changed: Notify::new(),
+            sync_requests,
+            ping_samples,
+        });
+        tasks.spawn(driver.clone().run_protocol());
+        tasks.spawn(driver.clone().run_syncs(sync_receiver));
+        tasks.spawn(driver.clone().publish_members());
+        tasks.spawn(driver.clone().remove_revoked_members());
+        driver
+    }
+
+    pub fn count_live(&self) -> usize {
+        self.swim.lock().count_live()
+    }
+
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.swim.lock().get_member(node).is_some_and(|member| member.state != MemberState::Dead)
+    }
+
+    pub fn update_local_member(&self, update: impl FnOnce(&mut Member)) {
+        self.call_swim(|swim, now| swim.update_local_member(now, update));
+    }
+
+    /// Runs `call` on the state machine and carries out its outputs.
+    pub fn call_swim<T>(&self, call: impl FnOnce(&mut Swim, Duration) -> T) -> T {
+        let mut swim = self.swim.lock();
+        let previous_deadline = swim.poll_timeout();
+        let result = call(&mut swim, self.start_time.elapsed());
+        while let Some(output) = swim.poll_output() {
+            self.handle_output(&swim, output);
+        }
+        if swim.poll_timeout() < previous_deadline {
+            self.deadline_changed.notify_one();
+        }
+        result
+    }
+
+    fn handle_output(&self, swim: &Swim, output: Output) {
+        match output {
+            Output::Send { recipient, route, message } => {
+                let payload = postcard::to_stdvec(&message).expect("plain data always serializes");
+                let send = |address| self.transport.send_datagram_to(recipient, address, Service::Gossip, &payload);
+                match route {
+                    Route::BestPath => self.transport.send_datagram(recipient, Service::Gossip, &payload),
+                    Route::AllPaths => {
+                        self.transport.list_paths(recipient).iter().for_each(|path| send(path.destination))
+                    }
+                    Route::Address(address) => send(address),
+                }
+            }
+            Output::Sync(peer) => drop(self.sync_requests.try_send(peer)),
+            Output::MemberChanged(node) => {
+                let addresses = swim.get_member(node).map(|member| member.addresses.to_vec());
+                self.transport.set_addresses(node, addresses.unwrap_or_default());
+                self.members_changed.notify_one();
+            }
+            Output::BeaconChanged(beacon) => drop(self.beacon.send_replace(beacon)),
+            Output::ProbeAnswered { peer, round_trip } => drop(self.ping_samples.try_send((peer, round_trip))),
+            Output::DuplicateDetected => drop(self.is_duplicate.send_replace(true)),
+        }
+    }
+
+    async fn run_protocol(self: Arc<Self>) {
+        let mut datagrams = self.transport.listen_datagrams(Service::Gossip);
+        loop {
+            let deadline = self.start_time + self.swim.lock().poll_timeout();
+            tokio::select! {
+                Some(datagram) = datagrams.recv() => {
+                    if let Ok(message) = postcard::from_bytes(&datagram.payload) {
+                        self.call_swim(|swim, now| swim.handle_message(now, datagram.sender, datagram.source_address, message));
+                    }
+                }
+                () = sleep_until(deadline) => self.call_swim(Swim::handle_timeout),
+                () = self.deadline_changed.notified() => {}
+            }
+        }
+    }
+
+    /// Each publication copies the map and wakes its readers, so the interval grows with the cluster.
+    async fn publish_members(self: Arc<Self>) {
+        loop {
+            self.members_changed.notified().await;
+            let members = self.swim.lock().build_member_map();
+            let interval = Duration::from_micros(10_000 + 500 * members.len() as u64);
+            self.members.send_replace(members.into());
+            sleep(interval).await;
+        }
+    }
+
+    async fn remove_revoked_members(self: Arc<Self>) {
+        let mut admission = self.transport.watch_admission();
+        loop {
+            let revoked = admission.borrow_and_update().revoked.clone();
+            self.call_swim(|swim, _| swim.set_revoked(revoked));
+            if admission.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn run_syncs(self: Arc<Self>, mut requests: mpsc::Receiver<NodeId>) {
+        let mut connections = self.transport.listen(Service::Gossip);
+        let (mut incoming, mut outgoing) = (JoinSet::new(), JoinSet::new());
+        loop {
+            let driver = self.clone();
+            let result = tokio::select! {
+                Some(connection) = connections.recv(), if incoming.len() < MAX_INCOMING_SYNC_COUNT => {
+                    incoming.spawn(async move { driver.exchange_state(connection, None).await });
+                    continue;
+                }
+                Some(peer) = requests.recv(), if outgoing.len() < MAX_OUTGOING_SYNC_COUNT => {
+                    outgoing.spawn(async move { driver.start_sync(driver.transport.connect(peer, Service::Gossip).await?).await });
+                    continue;
+                }
+                Some(result) = incoming.join_next() => result,
+                Some(result) = outgoing.join_next() => result,
+            };
+            if let Ok(Err(error)) = result {
+                tracing::debug!(%error, "state exchange failed");
+            }
+        }
+    }
+
+    /// Runs a state exchange on a connection that this node opened.
+    pub async fn start_sync(&self, connection: Connection) -> io::Result<()> {
+        let first_message = self.swim.lock().start_sync();
+        self.exchange_state(connection, Some(first_message)).await
+    }
+
+    /// `None` on the wire ends the exchange.
+    async fn exchange_state(&self, mut connection: Connection, first_message: Option<SyncMessage>) -> io::Result<()> {
+        let peer = connection.get_peer();
+        let exchange = async {
+            if first_message.is_some() {
+                write_message(&mut connection, &first_message).await?;
+            }
+            while let Some(message) = read_message(&mut connection, MAX_SYNC_MESSAGE_BYTES).await? {
+                let reply = self.call_swim(|swim, now| swim.handle_sync(now, peer, message));
+                write_message(&mut connection, &reply).await?;
+                if reply.is_none() {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        timeout(SYNC_TIMEOUT, exchange).await?
+    }
+}

@@ -1,0 +1,325 @@
+//! Keeps this node's access link measured, against a constant number of well-connected peers.
+//!
+//! A full probe saturates the link for a few slices of time. It runs at the start, when a better peer appears, when a
+//! check fails, and otherwise within a byte budget while the node is idle. A check is a transfer of 64 KiB, which is
+//! enough to notice a collapse and too short to disturb a stream.
+
+use super::estimate::{PingHistory, RateHistory, Rates, is_significant_change};
+use super::{Direction, FULL_PROBE_BYTES, Prober, Request};
+use crate::driver::PingSample;
+use crate::{AccessLink, Member, MemberState};
+use layerpool_transport::{Interface, Path, Service};
+use layerpool_types::NodeId;
+use rand::seq::{IndexedRandom, SliceRandom};
+use std::collections::BTreeMap;
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+const TICK_INTERVAL: Duration = Duration::from_secs(2);
+/// The first probes of all members are spread over this time per member, which limits their rate cluster-wide.
+const START_SPACING: Duration = Duration::from_millis(25);
+const CHECK_BYTES: u64 = 64 * 1024;
+/// A check cannot tell faster rates apart.
+const CHECK_RESOLUTION_BITS_PER_SECOND: u64 = 400_000_000;
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+/// What all members together may spend on checks, and again on routine full probes.
+const CLUSTER_BYTES_PER_SECOND: f64 = 200_000.0;
+/// The share of its own link that a node may spend on routine full probes.
+const LINK_SHARE: f64 = 0.002;
+/// The share of its own link that a node may spend on the full probes that failed checks cause.
+const URGENT_LINK_SHARE: f64 = 0.005;
+const MIN_FULL_INTERVAL: Duration = Duration::from_secs(60);
+/// Serving or shard traffic above this, within one tick, makes routine full probes wait.
+const BUSY_BYTES_PER_TICK: u64 = 64 * 1024;
+const PEER_COUNT: usize = 2;
+/// Full probes that may be repeated early because a faster peer appeared.
+const MAX_EARLY_REPEAT_COUNT: u32 = 3;
+const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(30);
+
+fn get_member_rate(member: &Member) -> u64 {
+    member.link.uplink.zip(member.link.downlink).map_or(0, |(up, down)| up.bits_per_second.min(down.bits_per_second))
+}
+
+/// Times at which the work for one interface is due.
+struct InterfaceState {
+    history: RateHistory,
+    /// The peers of the last full probe.
+    peers: Vec<NodeId>,
+    next_check_time: Instant,
+    next_full_time: Instant,
+    earliest_urgent_time: Instant,
+    early_repeat_count: u32,
+    failure_count: u32,
+}
+
+impl InterfaceState {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            history: RateHistory::default(),
+            peers: Vec::new(),
+            next_check_time: now,
+            next_full_time: now,
+            earliest_urgent_time: now,
+            early_repeat_count: 0,
+            failure_count: 0,
+        }
+    }
+}
+
+pub(crate) struct AccessProber {
+    prober: Arc<Prober>,
+    ping_samples: mpsc::Receiver<PingSample>,
+    states: BTreeMap<IpAddr, InterfaceState>,
+    pings: PingHistory,
+    published: AccessLink,
+    is_inbound_blocked: bool,
+    /// `None` once a peer has connected to this node.
+    next_dial_back_time: Option<Instant>,
+    foreground_bytes: u64,
+}
+
+impl AccessProber {
+    pub fn new(prober: Arc<Prober>, ping_samples: mpsc::Receiver<PingSample>) -> Self {
+        Self {
+            prober,
+            ping_samples,
+            states: BTreeMap::new(),
+            pings: PingHistory::default(),
+            published: AccessLink::default(),
+            is_inbound_blocked: false,
+            next_dial_back_time: Some(Instant::now()),
+            foreground_bytes: 0,
+        }
+    }
+
+    pub async fn run(mut self) {
+        self.wait_for_turn().await;
+        loop {
+            self.record_pings();
+            let is_busy = self.detect_foreground_traffic();
+            let interfaces = self.prober.driver.transport.list_interfaces();
+            self.states.retain(|address, _| interfaces.iter().any(|interface| interface.address == *address));
+            for interface in &interfaces {
+                let mut state = self.states.remove(&interface.address).unwrap_or_else(InterfaceState::new);
+                self.maintain_interface(interface, &mut state, is_busy).await;
+                self.states.insert(interface.address, state);
+                self.publish_link();
+            }
+            self.check_inbound().await;
+            let is_starting = self.published.uplink.is_none();
+            let interval = if is_starting { TICK_INTERVAL / 8 } else { TICK_INTERVAL };
+            sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+
+    /// Waits for a peer, then for a random part of a window that is proportional to the number of unmeasured members.
+    async fn wait_for_turn(&self) {
+        let mut members = self.prober.driver.members.subscribe();
+        let _ = members.wait_for(|members| members.len() > 1).await;
+        let (start_time, fraction) = (Instant::now(), rand::random::<f64>());
+        loop {
+            let is_waiting = |member: &&Member| member.state == MemberState::Alive && member.link.uplink.is_none();
+            let waiting_count = members.borrow().values().filter(is_waiting).count();
+            sleep(START_SPACING * 8).await;
+            if start_time.elapsed() >= (START_SPACING * waiting_count as u32).mul_f64(fraction) {
+                return;
+            }
+        }
+    }
+
+    /// A ping says something about this node's link only if the peer's link is no worse.
+    fn record_pings(&mut self) {
+        let members = self.prober.driver.members.borrow().clone();
+        while let Ok((peer, round_trip)) = self.ping_samples.try_recv() {
+            if let (Some(local), Some(remote)) =
+                (self.published.uplink, members.get(&peer).and_then(|member| member.link.uplink))
+                && remote.bits_per_second >= local.bits_per_second / 2
+                && remote.round_trip_microseconds <= local.round_trip_microseconds.saturating_add(1_000)
+            {
+                self.pings.record_sample(round_trip);
+            }
+        }
+    }
+
+    fn detect_foreground_traffic(&mut self) -> bool {
+        let traffic =
+            [Service::ChainLink, Service::Shards].map(|service| self.prober.driver.transport.get_traffic(service));
+        let byte_count = traffic.iter().map(|counts| counts.sent_bytes + counts.received_bytes).sum();
+        byte_count - std::mem::replace(&mut self.foreground_bytes, byte_count) > BUSY_BYTES_PER_TICK
+    }
+
+    /// Random members of the fastest class, with their rates. The class has at least an eighth of the cluster, so that
+    /// no member receives the probes of more than a few others.
+    fn select_peers(&self) -> Vec<(NodeId, u64)> {
+        let driver = &self.prober.driver;
+        let members = driver.members.borrow().clone();
+        let is_candidate = |(node, member): &(&NodeId, &Member)| {
+            **node != driver.transport.get_node_id()
+                && member.state == MemberState::Alive
+                && !member.link.is_inbound_blocked
+        };
+        let mut peers: Vec<_> =
+            members.iter().filter(is_candidate).map(|(node, member)| (*node, get_member_rate(member))).collect();
+        peers.shuffle(&mut rand::rng());
+        peers.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
+        let min_class_size = (PEER_COUNT.max(peers.len() / 8)).min(peers.len());
+        let min_rate = peers[..min_class_size].last().map_or(0, |(_, rate)| rate * 3 / 4);
+        peers.retain(|(_, rate)| *rate >= min_rate);
+        let mut selected: Vec<_> = peers.choose_multiple(&mut rand::rng(), PEER_COUNT).copied().collect();
+        selected.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
+        selected
+    }
+
+    async fn maintain_interface(&mut self, interface: &Interface, state: &mut InterfaceState, is_busy: bool) {
+        let now = Instant::now();
+        let Some(estimate) = state.history.compute_estimate() else {
+            if now >= state.next_full_time {
+                self.run_full_probe(interface, state, self.select_peers(), false).await;
+            }
+            return;
+        };
+        if state.early_repeat_count < MAX_EARLY_REPEAT_COUNT {
+            // The first peers were chosen knowing little, and may have been the bottleneck.
+            let peers = self.select_peers();
+            let members = self.prober.driver.members.borrow().clone();
+            let used_rate = state.peers.iter().filter_map(|peer| members.get(peer)).map(get_member_rate).max();
+            if let (Some(used_rate), Some(&(_, available_rate))) = (used_rate, peers.first())
+                && used_rate < 2 * estimate.get_slower()
+                && available_rate > used_rate.max(estimate.get_slower()) * 3 / 2
+            {
+                state.early_repeat_count += 1;
+                return self.run_full_probe(interface, state, peers, true).await;
+            }
+        }
+        if now >= state.next_check_time {
+            state.next_check_time = now + self.compute_check_interval();
+            let peers = self.select_peers();
+            let is_routine_due = now >= state.next_full_time && !is_busy;
+            if is_routine_due
+                || (now >= state.earliest_urgent_time && self.detect_change(interface, &peers, estimate).await)
+            {
+                self.run_full_probe(interface, state, peers, false).await;
+            }
+        }
+    }
+
+    fn compute_check_interval(&self) -> Duration {
+        let seconds = 2.0 * CHECK_BYTES as f64 * self.prober.driver.count_live() as f64 / CLUSTER_BYTES_PER_SECOND;
+        MIN_CHECK_INTERVAL.max(Duration::from_secs_f64(seconds)).mul_f64(rand::random_range(0.5..1.5))
+    }
+
+    /// Runs a check against the first of `peers`. Returns whether it contradicts `estimate`.
+    async fn detect_change(&self, interface: &Interface, peers: &[(NodeId, u64)], estimate: Rates) -> bool {
+        let Some(&(peer, peer_rate)) = peers.first() else { return false };
+        let Ok((rates, ..)) = self.measure_peer(interface, peer, CHECK_BYTES).await else { return false };
+        [(rates.uplink, estimate.uplink), (rates.downlink, estimate.downlink)].iter().any(|&(measured, expected)| {
+            let ceiling = CHECK_RESOLUTION_BITS_PER_SECOND.min(peer_rate);
+            measured < expected.min(ceiling) / 3 || measured.min(ceiling) > expected * 3
+        })
+    }
+
+    async fn run_full_probe(
+        &mut self,
+        interface: &Interface,
+        state: &mut InterfaceState,
+        peers: Vec<(NodeId, u64)>,
+        is_replacement: bool,
+    ) {
+        let mut best: Option<(Rates, Duration)> = None;
+        let mut byte_count = 0;
+        for &(peer, peer_rate) in &peers {
+            match self.measure_peer(interface, peer, FULL_PROBE_BYTES).await {
+                Ok((rates, round_trip, bytes)) => {
+                    byte_count += bytes;
+                    best = Some(
+                        best.map_or((rates, round_trip), |best| (best.0.combine_best(rates), best.1.min(round_trip))),
+                    );
+                    // The peer is much faster, so it was not the limit and a second one would show the same.
+                    if peer_rate > 3 * rates.uplink.max(rates.downlink) && state.history.compute_estimate().is_some() {
+                        break;
+                    }
+                }
+                Err(error) => tracing::debug!(interface = interface.name, ?peer, %error, "link probe failed"),
+            }
+        }
+        let now = Instant::now();
+        let Some((rates, round_trip)) = best else {
+            state.failure_count += 1;
+            state.next_full_time = now + TICK_INTERVAL / 16 * (1 << state.failure_count.min(8));
+            return;
+        };
+        if is_replacement {
+            state.history.replace_samples(rates);
+        } else {
+            state.history.record_sample(rates);
+        }
+        state.peers = peers.iter().map(|(peer, _)| *peer).collect();
+        state.next_check_time = state.next_check_time.max(now + self.compute_check_interval());
+        self.pings.record_sample(Some(round_trip));
+        let link_bytes_per_second = rates.get_slower().max(1) as f64 / 8.0;
+        let cluster_share = CLUSTER_BYTES_PER_SECOND / self.prober.driver.count_live() as f64;
+        let compute_interval =
+            |bytes_per_second: f64| Duration::from_secs_f64((byte_count as f64 / bytes_per_second).min(1e6));
+        state.next_full_time =
+            now + MIN_FULL_INTERVAL.max(compute_interval(cluster_share.min(link_bytes_per_second * LINK_SHARE)));
+        state.earliest_urgent_time = now + compute_interval(link_bytes_per_second * URGENT_LINK_SHARE);
+    }
+
+    /// Returns both rates, the round trip and the bytes transferred.
+    async fn measure_peer(
+        &self,
+        interface: &Interface,
+        peer: NodeId,
+        byte_limit: u64,
+    ) -> io::Result<(Rates, Duration, u64)> {
+        let transport = &self.prober.driver.transport;
+        let is_only_interface = transport.list_interfaces().len() == 1;
+        let uses_interface = |path: &Path| is_only_interface || path.interface.as_ref() == Some(interface);
+        let paths = transport.list_paths(peer);
+        let routed =
+            paths.first().map(|path| Path { interface: Some(interface.clone()), destination: path.destination });
+        let path = paths.into_iter().find(uses_interface).or(routed).ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let up = self.prober.measure_path(peer, path.clone(), Direction::FromDialer, byte_limit).await?;
+        let down = self.prober.measure_path(peer, path, Direction::ToDialer, byte_limit).await?;
+        let rates = Rates { uplink: up.bits_per_second, downlink: down.bits_per_second };
+        Ok((rates, up.round_trip.min(down.round_trip), up.byte_count + down.byte_count))
+    }
+
+    /// Inbound connections count as blocked when no selected peer can dial this node although each answers.
+    async fn check_inbound(&mut self) {
+        if self.next_dial_back_time.is_none_or(|time| Instant::now() < time) || self.published.uplink.is_none() {
+            return;
+        }
+        let peers = self.select_peers();
+        let calls = peers.iter().map(|(peer, _)| self.prober.call_peer::<bool>(*peer, Request::DialBack));
+        let answers: Vec<_> = futures::future::join_all(calls).await.into_iter().flatten().collect();
+        let is_reachable = answers.contains(&true);
+        self.is_inbound_blocked = !is_reachable && !answers.is_empty();
+        self.next_dial_back_time = (!is_reachable).then(|| Instant::now() + DIAL_BACK_INTERVAL);
+        self.publish_link();
+    }
+
+    /// Orders the interfaces by speed, and publishes the link of the fastest.
+    fn publish_link(&mut self) {
+        let driver = &self.prober.driver;
+        let get_estimate = |interface: &Interface| self.states.get(&interface.address)?.history.compute_estimate();
+        let mut interfaces = driver.transport.list_interfaces();
+        // Powers of two keep noise from reordering interfaces of similar speed.
+        interfaces.sort_by_key(|interface| {
+            std::cmp::Reverse(get_estimate(interface).and_then(|rates| rates.get_slower().checked_ilog2()))
+        });
+        let rates = interfaces.first().and_then(get_estimate);
+        crate::interfaces::publish_interfaces(driver, interfaces);
+        let link = AccessLink {
+            uplink: rates.map(|rates| self.pings.build_estimate(rates.uplink)).or(self.published.uplink),
+            downlink: rates.map(|rates| self.pings.build_estimate(rates.downlink)).or(self.published.downlink),
+            is_inbound_blocked: self.is_inbound_blocked,
+        };
+        if is_significant_change(&self.published, &link) {
+            self.published = link;
+            driver.update_local_member(|member| member.link = link);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Turns samples into the access link that a node publishes. No I/O.
+
+use crate::AccessLink;
+use layerpool_types::LinkEstimate;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const RATE_SAMPLE_COUNT: usize = 8;
+const PING_SAMPLE_COUNT: usize = 128;
+/// With fewer samples, one lost ping would read as a lossy link.
+const MIN_LOSS_SAMPLE_COUNT: usize = 32;
+
+/// The element of `values` that `percent` percent of them do not exceed, rounded down.
+fn compute_quantile<T: Ord + Copy>(values: impl Iterator<Item = T>, percent: usize) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len().checked_sub(1)? * percent / 100).copied()
+}
+
+/// Rates in bits per second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Rates {
+    pub uplink: u64,
+    pub downlink: u64,
+}
+
+impl Rates {
+    pub fn get_slower(&self) -> u64 {
+        self.uplink.min(self.downlink)
+    }
+
+    pub fn combine_best(self, other: Self) -> Self {
+        Self { uplink: self.uplink.max(other.uplink), downlink: self.downlink.max(other.downlink) }
+    }
+}
+
+/// The recent samples of one local interface.
+#[derive(Default)]
+pub(super) struct RateHistory {
+    samples: VecDeque<Rates>,
+}
+
+impl RateHistory {
+    pub fn record_sample(&mut self, rates: Rates) {
+        self.samples.truncate(RATE_SAMPLE_COUNT - 1);
+        self.samples.push_front(rates);
+    }
+
+    /// For when slow peers limited the earlier samples, which are then only lower bounds.
+    pub fn replace_samples(&mut self, rates: Rates) {
+        self.samples = [self.compute_estimate().unwrap_or_default().combine_best(rates)].into();
+    }
+
+    /// The lower quartile. Two low samples move it, and one does not once there are five.
+    pub fn compute_estimate(&self) -> Option<Rates> {
+        let compute = |get_rate: fn(&Rates) -> u64| compute_quantile(self.samples.iter().map(get_rate), 25);
+        Some(Rates { uplink: compute(|rates| rates.uplink)?, downlink: compute(|rates| rates.downlink)? })
+    }
+}
+
+/// Recent round trips to well-connected peers. `None` is a lost ping.
+#[derive(Default)]
+pub(super) struct PingHistory(VecDeque<Option<Duration>>);
+
+impl PingHistory {
+    pub fn record_sample(&mut self, round_trip: Option<Duration>) {
+        self.0.truncate(PING_SAMPLE_COUNT - 1);
+        self.0.push_front(round_trip);
+    }
+
+    pub fn build_estimate(&self, bits_per_second: u64) -> LinkEstimate {
+        let round_trip = compute_quantile(self.0.iter().flatten(), 75).copied().unwrap_or_default();
+        let lost_count = self.0.iter().filter(|sample| sample.is_none()).count();
+        LinkEstimate {
+            bits_per_second,
+            round_trip_microseconds: round_trip.as_micros().try_into().unwrap_or(u32::MAX),
+            // A ping crosses the link twice.
+            loss_per_million: (lost_count * 500_000 / self.0.len().max(MIN_LOSS_SAMPLE_COUNT)) as u32,
+        }
+    }
+}
+
+/// Whether `new` differs enough from `old` to be sent to every member.
+pub(super) fn is_significant_change(old: &AccessLink, new: &AccessLink) -> bool {
+    let differs = |old: Option<LinkEstimate>, new: Option<LinkEstimate>| match (old, new) {
+        (Some(old), Some(new)) => {
+            let exceeds =
+                |old: u64, new: u64, divisor: u64, floor: u64| old.abs_diff(new) > floor.max(old.min(new) / divisor);
+            exceeds(old.bits_per_second, new.bits_per_second, 6, 0)
+                || exceeds(old.round_trip_microseconds.into(), new.round_trip_microseconds.into(), 1, 2_000)
+                || exceeds(old.loss_per_million.into(), new.loss_per_million.into(), 1, 16_000)
+        }
+        _ => old != new,
+    };
+    old.is_inbound_blocked != new.is_inbound_blocked
+        || differs(old.uplink, new.uplink)
+        || differs(old.downlink, new.downlink)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_low_sample_is_ignored_and_two_are_not() {
+        let build_rates = |rate| Rates { uplink: rate, downlink: rate };
+        let mut history = RateHistory::default();
+        (0..20).for_each(|_| history.record_sample(build_rates(1000)));
+        history.record_sample(build_rates(100));
+        assert_eq!(history.compute_estimate(), Some(build_rates(1000)));
+        history.record_sample(build_rates(100));
+        assert_eq!(history.compute_estimate(), Some(build_rates(100)));
+    }
+
+    #[test]
+    fn noise_is_not_published() {
+        let build_link = |rate, round_trip_microseconds| {
+            let mut pings = PingHistory::default();
+            pings.record_sample(Some(Duration::from_micros(round_trip_microseconds)));
+            AccessLink { uplink: Some(pings.build_estimate(rate)), ..AccessLink::default() }
+        };
+        assert!(!is_significant_change(&build_link(1000, 200), &build_link(900, 1500)));
+        assert!(is_significant_change(&build_link(1000, 200), &build_link(700, 200)));
+        assert!(is_significant_change(&build_link(1000, 200), &build_link(1000, 9000)));
+        assert!(is_significant_change(&AccessLink::default(), &build_link(1000, 200)));
+    }
+}

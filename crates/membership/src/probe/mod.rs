@@ -1,0 +1,196 @@
+//! Link measurements between two members. `access` decides when a node measures itself.
+
+mod access;
+mod estimate;
+mod meter;
+mod transfer;
+
+pub(crate) use access::AccessProber;
+
+use crate::driver::Driver;
+use layerpool_transport::{Connection, Path, Service, read_message, write_message};
+use layerpool_types::{LinkEstimate, NodeId};
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{io, sync::Arc, time::Duration};
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use transfer::{Measurement, receive_filler, send_filler};
+
+/// 10 Gbit/s for 25 ms.
+const FULL_PROBE_BYTES: u64 = 32 << 20;
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(4);
+/// Covers the attempts of a hop measurement.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const HOP_ATTEMPT_COUNT: u32 = 8;
+const MAX_REQUEST_COUNT: usize = 16;
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum HopError {
+    #[error("the first node of the hop cannot connect to the second: {0}")]
+    Blocked(String),
+    /// Says nothing about the hop. A retry can help.
+    #[error("the hop was not measured: {0}")]
+    NotMeasured(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Direction {
+    FromDialer,
+    ToDialer,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Answered with whether the acceptor is free; if so, the transfer follows.
+    Transfer { direction: Direction, byte_limit: u64 },
+    /// Answered with a `Result<LinkEstimate, HopError>` for the path from the acceptor to the node.
+    MeasureHop(NodeId),
+    /// Answered with whether the acceptor can connect to the dialer.
+    DialBack,
+    /// The connection that `DialBack` opens.
+    Nothing,
+}
+
+pub(crate) struct Prober {
+    driver: Arc<Driver>,
+    /// Held during a transfer. Two at once would each see half of the link.
+    link_lock: Mutex<()>,
+    probe_count: AtomicU64,
+}
+
+impl Prober {
+    pub fn new(driver: Arc<Driver>) -> Self {
+        Self { driver, link_lock: Mutex::new(()), probe_count: AtomicU64::new(0) }
+    }
+
+    /// The transfers that this node started.
+    pub fn get_probe_count(&self) -> u64 {
+        self.probe_count.load(Ordering::Relaxed)
+    }
+
+    pub async fn serve_requests(self: Arc<Self>) {
+        let mut connections = self.driver.transport.listen(Service::Probe);
+        let mut requests = JoinSet::new();
+        loop {
+            tokio::select! {
+                Some(_) = requests.join_next() => {}
+                Some(connection) = connections.recv(), if requests.len() < MAX_REQUEST_COUNT => {
+                    let prober = self.clone();
+                    requests.spawn(async move { timeout(REQUEST_TIMEOUT, prober.serve_request(connection)).await });
+                }
+            }
+        }
+    }
+
+    async fn serve_request(&self, mut connection: Connection) -> io::Result<()> {
+        match read_message(&mut connection, MAX_MESSAGE_BYTES).await? {
+            Request::Transfer { direction, byte_limit } => {
+                let guard = self.link_lock.try_lock();
+                write_message(&mut connection, &guard.is_ok()).await?;
+                if guard.is_ok() {
+                    run_transfer(connection, direction == Direction::ToDialer, byte_limit.min(FULL_PROBE_BYTES))
+                        .await?;
+                }
+                Ok(())
+            }
+            Request::MeasureHop(to) => write_message(&mut connection, &self.measure_outgoing_hop(to).await).await,
+            Request::DialBack => {
+                let result = self.send_request(connection.get_peer(), Request::Nothing).await;
+                write_message(&mut connection, &result.is_ok()).await
+            }
+            Request::Nothing => Ok(()),
+        }
+    }
+
+    async fn send_request(&self, peer: NodeId, request: Request) -> io::Result<Connection> {
+        let mut connection = self.driver.transport.connect(peer, Service::Probe).await?;
+        write_message(&mut connection, &request).await?;
+        Ok(connection)
+    }
+
+    async fn call_peer<T: serde::de::DeserializeOwned>(&self, peer: NodeId, request: Request) -> io::Result<T> {
+        let mut connection = self.send_request(peer, request).await?;
+        timeout(REQUEST_TIMEOUT, read_message(&mut connection, MAX_MESSAGE_BYTES)).await?
+    }
+
+    pub async fn measure_hop(&self, from: NodeId, to: NodeId) -> Result<LinkEstimate, HopError> {
+        if from == to {
+            return Err(HopError::NotMeasured(format!("both ends are node {from:?}")));
+        }
+        self.call_peer(from, Request::MeasureHop(to)).await.map_err(|error| HopError::NotMeasured(error.to_string()))?
+    }
+
+    async fn measure_outgoing_hop(&self, to: NodeId) -> Result<LinkEstimate, HopError> {
+        let mut reason = String::new();
+        for attempt in 1..=HOP_ATTEMPT_COUNT {
+            if !self.driver.is_live(to) {
+                reason = format!("node {to:?} is not a live member");
+            } else {
+                let connection = self.driver.transport.connect(to, Service::Probe).await;
+                let connection = connection.map_err(|error| HopError::Blocked(error.to_string()))?;
+                match self.measure_connection(connection, Direction::FromDialer, FULL_PROBE_BYTES).await {
+                    Ok(measurement) => return Ok(self.build_hop_estimate(to, measurement)),
+                    Err(error) if error.kind() == io::ErrorKind::ResourceBusy => reason = error.to_string(),
+                    Err(error) => return Err(HopError::NotMeasured(error.to_string())),
+                }
+            }
+            sleep(Duration::from_millis(rand::random_range(20..100)) * attempt).await;
+        }
+        Err(HopError::NotMeasured(reason))
+    }
+
+    /// One transfer is too short to show loss, which is taken from the two access links.
+    fn build_hop_estimate(&self, to: NodeId, measurement: Measurement) -> LinkEstimate {
+        let members = self.driver.members.borrow();
+        let get_loss =
+            |node| members.get(&node).and_then(|member| member.link.uplink).map_or(0, |link| link.loss_per_million);
+        LinkEstimate {
+            bits_per_second: measurement.bits_per_second,
+            round_trip_microseconds: measurement.round_trip.as_micros().try_into().unwrap_or(u32::MAX),
+            loss_per_million: get_loss(self.driver.transport.get_node_id()).saturating_add(get_loss(to)),
+        }
+    }
+
+    async fn measure_path(
+        &self,
+        peer: NodeId,
+        path: Path,
+        direction: Direction,
+        byte_limit: u64,
+    ) -> io::Result<Measurement> {
+        let connection = self.driver.transport.connect_path(path, Some(peer), Service::Probe).await?;
+        self.measure_connection(connection, direction, byte_limit).await
+    }
+
+    /// Fails with `ResourceBusy` while the peer is in another transfer.
+    async fn measure_connection(
+        &self,
+        mut connection: Connection,
+        direction: Direction,
+        byte_limit: u64,
+    ) -> io::Result<Measurement> {
+        let _guard = self.link_lock.lock().await;
+        write_message(&mut connection, &Request::Transfer { direction, byte_limit }).await?;
+        if !timeout(TRANSFER_TIMEOUT, read_message::<bool>(&mut connection, 1)).await?? {
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, "the peer is in another measurement"));
+        }
+        self.probe_count.fetch_add(1, Ordering::Relaxed);
+        let peer = connection.get_peer();
+        let measurement = run_transfer(connection, direction == Direction::FromDialer, byte_limit).await?;
+        tracing::debug!(?peer, ?direction, ?measurement, "measured a path");
+        Ok(measurement)
+    }
+}
+
+async fn run_transfer(mut connection: Connection, is_sender: bool, byte_limit: u64) -> io::Result<Measurement> {
+    let transfer = async {
+        match is_sender {
+            true => send_filler(&mut connection, byte_limit).await,
+            false => receive_filler(&mut connection, byte_limit).await,
+        }
+    };
+    timeout(TRANSFER_TIMEOUT, transfer).await?
+}

@@ -1,0 +1,112 @@
+//! Real sockets on loopback, with discovery off.
+
+use layerpool_membership::*;
+use layerpool_transport::testing::bind_loopback;
+use layerpool_transport::{Admission, ClusterCredentials, Identity, Transport};
+use layerpool_types::NodeFacts;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(25);
+
+fn start_membership(transport: &Transport, config: MembershipConfig) -> Membership {
+    Membership::start(transport.clone(), config, NodeFacts::default()).unwrap()
+}
+
+fn build_config(hint: &Transport) -> MembershipConfig {
+    MembershipConfig { hints: vec![hint.get_local_address()], ..Default::default() }
+}
+
+async fn start_cluster(node_count: usize) -> (Vec<Transport>, Vec<Membership>) {
+    let credentials = ClusterCredentials::generate();
+    let transports = futures::future::join_all((0..node_count).map(|_| bind_loopback(credentials))).await;
+    let nodes: Vec<_> =
+        transports.iter().map(|transport| start_membership(transport, build_config(&transports[0]))).collect();
+    for node in &nodes {
+        wait_for_members(node, |members| members.len() == node_count).await;
+    }
+    (transports, nodes)
+}
+
+async fn wait_for_members(node: &Membership, condition: impl Fn(&MemberMap) -> bool) {
+    let mut members = node.watch_members();
+    let is_met = tokio::time::timeout(TIMEOUT, members.wait_for(|members| condition(members))).await.is_ok();
+    assert!(is_met, "timeout with members {:#?}", *members.borrow());
+}
+
+#[tokio::test]
+async fn facts_beacon_and_links_reach_every_member() {
+    let (transports, nodes) = start_cluster(5).await;
+    nodes[3].update_facts(|facts| facts.name = "renamed".to_owned());
+    nodes[2].set_beacon(Beacon([1, 5, 0, 0]));
+    nodes[1].set_beacon(Beacon([1, 4, 9, 9]));
+    for node in &nodes {
+        wait_for_members(node, |members| members[&transports[3].get_node_id()].facts.name == "renamed").await;
+        wait_for_members(node, |members| members.values().all(|member| member.link.uplink.is_some())).await;
+        let mut beacon = node.watch_beacon();
+        tokio::time::timeout(TIMEOUT, beacon.wait_for(|beacon| *beacon == Beacon([1, 5, 0, 0])))
+            .await
+            .unwrap()
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn third_node_measures_a_hop_and_learns_when_it_is_blocked() {
+    let (mut transports, mut nodes) = start_cluster(3).await;
+    let (from, to) = (transports[1].get_node_id(), transports[2].get_node_id());
+    assert!(nodes[0].measure_hop(from, to).await.unwrap().bits_per_second > 0);
+    assert!(nodes[1].get_counters().probe_bytes_sent > 0);
+
+    drop((transports.pop(), nodes.pop()));
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert!(matches!(nodes[0].measure_hop(from, to).await, Err(HopError::Blocked(_))));
+    wait_for_members(&nodes[0], |members| members[&to].state == MemberState::Dead).await;
+}
+
+#[tokio::test]
+async fn restarted_node_finds_remembered_peers_from_a_new_port() {
+    let (transports, nodes) = start_cluster(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let peers = vec![format!("localhost:{}", transports[0].get_local_address().port())];
+    for peers in [peers, vec![], vec![]] {
+        let identity = Identity::load_or_create(directory.path()).unwrap();
+        let transport =
+            Transport::bind(identity, transports[0].get_credentials(), ([127, 0, 0, 1], 0).into()).await.unwrap();
+        let config = MembershipConfig { peers, data_directory: Some(directory.path().into()), ..Default::default() };
+        let _node = start_membership(&transport, config);
+        let has_address = |member: &Member| member.addresses[..] == [transport.get_local_address()];
+        wait_for_members(&nodes[0], |members| members.len() == 2 && members.values().any(has_address)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test]
+async fn later_copy_of_an_identity_gives_way() {
+    let (transports, nodes) = start_cluster(2).await;
+    let identity = Identity::generate();
+    let bind_copy = || Transport::bind(identity.clone(), transports[0].get_credentials(), ([127, 0, 0, 1], 0).into());
+    let original = bind_copy().await.unwrap();
+    let _original_node = start_membership(&original, build_config(&transports[0]));
+    wait_for_members(&nodes[0], |members| members.len() == 3).await;
+    tokio::time::sleep(Duration::from_millis(5)).await;
+
+    let copy = start_membership(&bind_copy().await.unwrap(), build_config(&transports[0]));
+    tokio::time::timeout(TIMEOUT, copy.wait_for_duplicate()).await.unwrap();
+    drop(copy);
+    wait_for_members(&nodes[0], |members| {
+        members[&identity.get_node_id()].addresses[0] == original.get_local_address()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn revoked_node_leaves_the_member_list() {
+    let (transports, nodes) = start_cluster(3).await;
+    let revoked = [transports[2].get_node_id()].into();
+    transports[0].set_admission(Admission {
+        admitted: [].into(),
+        revoked,
+        secret: transports[0].get_credentials().secret,
+    });
+    wait_for_members(&nodes[0], |members| members.len() == 2).await;
+}
