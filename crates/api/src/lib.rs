@@ -23,6 +23,6 @@ pub use files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME};
 pub use server::{ApiServer, start_api};
 pub use status::*;
 
-fn get_unix_seconds() -> u64 {
+pub fn get_unix_seconds() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

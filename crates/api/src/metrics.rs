@@ -39,12 +39,19 @@ pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoRespons
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
+    let pipeline = status.local.pipeline;
     let counters = [
         ("probes", "Bandwidth probes by this node", status.local.probe_count),
         ("probe_sent_bytes", "Bytes sent in bandwidth probes", status.local.probe_bytes_sent),
         ("gossip_sent_bytes", "Bytes sent in gossip", status.local.gossip_bytes_sent),
         ("shard_received_bytes", "Shard bytes received from peers", status.local.shard_bytes_received),
         ("shard_sent_bytes", "Shard bytes sent to peers", status.local.shard_bytes_sent),
+        ("busy_nanoseconds", "Time that this node has computed", pipeline.busy_nanoseconds),
+        ("decode_tokens", "Tokens decoded by chains whose first stage is this node", pipeline.decode_token_count),
+        ("decode_compute_nanoseconds", "Their time in layers", pipeline.decode_compute_nanoseconds),
+        ("decode_queue_nanoseconds", "Their time in queues", pipeline.decode_queue_nanoseconds),
+        ("decode_wake_nanoseconds", "Their time in thread wake-ups", pipeline.decode_wake_nanoseconds),
+        ("decode_wire_nanoseconds", "Their time on the network", pipeline.decode_wire_nanoseconds),
     ];
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));

@@ -4,9 +4,13 @@ mod cgroup;
 mod huge_pages;
 mod memory;
 mod memory_pressure;
+mod power;
+mod service;
 mod thread_priority;
 
 pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget};
 pub use memory_pressure::MemoryPressureMonitor;
+pub use power::{IdleSleepBlock, is_on_battery};
+pub use service::{install_service, uninstall_service};
 pub use thread_priority::lower_thread_priority;

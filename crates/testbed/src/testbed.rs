@@ -116,6 +116,8 @@ impl Testbed {
     /// A command that runs in the namespace of a host and on `cores`.
     pub fn create_pinned_command(&self, host_index: usize, program: impl AsRef<OsStr>, cores: &CoreList) -> Command {
         let mut command = Command::new(program);
+        // A node blocks idle sleep over the system bus, and must not reach that of the machine under the testbed.
+        command.env("DBUS_SYSTEM_BUS_ADDRESS", format!("unix:path={}/no-bus", self.get_directory().display()));
         cores.pin_command(&mut command);
         if let Some(network) = &self.network {
             network.get_namespace(host_index).apply_to_command(&mut command);

@@ -9,6 +9,7 @@ mod model;
 pub mod options;
 pub mod progress;
 mod reference;
+mod service;
 mod share;
 mod status;
 pub mod terminal;
@@ -31,6 +32,9 @@ pub enum Command {
     /// Change the served model, or write a synthetic one
     #[command(subcommand)]
     Model(model::ModelCommand),
+    /// Run this machine's node from boot
+    #[command(subcommand)]
+    Service(service::ServiceCommand),
     /// Run a studio of 14 machines on this one, and check its answers
     Demo(demo::DemoOptions),
     /// Serve a model from one process, as the reference for exact output
@@ -46,6 +50,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Share(options) => run_future(share::run_share(options)),
         Command::Admin(subcommand) => run_future(admin::run_admin_subcommand(subcommand)),
         Command::Model(command) => run_future(model::run_model_command(command)),
+        Command::Service(command) => service::run_service_command(command),
         Command::Demo(options) => run_future(demo::run_demo(options)),
         Command::Reference(options) => reference::run_reference(options),
     }

@@ -90,6 +90,12 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     let join_code = (!options.join.is_empty()).then(|| options.join.concat().parse::<JoinCode>()).transpose()?;
     let request = options.build_model_request()?;
     let directory = DataDirectory::open(options.node.data_directory.resolve_path()?)?;
+    ensure!(
+        !directory.get_settings().has_left,
+        "this machine has left its cluster; delete {} to join one again",
+        directory.get_path().display()
+    );
+    let request = request.filter(|request| Some(request) != directory.get_settings().replaced_model.as_ref());
     if let Some(request) = request.as_ref().filter(|&request| Some(request) != directory.get_settings().model.as_ref())
     {
         request.read_profile().with_context(|| format!("cannot serve {}", request.source))?;
@@ -170,6 +176,7 @@ async fn run_node(
     tokio::select! {
         result = attend_node(&*backend, &server) => result,
         Err(error) = node.clone().resume_source(request) => Err(error),
+        () = node.wait_for_departure() => Ok(()),
         error = node.membership.wait_for_duplicate() => Err(error.into()),
     }
 }

@@ -1,14 +1,77 @@
 //! Carries out administration commands.
 
-use super::Node;
+use super::{Node, status::DisplayNames};
+use anyhow::{bail, ensure};
 use layerpool_api::{AdminCommand, AdminError};
+use layerpool_control::ControlError;
+use layerpool_types::NodeId;
 use std::sync::Arc;
+
+/// A shorter prefix of an id could match a machine by accident.
+const MIN_ID_PREFIX_LENGTH: usize = 6;
 
 impl Node {
     pub(super) async fn run_command(self: &Arc<Self>, command: AdminCommand) -> Result<String, AdminError> {
-        match command {
+        let result = match command {
             AdminCommand::Invite => Ok(self.transport.create_join_code().to_string()),
-            _ => Err(AdminError::Refused("this release does not support the command".into())),
+            AdminCommand::SetModel { source, sessions, context_tokens } => {
+                self.change_model(source, sessions, context_tokens).await
+            }
+            AdminCommand::Pause { duration_seconds } => self.pause_node(duration_seconds).await,
+            AdminCommand::Resume => self.resume_node(),
+            AdminCommand::SetMemory { budget_bytes } => self.set_memory_budget(budget_bytes),
+            AdminCommand::Drain => self.drain_node().await,
+            AdminCommand::Leave => self.leave_cluster().await,
+            AdminCommand::Remove { node } => self.remove_member(&node).await,
+            AdminCommand::Recover => self.recover_quorum().await,
+            AdminCommand::Approve { .. } | AdminCommand::Doctor => {
+                Err(anyhow::anyhow!("this release does not support the command"))
+            }
+        };
+        result.map_err(|error| match error.downcast_ref() {
+            Some(ControlError::Unavailable(_)) => AdminError::Unavailable(format!("{error:#}")),
+            _ => AdminError::Refused(format!("{error:#}")),
+        })
+    }
+
+    async fn remove_member(&self, query: &str) -> anyhow::Result<String> {
+        let (id, name) = self.find_member(query.trim())?;
+        ensure!(id != self.get_id(), "{name} is this machine; use `layerpool leave`");
+        self.control.remove_node(id).await?;
+        Ok(format!(
+            "Removed {name}. Its credentials and the old join code no longer work; `layerpool invite` prints the new code."
+        ))
+    }
+
+    /// Finds a member by its exact name, or else by its name in another letter case or the start of its id.
+    fn find_member(&self, query: &str) -> anyhow::Result<(NodeId, String)> {
+        let view = self.get_view();
+        let names = DisplayNames::new(&view, &self.membership.watch_members().borrow());
+        let members = view.nodes.iter().filter(|(_, record)| !record.is_removed);
+        let lowercase_query = query.to_lowercase();
+        let mut matches: Vec<_> = members
+            .map(|(&id, record)| (id, names.get_name(&id), &record.name))
+            .filter(|(id, name, declared_name)| {
+                [name, declared_name].iter().any(|name| name.to_lowercase() == lowercase_query)
+                    || (query.len() >= MIN_ID_PREFIX_LENGTH && id.to_string().starts_with(&lowercase_query))
+            })
+            .map(|(id, name, _)| (id, name))
+            .collect();
+        if matches.iter().any(|(_, name)| name == query) {
+            matches.retain(|(_, name)| name == query);
         }
+        match &matches[..] {
+            [] => bail!("no member has the name or id {query:?}; `layerpool status` lists them"),
+            [member] => Ok(member.clone()),
+            _ => {
+                let names: Vec<_> = matches.iter().map(|(_, name)| name.as_str()).collect();
+                bail!("{query:?} matches several members: {}", names.join(", "))
+            }
+        }
+    }
+
+    async fn recover_quorum(&self) -> anyhow::Result<String> {
+        self.control.recover().await?;
+        Ok("This machine now leads the cluster, and will choose new voters from the machines that are up.".to_owned())
     }
 }

@@ -32,6 +32,11 @@ pub struct Settings {
     pub is_creator: bool,
     /// The latest model that was requested through this node, which keeps serving its shards from that source.
     pub model: Option<ModelRequest>,
+    /// The request of `layerpool up` that `layerpool model set` replaced. Repeating that command does not undo the change.
+    pub replaced_model: Option<ModelRequest>,
+    /// The node is paused until this time.
+    pub pause_end_unix_seconds: Option<u64>,
+    pub has_left: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

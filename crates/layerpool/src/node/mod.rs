@@ -6,7 +6,10 @@ mod chain_worker;
 pub mod data_directory;
 mod ledger;
 mod metadata;
+mod owner;
 mod peers;
+mod progress;
+mod replan;
 pub mod source;
 mod speed;
 mod status;
@@ -29,7 +32,7 @@ use layerpool_types::{Availability, Chain, ChainPhase, NodeFacts, NodeId, ShardS
 use ledger::MemoryLedger;
 use parking_lot::Mutex;
 use std::{net::Ipv4Addr, sync::Arc, time::Duration};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// The delay after a background task has failed for a local reason, such as a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -58,6 +61,9 @@ pub struct Node {
     /// The error says why there is none.
     served_model: Mutex<Result<Arc<ServedModel>, String>>,
     source_progress: Mutex<Option<Progress>>,
+    peer_progress: Mutex<progress::PeerProgress>,
+    conditions: Mutex<owner::Conditions>,
+    departure: Notify,
 }
 
 impl Node {
@@ -120,7 +126,14 @@ impl Node {
             reports,
             served_model: Mutex::new(Err("the cluster has no model yet".into())),
             source_progress: Mutex::default(),
+            peer_progress: Mutex::default(),
+            conditions: Mutex::default(),
+            departure: Notify::new(),
         });
+        // A stored pause takes effect before any chain can load.
+        node.update_conditions(|_| {});
+        tokio::spawn(node.clone().monitor_machine());
+        tokio::spawn(node.clone().exchange_progress());
         tokio::spawn(worker::reconcile_chains(node.clone()));
         tokio::spawn(metadata::follow_served_model(node.clone()));
         tokio::spawn(node.clone().publish_facts());

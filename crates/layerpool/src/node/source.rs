@@ -86,7 +86,11 @@ impl Node {
             }
             let Ok(workload) = &opened else { return opened.map(drop) };
             match self.control.set_model(workload.clone()).await {
-                Ok(()) => return self.data_directory.update_settings(|settings| settings.model = Some(request)),
+                Ok(()) => {
+                    return self.data_directory.update_settings(|settings| {
+                        (settings.model, settings.replaced_model) = (Some(request), None);
+                    });
+                }
                 Err(ControlError::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
                 Err(error) => return Err(error.into()),
             }

@@ -6,7 +6,7 @@ use layerpool_control::{ChainView, ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_planner::{compute_node_bytes, get_shard_disk_bytes, list_weight_shards};
 use layerpool_transport::Incompatibility;
-use layerpool_types::{Chain, ChainPhase, ChainReport, NodeId};
+use layerpool_types::{Chain, ChainPhase, NodeId};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// Each node's name, followed by the start of its id where several nodes have that name.
@@ -42,6 +42,7 @@ impl Node {
     pub(super) fn build_status(&self) -> api::ClusterStatus {
         let (view, members) = (self.get_view(), self.membership.watch_members().borrow().clone());
         let names = DisplayNames::new(&view, &members);
+        self.request_progress(&view);
         let describe_chains = |is_pending| {
             let chains = view.chains.iter().filter(|chain| (chain.phase == ChainPhase::Pending) == is_pending);
             chains.map(|chain| self.describe_current_chain(chain, &names)).collect()
@@ -127,17 +128,10 @@ impl Node {
             ChainPhase::Draining => api::ChainState::Draining,
         };
         let mut status = describe_chain(&view.chain, state, names);
-        let progress = match self.reports.borrow().get(&view.id) {
-            Some(&ChainReport::Fetching { done_bytes, total_bytes }) => Some(("fetching", done_bytes, total_bytes)),
-            Some(&ChainReport::Loading { done_bytes, total_bytes }) => Some(("loading", done_bytes, total_bytes)),
-            _ => None,
-        };
-        for (index, _) in self.list_own_stages(&view.chain) {
-            status.stages[index].progress = progress.map(|(activity, done_bytes, total_bytes)| api::Progress {
-                activity: activity.into(),
-                done_bytes,
-                total_bytes,
-            });
+        if matches!(state, api::ChainState::Loading | api::ChainState::Broken) {
+            for (stage_status, stage) in status.stages.iter_mut().zip(&view.chain.stages) {
+                stage_status.progress = self.find_progress(stage.node, view.id);
+            }
         }
         status
     }

@@ -1,0 +1,128 @@
+//! The owner comes first: pauses, the memory limit, the power source and memory pressure decide what the node offers.
+
+use super::Node;
+use layerpool_api::get_unix_seconds;
+use layerpool_platform::{IdleSleepBlock, MemoryPressureMonitor};
+use layerpool_types::{Availability, format_size};
+use std::{sync::Arc, time::Duration};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Reading a battery's firmware is slow.
+const SAMPLES_PER_BATTERY_CHECK: u64 = 15;
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The causes of the node's availability, apart from a pause, which is stored in the settings.
+#[derive(Default)]
+pub struct Conditions {
+    pub is_draining: bool,
+    is_on_battery: bool,
+    has_memory_pressure: bool,
+}
+
+impl Conditions {
+    fn select_availability(&self, is_paused: bool) -> Availability {
+        match () {
+            () if is_paused => Availability::Paused,
+            () if self.has_memory_pressure => Availability::MemoryPressure,
+            () if self.is_draining => Availability::Draining,
+            () if self.is_on_battery => Availability::OnBattery,
+            () => Availability::Available,
+        }
+    }
+}
+
+impl Node {
+    /// The only writer of `Limits::availability`.
+    pub(super) fn update_conditions(&self, update: impl FnOnce(&mut Conditions)) {
+        let mut conditions = self.conditions.lock();
+        update(&mut conditions);
+        let pause_end = self.data_directory.get_settings().pause_end_unix_seconds;
+        let availability = conditions.select_availability(pause_end.is_some_and(|end| get_unix_seconds() < end));
+        self.limits
+            .send_if_modified(|limits| std::mem::replace(&mut limits.availability, availability) != availability);
+    }
+
+    /// Samples the machine, ends a pause when it is due, and keeps a chain member on mains power awake.
+    pub(super) async fn monitor_machine(self: Arc<Self>) {
+        let mut pressure_monitor = MemoryPressureMonitor::default();
+        let (mut is_on_battery, mut sleep_block) = (false, None);
+        // No other machine can depend on a node that listens on loopback.
+        let is_networked = !self.transport.get_local_address().ip().is_loopback();
+        for sample_index in 0u64.. {
+            if sample_index % SAMPLES_PER_BATTERY_CHECK == 0 {
+                is_on_battery = tokio::task::spawn_blocking(layerpool_platform::is_on_battery).await.unwrap_or(false);
+            }
+            let has_memory_pressure = pressure_monitor.sample_pressure();
+            self.update_conditions(|conditions| {
+                (conditions.is_on_battery, conditions.has_memory_pressure) = (is_on_battery, has_memory_pressure);
+            });
+            if is_networked && !is_on_battery && self.has_own_layers() {
+                // A failure is kept too, so that it is not repeated at every sample.
+                sleep_block.get_or_insert_with(|| {
+                    IdleSleepBlock::acquire().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
+                });
+            } else {
+                sleep_block = None;
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// Whether a chain names this node, and its owner lets it run.
+    pub(super) fn has_own_layers(&self) -> bool {
+        self.limits.borrow().availability != Availability::Paused
+            && self.list_own_chains(&self.get_view()).next().is_some()
+    }
+
+    /// The pause outlasts a restart, and its time runs on while the machine sleeps.
+    pub(super) async fn pause_node(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
+        let end = duration_seconds.map_or(u64::MAX, |seconds| seconds.saturating_add(get_unix_seconds() + 1));
+        let mut charged_bytes = self.ledger.watch_charged_bytes();
+        let size = format_size(*charged_bytes.borrow());
+        self.data_directory.update_settings(|settings| settings.pause_end_unix_seconds = Some(end))?;
+        self.update_conditions(|_| {});
+        let is_freed = tokio::time::timeout(RELEASE_TIMEOUT, charged_bytes.wait_for(|&bytes| bytes == 0)).await.is_ok();
+        let period = duration_seconds.map_or("until `layerpool resume`".to_owned(), |seconds| {
+            format!("for {}", humantime::format_duration(Duration::from_secs(seconds)))
+        });
+        let verb = if is_freed { "Freed" } else { "Still freeing" };
+        Ok(format!("Paused {period}. {verb} {size} of memory; the shards stay on disk."))
+    }
+
+    pub(super) fn resume_node(&self) -> anyhow::Result<String> {
+        self.data_directory.update_settings(|settings| settings.pause_end_unix_seconds = None)?;
+        self.update_conditions(|conditions| conditions.is_draining = false);
+        Ok("Resumed. The cluster may use this machine again.".to_owned())
+    }
+
+    pub(super) fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
+        self.data_directory.update_settings(|settings| settings.memory_bytes = Some(budget_bytes))?;
+        self.limits.send_modify(|limits| limits.budget_bytes = budget_bytes);
+        let charged_bytes = *self.ledger.watch_charged_bytes().borrow();
+        let mut message = format!("The memory limit is now {}.", format_size(budget_bytes));
+        if charged_bytes > layerpool_planner::get_usable_bytes(budget_bytes) {
+            let size = format_size(charged_bytes);
+            message +=
+                &format!(" This machine holds {size} until a new plan has moved layers; a pause frees it at once.");
+        }
+        Ok(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_most_restrictive_condition_decides() {
+        let mut conditions = Conditions::default();
+        assert_eq!(conditions.select_availability(false), Availability::Available);
+        conditions.is_on_battery = true;
+        assert_eq!(conditions.select_availability(false), Availability::OnBattery);
+        conditions.is_draining = true;
+        assert_eq!(conditions.select_availability(false), Availability::Draining);
+        conditions.has_memory_pressure = true;
+        assert_eq!(conditions.select_availability(false), Availability::MemoryPressure);
+        assert_eq!(conditions.select_availability(true), Availability::Paused);
+    }
+}

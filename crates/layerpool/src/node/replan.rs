@@ -1,0 +1,150 @@
+//! Commands that take effect through a new plan: drain, leave and a change of model.
+
+use super::{
+    Node,
+    data_directory::{ModelRequest, Settings},
+    source::DEFAULT_SESSION_COUNT,
+};
+use crate::commands::options::resolve_context_tokens;
+use anyhow::{Context, bail, ensure};
+use layerpool_control::{ControlView, Workload};
+use layerpool_types::ChainPhase;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A shortfall counts once the leader has had this long to plan with the new request.
+const SHORTFALL_DELAY: Duration = Duration::from_secs(4);
+/// Longer than the leader waits for arrivals and for hop measurements before it commits a plan.
+const PLAN_TIMEOUT: Duration = Duration::from_secs(40);
+/// Lets the reply to `leave` reach its caller before the process exits.
+const EXIT_DELAY: Duration = Duration::from_millis(500);
+const MAX_SESSION_COUNT: u32 = 100_000;
+
+impl Node {
+    /// A drain that is not possible yet stays in force, and takes place when a machine with room arrives.
+    pub(super) async fn drain_node(&self) -> anyhow::Result<String> {
+        self.update_conditions(|conditions| conditions.is_draining = true);
+        let is_cancelled = || !self.conditions.lock().is_draining;
+        let is_alone = self.get_view().nodes.values().filter(|record| !record.is_removed).count() == 1;
+        ensure!(!(is_alone && self.has_own_layers()), "the cluster has no other machine to take this one's layers");
+        self.wait_for_plan(|_| is_cancelled() || !self.has_own_layers())
+            .await
+            .context("the other machines cannot take this one's layers now, so service needs it")?;
+        ensure!(!is_cancelled(), "`layerpool resume` cancelled the drain");
+        Ok("Drained. This machine holds no layers.".to_owned())
+    }
+
+    pub(super) async fn leave_cluster(self: &Arc<Self>) -> anyhow::Result<String> {
+        self.drain_node().await.context("cannot leave without stopping service (to leave regardless, pause first)")?;
+        self.control.remove_node(self.get_id()).await?;
+        self.data_directory.update_settings(|settings| settings.has_left = true)?;
+        let node = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(EXIT_DELAY).await;
+            node.departure.notify_one();
+        });
+        let path = self.data_directory.get_path().display();
+        Ok(format!("This machine has left the cluster. Delete {path} to free its disk space, or to join again."))
+    }
+
+    /// Returns once this node has left the cluster.
+    pub async fn wait_for_departure(&self) {
+        self.departure.notified().await;
+    }
+
+    /// If the change cannot be placed, the earlier workload is requested again, so that a machine which joins later
+    /// does not trigger a change that was reported as refused.
+    pub(super) async fn change_model(
+        self: &Arc<Self>,
+        source: Option<String>,
+        session_count: Option<u32>,
+        context_tokens: Option<u32>,
+    ) -> anyhow::Result<String> {
+        let view = self.get_view();
+        let (workload, request) = self.build_workload(&view, source, session_count, context_tokens).await?;
+        self.control.set_model(workload.clone()).await?;
+        let old_settings = self.data_directory.get_settings();
+        if let Some(request) = request {
+            self.data_directory.update_settings(|settings| replace_source(settings, request))?;
+        }
+
+        let is_replaced = |view: &ControlView| view.requested_workload.as_deref() != Some(&workload);
+        let result = self.wait_for_plan(|view| is_replaced(view) || is_serving_in_full(view, &workload)).await;
+        ensure!(!is_replaced(&self.get_view()), "a later `layerpool model set` replaced this change");
+        let Workload { profile, session_count, context_tokens, .. } = &workload;
+        let description = format!("{} for {session_count} sessions of {context_tokens} tokens", profile.name);
+        match (result, view.workload.as_ref().filter(|_| view.active_epoch > 0)) {
+            (Ok(()), _) => Ok(format!("Serving {description}.")),
+            (Err(error), None) => Ok(format!("The cluster will serve {description} as soon as it can. {error}.")),
+            (Err(error), Some(old_workload)) => {
+                self.control.set_model(Workload::clone(old_workload)).await?;
+                self.data_directory.update_settings(|settings| {
+                    (settings.model, settings.replaced_model) = (old_settings.model, old_settings.replaced_model);
+                })?;
+                Err(error.context(format!("cannot serve {description}, so nothing was changed")))
+            }
+        }
+    }
+
+    /// Also returns the request under which a new source is opened again after a restart.
+    async fn build_workload(
+        self: &Arc<Self>,
+        view: &ControlView,
+        source: Option<String>,
+        session_count: Option<u32>,
+        context_tokens: Option<u32>,
+    ) -> anyhow::Result<(Workload, Option<ModelRequest>)> {
+        let current = view.requested_workload.as_deref();
+        let session_count =
+            session_count.or(current.map(|workload| workload.session_count)).unwrap_or(DEFAULT_SESSION_COUNT);
+        ensure!(
+            (1..=MAX_SESSION_COUNT).contains(&session_count),
+            "--sessions is {session_count}, expected 1 to {MAX_SESSION_COUNT}"
+        );
+        let (workload, request) = match source {
+            Some(source) => {
+                let request = ModelRequest { source, session_count, context_tokens, forced_placement: None };
+                let workload = self.open_source(request.clone()).await;
+                (workload.with_context(|| format!("cannot open {}", request.source))?, Some(request))
+            }
+            None => (current.context("the cluster has no model yet; name one")?.clone(), None),
+        };
+        let context_limit = workload.profile.context_limit;
+        let context_tokens = context_tokens.or(current.map(|workload| workload.context_tokens.min(context_limit)));
+        let context_tokens = resolve_context_tokens(context_tokens, context_limit)?;
+        Ok((Workload { session_count, context_tokens, ..workload }, request))
+    }
+
+    /// Waits until `is_done` for as long as chains are loading or draining. Otherwise fails with the cluster's
+    /// explanation, once the leader has had its time to commit a plan.
+    async fn wait_for_plan(&self, is_done: impl Fn(&ControlView) -> bool) -> anyhow::Result<()> {
+        let mut change_time = Instant::now();
+        loop {
+            let view = self.get_view();
+            if is_done(&view) {
+                return Ok(());
+            }
+            if view.chains.iter().any(|chain| chain.phase != ChainPhase::Active) {
+                change_time = Instant::now();
+            }
+            if change_time.elapsed() > if view.shortfall_bytes > 0 { SHORTFALL_DELAY } else { PLAN_TIMEOUT } {
+                bail!("{}", view.explanation);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn replace_source(settings: &mut Settings, request: ModelRequest) {
+    let old_request = settings.model.replace(request);
+    settings.replaced_model = settings.replaced_model.take().or(old_request);
+}
+
+fn is_serving_in_full(view: &ControlView, workload: &Workload) -> bool {
+    let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
+    view.workload.as_deref() == Some(workload)
+        && chains.map(|chain| chain.chain.slot_count).sum::<u32>() == workload.session_count
+}

@@ -1,0 +1,69 @@
+//! The power source, and keeping the machine awake.
+
+use std::io;
+
+/// Whether a system battery is discharging. A machine whose batteries cannot be read counts as on mains power. Blocks.
+pub fn is_on_battery() -> bool {
+    let batteries = starship_battery::Manager::new().and_then(|manager| manager.batteries());
+    batteries.into_iter().flatten().flatten().any(|battery| battery.state() == starship_battery::State::Discharging)
+}
+
+/// Blocks idle sleep until it is dropped or the process ends. The display may still sleep, and so may the machine when
+/// its owner closes the lid or asks it to.
+#[cfg(unix)]
+pub struct IdleSleepBlock(std::process::Child);
+
+#[cfg(unix)]
+impl IdleSleepBlock {
+    pub fn acquire() -> io::Result<Self> {
+        use std::os::unix::process::CommandExt;
+        use std::process::{Command, Stdio};
+        let (program, arguments): (_, &[_]) = match cfg!(target_os = "macos") {
+            true => ("caffeinate", &["-i"]),
+            false => ("systemd-inhibit", &["--what=idle", "--who=layerpool", "--why=Serving layers of a model"]),
+        };
+        // Both programs hold the block while their command runs, and `cat` runs until this process closes the pipe.
+        // In a process group of their own, they outlast the Ctrl-C that starts a drain.
+        let mut command = Command::new(program);
+        command.args(arguments).arg("cat").process_group(0);
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
+    }
+}
+
+#[cfg(unix)]
+impl Drop for IdleSleepBlock {
+    fn drop(&mut self) {
+        // `wait` closes the pipe. An error means that the process has exited already.
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Blocks idle sleep until it is dropped or the process ends.
+#[cfg(windows)]
+pub struct IdleSleepBlock {
+    _request: std::os::windows::io::OwnedHandle,
+}
+
+#[cfg(windows)]
+impl IdleSleepBlock {
+    pub fn acquire() -> io::Result<Self> {
+        use std::os::windows::io::{AsRawHandle, HandleOrInvalid, OwnedHandle};
+        use windows_sys::Win32::System::Power::{PowerCreateRequest, PowerRequestSystemRequired, PowerSetRequest};
+        use windows_sys::Win32::System::Threading::{
+            POWER_REQUEST_CONTEXT_SIMPLE_STRING, REASON_CONTEXT, REASON_CONTEXT_0,
+        };
+        let context = REASON_CONTEXT {
+            Version: 0,
+            Flags: POWER_REQUEST_CONTEXT_SIMPLE_STRING,
+            Reason: REASON_CONTEXT_0 { SimpleReasonString: windows_sys::w!("Serving layers of a model").cast_mut() },
+        };
+        // SAFETY: `context` and its static string are only read, and the result is an owned or an invalid handle.
+        let handle = unsafe { HandleOrInvalid::from_raw_handle(PowerCreateRequest(&context)) };
+        let request = OwnedHandle::try_from(handle).map_err(|_| io::Error::last_os_error())?;
+        // SAFETY: `request` is an open power request.
+        match unsafe { PowerSetRequest(request.as_raw_handle(), PowerRequestSystemRequired) } {
+            0 => Err(io::Error::last_os_error()),
+            _ => Ok(Self { _request: request }),
+        }
+    }
+}
