@@ -22,6 +22,8 @@ mod safetensors;
 mod source;
 mod synthetic;
 mod tensor_list;
+#[cfg(test)]
+mod tests;
 mod tokenizer;
 
 pub use chat::{ChatError, ChatInput, ChatPrompt, ChatTemplate, OutputEvent, OutputParser};

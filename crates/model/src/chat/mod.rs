@@ -48,9 +48,10 @@ pub struct ChatPrompt {
 
 pub struct ChatTemplate {
     environment: Environment<'static>,
-    /// `None` unless the template both shows tools to the model and has a known call format.
+    /// `None` if the call format is unknown, or if the model cannot be shown the tools.
     tool_format: Option<ToolFormat>,
     has_reasoning: bool,
+    renders_tools: bool,
     renders_tool_calls: bool,
     /// DeepSeek's templates concatenate a call's arguments, and render calls only beside null content.
     expects_openai_calls: bool,
@@ -60,11 +61,12 @@ impl ChatTemplate {
     pub fn new(source: &str) -> Result<Self, ChatError> {
         let mut environment = jinja::build_environment()?;
         environment.add_template_owned(TEMPLATE_NAME, jinja::translate_source(source))?;
-        let reads_tools = environment.get_template(TEMPLATE_NAME)?.undeclared_variables(false).contains("tools");
+        let renders_tools = environment.get_template(TEMPLATE_NAME)?.undeclared_variables(false).contains("tools");
         let call_format = ToolFormat::detect_format(source);
         Ok(Self {
             environment,
-            tool_format: call_format.filter(|_| reads_tools),
+            tool_format: call_format.filter(|&format| renders_tools || format == ToolFormat::DeepSeek),
+            renders_tools,
             has_reasoning: source.contains(THINK_START) || source.contains(THINK_END),
             renders_tool_calls: source.contains("tool_calls"),
             expects_openai_calls: call_format == Some(ToolFormat::DeepSeek) && !source.contains("tojson"),
@@ -104,6 +106,11 @@ impl ChatTemplate {
             input.messages.iter().map(|message| escape(self.adapt_message(message.clone()))).collect();
         if let Some(format) = self.tool_format.filter(|_| !self.renders_tool_calls) {
             messages.iter_mut().for_each(|message| format.move_calls_to_content(message));
+        }
+        if self.supports_tools() && !self.renders_tools && !input.tools.is_empty() {
+            // DeepSeek's templates concatenate all system messages, wherever they are.
+            let instructions = tool_format::describe_deepseek_tools(&escape(input.tools.clone().into()));
+            messages.push(json!({"role": "system", "content": instructions}));
         }
         let [bos_text, eos_text] = tokenizer.get_boundary_texts();
         let mut variables: Map<String, Value> =

@@ -79,6 +79,18 @@ impl ToolFormat {
     }
 }
 
+/// DeepSeek's own templates render calls and their results, but leave it to the server to list the tools.
+pub fn describe_deepseek_tools(tools: &Value) -> String {
+    let (start, end) = ToolFormat::DeepSeek.get_delimiters();
+    let call =
+        format!("{DEEPSEEK_CALL_START}function{DEEPSEEK_SEPARATOR}NAME\n```json\nARGUMENTS\n```{DEEPSEEK_CALL_END}");
+    format!(
+        "You can call these tools:\n{}\n\nWrite calls in this format:\n{start}{call}{}",
+        format_json(tools),
+        end.unwrap_or_default()
+    )
+}
+
 fn find_function<'a>(tools: &'a [Value], name: &str) -> Option<&'a Value> {
     tools.iter().map(|tool| &tool["function"]).find(|function| function["name"] == name)
 }

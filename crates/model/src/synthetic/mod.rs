@@ -56,13 +56,15 @@ pub struct SyntheticSpec {
 impl SyntheticSpec {
     /// A four-layer model of under 2 MB that uses every feature of `architecture`.
     pub fn build_small(architecture: &str) -> Self {
+        // llama.cpp requires that the heads of `qwen2` are together as wide as the residual stream.
+        let head_count = if architecture == "qwen2" { 2 } else { 4 };
         Self {
             name: format!("synthetic-{architecture}"),
             architecture: architecture.to_owned(),
             layer_count: 4,
             hidden_size: 128,
-            head_count: 4,
-            kv_head_count: 2,
+            head_count,
+            kv_head_count: head_count / 2,
             feed_forward_size: 64,
             expert_count: 8,
             active_expert_count: 2,

@@ -1,0 +1,232 @@
+#!/usr/bin/env python3
+"""Compares token ids, chat prompts and logits with Hugging Face Transformers and llama.cpp.
+
+Needs `transformers` and `jinja2`, and `torch` for `logits`. Exits with status 1 if any case differs.
+"""
+
+import argparse
+import json
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import transformers
+
+Json = dict[str, Any]
+# The name of a case, and the difference if there is one.
+Outcomes = Iterator[tuple[str, str | None]]
+
+SAMPLES = [
+    "Hello, world! It's 2027; they'VE paid $1,234,567.89 (3.14159e-10).",
+    "Grüße aus Köln, l'été à Zürich, cafe\u0301, Đường, İstanbul, ſ, ǅ",
+    "Привет, мир! Γειά σου. שלום עולם. مرحبا ١٢٣ नमस्ते दुनिया สวัสดีครับ",
+    "你好，世界。こんにちは、カタカナ・ー 안녕하세요 １２３ ①½²",
+    "👩‍👩‍👧‍👦 🏳️‍🌈 🇩🇪 👍🏽 ❤️ 𝔘𝔫𝔦 \U0010fffd",
+    'fn main() {\n\tlet x = &mut y[0];  // \\n\r\n    println!("{x:?}");\n}\n',
+    "  two leading,   three inner,\ttab\u00a0no-break\u3000wide\u2028line \n \n\n  \r\n trailing   ",
+    "aaaaaaaaaaaaaaaaaaaaaaa=======================...!!!???___ ▁marker \x00\x01\x7f\x85\ufeff",
+]
+TOOL = {
+    "type": "function",
+    "function": {
+        "name": "get_weather",
+        "description": "Weather <now> & 'later' in Zürich",
+        "parameters": {
+            "type": "object",
+            "properties": {"city": {"type": "string", "enum": ["Köln"]}, "days": {"type": "integer", "minimum": 0.5}},
+            "required": ["city"],
+        },
+    },
+}
+ARGUMENTS = {"city": "Köln", "days": 2, "hourly": True, "units": ["C", None]}
+CALL = {"id": "call12345", "type": "function", "function": {"name": "get_weather", "arguments": ARGUMENTS}}
+QUESTION = {"role": "user", "content": SAMPLES[6] + SAMPLES[3]}
+SYSTEM = {"role": "system", "content": "Answer briefly."}
+ANSWER = {"role": "assistant", "content": "<think>\nConsider.\n</think>\n\n Yes. "}
+TOOL_TURN = [{"role": "assistant", "content": "", "tool_calls": [CALL]}, {"role": "tool", "content": '{"c": 3}'}]
+# The messages, the tools and the thinking switch.
+CHATS: list[tuple[list[Json], list[Json], bool | None]] = [
+    ([QUESTION], [], None),
+    ([SYSTEM, QUESTION, ANSWER, QUESTION], [], None),
+    ([QUESTION], [], True),
+    ([QUESTION], [], False),
+    ([SYSTEM, QUESTION], [TOOL, TOOL], None),
+    ([QUESTION, *TOOL_TURN], [TOOL], None),
+]
+
+LLAMA3_ROPE = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
+YARN_ROPE = {"rope_type": "yarn", "factor": 8.0}
+DEEPSEEK = {
+    "rope_parameters": {**YARN_ROPE, "mscale": 0.707, "mscale_all_dim": 0.707},
+    "num_key_value_heads": 4,
+    "kv_lora_rank": 128,
+    "qk_nope_head_dim": 64,
+    "qk_rope_head_dim": 32,
+    "v_head_dim": 64,
+    "first_k_dense_replace": 1,
+    "n_routed_experts": 16,
+    "n_shared_experts": 2,
+    "num_experts_per_tok": 4,
+    "moe_intermediate_size": 64,
+}
+MODELS: dict[str, Json] = {
+    "llama": {"rope_parameters": LLAMA3_ROPE, "attention_bias": True},
+    "mistral": {"rope_parameters": {"rope_type": "linear", "factor": 2.0}},
+    "qwen2": {"rope_parameters": YARN_ROPE, "tie_word_embeddings": True},
+    "qwen3": {"head_dim": 128},
+    "qwen3_moe": {"num_experts": 8, "num_experts_per_tok": 2, "moe_intermediate_size": 64, "norm_topk_prob": True},
+    "granitemoe": {"embedding_multiplier": 12.0, "residual_multiplier": 0.22, "attention_multiplier": 0.1},
+    "deepseek_v2": {**DEEPSEEK, "q_lora_rank": None},
+    "deepseek_v3": {**DEEPSEEK, "q_lora_rank": 64, "n_group": 4, "topk_group": 2},
+}
+# The median over positions of the largest logit error, relative to the logits' deviation. The KV cache is F16.
+LOGIT_TOLERANCE = 0.02
+
+
+def evaluate_requests(model_path: Path, requests: list[Json]) -> list[Json]:
+    command = ["cargo", "run", "--quiet", "-p", "layerpool-model", "--example", "evaluate", "--", str(model_path)]
+    lines = "".join(json.dumps(request) + "\n" for request in requests)
+    result = subprocess.run(command, input=lines, stdout=subprocess.PIPE, text=True, check=True)
+    return [json.loads(line) for line in result.stdout.splitlines()]
+
+
+def describe_difference(answer: Json, expected: list[int]) -> str | None:
+    actual = answer.get("tokens")
+    if actual is None or actual == expected:
+        return answer.get("error")
+    index = next(index for index in range(len(actual) + 1) if actual[index : index + 1] != expected[index : index + 1])
+    return f"at index {index}: {actual[index : index + 8]}, expected {expected[index : index + 8]}"
+
+
+def generate_texts(count: int) -> list[str]:
+    """The samples, then seeded mixtures of their fragments."""
+    generator, corpus = random.Random(0), "".join(SAMPLES)
+
+    def draw_fragment() -> str:
+        start = generator.randrange(len(corpus))
+        return corpus[start : start + generator.randint(1, 12)]
+
+    return SAMPLES + ["".join(draw_fragment() for _ in range(20)) for _ in range(count)]
+
+
+def compare_tokens(options: argparse.Namespace) -> Outcomes:
+    if options.model.is_dir():
+        # This class applies tokenizer.json as it is.
+        encode = transformers.PreTrainedTokenizerFast.from_pretrained(options.model).encode
+        texts = generate_texts(5000)
+    else:
+
+        def encode(text: str) -> list[int]:
+            command = [options.llama_cpp / "llama-tokenize", "-m", options.model, "--ids", "--stdin", "--no-escape"]
+            return json.loads(subprocess.run(command, input=text.encode(), capture_output=True, check=True).stdout)
+
+        # Each call loads the vocabulary, so the mixtures are joined.
+        texts = [*SAMPLES, "".join(generate_texts(5000))]
+    answers = evaluate_requests(options.model, [{"text": text} for text in texts])
+    for text, answer in zip(texts, answers, strict=True):
+        yield repr(text[:60]), describe_difference(answer, encode(text))
+
+
+def compare_templates(options: argparse.Namespace) -> Outcomes:
+    tokenizer = transformers.PreTrainedTokenizerFast.from_pretrained(options.model)
+    templates = {path.name: path.read_text() for path in options.templates} or {"own": tokenizer.chat_template}
+    # Transformers formats the local time, and layerpool formats UTC.
+    unix_seconds = int(time.time()) + time.localtime().tm_gmtoff
+    cases, requests = [], []
+    for name, template in templates.items():
+        for index, (messages, tools, enable_thinking) in enumerate(CHATS):
+            switch = {} if enable_thinking is None else dict.fromkeys(["enable_thinking", "thinking"], enable_thinking)
+            # Where a template lacks a feature, layerpool adds it or refuses the request.
+            is_supported = (
+                (enable_thinking is not False or "thinking" in template)
+                and (not tools or "tools" in template)
+                and (TOOL_TURN[0] not in messages or "tool_calls" in template)
+            )
+            if is_supported:
+                expected = tokenizer.apply_chat_template(
+                    messages, tools=tools or None, chat_template=template, add_generation_prompt=True, **switch
+                )
+                cases.append((f"{name}, chat {index}", expected["input_ids"]))
+                request = {"template": template, "messages": messages, "tools": tools, "unix_seconds": unix_seconds}
+                requests.append(request | switch)
+    for (name, expected), answer in zip(cases, evaluate_requests(options.model, requests), strict=True):
+        yield name, describe_difference(answer, expected)
+
+
+def compare_logits(_options: argparse.Namespace) -> Outcomes:
+    """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
+    import tokenizers
+    import torch
+
+    alphabet = sorted(tokenizers.pre_tokenizers.ByteLevel.alphabet())
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE({text: index for index, text in enumerate(alphabet)}, []))
+    tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.ByteLevel(add_prefix_space=False)
+    sizes = {"vocab_size": 256, "hidden_size": 256, "intermediate_size": 128, "num_hidden_layers": 3}
+    sizes |= {"num_attention_heads": 4, "num_key_value_heads": 2, "max_position_embeddings": 1024}
+    for model_type, settings in MODELS.items():
+        torch.manual_seed(0)
+        if "rope_parameters" in settings:
+            rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
+            settings = {**settings, "rope_parameters": rope}
+        config = transformers.AutoConfig.for_model(model_type, **(sizes | settings))
+        model = transformers.AutoModelForCausalLM.from_config(config).eval()
+        tokens = torch.randint(256, (1, 300))
+        with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
+            for name, tensor in model.state_dict().items():
+                tensor.normal_(float("norm" in name), 0.08)
+            model.save_pretrained(directory, max_shard_size="1MB")
+            tokenizer.save(f"{directory}/tokenizer.json")
+            [answer] = evaluate_requests(Path(directory), [{"tokens": tokens[0].tolist()}])
+            expected = model(tokens).logits[0]
+        if "error" in answer:
+            yield model_type, answer["error"]
+            continue
+        error = float((torch.tensor(answer["logits"]) - expected).abs().amax(1).median() / expected.std())
+        print(f"{model_type}: relative logit error {error:.4f}")
+        yield model_type, None if error < LOGIT_TOLERANCE else f"the error exceeds {LOGIT_TOLERANCE}"
+
+
+def measure_speed(options: argparse.Namespace) -> Outcomes:
+    tokenizer = transformers.PreTrainedTokenizerFast.from_pretrained(options.model)
+    text, repeat_count = options.text.read_text(), 5
+    for answer in evaluate_requests(options.model, [{"text": text}] * repeat_count):
+        start = time.perf_counter()
+        expected = tokenizer.encode(text)
+        peer_seconds = time.perf_counter() - start
+        print(f"{len(expected)} tokens: {answer['seconds'] * 1000:.1f} ms, Transformers {peer_seconds * 1000:.1f} ms")
+        yield options.text.name, describe_difference(answer, expected)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    tokens = commands.add_parser("tokens", help="a directory against Transformers, or a GGUF file against llama.cpp")
+    tokens.add_argument("model", type=Path)
+    tokens.add_argument("--llama-cpp", type=Path, default=Path(), help="the directory of llama-tokenize")
+    tokens.set_defaults(compare=compare_tokens)
+    templates = commands.add_parser("templates", help="a directory's chat template, or the given Jinja files")
+    templates.add_argument("model", type=Path)
+    templates.add_argument("templates", type=Path, nargs="*")
+    templates.set_defaults(compare=compare_templates)
+    speed = commands.add_parser("speed", help="times the tokenization of a text file")
+    speed.add_argument("model", type=Path)
+    speed.add_argument("text", type=Path)
+    speed.set_defaults(compare=measure_speed)
+    commands.add_parser("logits", help="random models of every architecture").set_defaults(compare=compare_logits)
+    options = parser.parse_args()
+
+    transformers.logging.set_verbosity_error()
+    transformers.logging.disable_progress_bar()
+    outcomes = list(options.compare(options))
+    failures = [f"{name}: {difference}" for name, difference in outcomes if difference]
+    print(*failures[:20], f"{len(outcomes) - len(failures)} of {len(outcomes)} cases agree", sep="\n")
+    return 1 if failures or not outcomes else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
