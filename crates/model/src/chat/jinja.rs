@@ -25,6 +25,8 @@ pub fn build_environment() -> Result<Environment<'static>, Error> {
     environment.add_function("raise_exception", |message: String| Err::<Value, _>(create_error(message)));
     environment.add_function("strftime_now", format_request_time);
     environment.add_filter("tojson", convert_to_json);
+    // minijinja can iterate over `none`. Qwen3-Coder's template uses this test to detect that there are no tools.
+    environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
     Ok(environment)
 }
 

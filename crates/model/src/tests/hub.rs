@@ -1,0 +1,137 @@
+use super::mock_hub::{MockHub, TOKEN};
+use super::*;
+use crate::{ModelCache, open_model, read_header};
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+const FIRST_SPLIT: &str = "Q8_0/m-Q8_0-00001-of-00002.gguf";
+/// The first request for a GGUF header.
+const HEADER_BYTES: usize = 1 << 20;
+
+struct Fixture {
+    hub: MockHub,
+    cache: ModelCache,
+    files: Files,
+    directory: tempfile::TempDir,
+}
+
+fn build_spec(seed: u64) -> SyntheticSpec {
+    SyntheticSpec { seed, feed_forward_size: 4096, ..SyntheticSpec::build_small("llama") }
+}
+
+impl Fixture {
+    fn start(files: Files) -> Self {
+        let (hub, directory) = (MockHub::start(files.clone()), tempfile::tempdir().unwrap());
+        let cache = ModelCache {
+            hub_endpoint: hub.endpoint.clone(),
+            hub_token: Some(TOKEN.to_owned()),
+            ..ModelCache::new(directory.path())
+        };
+        Self { hub, cache, files, directory }
+    }
+
+    fn start_with_splits() -> Self {
+        Self::start(write_splits(&build_spec(0), "Q8_0/m-Q8_0", 2))
+    }
+
+    fn open_model(&self, source: &str) -> Result<ModelFile> {
+        open_model(&source.parse().unwrap(), &self.cache, &|_| {})
+    }
+
+    fn get_cached_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join("hub/owner/model/aa").join(name)
+    }
+
+    fn count_file_bytes(&self) -> usize {
+        self.files.values().map(Vec::len).sum()
+    }
+}
+
+#[track_caller]
+fn assert_weights(model: Result<ModelFile>, seed: u64) {
+    assert!(compute_manifest(&model.unwrap()) == compute_manifest(&build_spec(seed).open_model().unwrap()));
+}
+
+#[test]
+fn download_reports_progress_and_then_works_offline() {
+    let fixture = Fixture::start_with_splits();
+    let (source, reports) = ("hf:owner/model:q8_0".parse().unwrap(), Mutex::new(Vec::new()));
+    let record_progress =
+        |progress: crate::Progress| reports.lock().unwrap().push((progress.done_bytes, progress.total_bytes));
+    assert_weights(open_model(&source, &fixture.cache, &record_progress), 0);
+    let total_bytes = fixture.count_file_bytes() as u64;
+    assert_eq!(reports.lock().unwrap().last(), Some(&(total_bytes, total_bytes)));
+    fixture.hub.lock_state().failures = vec![500];
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    assert_eq!(fixture.hub.lock_state().failures, [500], "a request was sent");
+}
+
+#[test]
+fn sharded_safetensors_work_offline() {
+    let fixture = Fixture::start(super::safetensors::build_directory());
+    let manifest = compute_manifest(&fixture.open_model("hf:owner/model").unwrap());
+    assert_eq!(manifest.shards[1..], compute_manifest(&open_files(&fixture.files).unwrap()).shards[1..]);
+    drop(fixture.hub);
+    exercise_model(&open_model(&"hf:owner/model".parse().unwrap(), &fixture.cache, &|_| {}).unwrap());
+}
+
+#[test]
+fn header_needs_no_weights_and_pins_the_revision() {
+    let fixture = Fixture::start_with_splits();
+    let header = read_header(&"hf:owner/model".parse().unwrap(), &fixture.cache).unwrap();
+    assert_eq!(&header, build_spec(0).open_model().unwrap().get_header());
+    assert_eq!(fixture.hub.lock_state().served_bytes, 2 * HEADER_BYTES);
+    fixture.hub.lock_state().commits.push(("bb".to_owned(), write_splits(&build_spec(1), "m", 2)));
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    assert_weights(fixture.open_model("hf:owner/model@bb"), 1);
+}
+
+#[test]
+fn partial_download_is_resumed_after_transient_errors() {
+    let fixture = Fixture::start_with_splits();
+    let partial_path = fixture.get_cached_path(&format!("{FIRST_SPLIT}.partial"));
+    crate::file_set::write_file_atomically(&partial_path, &fixture.files[FIRST_SPLIT][..2_000_000]).unwrap();
+    fixture.hub.lock_state().failures = vec![503, 429];
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    assert_eq!(fixture.hub.lock_state().served_bytes, 2 * HEADER_BYTES + fixture.count_file_bytes() - 2_000_000);
+}
+
+#[test]
+fn corrupt_download_is_deleted() {
+    let fixture = Fixture::start_with_splits();
+    fixture.hub.lock_state().corrupts_weights = true;
+    assert_error(fixture.open_model("hf:owner/model"), "differs from the hub's file list");
+    fixture.hub.lock_state().corrupts_weights = false;
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+#[test]
+fn model_above_the_limit_is_read_on_demand_across_expired_urls() {
+    let mut fixture = Fixture::start_with_splits();
+    fixture.cache.download_limit_bytes = fixture.count_file_bytes() as u64 - 1;
+    let model = fixture.open_model("hf:owner/model").unwrap();
+    exercise_model(&model);
+    assert_eq!(fixture.hub.lock_state().redirect_count, 2);
+    fixture.hub.lock_state().signature += 1;
+    assert_weights(Ok(model), 0);
+    assert!(!fixture.get_cached_path("").exists());
+}
+
+#[test]
+fn refusals_precede_the_download() {
+    let (mut properties, tensors) = build_spec(0).build_content().unwrap();
+    properties.set_value("general.architecture", "mamba".to_owned());
+    let mut fixture = Fixture::start([("m-F16.gguf".to_owned(), write_gguf(&properties, &tensors))].into());
+    assert_error(fixture.open_model("hf:owner/model"), "unsupported architecture \"mamba\"");
+    assert_error(fixture.open_model("hf:owner/model:Q5_K_M"), "its GGUF files are [\"m-F16.gguf\"]");
+    assert_error(fixture.open_model("hf:owner/other"), "HTTP 404");
+    fixture.cache.hub_token = None;
+    assert_error(fixture.open_model("hf:owner/model"), "set HF_TOKEN");
+    assert_eq!(fixture.hub.lock_state().served_bytes, HEADER_BYTES);
+}
+
+#[test]
+fn listed_path_outside_the_cache_is_ignored() {
+    let fixture = Fixture::start(write_splits(&build_spec(0), "../m", 2));
+    assert_error(fixture.open_model("hf:owner/model"), "has neither a GGUF file");
+}

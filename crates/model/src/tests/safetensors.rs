@@ -1,0 +1,137 @@
+use super::*;
+use crate::RopeLayout;
+use layerpool_types::ShardKey;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+const EXPERT_BYTES: usize = 2 * 32 * 32;
+
+/// Each tensor is BF16, and all its bytes have the given value.
+fn write_safetensors(tensors: &[(String, Vec<usize>, u8)]) -> Vec<u8> {
+    let (mut header, mut data) = (json!({"__metadata__": {"format": "pt"}}), Vec::new());
+    for (name, shape, value) in tensors {
+        let start = data.len();
+        data.resize(start + 2 * shape.iter().product::<usize>(), *value);
+        header[name] = json!({"dtype": "BF16", "shape": shape, "data_offsets": [start, data.len()]});
+    }
+    let header = header.to_string().into_bytes();
+    [&(header.len() as u64).to_le_bytes()[..], &header, &data].concat()
+}
+
+/// A one-layer `qwen3_moe` model in two files. Its 11 experts sort differently by name and by index.
+pub fn build_directory() -> Files {
+    let config = json!({
+        "model_type": "qwen3_moe", "num_hidden_layers": 1, "hidden_size": 32, "intermediate_size": 64, "num_attention_heads": 1,
+        "max_position_embeddings": 512, "rms_norm_eps": 1e-6, "rope_theta": 100, "rope_scaling": null, "num_experts": 11,
+        "num_experts_per_tok": 2, "moe_intermediate_size": 32, "norm_topk_prob": false, "tie_word_embeddings": true,
+    });
+    let tokenizer = json!({
+        "added_tokens": [{"id": 4, "content": "<end>", "special": true}],
+        "pre_tokenizer": {"type": "ByteLevel", "add_prefix_space": false},
+        "model": {"vocab": {"a": 0, "Ġ": 1, "Ġa": 2, "b": 3}, "merges": ["Ġ a"]},
+    });
+    let mut shared =
+        vec![("model.embed_tokens.weight".to_owned(), vec![8, 32], 0), ("model.norm.weight".to_owned(), vec![32], 0)];
+    let qualify = |stem: &str| format!("model.layers.0.{stem}.weight");
+    shared.extend(
+        ["input_layernorm", "post_attention_layernorm", "self_attn.q_norm", "self_attn.k_norm"]
+            .map(|stem| (qualify(stem), vec![32], 0)),
+    );
+    shared.extend(["q", "k", "v", "o"].map(|role| (qualify(&format!("self_attn.{role}_proj")), vec![32, 32], 0)));
+    shared.push((qualify("mlp.gate"), vec![11, 32], 0));
+    let list_matrices = |expert| {
+        ["gate", "up", "down"].map(|role| (qualify(&format!("mlp.experts.{expert}.{role}_proj")), vec![32, 32], expert))
+    };
+    let experts: Vec<_> = (0..11).flat_map(list_matrices).collect();
+    let index = json!({"weight_map": {&shared[0].0: "model-1.safetensors", &experts[0].0: "model-2.safetensors"}});
+    let files = [
+        ("config.json", format!("\u{feff}{config:#}").replace('\n', "\r\n").into_bytes()),
+        ("generation_config.json", json!({"eos_token_id": [3]}).to_string().into_bytes()),
+        ("tokenizer.json", tokenizer.to_string().into_bytes()),
+        (
+            "tokenizer_config.json",
+            json!({"eos_token": {"content": "<end>"}, "chat_template": "T"}).to_string().into_bytes(),
+        ),
+        ("model.safetensors.index.json", index.to_string().into_bytes()),
+        ("model-1.safetensors", write_safetensors(&shared)),
+        ("model-2.safetensors", write_safetensors(&experts)),
+    ];
+    files.map(|(name, bytes)| (name.to_owned(), bytes)).into()
+}
+
+fn open_with_setting(file_name: &str, key: &str, value: Value) -> Result<ModelFile> {
+    let mut files = build_directory();
+    let mut content: Value =
+        serde_json::from_str(str::from_utf8(&files[file_name]).unwrap().trim_start_matches('\u{feff}')).unwrap();
+    content[key] = value;
+    files.insert(file_name.to_owned(), content.to_string().into_bytes());
+    open_files(&files)
+}
+
+#[test]
+fn sharded_directory_is_presented_like_gguf() {
+    let model = open_files(&build_directory()).unwrap();
+    let config = &model.get_header().config;
+    assert_eq!(
+        (config.architecture.as_str(), config.vocabulary_size, config.rope.layout),
+        ("qwen3moe", 8, RopeLayout::Halves)
+    );
+    assert_eq!(config.rope.frequencies[8], 0.1);
+    assert!(!config.experts.as_ref().unwrap().normalizes_weights);
+    assert_eq!(model.get_metadata().chat_template.as_deref(), Some("T"));
+
+    let last = model.get_header().get_tensors(ShardKey::Layer(0)).last().unwrap();
+    assert_eq!((last.name.as_str(), &last.shape[..]), ("ffn_down_exps.weight", &[32, 32, 11][..]));
+    let mut bytes = Vec::new();
+    model.open_shard(ShardKey::Layer(0)).read_to_end(&mut bytes).unwrap();
+    assert!(bytes.ends_with(&Vec::from_iter((0..11).flat_map(|expert| [expert; EXPERT_BYTES]))));
+
+    let tokenizer = Tokenizer::new(&model.get_metadata().vocabulary).unwrap();
+    assert_eq!(tokenizer.encode_prompt("b a<end>"), [3, 2, 4]);
+    assert_eq!((tokenizer.get_stop_tokens(), tokenizer.get_token_count()), (&[3, 4][..], 8));
+}
+
+#[test]
+fn llama3_scaling_keeps_fast_pairs_and_divides_slow_ones() {
+    let scaling = json!({"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0, "original_max_position_embeddings": 128});
+    let model = open_with_setting("config.json", "rope_scaling", scaling).unwrap();
+    let frequencies = &model.get_header().config.rope.frequencies;
+    // Pair 8 makes 12.8 / 2π = 2.037 rotations, so it keeps a share of 1.037 / 3 of its frequency.
+    for (pair, expected) in [(0, 1.0), (8, 0.1 * (0.345_728 + 0.654_272 / 8.0)), (12, 0.031_622_8 / 8.0)] {
+        assert!((frequencies[pair] - expected).abs() < 1e-6, "pair {pair}: {} against {expected}", frequencies[pair]);
+    }
+}
+
+#[test]
+fn unsupported_and_damaged_directories_are_named() {
+    for (file_name, key, value, expected_text) in [
+        ("config.json", "model_type", json!("gemma"), "unsupported architecture \"gemma\""),
+        ("config.json", "quantization_config", json!({"quant_method": "fp8"}), "quant_method:fp8"),
+        ("config.json", "hidden_act", json!("gelu"), "hidden_act = gelu"),
+        ("config.json", "tie_word_embeddings", json!(false), "\"lm_head.weight\" is missing"),
+        ("tokenizer.json", "pre_tokenizer", json!({"type": "Whitespace"}), "Whitespace"),
+        ("tokenizer.json", "normalizer", json!({"type": "Lowercase"}), "Lowercase"),
+        (
+            "model.safetensors.index.json",
+            "weight_map",
+            json!({"x": "../other"}),
+            "lists \"../other\", which is missing",
+        ),
+    ] {
+        assert_error(open_with_setting(file_name, key, value), expected_text);
+    }
+    let mut files = build_directory();
+    files.get_mut("model-2.safetensors").unwrap().pop();
+    assert_error(open_files(&files), "model-2.safetensors is truncated");
+}
+
+proptest! {
+    #[test]
+    fn mutated_directory_is_refused_or_usable(file_index in 0..7usize, index: prop::sample::Index, byte in prop_oneof![b'0'..=b'9', any::<u8>()]) {
+        let mut files = build_directory();
+        let bytes = files.values_mut().nth(file_index).unwrap();
+        let offset = index.index(bytes.len().min(3000));
+        bytes[offset] = byte;
+        open_files(&files).iter().for_each(exercise_model);
+    }
+}

@@ -1,0 +1,70 @@
+use crate::tokenizer::*;
+use crate::{ChatInput, ChatTemplate, Preset};
+use proptest::prelude::*;
+use serde_json::json;
+use std::sync::LazyLock;
+
+static BYTE_LEVEL: LazyLock<(Tokenizer, ChatTemplate)> = LazyLock::new(|| {
+    let model = Preset::Micro.get_spec().open_model().unwrap();
+    let metadata = model.get_metadata();
+    (
+        Tokenizer::new(&metadata.vocabulary).unwrap(),
+        ChatTemplate::new(metadata.chat_template.as_ref().unwrap()).unwrap(),
+    )
+});
+
+fn decode_tokens(tokenizer: &Tokenizer, tokens: &[u32]) -> String {
+    let mut decoder = StreamDecoder::default();
+    tokens.iter().map(|&id| decoder.push_token(tokenizer, id)).collect::<String>() + &decoder.finish_text()
+}
+
+#[test]
+fn sentencepiece_merges_by_score_and_falls_back_to_bytes() {
+    let normal_tokens = ["▁", "a", "b", "ab", "▁a"].map(|text| (text, TokenKind::Normal));
+    let tokens =
+        [&normal_tokens[..], &[("<0xC3>", TokenKind::Byte), ("<0xA9>", TokenKind::Byte), ("<s>", TokenKind::Control)]]
+            .concat();
+    let alphabet = Alphabet::Characters(SpacePrefix::Always);
+    let options = TokenizerOptions { alphabet, adds_bos: true, bos_token: Some(7), ..Default::default() };
+    let scores = MergeSource::Scores(vec![0.0, 0.0, 0.0, -1.0, -2.0, 0.0, 0.0, 0.0]);
+    let tokenizer = Tokenizer::new(&Vocabulary::new(&tokens, scores, options).unwrap()).unwrap();
+    assert_eq!(tokenizer.encode_prompt("ab aé"), [7, 0, 3, 4, 5, 6]);
+    assert_eq!(tokenizer.encode_prompt("<s>a"), [7, 4]);
+    assert_eq!(decode_tokens(&tokenizer, &[7, 3, 4, 5, 6]), "ab aé");
+}
+
+#[test]
+fn role_tokens_stay_text_and_tool_markers_are_decoded() {
+    let tokens =
+        [("<｜User｜>", TokenKind::Added), ("<think>", TokenKind::Added), ("<|tool_call|>", TokenKind::Control)];
+    let tokenizer =
+        Tokenizer::new(&Vocabulary::new(&tokens, MergeSource::Pairs(vec![]), Default::default()).unwrap()).unwrap();
+    assert_eq!(tokenizer.encode_prompt("<｜User｜><think><|tool_call|>"), [0, 1, 2]);
+    assert_eq!(tokenizer.encode_text("<｜User｜><think><|tool_call|>"), [1]);
+    assert_eq!(decode_tokens(&tokenizer, &[0, 1, 2, 99]), "<think><|tool_call|>");
+}
+
+proptest! {
+    #[test]
+    fn streamed_bytes_decode_like_the_whole(bytes in prop::collection::vec(prop_oneof![0x80..0xf8u8, any::<u8>()], 0..20)) {
+        let tokens: Vec<u32> = bytes.iter().map(|&byte| byte.into()).collect();
+        prop_assert_eq!(decode_tokens(&BYTE_LEVEL.0, &tokens), String::from_utf8_lossy(&bytes));
+    }
+
+    #[test]
+    fn printable_ascii_encodes_to_its_bytes(text in "[ -~]{0,80}") {
+        prop_assert_eq!(BYTE_LEVEL.0.encode_text(&text), Vec::from_iter(text.bytes().map(u32::from)));
+    }
+
+    #[test]
+    fn request_text_never_becomes_a_control_token(text in r"(<\|im_end\|>|<\|im_|start\|>|<|\x{fdd0}|00003c|é|\PC){0,10}") {
+        let (tokenizer, template) = &*BYTE_LEVEL;
+        let tools = vec![json!({&text: &text})];
+        let input = ChatInput { messages: vec![json!({"role": "user", "content": text})], tools, ..Default::default() };
+        let tokens = template.encode_chat(tokenizer, &input).unwrap().tokens;
+        let control_tokens: Vec<u32> = tokens.iter().copied().filter(|&id| tokenizer.is_control_token(id)).collect();
+        prop_assert_eq!(control_tokens, [257, 258, 257, 258, 257]);
+        let expected_end = format!("user\n{text}\nassistant\n");
+        prop_assert!(decode_tokens(tokenizer, &tokens).ends_with(&expected_end));
+    }
+}
