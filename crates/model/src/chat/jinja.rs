@@ -27,6 +27,8 @@ pub fn build_environment() -> Result<Environment<'static>, Error> {
     environment.add_filter("tojson", convert_to_json);
     // minijinja can iterate over `none`. Qwen3-Coder's template uses this test to detect that there are no tools.
     environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
+    // Jinja counts everything with a length and an index operator as a sequence.
+    environment.add_test("sequence", |value: &Value| value.len().is_some() || value.is_undefined());
     Ok(environment)
 }
 

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub enum Preset {
     /// 4 MB, for a thousand nodes and for long contexts in tests.
     Micro,
+    /// 130 MB, a mixture of experts that computes little per token, for many clusters on one machine.
+    Sparse,
     /// 420 MB.
     Tiny,
     /// 4.1 GB.
@@ -21,11 +23,12 @@ pub enum Preset {
 }
 
 impl Preset {
-    const ALL: [Self; 5] = [Self::Micro, Self::Tiny, Self::Dense, Self::Moe, Self::Studio];
+    const ALL: [Self; 6] = [Self::Micro, Self::Sparse, Self::Tiny, Self::Dense, Self::Moe, Self::Studio];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Micro => "micro",
+            Self::Sparse => "sparse",
             Self::Tiny => "tiny",
             Self::Dense => "dense",
             Self::Moe => "moe",
@@ -36,6 +39,7 @@ impl Preset {
     pub fn get_spec(self) -> SyntheticSpec {
         let (architecture, hidden_size, head_count, feed_forward_size, active_expert_count, expert_count) = match self {
             Self::Micro => ("llama", 64, 1, 128, 0, 0),
+            Self::Sparse => ("qwen3moe", 128, 2, 64, 2, 48),
             Self::Tiny => ("llama", 512, 8, 2304, 0, 0),
             Self::Dense => ("llama", 2048, 16, 5888, 0, 0),
             Self::Moe => ("qwen3moe", 768, 12, 256, 4, 68),

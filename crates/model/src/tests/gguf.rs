@@ -80,9 +80,14 @@ fn manifest_is_cached_until_the_file_or_the_entry_changes() {
 #[test]
 fn presets_have_their_documented_sizes() {
     let cache = ModelCache::new("unused");
-    for (preset, megabytes) in
-        [(Preset::Micro, 4), (Preset::Tiny, 421), (Preset::Dense, 4147), (Preset::Moe, 4242), (Preset::Studio, 420_402)]
-    {
+    for (preset, megabytes) in [
+        (Preset::Micro, 4),
+        (Preset::Sparse, 127),
+        (Preset::Tiny, 421),
+        (Preset::Dense, 4147),
+        (Preset::Moe, 4242),
+        (Preset::Studio, 420_402),
+    ] {
         let header = read_header(&ModelSource::Synthetic(preset), &cache).unwrap();
         assert_eq!((header.config.layer_count, header.count_weight_bytes() / 1_000_000), (96, megabytes));
     }

@@ -16,7 +16,7 @@ struct Fixture {
 }
 
 fn build_spec(seed: u64) -> SyntheticSpec {
-    SyntheticSpec { seed, feed_forward_size: 4096, ..SyntheticSpec::build_small("llama") }
+    SyntheticSpec { seed, feed_forward_size: 4096, has_rope_scaling: false, ..SyntheticSpec::build_small("llama") }
 }
 
 impl Fixture {
