@@ -10,6 +10,9 @@ mod context;
 mod cost;
 mod cuts;
 mod decision;
+mod dry_run;
+#[cfg(test)]
+mod exhaustive;
 mod explain;
 mod forced;
 mod improvement;
@@ -27,6 +30,7 @@ pub use backup::assign_backups;
 pub use context::list_hops;
 pub use cost::{Traffic, predict_for_traffic, predict_tokens_per_second};
 pub use decision::*;
+pub use dry_run::*;
 pub use explain::explain_nodes;
 pub use inputs::*;
 pub use memory::*;

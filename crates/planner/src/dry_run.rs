@@ -1,0 +1,71 @@
+//! The plan that a cluster would form, without a cluster.
+
+use crate::{
+    Change, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode, Workload,
+    list_weight_shards,
+};
+use layerpool_fleet::Fleet;
+use layerpool_types::{Availability, LinkEstimate, NodeId, ShardSet};
+
+/// Each round measures the new hops of the best plan so far.
+const MAX_ROUND_COUNT: usize = 32;
+
+/// The id of the node at `index` of a dry run.
+pub fn build_node_id(index: usize) -> NodeId {
+    let mut bytes = [0; 32];
+    bytes[..8].copy_from_slice(&(index as u64).to_be_bytes());
+    NodeId(bytes)
+}
+
+/// The inverse of [`build_node_id`].
+pub fn get_node_index(id: NodeId) -> usize {
+    u64::from_be_bytes(std::array::from_fn(|index| id.0[index])) as usize
+}
+
+impl Pool {
+    /// All machines of `fleet`, with their nominal speeds and access links, and no shards.
+    pub fn from_fleet(fleet: &Fleet) -> Self {
+        let build_node = |(index, machine): (usize, &layerpool_fleet::Machine)| {
+            let (uplink, downlink) = fleet.estimate_access_link(index);
+            let node = PoolNode {
+                name: machine.name.clone(),
+                is_present: true,
+                availability: Availability::Available,
+                budget_bytes: machine.budget_bytes,
+                disk_budget_bytes: machine.disk_bytes.unwrap_or(u64::MAX),
+                speed: Some(machine.speed),
+                uplink: Some(uplink),
+                downlink: Some(downlink),
+                shards: ShardSet::new(),
+            };
+            (build_node_id(index), node)
+        };
+        Self { nodes: fleet.machines.iter().enumerate().map(build_node).collect(), hops: Default::default() }
+    }
+
+    /// Gives the model's file to the node `id`.
+    pub fn set_source(&mut self, id: NodeId, workload: &Workload) {
+        self.nodes.entry(id).and_modify(|node| node.shards = list_weight_shards(&workload.profile).collect());
+    }
+}
+
+/// Runs the leader's loop of deciding and measuring until the first plan stands. The results of `measure_hop`, where
+/// `None` is a failed connection, stay in `pool`.
+pub fn plan_formation(
+    workload: &Workload,
+    pool: &mut Pool,
+    mut measure_hop: impl FnMut(Hop) -> Option<LinkEstimate>,
+) -> Result<Change, PlacementError> {
+    let (mut planner, state) = (Planner::default(), PolicyState::default());
+    let mut round_count = 0;
+    loop {
+        let mut decision = planner.decide(&state, 0, Inputs { workload, pool, chains: &[] });
+        let change = decision.changes.pop().ok_or(decision.error.unwrap_or(PlacementError::Unreachable))?;
+        round_count += 1;
+        if change.unmeasured_hops.is_empty() || round_count == MAX_ROUND_COUNT {
+            return Ok(change);
+        }
+        let measure = |&hop| (hop, HopMeasurement { link: measure_hop(hop), measured_at_ms: 0 });
+        pool.hops.extend(change.unmeasured_hops.iter().map(measure));
+    }
+}

@@ -1,0 +1,6 @@
+//! The planner on fleet files and the profiles of the synthetic models.
+
+mod placement;
+mod repair;
+mod replans;
+mod simulation;

@@ -1,0 +1,136 @@
+//! Repairs, fewer slots and backup copies.
+
+use crate::{placement::*, simulation::*};
+use layerpool_planner::*;
+use layerpool_types::*;
+use std::time::Instant;
+
+fn sum_held_bytes(simulation: &Simulation, node: NodeId) -> u64 {
+    let shards = simulation.list_stages().filter(|stage| stage.node == node).flat_map(|stage| stage.list_shards(96));
+    shards.map(|key| get_shard_disk_bytes(&simulation.workload.profile, key)).sum()
+}
+
+fn fetch_backups(simulation: &mut Simulation) {
+    for (id, keys) in assign_backups(simulation.get_inputs()) {
+        simulation.pool.nodes.get_mut(&id).unwrap().shards.extend(keys);
+    }
+}
+
+#[test]
+fn a_repair_moves_little_more_than_the_lost_node_held() {
+    for preset in ["moe", "dense"] {
+        for name in ["workstation-1", "desktop-0", "desktop-1", "desktop-2", "desktop-3"] {
+            let mut simulation = Simulation::with_studio(preset);
+            simulation.run_until_active();
+            let (held_bytes, speed) = (sum_held_bytes(&simulation, simulation.find_node(name)), simulation.predict_speed());
+            simulation.fail_node(name);
+            let start_time = Instant::now();
+            simulation.run_second();
+            let duration = start_time.elapsed();
+            simulation.run_until_active();
+            let ratio = simulation.history[1].1.transfer_bytes as f64 / held_bytes as f64;
+            println!(
+                "{preset} without {name}: planned in {duration:.0?}, moved {ratio:.2}x, {} slots on {:?}, speed {:.2}x",
+                simulation.count_slots(),
+                simulation.list_used_names(),
+                simulation.predict_speed() / speed
+            );
+            assert!(ratio <= 1.25 && simulation.history.len() == 2, "{:#?}", simulation.history);
+        }
+    }
+}
+
+#[test]
+fn backups_let_the_wired_machines_continue_in_the_evening_and_the_slots_return() {
+    for name in ["desktop-0", "desktop-1", "desktop-2", "desktop-3"] {
+        let mut simulation = Simulation::with_studio("moe");
+        // The model's file is on a laptop, which leaves with the others.
+        simulation.get_node_mut("workstation-0").shards.clear();
+        simulation.pool.set_source(simulation.find_node("large-laptop-0"), &simulation.workload);
+        simulation.run_until_active();
+        fetch_backups(&mut simulation);
+        simulation.set_presence("large-laptop", false);
+        simulation.set_presence("small-laptop", false);
+        simulation.run_seconds(200);
+        assert_eq!(simulation.history.len(), 1);
+
+        simulation.fail_node(name);
+        simulation.run_until_active();
+        assert!((1..6).contains(&simulation.count_slots()));
+        assert_eq!(simulation.history[1].1.transfer_bytes, 0, "the backups are on the nodes that take over from {name}");
+        simulation.run_seconds(20);
+        assert_eq!(simulation.error.as_ref().unwrap().get_helpful_nodes(), [simulation.find_node(name)]);
+
+        simulation.set_presence(name, true);
+        simulation.run_seconds(10);
+        assert_eq!((simulation.count_slots(), simulation.history.len()), (6, 3));
+    }
+}
+
+#[test]
+fn every_shard_gets_a_second_copy_within_the_disk_budgets() {
+    let mut simulation = Simulation::with_studio("moe");
+    simulation.pool.nodes.values_mut().for_each(|node| node.disk_budget_bytes = node.budget_bytes * 3 / 2);
+    simulation.run_until_active();
+    let backups = assign_backups(simulation.get_inputs());
+    fetch_backups(&mut simulation);
+    assert_eq!(assign_backups(simulation.get_inputs()), backups, "the assignment is stable");
+    let profile = &simulation.workload.profile;
+    for key in list_weight_shards(profile) {
+        assert!(simulation.pool.nodes.values().filter(|node| node.shards.contains(&key)).count() >= 2, "{key:?}");
+    }
+    for node in simulation.pool.nodes.values().skip(1) {
+        assert!(node.shards.iter().map(|&key| get_shard_disk_bytes(profile, key)).sum::<u64>() <= node.disk_budget_bytes);
+    }
+}
+
+#[test]
+fn a_failed_hop_is_avoided_without_moving_every_layer() {
+    let mut simulation = build_simulation(&["node 5 1.4 50 CABLE"]);
+    simulation.run_until_active();
+    let hop = list_hops(&simulation.chains[0].chain.stages).nth(1).unwrap();
+    simulation.pool.hops.insert(hop, HopMeasurement { link: None, measured_at_ms: simulation.now_seconds * 1000 });
+    simulation.chains[0].is_broken = true;
+    simulation.run_seconds(5);
+    assert!(list_hops(&simulation.chains[0].chain.stages).all(|other| other != hop));
+    assert!(simulation.history[1].1.transfer_bytes < sum_model_bytes(&simulation.workload) / 3);
+}
+
+#[test]
+fn a_draining_node_hands_over_and_a_node_on_battery_takes_nothing() {
+    let mut simulation = build_simulation(&["fast 2 2.6 90 CABLE", "battery 1 2.6 20 CABLE", "slow 1 2.6 10 CABLE"]);
+    simulation.run_until_active();
+    for name in ["fast-0", "battery-0"] {
+        simulation.get_node_mut(name).availability = Availability::OnBattery;
+    }
+    simulation.get_node_mut("fast-1").availability = Availability::Draining;
+    simulation.run_seconds(5);
+    let mut names = simulation.list_used_names();
+    names.sort();
+    assert_eq!((names, simulation.count_changes(ChangeKind::Drain)), (vec!["fast-0", "slow-0"], 1));
+}
+
+#[test]
+fn of_many_replicas_only_the_broken_ones_change() {
+    let mut simulation = build_campus(1);
+    simulation.run_until_active();
+    let (chains, lost) = (simulation.chains.clone(), simulation.chains[7].chain.stages[3].node);
+    let held_bytes = sum_held_bytes(&simulation, lost);
+    simulation.fail_node(&simulation.pool.nodes[&lost].name.clone());
+    simulation.run_until_active();
+    assert_eq!(simulation.chains.iter().filter(|current| !chains.contains(current)).count(), 1);
+    assert!(simulation.history[1].1.transfer_bytes <= held_bytes);
+
+    simulation.pool.nodes.values_mut().skip(5).step_by(10).for_each(|node| node.is_present = false);
+    let (start_time, start_second) = (Instant::now(), simulation.now_seconds);
+    simulation.run_until_active();
+    simulation.run_seconds(5);
+    println!(
+        "100 nodes lost: {} changes and {} slots after {} decisions in {:?}",
+        simulation.history.len() - 2,
+        simulation.count_slots(),
+        simulation.now_seconds - start_second,
+        start_time.elapsed()
+    );
+    assert!(simulation.count_slots() >= 480);
+}

@@ -1,0 +1,174 @@
+//! The replan policy over simulated time.
+//!
+//! `LAYERPOOL_NOISE_HOURS=24 cargo test --release -p layerpool-planner noise -- --nocapture`
+
+use crate::{placement::build_simulation, simulation::*};
+use layerpool_fleet::Fleet;
+use layerpool_planner::*;
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+/// Every Wi-Fi link alternates between its full rate and a tenth of it, for 5 to 60 s at a time. A third of the slow
+/// periods lose 5% of their packets.
+struct WifiNoise {
+    rng: ChaCha8Rng,
+    nominal: Fleet,
+    /// For each machine, the second of its next change and whether it is slow now.
+    phases: Vec<(u64, bool)>,
+}
+
+impl WifiNoise {
+    fn update_links(&mut self, simulation: &mut Simulation) {
+        for (index, (change_second, is_slow)) in self.phases.iter_mut().enumerate() {
+            if self.nominal.is_wired(index) || simulation.now_seconds < *change_second {
+                continue;
+            }
+            (*change_second, *is_slow) = (simulation.now_seconds + self.rng.random_range(5..=60), !*is_slow);
+            let mut link = layerpool_fleet::Link { min_bits_per_second: None, ..self.nominal.machines[index].links[0] };
+            if *is_slow {
+                link.upload_bits_per_second /= 10;
+                link.download_bits_per_second /= 10;
+                link.loss_per_million = if self.rng.random_ratio(1, 3) { 50_000 } else { link.loss_per_million };
+            }
+            simulation.fleet.machines[index].links[0] = link;
+        }
+    }
+}
+
+/// A policy without a trial: it adopts the best plan whenever that beat the current one by `min_gain` in
+/// `required_count` consecutive checks.
+struct SimplePolicy {
+    min_gain: f64,
+    required_count: usize,
+    stages: Vec<layerpool_types::Stage>,
+    win_count: usize,
+    replan_count: usize,
+}
+
+#[test]
+fn wifi_noise_causes_no_replan_even_on_links_that_the_chain_needs() {
+    let second_count = std::env::var("LAYERPOOL_NOISE_HOURS").map_or(1800, |text| 3600 * text.parse::<u64>().unwrap());
+    let run_case = |preset: &str, absent_name: &str| {
+        let mut simulation = Simulation::with_studio(preset);
+        simulation.set_presence(absent_name, false);
+        let phases = vec![(0, true); simulation.fleet.machines.len()];
+        let mut noise = WifiNoise { rng: ChaCha8Rng::seed_from_u64(1), nominal: simulation.fleet.clone(), phases };
+        simulation.run_until_active();
+        let mut simple_policies = [(1.001, 1), (1.2, 1), (1.2, 3), (1.2, 6)].map(|(min_gain, required_count)| {
+            let stages = simulation.chains[0].chain.stages.clone();
+            SimplePolicy { min_gain, required_count, stages, win_count: 0, replan_count: 0 }
+        });
+        for second in 0..second_count {
+            noise.update_links(&mut simulation);
+            simulation.run_second();
+            if second % 30 != 0 {
+                continue;
+            }
+            let mut pool = simulation.pool.clone();
+            let hops = pool.nodes.keys().flat_map(|&from| pool.nodes.keys().map(move |&to| (from, to)));
+            pool.hops = hops.map(|hop| (hop, simulation.measure_hop(hop))).collect();
+            let best = plan_formation(&simulation.workload, &mut pool, |_| None).unwrap().added.remove(0).stages;
+            let predict = |stages: &[_]| predict_tokens_per_second(&simulation.workload, &pool, stages, 6);
+            for policy in &mut simple_policies {
+                policy.win_count = if predict(&best) > predict(&policy.stages) * policy.min_gain { policy.win_count + 1 } else { 0 };
+                if policy.win_count == policy.required_count {
+                    (policy.stages, policy.win_count, policy.replan_count) = (best.clone(), 0, policy.replan_count + 1);
+                }
+            }
+        }
+        let wifi_count = simulation.list_used_names().iter().filter(|name| name.contains("laptop")).count();
+        let simple_counts = simple_policies.map(|policy| (policy.min_gain, policy.required_count, policy.replan_count));
+        println!(
+            "{preset}, {wifi_count} stages on Wi-Fi, {second_count} s: {} replans, {} probes; (gain, checks, replans) of simpler rules: {simple_counts:?}",
+            simulation.history.len() - 1,
+            simulation.probe_count
+        );
+        assert_eq!(simulation.history.len(), 1, "{:#?}", simulation.history.last().map(|(second, change)| (second, &change.reason)));
+        assert!(wifi_count == 0 || simple_counts[0].2 > 0, "the noise is too weak to test anything");
+    };
+    std::thread::scope(|scope| {
+        for (preset, absent_name) in [("moe", "none"), ("moe", "desktop-0"), ("dense", "none"), ("dense", "desktop-0")] {
+            scope.spawn(move || run_case(preset, absent_name));
+        }
+    });
+}
+
+fn assert_one_replan_within_five_minutes(simulation: &mut Simulation) {
+    let (start_second, speed) = (simulation.now_seconds, simulation.predict_speed());
+    simulation.run_seconds(900);
+    let [_, (second, change)] = &simulation.history[..] else { panic!("{:#?}", simulation.history) };
+    let delay_seconds = (second - start_second) as f64 + change.transfer_seconds;
+    println!("after {delay_seconds:.0} s: {}", change.reason);
+    assert!(delay_seconds <= 300.0 && simulation.predict_speed() >= 1.3 * speed);
+}
+
+#[test]
+fn a_collapsed_link_causes_one_replan() {
+    for offset_seconds in [100, 115, 130] {
+        let mut simulation = build_simulation(&["member 3 1.8 50 CABLE", "spare 1 1.8 25 WIFI"]);
+        simulation.run_seconds(offset_seconds);
+        let link = &mut simulation.fleet.machines[1].links[0];
+        (link.upload_bits_per_second, link.download_bits_per_second) = (1_000_000, 1_000_000);
+        assert_one_replan_within_five_minutes(&mut simulation);
+    }
+}
+
+#[test]
+fn a_much_better_machine_causes_one_replan() {
+    let mut simulation = build_simulation(&["member 3 1.8 50 CABLE", "better 1 3 200 CABLE"]);
+    simulation.set_presence("better", false);
+    simulation.run_seconds(100);
+    simulation.set_presence("better", true);
+    assert_one_replan_within_five_minutes(&mut simulation);
+}
+
+#[test]
+fn a_machine_that_is_down_one_minute_in_five_stays_out_until_it_is_stable() {
+    // In the second fleet the slots do not all fit without the machine, so it gets one more chance.
+    for (members, expected_count) in [("member 3 1.8 50 CABLE", 1), ("member 3 1.6 50 CABLE", 3)] {
+        let mut simulation = build_simulation(&[members, "unreliable 1 3 200 CABLE"]);
+        simulation.run_seconds(100);
+        for _ in 0..12 {
+            simulation.fail_node("unreliable-0");
+            simulation.run_seconds(60);
+            simulation.set_presence("unreliable", true);
+            simulation.run_seconds(240);
+        }
+        assert_eq!(simulation.history.len() - 1, expected_count, "{:#?}", simulation.history);
+        assert!(explain_nodes(&simulation.state, simulation.now_seconds * 1000, simulation.get_inputs())
+            [&simulation.find_node("unreliable-0")]
+            .contains("failed recently"));
+        simulation.run_seconds(1200);
+        assert!(simulation.list_used_names().contains(&"unreliable-0"));
+    }
+}
+
+#[test]
+fn machines_that_start_over_five_minutes_end_near_the_best_plan() {
+    let order_count = std::env::var("LAYERPOOL_ORDER_COUNT").map_or(4, |text| text.parse().unwrap());
+    for preset in ["moe", "dense"] {
+        let mut together = Simulation::with_studio(preset);
+        together.run_until_active();
+        let (mut worst_speed, mut worst_bytes, mut most_plans) = (f64::INFINITY, 0.0f64, 0);
+        for seed in 0..order_count {
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            let mut simulation = Simulation::with_studio(preset);
+            let mut ids: Vec<_> = simulation.pool.nodes.keys().copied().collect();
+            ids.shuffle(rng);
+            simulation.get_node_mut("workstation-0").shards.clear();
+            simulation.pool.set_source(ids[0], &simulation.workload);
+            simulation.set_presence("", false);
+            for id in ids {
+                simulation.pool.nodes.get_mut(&id).unwrap().is_present = true;
+                simulation.run_seconds(23);
+            }
+            simulation.run_seconds(240);
+            simulation.run_until_active();
+            worst_speed = worst_speed.min(simulation.predict_speed() / together.predict_speed());
+            worst_bytes = worst_bytes.max(simulation.transferred_bytes / sum_model_bytes(&simulation.workload) as f64);
+            most_plans = most_plans.max(simulation.history.len());
+        }
+        println!("{preset}, worst of {order_count} orders: speed {worst_speed:.3}x, {worst_bytes:.2}x the model moved, {most_plans} plans");
+        assert!(worst_speed >= 0.9 && worst_bytes <= 2.0);
+    }
+}

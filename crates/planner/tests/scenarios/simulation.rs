@@ -1,0 +1,209 @@
+//! A leader reduced to its loop of deciding, measuring, transferring and committing, in steps of one second.
+
+use layerpool_fleet::Fleet;
+use layerpool_model::{ModelCache, read_header};
+use layerpool_planner::*;
+use layerpool_types::*;
+use std::collections::BTreeSet;
+
+/// How often a node's access link estimate is replaced with one sample of the link.
+const ACCESS_SAMPLE_SECONDS: u64 = 30;
+
+pub fn build_workload(preset: &str, session_count: u32, context_tokens: u32) -> Workload {
+    let header = read_header(&format!("synthetic:{preset}").parse().unwrap(), &ModelCache::new("unused")).unwrap();
+    let profile = layerpool_engine::build_profile(&header).unwrap().into();
+    Workload { model: ContentHash::hash_bytes(preset.as_bytes()), profile, session_count, context_tokens, forced_placement: None }
+}
+
+pub fn sum_model_bytes(workload: &Workload) -> u64 {
+    list_weight_shards(&workload.profile).map(|key| get_shard_disk_bytes(&workload.profile, key)).sum()
+}
+
+pub struct Simulation {
+    pub fleet: Fleet,
+    pub workload: Workload,
+    pub pool: Pool,
+    pub chains: Vec<CurrentChain>,
+    pub now_seconds: u64,
+    /// With the second of its commit.
+    pub history: Vec<(u64, Change)>,
+    pub transferred_bytes: f64,
+    pub probe_count: usize,
+    pub error: Option<PlacementError>,
+    pub state: PolicyState,
+    planner: Planner,
+    /// The shards that are being fetched, and the seconds that each takes.
+    downloads: Vec<(NodeId, ShardKey)>,
+    download_credit: f64,
+}
+
+impl Simulation {
+    /// The first machine has the model's file.
+    pub fn new(fleet: Fleet, workload: Workload) -> Self {
+        let mut pool = Pool::from_fleet(&fleet);
+        pool.set_source(build_node_id(0), &workload);
+        Self {
+            fleet,
+            workload,
+            pool,
+            chains: Vec::new(),
+            now_seconds: 0,
+            history: Vec::new(),
+            transferred_bytes: 0.0,
+            probe_count: 0,
+            error: None,
+            state: PolicyState::default(),
+            planner: Planner::default(),
+            downloads: Vec::new(),
+            download_credit: 0.0,
+        }
+    }
+
+    /// The studio at 1/100 of its size.
+    pub fn with_studio(preset: &str) -> Self {
+        Self::with_scaled_fleet(Fleet::load_studio(), build_workload(preset, 6, 4096))
+    }
+
+    pub fn with_scaled_fleet(mut fleet: Fleet, workload: Workload) -> Self {
+        fleet.scale_budgets(sum_model_bytes(&workload), compute_stage_overhead_bytes(&workload.profile));
+        Self::new(fleet, workload)
+    }
+
+    pub fn get_inputs(&self) -> Inputs<'_> {
+        Inputs { workload: &self.workload, pool: &self.pool, chains: &self.chains }
+    }
+
+    pub fn find_node(&self, name: &str) -> NodeId {
+        build_node_id(self.fleet.find_machine(name).unwrap())
+    }
+
+    pub fn get_node_mut(&mut self, name: &str) -> &mut PoolNode {
+        self.pool.nodes.get_mut(&self.find_node(name)).unwrap()
+    }
+
+    pub fn set_presence(&mut self, prefix: &str, is_present: bool) {
+        self.pool.nodes.values_mut().filter(|node| node.name.starts_with(prefix)).for_each(|node| node.is_present = is_present);
+    }
+
+    pub fn fail_node(&mut self, name: &str) {
+        self.get_node_mut(name).is_present = false;
+        self.state.record_node_failure(self.find_node(name), self.now_seconds * 1000);
+    }
+
+    pub fn list_stages(&self) -> impl Iterator<Item = &Stage> {
+        self.chains.iter().flat_map(|current| &current.chain.stages)
+    }
+
+    pub fn list_used_names(&self) -> Vec<&str> {
+        self.list_stages().map(|stage| self.pool.nodes[&stage.node].name.as_str()).collect()
+    }
+
+    pub fn count_slots(&self) -> u32 {
+        self.chains.iter().map(|current| current.chain.slot_count).sum()
+    }
+
+    pub fn count_changes(&self, kind: ChangeKind) -> usize {
+        self.history.iter().filter(|(_, change)| change.kind == kind).count()
+    }
+
+    /// The predicted speed of the first chain on the true links.
+    pub fn predict_speed(&self) -> f64 {
+        let mut pool = self.pool.clone();
+        let chain = &self.chains[0].chain;
+        pool.hops.extend(list_hops(&chain.stages).map(|hop| (hop, self.measure_hop(hop))));
+        predict_tokens_per_second(&self.workload, &pool, &chain.stages, chain.slot_count)
+    }
+
+    pub fn run_seconds(&mut self, second_count: u64) {
+        (0..second_count).for_each(|_| self.run_second());
+    }
+
+    pub fn run_until_active(&mut self) {
+        for _ in 0..10_000 {
+            self.run_second();
+            let is_present = |stage: &Stage| self.pool.nodes[&stage.node].is_present;
+            if !self.chains.is_empty() && self.downloads.is_empty() && self.list_stages().all(is_present) {
+                return;
+            }
+        }
+        panic!("no plan activated: {:?}", self.error);
+    }
+
+    pub fn run_second(&mut self) {
+        self.now_seconds += 1;
+        for (&id, node) in &mut self.pool.nodes {
+            if (self.now_seconds + get_node_index(id) as u64).is_multiple_of(ACCESS_SAMPLE_SECONDS) {
+                let (uplink, downlink) = self.fleet.estimate_access_link(get_node_index(id));
+                (node.uplink, node.downlink) = (Some(uplink), Some(downlink));
+            }
+        }
+        self.advance_downloads();
+        let inputs = Inputs { workload: &self.workload, pool: &self.pool, chains: &self.chains };
+        let Decision { changes, stale_hops, error } = self.planner.decide(&self.state, self.now_seconds * 1000, inputs);
+        self.error = error;
+        for &hop in stale_hops.iter().chain(changes.iter().flat_map(|change| &change.unmeasured_hops)) {
+            self.pool.hops.insert(hop, self.measure_hop(hop));
+            self.probe_count += 1;
+        }
+        self.commit_changes(changes.into_iter().filter(|change| change.unmeasured_hops.is_empty()).collect());
+    }
+
+    pub fn measure_hop(&self, (from, to): Hop) -> HopMeasurement {
+        let link = self.fleet.estimate_path(get_node_index(from), get_node_index(to));
+        HopMeasurement { link: Some(link), measured_at_ms: self.now_seconds * 1000 }
+    }
+
+    fn commit_changes(&mut self, changes: Vec<Change>) {
+        if changes.is_empty() {
+            return;
+        }
+        let replaced: BTreeSet<usize> = changes.iter().flat_map(|change| change.replaced.clone()).collect();
+        replaced.into_iter().rev().for_each(|index| drop(self.chains.remove(index)));
+        for change in changes {
+            for layout in &change.added {
+                let chain = layout.clone().into_chain(self.history.len() as u64 + 1, &self.workload);
+                self.chains.push(CurrentChain { chain, phase: ChainPhase::Pending, is_broken: false });
+            }
+            self.history.push((self.now_seconds, change));
+        }
+        self.check_invariants();
+        let layer_count = self.workload.profile.layers.len() as u32;
+        let shards = self.list_stages().flat_map(|stage| stage.list_shards(layer_count).map(|key| (stage.node, key)));
+        self.downloads = shards.filter(|(node, key)| !self.pool.nodes[node].shards.contains(key)).collect();
+        // Interleaves the nodes, which download at the same time.
+        self.downloads.sort_by_key(|&(node, key)| ContentHash::hash_value(&(node, key)));
+        self.download_credit = 0.0;
+    }
+
+    /// Downloads proceed at the mean rate that the planner estimated for the last change.
+    fn advance_downloads(&mut self) {
+        let Some((_, change)) = self.history.last() else { return };
+        self.download_credit += if self.chains.len() > 1 { f64::INFINITY } else { change.transfer_bytes as f64 / change.transfer_seconds };
+        while let Some(&(node, key)) = self.downloads.last() {
+            let byte_count = get_shard_disk_bytes(&self.workload.profile, key) as f64;
+            if self.download_credit < byte_count {
+                return;
+            }
+            self.download_credit -= byte_count;
+            self.transferred_bytes += byte_count;
+            self.pool.nodes.get_mut(&node).unwrap().shards.insert(key);
+            self.downloads.pop();
+        }
+        self.chains.iter_mut().for_each(|current| current.phase = ChainPhase::Active);
+    }
+
+    fn check_invariants(&self) {
+        let Workload { profile, context_tokens, .. } = &self.workload;
+        let mut used = BTreeSet::new();
+        for CurrentChain { chain, .. } in &self.chains {
+            assert!(chain.stages.iter().flat_map(Stage::get_layers).eq(0..profile.layers.len() as u32));
+            for stage in &chain.stages {
+                assert_eq!(stage.memory, compute_stage_memory(profile, stage.get_layers(), chain.slot_count, *context_tokens));
+            }
+            for node in chain.stages.iter().map(|stage| stage.node).collect::<BTreeSet<_>>() {
+                assert!(compute_node_bytes(profile, &[chain], node) <= get_usable_bytes(self.pool.nodes[&node].budget_bytes));
+                assert!(used.insert(node), "{node:?} is in two chains");
+            }
+        }
+    }
+}
