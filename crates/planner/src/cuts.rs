@@ -94,7 +94,9 @@ impl<'a, 'b> Problem<'a, 'b> {
 
     /// The chain over a subsequence of `order` that is best at the arrival rate of `reference`. A chain has a shorter
     /// cycle than `reference` exactly if it has one at that rate, so repeating the call converges on the optimum.
-    pub fn solve_order(&self, order: &[usize], reference: Option<&Solution>) -> Option<Solution> {
+    ///
+    /// The return hop depends on the first stage, so it is exact only if `is_first_fixed` makes that `order[0]`.
+    pub fn solve_order(&self, order: &[usize], reference: Option<&Solution>, is_first_fixed: bool) -> Option<Solution> {
         let layer_count = self.capacity.context.layer_count;
         let other_session_count = f64::from(self.capacity.get_slot_count() - 1);
         let (arrival_rate, cycle_seconds) = match reference {
@@ -114,7 +116,7 @@ impl<'a, 'b> Problem<'a, 'b> {
             let (table, row) = (&self.tables[host], position * width);
             let first_start = first_completable[position].max(1);
             entry_costs.fill(f64::INFINITY);
-            entry_costs[0] = self.estimate_return_seconds(host, order);
+            if position == 0 || !is_first_fixed { entry_costs[0] = self.estimate_return_seconds(host, order); }
             for (earlier, &earlier_host) in order[..position].iter().enumerate() {
                 let hop = self.get_hop(earlier_host, host);
                 let hop_cost = hop.forward.get_seconds(arrival_rate) + hop.surcharge * cycle_seconds;

@@ -52,16 +52,28 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
     let layer_count = *layer_counts.choose(rng).unwrap();
     let profile = generate_profile(rng, layer_count);
     let (session_count, context_tokens) = (rng.random_range(1..=7), 4096);
-    let needed_bytes = compute_stage_memory(&profile, 0..layer_count as u32, session_count, context_tokens).get_total_bytes();
-    let workload =
-        Workload { model: ContentHash([0; 32]), profile: profile.into(), session_count, context_tokens, forced_placement: None };
-    let weights: Vec<f64> = (0..rng.random_range(2..=max_node_count)).map(|_| sample_logarithmic(rng, 10.0..200.0) as f64).collect();
-    let bytes_per_weight = needed_bytes as f64 * (1.0 + 2.0 * rng.random::<f64>().powi(2)) / weights.iter().sum::<f64>();
+    let needed_bytes =
+        compute_stage_memory(&profile, 0..layer_count as u32, session_count, context_tokens).get_total_bytes();
+    let workload = Workload {
+        model: ContentHash([0; 32]),
+        profile: profile.into(),
+        session_count,
+        context_tokens,
+        forced_placement: None,
+    };
+    let weights: Vec<f64> =
+        (0..rng.random_range(2..=max_node_count)).map(|_| sample_logarithmic(rng, 10.0..200.0) as f64).collect();
+    let bytes_per_weight =
+        needed_bytes as f64 * (1.0 + 2.0 * rng.random::<f64>().powi(2)) / weights.iter().sum::<f64>();
     let mut pool = Pool::default();
     for (index, weight) in weights.iter().enumerate() {
         let is_wired = rng.random_bool(0.7);
         let downlink = LinkEstimate {
-            bits_per_second: if is_wired { 10u64.pow(rng.random_range(8..=10)) } else { sample_logarithmic(rng, 2e7..3e8) },
+            bits_per_second: if is_wired {
+                10u64.pow(rng.random_range(8..=10))
+            } else {
+                sample_logarithmic(rng, 2e7..3e8)
+            },
             round_trip_microseconds: if is_wired { 150 } else { rng.random_range(2_000..40_000) },
             loss_per_million: if is_wired { 0 } else { rng.random_range(0..20_000) },
         };
@@ -87,7 +99,8 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
     }
     pool.set_source(build_node_id(0), &workload);
     let (switch_count, uplink_rate) = (rng.random_range(1..=3), sample_logarithmic(rng, 2e7..1e10));
-    let switches: BTreeMap<NodeId, u32> = pool.nodes.keys().map(|&id| (id, rng.random_range(0..switch_count))).collect();
+    let switches: BTreeMap<NodeId, u32> =
+        pool.nodes.keys().map(|&id| (id, rng.random_range(0..switch_count))).collect();
     let failure_probability = if rng.random_bool(0.2) { 0.1 } else { 0.0 };
     let links = links::Links::new(&pool, 0);
     let mut hops = BTreeMap::new();
@@ -96,20 +109,28 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
         if switches[&hop.0] != switches[&hop.1] {
             link.bits_per_second = link.bits_per_second.min(uplink_rate);
         }
-        hops.insert(hop, HopMeasurement { link: (!rng.random_bool(failure_probability)).then_some(link), measured_at_ms: 0 });
+        hops.insert(
+            hop,
+            HopMeasurement { link: (!rng.random_bool(failure_probability)).then_some(link), measured_at_ms: 0 },
+        );
     }
     Case { workload, pool: Pool { hops, ..pool } }
 }
 
 impl Case {
     fn with_context<T>(&self, function: impl FnOnce(&Context) -> T) -> T {
-        function(&Context::new(&PolicyState::default(), 0, Inputs { workload: &self.workload, pool: &self.pool, chains: &[] }))
+        function(&Context::new(
+            &PolicyState::default(),
+            0,
+            Inputs { workload: &self.workload, pool: &self.pool, chains: &[] },
+        ))
     }
 
     fn build_stage(&self, node: usize, layers: Range<usize>) -> Option<Stage> {
         let Workload { profile, session_count, context_tokens, .. } = &self.workload;
         let (first_layer, layer_count, node) = (layers.start as u32, layers.len() as u32, build_node_id(node));
-        let memory = compute_stage_memory(profile, first_layer..first_layer + layer_count, *session_count, *context_tokens);
+        let memory =
+            compute_stage_memory(profile, first_layer..first_layer + layer_count, *session_count, *context_tokens);
         let is_fitting = memory.get_total_bytes() <= get_usable_bytes(self.pool.nodes[&node].budget_bytes);
         is_fitting.then_some(Stage { node, first_layer, layer_count, memory })
     }
@@ -120,12 +141,15 @@ impl Case {
 
     /// The best speed of all chains that start with `stages`, by enumerating them.
     fn enumerate_chains(&self, stages: &[Stage]) -> f64 {
-        let (start, layer_count) = (stages.last().map_or(0, |stage| stage.get_layers().end as usize), self.workload.profile.layers.len());
+        let (start, layer_count) =
+            (stages.last().map_or(0, |stage| stage.get_layers().end as usize), self.workload.profile.layers.len());
         if start == layer_count {
             return self.predict_speed(stages);
         }
-        let unused = (0..self.pool.nodes.len()).filter(|&node| stages.iter().all(|stage| get_node_index(stage.node) != node));
-        let next_stages = unused.flat_map(|node| (start + 1..=layer_count).filter_map(move |end| self.build_stage(node, start..end)));
+        let unused =
+            (0..self.pool.nodes.len()).filter(|&node| stages.iter().all(|stage| get_node_index(stage.node) != node));
+        let next_stages =
+            unused.flat_map(|node| (start + 1..=layer_count).filter_map(move |end| self.build_stage(node, start..end)));
         next_stages.map(|stage| self.enumerate_chains(&[stages, &[stage]].concat())).fold(0.0, f64::max)
     }
 
@@ -133,17 +157,24 @@ impl Case {
     /// if the cheapest chain at its arrival rate, from a program over (first node, subset, last node, layer), meets it.
     fn find_optimal_speed(&self) -> f64 {
         let (node_count, layer_count) = (self.pool.nodes.len(), self.workload.profile.layers.len());
-        let cost_model = cost::CostModel::new(&self.workload.profile, Traffic::assume_chat(4096), self.workload.session_count);
+        let cost_model =
+            cost::CostModel::new(&self.workload.profile, Traffic::assume_chat(4096), self.workload.session_count);
         let list_loads = |node: usize, start: usize| -> Vec<Load> {
             let speed = self.pool.nodes[&build_node_id(node)].speed.unwrap();
             let layers = (start..layer_count).take_while(|layer| self.build_stage(node, start..layer + 1).is_some());
             capacity::accumulate(layers.map(|layer| cost_model.compute_layer_load(&speed, layer)))
         };
-        let loads: Vec<Vec<_>> = (0..node_count).map(|node| (0..layer_count).map(|start| list_loads(node, start)).collect()).collect();
+        let loads: Vec<Vec<_>> =
+            (0..node_count).map(|node| (0..layer_count).map(|start| list_loads(node, start)).collect()).collect();
         let find_cheapest_seconds = |rate: f64| {
-            let get_hop_seconds = |from: usize, to: usize, is_return| match self.pool.hops[&(build_node_id(from), build_node_id(to))].link {
+            let get_hop_seconds = |from: usize, to: usize, is_return| match self.pool.hops
+                [&(build_node_id(from), build_node_id(to))]
+                .link
+            {
                 _ if from == to => 0.0,
-                link => link.map_or(f64::INFINITY, |link| cost_model.compute_hop_cost(link, is_return).get_seconds(rate)),
+                link => {
+                    link.map_or(f64::INFINITY, |link| cost_model.compute_hop_cost(link, is_return).get_seconds(rate))
+                }
             };
             let mut best = f64::INFINITY;
             for first in 0..node_count {
@@ -154,10 +185,14 @@ impl Case {
                         entries[0] = if subset == 1 << first { 0.0 } else { f64::INFINITY };
                         for (previous, previous_costs) in costs[subset ^ 1 << last].iter().enumerate() {
                             let hop_seconds = get_hop_seconds(previous, last, false);
-                            entries.iter_mut().zip(previous_costs).for_each(|(entry, cost)| *entry = entry.min(cost + hop_seconds));
+                            entries
+                                .iter_mut()
+                                .zip(previous_costs)
+                                .for_each(|(entry, cost)| *entry = entry.min(cost + hop_seconds));
                         }
                         for (start, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.is_finite()) {
-                            for (cost, load) in costs[subset][last][start..].iter_mut().zip(&loads[last][start]).skip(1) {
+                            for (cost, load) in costs[subset][last][start..].iter_mut().zip(&loads[last][start]).skip(1)
+                            {
                                 *cost = cost.min(entry + load.get_residence_seconds(rate));
                             }
                         }
@@ -196,10 +231,14 @@ fn the_search_is_within_two_percent_of_exhaustive_search() {
     for seed in first_seed..first_seed + fleet_count {
         let case = generate_case(seed, 8, &[12, 32, 61, 96]);
         let optimal_speed = case.find_optimal_speed();
-        let search_seeds = |context: &Context| search_single_chain(context, context.list_hosts(|_| true), case.workload.session_count, 0);
+        let search_seeds = |context: &Context| {
+            search_single_chain(context, context.list_hosts(|_| true), case.workload.session_count, 0)
+        };
         let plan_from = |hops| {
             let pool = &mut Pool { hops, nodes: case.pool.nodes.clone() };
-            plan_formation(&case.workload, pool, |hop| case.pool.hops[&hop].link).ok().map(|mut change| change.added.remove(0))
+            plan_formation(&case.workload, pool, |hop| case.pool.hops[&hop].link)
+                .ok()
+                .map(|mut change| change.added.remove(0))
         };
         let variants: [(&str, &dyn Fn() -> Option<ChainLayout>); 3] = [
             ("seed orders only", &|| case.with_context(search_seeds)),
@@ -210,11 +249,17 @@ fn the_search_is_within_two_percent_of_exhaustive_search() {
             let start_time = Instant::now();
             let stages = search().map_or(Vec::new(), |layout| layout.stages);
             let seconds = start_time.elapsed().as_secs_f64();
-            let rebuild = |s: &Stage| case.build_stage(get_node_index(s.node), s.first_layer as usize..s.get_layers().end as usize);
+            let rebuild = |s: &Stage| {
+                case.build_stage(get_node_index(s.node), s.first_layer as usize..s.get_layers().end as usize)
+            };
             assert!(stages.iter().all(|stage| rebuild(stage).as_ref() == Some(stage)), "seed {seed}: over budget");
             assert!(optimal_speed > 0.0 || stages.is_empty(), "seed {seed}: the exhaustive search missed a chain");
             if optimal_speed > 0.0 {
-                results.entry(name).or_default().push((1.0 - case.predict_speed(&stages) / optimal_speed, seed, seconds));
+                results.entry(name).or_default().push((
+                    1.0 - case.predict_speed(&stages) / optimal_speed,
+                    seed,
+                    seconds,
+                ));
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Inputs, PlacementError, PolicyState,
-    context::{Context, count_slots, list_nodes, list_slot_counts},
+    context::{Context, Host, count_slots, list_nodes, list_slot_counts},
     forced::build_forced_layout,
     improvement::ImprovementSearch,
     list_hops,
@@ -107,7 +107,7 @@ impl Planner {
             })
             .collect();
         let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &offers));
-        let cache = cache.and_then(|cache| cache.confirm_speeds(context)).unwrap_or_else(|| {
+        let cache = cache.and_then(|cache| cache.confirm_speeds(context, inputs)).unwrap_or_else(|| {
             let (proposals, error) = propose_changes(context, state, now_ms, inputs, healths);
             let attach_throughputs = |proposal: Proposal| {
                 let throughputs = list_throughputs(context, &proposal.added);
@@ -146,24 +146,29 @@ impl Cache {
         self.proposals.iter().flat_map(|(proposal, _)| &proposal.added)
     }
 
-    /// Reacts to hops that measured worse than expected. In a proposal of several chains only the affected ones are
-    /// searched again; otherwise the result is `None`, for a new search.
-    fn confirm_speeds(mut self, context: &Context) -> Option<Self> {
-        for (proposal, expected) in &mut self.proposals {
+    /// Reacts to hops that measured worse than expected. Of several chains only the affected ones are searched again;
+    /// otherwise the result is `None`, for a new search.
+    fn confirm_speeds(mut self, context: &Context, inputs: Inputs) -> Option<Self> {
+        for index in 0..self.proposals.len() {
+            let (proposal, expected) = &self.proposals[index];
             let throughputs = list_throughputs(context, &proposal.added);
             let is_slower = |&index: &usize| throughputs[index] < expected[index] * MIN_CONFIRMED_FRACTION;
             let slower: Vec<usize> = (0..throughputs.len()).filter(is_slower).collect();
             if slower.is_empty() {
                 continue;
             }
-            if proposal.added.len() == 1 || proposal.kind != ChangeKind::Formation {
+            let mut proposal = proposal.clone();
+            if self.proposals.len() > 1 {
+                let others = self.proposals.iter().filter(|(other, _)| other.replaced != proposal.replaced);
+                let taken = others.flat_map(|(other, _)| list_nodes(&other.added));
+                proposal = propose_repair(context, inputs, proposal.replaced[0], &list_spares(context, inputs, taken))?;
+            } else if proposal.kind == ChangeKind::Formation && proposal.added.len() > 1 {
+                refine_replicas(context, &context.list_hosts(|_| true), &mut proposal.added, &slower);
+            } else {
                 return None;
             }
-            refine_replicas(context, &context.list_hosts(|_| true), &mut proposal.added, &slower);
-            *expected = list_throughputs(context, &proposal.added);
-            if expected.contains(&0.0) {
-                return None;
-            }
+            let expected = Some(list_throughputs(context, &proposal.added)).filter(|values| !values.contains(&0.0))?;
+            self.proposals[index] = (proposal, expected);
         }
         Some(self)
     }
@@ -261,22 +266,33 @@ fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {
     Some(Proposal { kind: ChangeKind::Formation, replaced: (0..inputs.chains.len()).collect(), added, reason })
 }
 
+/// The hosts that are in no current chain and not `taken`.
+fn list_spares<'a>(context: &Context<'a>, inputs: Inputs, taken: impl Iterator<Item = NodeId>) -> Vec<Host<'a>> {
+    let members = inputs.chains.iter().flat_map(|current| &current.chain.stages).map(|stage| stage.node);
+    let used: BTreeSet<NodeId> = members.chain(taken).collect();
+    context.list_hosts(|id| !used.contains(&id))
+}
+
 fn propose_repairs(context: &Context, inputs: Inputs, healths: &[Health]) -> Vec<Proposal> {
-    let layouts: Vec<ChainLayout> = inputs.chains.iter().map(|current| (&current.chain).into()).collect();
-    let used: BTreeSet<NodeId> = list_nodes(&layouts).collect();
-    let mut spares = context.list_hosts(|id| !used.contains(&id));
-    let mut proposals = Vec::new();
-    for (index, layout) in layouts.iter().enumerate().filter(|&(index, _)| healths[index] != Health::Intact) {
-        let Some(repaired) = repair_chain(context, layout, &spares) else { continue };
-        spares.retain(|host| repaired.stages.iter().all(|stage| stage.node != host.id));
-        let kind = if healths[index] == Health::Draining { ChangeKind::Drain } else { ChangeKind::Repair };
-        let mut reason = describe_damage(context, layout);
-        if repaired.slot_count < layout.slot_count {
-            reason += &format!("; continuing with {} of {} slots", repaired.slot_count, layout.slot_count);
-        }
-        proposals.push(Proposal { kind, replaced: vec![index], added: vec![repaired], reason });
+    let mut spares = list_spares(context, inputs, std::iter::empty());
+    let repair_and_reserve = |index: usize| {
+        let proposal = propose_repair(context, inputs, index, &spares)?;
+        spares.retain(|host| list_nodes(&proposal.added).all(|id| id != host.id));
+        Some(proposal)
+    };
+    (0..healths.len()).filter(|&index| healths[index] != Health::Intact).filter_map(repair_and_reserve).collect()
+}
+
+fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spares: &[Host<'a>]) -> Option<Proposal> {
+    let layout = ChainLayout::from(&inputs.chains[index].chain);
+    let repaired = repair_chain(context, &layout, spares)?;
+    let is_draining = get_health(inputs, &inputs.chains[index]) == Health::Draining;
+    let mut reason = describe_damage(context, &layout);
+    if repaired.slot_count < layout.slot_count {
+        reason += &format!("; continuing with {} of {} slots", repaired.slot_count, layout.slot_count);
     }
-    proposals
+    let kind = if is_draining { ChangeKind::Drain } else { ChangeKind::Repair };
+    Some(Proposal { kind, replaced: vec![index], added: vec![repaired], reason })
 }
 
 fn describe_damage(context: &Context, layout: &ChainLayout) -> String {

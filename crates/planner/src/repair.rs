@@ -4,11 +4,11 @@ use crate::{
     ChainLayout, Inputs, PolicyState,
     capacity::Capacity,
     compute_stage_overhead_bytes,
-    context::{Context, Host, list_nodes, list_slot_counts},
+    context::{Context, Host, count_slots, list_nodes, list_slot_counts},
     search::{SearchOptions, search_chain, shortlist_hosts},
     shortfall::check_sources,
 };
-use layerpool_types::{NodeId, Stage};
+use layerpool_types::{NodeId, ShardKey, Stage};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, slice::from_ref};
 
@@ -16,6 +16,10 @@ use std::{collections::BTreeSet, slice::from_ref};
 const MOVEMENT_SURCHARGE: f64 = 0.3;
 /// A repair that moves more than this multiple of the lost bytes is chosen only if no other one fits its slots.
 const MAX_MOVEMENT_RATIO: f64 = 1.25;
+/// A repair that moves only the lost layers and keeps all slots and this much of the speed ends the search.
+const SUFFICIENT_SPEED_FRACTION: f64 = 0.85;
+/// One slot less can free enough memory to drop a slow node, so the search continues past a loss down to this.
+const MIN_EXPLORED_SCORE_FRACTION: f64 = 0.7;
 /// The local search of one attempt. Service is down meanwhile, and the seed order is usually the best one.
 const STEP_BUDGET: usize = 3_000_000;
 
@@ -46,7 +50,7 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
     let repaired = Vec::from_iter(repairable.and_then(|layout| repair_chain(&context, layout, &spares)));
     remaining.extend(repaired.iter().cloned());
     FailureOutcome {
-        slot_count: crate::context::count_slots(&remaining),
+        slot_count: count_slots(&remaining),
         tokens_per_second: context.sum_throughput(&remaining) / f64::from(inputs.workload.session_count),
         transfer_bytes: context.sum_missing_bytes(&repaired),
         transfer_seconds: context.estimate_transfer_seconds(&repaired),
@@ -73,11 +77,12 @@ pub(crate) fn repair_chain<'a>(
     let options =
         SearchOptions { movement_surcharge: MOVEMENT_SURCHARGE * model_bytes / lost_bytes, step_budget: STEP_BUDGET };
 
+    let former_throughput = Some(context.sum_throughput(from_ref(broken))).filter(|&throughput| throughput > 0.0);
+    let sufficient_throughput = former_throughput.map_or(f64::INFINITY, |throughput| throughput * SUFFICIENT_SPEED_FRACTION);
+
     let mut best: Option<(f64, ChainLayout)> = None;
     for slot_count in list_slot_counts(broken.slot_count) {
         let capacity = Capacity::new(context, slot_count);
-        let attempts =
-            [build_filling_hosts(&capacity, &kept, &is_lost, spares), build_shifting_hosts(context, &kept, spares)];
         let evaluate = |hosts: Vec<Host<'a>>| {
             let mut hosts = capacity.rank_hosts(hosts);
             hosts.sort_by_cached_key(|host| !has_lost_layer(host, &is_lost));
@@ -86,11 +91,18 @@ pub(crate) fn repair_chain<'a>(
             let score = context.score_layouts(from_ref(&layout), broken.slot_count);
             Some(((movement_ratio <= MAX_MOVEMENT_RATIO, score / (1.0 + MOVEMENT_SURCHARGE * movement_ratio)), layout))
         };
-        let results = attempts.into_iter().filter_map(evaluate);
+        let filled = evaluate(build_filling_hosts(&capacity, &kept, &is_lost, spares));
+        if let Some(((true, _), layout)) = &filled
+            && slot_count == broken.slot_count
+            && context.sum_throughput(from_ref(layout)) >= sufficient_throughput
+        {
+            return Some(layout.clone());
+        }
+        let results = filled.into_iter().chain(evaluate(build_shifting_hosts(context, &kept, spares)));
         let Some(((_, score), layout)) = results.reduce(|a, b| if b.0 > a.0 { b } else { a }) else { continue };
         match &best {
-            // One further slot can free enough memory to drop a slow node, so the search looks past a small loss.
-            Some((best_score, _)) if score < best_score * 0.7 => break,
+            
+            Some((best_score, _)) if score < best_score * MIN_EXPLORED_SCORE_FRACTION => break,
             Some((best_score, _)) if score <= *best_score => {}
             _ => best = Some((score, layout)),
         }
@@ -100,7 +112,7 @@ pub(crate) fn repair_chain<'a>(
 
 fn has_lost_layer(host: &Host, is_lost: &[bool]) -> bool {
     let is_needed =
-        |key: &_| matches!(key, layerpool_types::ShardKey::Layer(layer) if is_lost.get(*layer as usize) == Some(&true));
+        |key: &_| matches!(key, ShardKey::Layer(layer) if is_lost.get(*layer as usize) == Some(&true));
     host.node.shards.iter().any(is_needed)
 }
 

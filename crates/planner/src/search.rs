@@ -6,12 +6,14 @@ use crate::{
     context::Host,
     cuts::{Problem, Solution},
 };
+use layerpool_types::{ContentHash, ShardKey};
 use std::cmp::Reverse;
 
 /// The best ranked hosts that are always considered.
 const SHORTLIST_HOST_COUNT: usize = 16;
 /// Up to this many hosts, feasibility is decided exactly, in `2^n * n` steps.
 const EXACT_FEASIBILITY_HOST_COUNT: usize = 14;
+const RESTART_COUNT: usize = 6;
 const MAX_RATE_ITERATION_COUNT: usize = 8;
 /// Smaller relative gains do not count as progress.
 const MIN_GAIN: f64 = 1e-4;
@@ -57,8 +59,8 @@ pub(crate) fn search_chain<'a>(
     options: SearchOptions,
 ) -> Option<ChainLayout> {
     let problem = Problem::new(capacity, hosts, options.movement_surcharge);
-    let mut search =
-        OrderSearch { problem: &problem, solve_count: options.step_budget / problem.estimate_step_count().max(1) };
+    let solve_count = options.step_budget / problem.estimate_step_count().max(1);
+    let mut search = OrderSearch { problem: &problem, solve_count, is_first_fixed: false };
     let mut seeds = vec![build_keeping_order(&problem), (0..hosts.len()).collect(), build_link_order(&problem)];
     seeds.dedup();
     let mut starts: Vec<_> = seeds.into_iter().filter_map(|order| search.start_from(order)).collect();
@@ -66,19 +68,37 @@ pub(crate) fn search_chain<'a>(
         starts.extend(find_feasible_order(&problem).and_then(|order| search.start_from(order)));
     }
     starts.sort_by(|a, b| a.1.objective.total_cmp(&b.1.objective));
-    let solutions = starts.into_iter().map(|(order, solution)| search.improve_order(order, solution));
-    problem.build_layout(&solutions.min_by(|a, b| a.objective.total_cmp(&b.objective))?)
+    for is_first_fixed in [false, true] {
+        search.is_first_fixed = is_first_fixed;
+        starts.iter_mut().for_each(|(order, solution)| search.improve_order(order, solution));
+    }
+    let (mut order, mut best) = starts.into_iter().min_by(|a, b| a.1.objective.total_cmp(&b.1.objective))?;
+    // What is left of the budget goes to shuffled orders, which matter where hops failed or memory is tight.
+    for restart_index in 0..if hosts.len() > 3 { RESTART_COUNT } else { 0 } {
+        if search.solve_count == 0 {
+            break;
+        }
+        order.sort_by_cached_key(|&host| ContentHash::hash_value(&(restart_index, host)));
+        if let Some((mut order, mut solution)) = search.start_from(order.clone()) {
+            search.improve_order(&mut order, &mut solution);
+            if solution.objective < best.objective * (1.0 - MIN_GAIN) {
+                best = solution;
+            }
+        }
+    }
+    problem.build_layout(&best)
 }
 
 struct OrderSearch<'a, 'b> {
     problem: &'b Problem<'a, 'b>,
     /// Calls of `solve_order` that the local search has left.
     solve_count: usize,
+    is_first_fixed: bool,
 }
 
 impl OrderSearch<'_, '_> {
     fn start_from(&self, order: Vec<usize>) -> Option<(Vec<usize>, Solution)> {
-        let solution = self.converge_rate(&order, self.problem.solve_order(&order, None)?);
+        let solution = self.converge_rate(&order, self.problem.solve_order(&order, None, false)?);
         Some((order, solution))
     }
 
@@ -93,12 +113,17 @@ impl OrderSearch<'_, '_> {
     }
 
     fn solve_better(&self, order: &[usize], solution: &Solution) -> Option<Solution> {
-        let candidate = self.problem.solve_order(order, Some(solution))?;
+        let candidate = self.problem.solve_order(order, Some(solution), self.is_first_fixed)?;
         (candidate.objective < solution.objective * (1.0 - MIN_GAIN)).then_some(candidate)
     }
 
     /// Takes every improving move until a whole round of moves finds none.
-    fn improve_order(&mut self, mut order: Vec<usize>, mut solution: Solution) -> Solution {
+    fn improve_order(&mut self, order: &mut Vec<usize>, solution: &mut Solution) {
+        let first_position = order.iter().position(|&host| host == solution.spans[0].0).unwrap_or(0);
+        if self.is_first_fixed {
+            order.rotate_left(first_position);
+            *solution = self.converge_rate(order, solution.clone());
+        }
         let host_count = order.len();
         let move_count = MOVES.len() * host_count * host_count;
         let mut failure_count = 0;
@@ -115,13 +140,7 @@ impl OrderSearch<'_, '_> {
                 continue;
             }
             self.solve_count -= 1;
-            if let Some(better) = self.solve_better(&neighbor, &solution) {
-                solution = self.converge_rate(&neighbor, better);
-                (order, failure_count) = (neighbor, 0);
-            }
-        }
-        solution
-    }
+            if let Some(better) = self.solve_better(&neighbor, solution) { *solution = self.converge_rate(&neighbor, better); (*order, failure_count) = (neighbor, 0); } } }
 }
 
 /// Changes an order at two positions, and returns false where that would repeat another move.
@@ -160,7 +179,7 @@ fn build_keeping_order(problem: &Problem) -> Vec<usize> {
         let kept = keeper.and_then(get_current).map_or(layer_count..layer_count, |r| r.start as usize..r.end as usize);
         let has_gap = layer < kept.start;
         while layer < kept.start {
-            let key = layerpool_types::ShardKey::Layer(layer as u32);
+            let key = ShardKey::Layer(layer as u32);
             let fitting = others.iter().enumerate().filter(|&(_, &host)| problem.range_ends[host][layer] > layer);
             let Some((index, &host)) =
                 fitting.min_by_key(|&(_, &host)| !problem.hosts[host].node.shards.contains(&key))

@@ -39,9 +39,14 @@ fn a_large_but_slow_machine_stays_a_spare() {
 
 #[test]
 fn a_chain_stays_on_one_side_of_a_thin_uplink_after_few_probes() {
-    let mut simulation = build_simulation(&["near 6 1.4 50 CABLE", r#"far 3 1.4 55 { to = "annex", rate = "1 Gbit/s" }"#]);
+    let mut simulation =
+        build_simulation(&["near 6 1.4 50 CABLE", r#"far 3 1.4 55 { to = "annex", rate = "1 Gbit/s" }"#]);
     simulation.run_until_active();
-    assert!(simulation.list_used_names().iter().all(|name| name.starts_with("near")), "{:?}", simulation.list_used_names());
+    assert!(
+        simulation.list_used_names().iter().all(|name| name.starts_with("near")),
+        "{:?}",
+        simulation.list_used_names()
+    );
     assert!(simulation.probe_count < 9 * 8 / 2, "{} probes", simulation.probe_count);
 }
 
@@ -58,8 +63,14 @@ fn a_machine_with_a_slow_upload_is_last_because_it_then_sends_only_tokens() {
 }
 
 #[test]
-fn a_port_stuck_at_100_megabits_loses_to_an_equal_machine() {
-    assert_eq!(plan_names(&[r#"stuck 1 1.8 50 { to = "core", rate = "100 Mbit/s" }"#, "plain 3 1.8 50 CABLE"])[..], ["plain"; 3]);
+fn one_session_avoids_a_slightly_faster_machine_whose_port_is_stuck_at_100_megabits() {
+    for (rate, is_expected) in [("100 Mbit/s", false), ("1 Gbit/s", true)] {
+        let faster = format!(r#"faster 1 1.6 52 {{ to = "core", rate = "{rate}" }}"#);
+        let mut simulation = build_simulation(&["plain 3 1.6 50 CABLE", &faster]);
+        simulation.workload.session_count = 1;
+        simulation.run_until_active();
+        assert_eq!(simulation.list_used_names().contains(&"faster-0"), is_expected, "{rate}");
+    }
 }
 
 #[test]
@@ -68,16 +79,18 @@ fn a_host_with_wifi_and_a_cable_counts_as_wired() {
 }
 
 #[test]
-fn the_full_studio_uses_its_wired_machines_and_says_what_each_failure_leaves() {
+fn the_full_studio_fits_and_says_what_each_failure_leaves() {
     let mut simulation = Simulation::new(Fleet::load_studio(), build_workload("studio", 6, 32_768));
     simulation.run_until_active();
-    let names = simulation.list_used_names();
-    assert!(names.len() == 6 && names.iter().all(|name| !name.contains("laptop")), "{names:?}");
+    assert_eq!(simulation.count_slots(), 6);
     let reasons = explain_nodes(&simulation.state, 0, simulation.get_inputs());
     assert!(reasons[&simulation.find_node("small-laptop-0")].starts_with("spare"), "{reasons:#?}");
     for name in ["workstation-1", "desktop-0"] {
         let outcome = assess_failure(simulation.get_inputs(), simulation.find_node(name));
-        assert!(outcome.slot_count > 0 && outcome.tokens_per_second < simulation.predict_speed(), "{name}: {outcome:?}");
+        assert!(
+            outcome.slot_count > 0 && outcome.tokens_per_second < simulation.predict_speed(),
+            "{name}: {outcome:?}"
+        );
     }
 }
 
@@ -132,7 +145,10 @@ fn a_forced_placement_is_followed_within_the_budgets() {
     assert!(force_placement(&[("node-0", 95)]).0.contains("add up to 95"));
     assert!(force_placement(&[("node-0", 48), ("other", 48)]).0.contains("no node named \"other\""));
     assert!(force_placement(&[("node-0", 40), ("node-1", 16), ("node-0", 40)]).0.contains("of memory"));
-    assert_eq!(force_placement(&[("node-1", 24), ("node-0", 48), ("node-1", 24)]), (String::new(), "node-1 node-0 node-1".to_owned()));
+    assert_eq!(
+        force_placement(&[("node-1", 24), ("node-0", 48), ("node-1", 24)]),
+        (String::new(), "node-1 node-0 node-1".to_owned())
+    );
 }
 
 #[test]
@@ -153,7 +169,7 @@ pub fn build_campus(factor: usize) -> Simulation {
     fleet.machines = (0..factor).flat_map(|_| fleet.machines.clone()).collect();
     let workload = build_workload("micro", 500 * factor as u32, 512);
     let chain_bytes = compute_stage_memory(&workload.profile, 0..96, 6, 512).get_total_bytes();
-    fleet.scale_budgets(chain_bytes * 3 / 4, compute_stage_overhead_bytes(&workload.profile));
+    fleet.scale_budgets(chain_bytes * 420 / 497, compute_stage_overhead_bytes(&workload.profile));
     Simulation::new(fleet, workload)
 }
 

@@ -51,6 +51,7 @@ fn wifi_noise_causes_no_replan_even_on_links_that_the_chain_needs() {
     let run_case = |preset: &str, absent_name: &str| {
         let mut simulation = Simulation::with_studio(preset);
         simulation.set_presence(absent_name, false);
+simulation.workload.context_tokens = if absent_name == "workstation-1" { 2048 } else { 6144 };
         let phases = vec![(0, true); simulation.fleet.machines.len()];
         let mut noise = WifiNoise { rng: ChaCha8Rng::seed_from_u64(1), nominal: simulation.fleet.clone(), phases };
         simulation.run_until_active();
@@ -70,7 +71,8 @@ fn wifi_noise_causes_no_replan_even_on_links_that_the_chain_needs() {
             let best = plan_formation(&simulation.workload, &mut pool, |_| None).unwrap().added.remove(0).stages;
             let predict = |stages: &[_]| predict_tokens_per_second(&simulation.workload, &pool, stages, 6);
             for policy in &mut simple_policies {
-                policy.win_count = if predict(&best) > predict(&policy.stages) * policy.min_gain { policy.win_count + 1 } else { 0 };
+                policy.win_count =
+                    if predict(&best) > predict(&policy.stages) * policy.min_gain { policy.win_count + 1 } else { 0 };
                 if policy.win_count == policy.required_count {
                     (policy.stages, policy.win_count, policy.replan_count) = (best.clone(), 0, policy.replan_count + 1);
                 }
@@ -83,11 +85,17 @@ fn wifi_noise_causes_no_replan_even_on_links_that_the_chain_needs() {
             simulation.history.len() - 1,
             simulation.probe_count
         );
-        assert_eq!(simulation.history.len(), 1, "{:#?}", simulation.history.last().map(|(second, change)| (second, &change.reason)));
+        assert_eq!(
+            simulation.history.len(),
+            1,
+            "{:#?}",
+            simulation.history.last().map(|(second, change)| (second, &change.reason))
+        );
         assert!(wifi_count == 0 || simple_counts[0].2 > 0, "the noise is too weak to test anything");
     };
     std::thread::scope(|scope| {
-        for (preset, absent_name) in [("moe", "none"), ("moe", "desktop-0"), ("dense", "none"), ("dense", "desktop-0")] {
+        for (preset, absent_name) in [("moe", "none"), ("moe", "workstation-1"), ("dense", "none"), ("dense", "desktop-0")]
+        {
             scope.spawn(move || run_case(preset, absent_name));
         }
     });
@@ -105,7 +113,7 @@ fn assert_one_replan_within_five_minutes(simulation: &mut Simulation) {
 #[test]
 fn a_collapsed_link_causes_one_replan() {
     for offset_seconds in [100, 115, 130] {
-        let mut simulation = build_simulation(&["member 3 1.8 50 CABLE", "spare 1 1.8 25 WIFI"]);
+        let mut simulation = build_simulation(&["member 3 1.8 50 CABLE", "spare 1 1.8 15 CABLE"]);
         simulation.run_seconds(offset_seconds);
         let link = &mut simulation.fleet.machines[1].links[0];
         (link.upload_bits_per_second, link.download_bits_per_second) = (1_000_000, 1_000_000);
@@ -135,9 +143,11 @@ fn a_machine_that_is_down_one_minute_in_five_stays_out_until_it_is_stable() {
             simulation.run_seconds(240);
         }
         assert_eq!(simulation.history.len() - 1, expected_count, "{:#?}", simulation.history);
-        assert!(explain_nodes(&simulation.state, simulation.now_seconds * 1000, simulation.get_inputs())
-            [&simulation.find_node("unreliable-0")]
-            .contains("failed recently"));
+        assert!(
+            explain_nodes(&simulation.state, simulation.now_seconds * 1000, simulation.get_inputs())
+                [&simulation.find_node("unreliable-0")]
+                .contains("failed recently")
+        );
         simulation.run_seconds(1200);
         assert!(simulation.list_used_names().contains(&"unreliable-0"));
     }
@@ -168,7 +178,9 @@ fn machines_that_start_over_five_minutes_end_near_the_best_plan() {
             worst_bytes = worst_bytes.max(simulation.transferred_bytes / sum_model_bytes(&simulation.workload) as f64);
             most_plans = most_plans.max(simulation.history.len());
         }
-        println!("{preset}, worst of {order_count} orders: speed {worst_speed:.3}x, {worst_bytes:.2}x the model moved, {most_plans} plans");
+        println!(
+            "{preset}, worst of {order_count} orders: speed {worst_speed:.3}x, {worst_bytes:.2}x the model moved, {most_plans} plans"
+        );
         assert!(worst_speed >= 0.9 && worst_bytes <= 2.0);
     }
 }

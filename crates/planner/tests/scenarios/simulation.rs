@@ -12,7 +12,13 @@ const ACCESS_SAMPLE_SECONDS: u64 = 30;
 pub fn build_workload(preset: &str, session_count: u32, context_tokens: u32) -> Workload {
     let header = read_header(&format!("synthetic:{preset}").parse().unwrap(), &ModelCache::new("unused")).unwrap();
     let profile = layerpool_engine::build_profile(&header).unwrap().into();
-    Workload { model: ContentHash::hash_bytes(preset.as_bytes()), profile, session_count, context_tokens, forced_placement: None }
+    Workload {
+        model: ContentHash::hash_bytes(preset.as_bytes()),
+        profile,
+        session_count,
+        context_tokens,
+        forced_placement: None,
+    }
 }
 
 pub fn sum_model_bytes(workload: &Workload) -> u64 {
@@ -82,7 +88,11 @@ impl Simulation {
     }
 
     pub fn set_presence(&mut self, prefix: &str, is_present: bool) {
-        self.pool.nodes.values_mut().filter(|node| node.name.starts_with(prefix)).for_each(|node| node.is_present = is_present);
+        self.pool
+            .nodes
+            .values_mut()
+            .filter(|node| node.name.starts_with(prefix))
+            .for_each(|node| node.is_present = is_present);
     }
 
     pub fn fail_node(&mut self, name: &str) {
@@ -178,7 +188,8 @@ impl Simulation {
     /// Downloads proceed at the mean rate that the planner estimated for the last change.
     fn advance_downloads(&mut self) {
         let Some((_, change)) = self.history.last() else { return };
-        self.download_credit += if self.chains.len() > 1 { f64::INFINITY } else { change.transfer_bytes as f64 / change.transfer_seconds };
+        self.download_credit +=
+            if self.chains.len() > 1 { f64::INFINITY } else { change.transfer_bytes as f64 / change.transfer_seconds };
         while let Some(&(node, key)) = self.downloads.last() {
             let byte_count = get_shard_disk_bytes(&self.workload.profile, key) as f64;
             if self.download_credit < byte_count {
@@ -198,10 +209,16 @@ impl Simulation {
         for CurrentChain { chain, .. } in &self.chains {
             assert!(chain.stages.iter().flat_map(Stage::get_layers).eq(0..profile.layers.len() as u32));
             for stage in &chain.stages {
-                assert_eq!(stage.memory, compute_stage_memory(profile, stage.get_layers(), chain.slot_count, *context_tokens));
+                assert_eq!(
+                    stage.memory,
+                    compute_stage_memory(profile, stage.get_layers(), chain.slot_count, *context_tokens)
+                );
             }
             for node in chain.stages.iter().map(|stage| stage.node).collect::<BTreeSet<_>>() {
-                assert!(compute_node_bytes(profile, &[chain], node) <= get_usable_bytes(self.pool.nodes[&node].budget_bytes));
+                assert!(
+                    compute_node_bytes(profile, &[chain], node)
+                        <= get_usable_bytes(self.pool.nodes[&node].budget_bytes)
+                );
                 assert!(used.insert(node), "{node:?} is in two chains");
             }
         }
