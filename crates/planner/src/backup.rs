@@ -36,6 +36,7 @@ pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     let mut free_bytes: BTreeMap<NodeId, u64> =
         receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
 
+    let mut shifted = Vec::new();
     for &member in &members {
         let successors =
             find_successors(inputs, &layout, member, |id| !members.contains(&id) && is_well_connected(&id));
@@ -53,6 +54,16 @@ pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
                 backups.entry(id).or_default().insert(key);
             }
         }
+        shifted.extend(successors.into_iter().filter(|&(key, id)| !context.is_assigned(id, key)));
+    }
+    // A repair in tight memory also shifts layers between the survivors. Those copies get the disk space that is left.
+    for (key, id) in shifted {
+        let byte_count = get_shard_disk_bytes(&inputs.workload.profile, key);
+        if let Some(free) = free_bytes.get_mut(&id).filter(|free| **free >= byte_count)
+            && backups.entry(id).or_default().insert(key)
+        {
+            *free -= byte_count;
+        }
     }
     backups
 }
@@ -65,7 +76,7 @@ fn find_successors(
     is_spare: impl Fn(NodeId) -> bool,
 ) -> BTreeMap<ShardKey, NodeId> {
     let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
-    pool.nodes.remove(&member);
+    pool.nodes.entry(member).and_modify(|node| node.is_present = false);
     let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs });
     let stages =
         repair_chain(&context, layout, &context.list_hosts(is_spare)).map_or(Vec::new(), |layout| layout.stages);

@@ -116,7 +116,9 @@ impl<'a, 'b> Problem<'a, 'b> {
             let (table, row) = (&self.tables[host], position * width);
             let first_start = first_completable[position].max(1);
             entry_costs.fill(f64::INFINITY);
-            if position == 0 || !is_first_fixed { entry_costs[0] = self.estimate_return_seconds(host, order); }
+            if position == 0 || !is_first_fixed {
+                entry_costs[0] = self.estimate_return_seconds(host, order);
+            }
             for (earlier, &earlier_host) in order[..position].iter().enumerate() {
                 let hop = self.get_hop(earlier_host, host);
                 let hop_cost = hop.forward.get_seconds(arrival_rate) + hop.surcharge * cycle_seconds;

@@ -271,7 +271,7 @@ fn the_search_is_within_two_percent_of_exhaustive_search() {
             "{name}: {count} feasible, {} not found, {} over 2%, mean {mean_seconds:.4} s, worst (gap, seed, s) {:.4?}",
             count_above(0.999),
             count_above(0.02),
-            &gaps[..3]
+            &gaps[..count.min(3)]
         );
     }
     assert!(results.iter().all(|(name, gaps)| !name.starts_with("shipped") || gaps[0].0 <= 0.02));

@@ -78,7 +78,8 @@ pub(crate) fn repair_chain<'a>(
         SearchOptions { movement_surcharge: MOVEMENT_SURCHARGE * model_bytes / lost_bytes, step_budget: STEP_BUDGET };
 
     let former_throughput = Some(context.sum_throughput(from_ref(broken))).filter(|&throughput| throughput > 0.0);
-    let sufficient_throughput = former_throughput.map_or(f64::INFINITY, |throughput| throughput * SUFFICIENT_SPEED_FRACTION);
+    let sufficient_throughput =
+        former_throughput.map_or(f64::INFINITY, |throughput| throughput * SUFFICIENT_SPEED_FRACTION);
 
     let mut best: Option<(f64, ChainLayout)> = None;
     for slot_count in list_slot_counts(broken.slot_count) {
@@ -101,7 +102,6 @@ pub(crate) fn repair_chain<'a>(
         let results = filled.into_iter().chain(evaluate(build_shifting_hosts(context, &kept, spares)));
         let Some(((_, score), layout)) = results.reduce(|a, b| if b.0 > a.0 { b } else { a }) else { continue };
         match &best {
-            
             Some((best_score, _)) if score < best_score * MIN_EXPLORED_SCORE_FRACTION => break,
             Some((best_score, _)) if score <= *best_score => {}
             _ => best = Some((score, layout)),
@@ -111,8 +111,7 @@ pub(crate) fn repair_chain<'a>(
 }
 
 fn has_lost_layer(host: &Host, is_lost: &[bool]) -> bool {
-    let is_needed =
-        |key: &_| matches!(key, ShardKey::Layer(layer) if is_lost.get(*layer as usize) == Some(&true));
+    let is_needed = |key: &_| matches!(key, ShardKey::Layer(layer) if is_lost.get(*layer as usize) == Some(&true));
     host.node.shards.iter().any(is_needed)
 }
 

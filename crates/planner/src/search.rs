@@ -14,6 +14,8 @@ const SHORTLIST_HOST_COUNT: usize = 16;
 /// Up to this many hosts, feasibility is decided exactly, in `2^n * n` steps.
 const EXACT_FEASIBILITY_HOST_COUNT: usize = 14;
 const RESTART_COUNT: usize = 6;
+/// Where memory is tight and layers differ in size, few orders hold the model.
+const MAX_SHUFFLE_COUNT: usize = 400;
 const MAX_RATE_ITERATION_COUNT: usize = 8;
 /// Smaller relative gains do not count as progress.
 const MIN_GAIN: f64 = 1e-4;
@@ -74,12 +76,14 @@ pub(crate) fn search_chain<'a>(
     }
     let (mut order, mut best) = starts.into_iter().min_by(|a, b| a.1.objective.total_cmp(&b.1.objective))?;
     // What is left of the budget goes to shuffled orders, which matter where hops failed or memory is tight.
-    for restart_index in 0..if hosts.len() > 3 { RESTART_COUNT } else { 0 } {
-        if search.solve_count == 0 {
+    let mut restart_count = if hosts.len() > 3 { RESTART_COUNT } else { 0 };
+    for shuffle_index in 0..MAX_SHUFFLE_COUNT {
+        if search.solve_count == 0 || restart_count == 0 {
             break;
         }
-        order.sort_by_cached_key(|&host| ContentHash::hash_value(&(restart_index, host)));
+        order.sort_by_cached_key(|&host| ContentHash::hash_value(&(shuffle_index, host)));
         if let Some((mut order, mut solution)) = search.start_from(order.clone()) {
+            restart_count -= 1;
             search.improve_order(&mut order, &mut solution);
             if solution.objective < best.objective * (1.0 - MIN_GAIN) {
                 best = solution;
@@ -140,7 +144,12 @@ impl OrderSearch<'_, '_> {
                 continue;
             }
             self.solve_count -= 1;
-            if let Some(better) = self.solve_better(&neighbor, solution) { *solution = self.converge_rate(&neighbor, better); (*order, failure_count) = (neighbor, 0); } } }
+            if let Some(better) = self.solve_better(&neighbor, solution) {
+                *solution = self.converge_rate(&neighbor, better);
+                (*order, failure_count) = (neighbor, 0);
+            }
+        }
+    }
 }
 
 /// Changes an order at two positions, and returns false where that would repeat another move.

@@ -46,7 +46,7 @@ fn backups_let_the_wired_machines_continue_in_the_evening_and_the_slots_return()
     for name in ["desktop-0", "desktop-1", "desktop-2", "desktop-3"] {
         let mut simulation = Simulation::with_studio("moe");
         simulation.workload.context_tokens = 6144;
-// The model's file is on a laptop, which leaves with the others.
+        // The model's file is on a laptop, which leaves with the others.
         simulation.get_node_mut("workstation-0").shards.clear();
         simulation.pool.set_source(simulation.find_node("large-laptop-0"), &simulation.workload);
         simulation.run_until_active();

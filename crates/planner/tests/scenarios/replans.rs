@@ -51,7 +51,7 @@ fn wifi_noise_causes_no_replan_even_on_links_that_the_chain_needs() {
     let run_case = |preset: &str, absent_name: &str| {
         let mut simulation = Simulation::with_studio(preset);
         simulation.set_presence(absent_name, false);
-simulation.workload.context_tokens = if absent_name == "workstation-1" { 2048 } else { 6144 };
+        simulation.workload.context_tokens = if absent_name == "workstation-1" { 2048 } else { 6144 };
         let phases = vec![(0, true); simulation.fleet.machines.len()];
         let mut noise = WifiNoise { rng: ChaCha8Rng::seed_from_u64(1), nominal: simulation.fleet.clone(), phases };
         simulation.run_until_active();
@@ -94,7 +94,8 @@ simulation.workload.context_tokens = if absent_name == "workstation-1" { 2048 } 
         assert!(wifi_count == 0 || simple_counts[0].2 > 0, "the noise is too weak to test anything");
     };
     std::thread::scope(|scope| {
-        for (preset, absent_name) in [("moe", "none"), ("moe", "workstation-1"), ("dense", "none"), ("dense", "desktop-0")]
+        for (preset, absent_name) in
+            [("moe", "none"), ("moe", "workstation-1"), ("dense", "none"), ("dense", "desktop-0")]
         {
             scope.spawn(move || run_case(preset, absent_name));
         }

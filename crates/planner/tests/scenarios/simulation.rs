@@ -38,8 +38,8 @@ pub struct Simulation {
     pub error: Option<PlacementError>,
     pub state: PolicyState,
     planner: Planner,
-    /// The shards that are being fetched, and the seconds that each takes.
     downloads: Vec<(NodeId, ShardKey)>,
+    /// The bytes that have arrived for the last of `downloads`.
     download_credit: f64,
 }
 
