@@ -9,7 +9,7 @@ use crate::{
     state::{State, Version},
     storage::{Storage, StorageError},
 };
-use layerpool_membership::{Beacon, HopError, Membership};
+use layerpool_membership::{HopError, Membership};
 use layerpool_planner::Hop;
 use layerpool_transport::{Admission, Transport};
 use layerpool_types::{LinkEstimate, WorkerReport};
@@ -83,8 +83,7 @@ impl Driver {
                 }
                 Ok(()) = members.changed() => self.node.set_members(members.borrow_and_update().clone()),
                 Ok(()) = beacon.changed() => {
-                    let Beacon([generation, voter_epoch, index, term]) = *beacon.borrow_and_update();
-                    self.node.handle_beacon(self.start_time.elapsed(), Version { generation, voter_epoch, index, term });
+                    self.node.handle_beacon(self.start_time.elapsed(), Version::from(*beacon.borrow_and_update()));
                 }
                 Ok(()) = reports.changed() => {
                     self.node.set_report(self.start_time.elapsed(), reports.borrow_and_update().clone());
@@ -136,8 +135,7 @@ impl Driver {
     }
 
     fn publish_state(&self, state: &State) {
-        let Version { generation, voter_epoch, index, term } = state.version;
-        self.membership.set_beacon(Beacon([generation, voter_epoch, index, term]));
+        self.membership.set_beacon(state.version.into());
         let select_nodes = |is_removed| {
             state.nodes.iter().filter(|(_, record)| record.is_removed == is_removed).map(|(id, _)| id).collect()
         };

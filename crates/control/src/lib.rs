@@ -12,6 +12,8 @@ mod message;
 mod network;
 mod node;
 mod reporter;
+#[cfg(test)]
+mod simulation;
 mod state;
 mod storage;
 mod table;

@@ -4,6 +4,7 @@ use crate::{
     NodeRecord, PlanRecord,
     table::{Table, TableDelta},
 };
+use layerpool_membership::Beacon;
 use layerpool_planner::{PolicyState, Workload};
 use layerpool_transport::ClusterSecret;
 use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardSet};
@@ -29,6 +30,18 @@ impl Version {
     /// The order in which Raft compares two logs.
     pub fn get_log_rank(&self) -> (u64, u64, u64) {
         (self.generation, self.term, self.index)
+    }
+}
+
+impl From<Version> for Beacon {
+    fn from(Version { generation, voter_epoch, index, term }: Version) -> Self {
+        Self([generation, voter_epoch, index, term])
+    }
+}
+
+impl From<Beacon> for Version {
+    fn from(Beacon([generation, voter_epoch, index, term]): Beacon) -> Self {
+        Self { generation, voter_epoch, index, term }
     }
 }
 

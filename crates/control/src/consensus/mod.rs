@@ -9,6 +9,8 @@
 mod confirmation;
 mod election;
 mod replication;
+#[cfg(test)]
+mod tests;
 
 use crate::{
     message::{Message, Outbox},

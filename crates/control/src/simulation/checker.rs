@@ -1,0 +1,134 @@
+//! The invariants that every committed state must satisfy, and the definition of a recovered cluster.
+
+use super::{
+    machine::{KV_BYTES_PER_TOKEN, LAYER_COUNT, build_workload},
+    world::World,
+};
+use crate::{
+    ControlView,
+    state::{Entry, State, Version},
+};
+use layerpool_planner::get_shard_disk_bytes;
+use layerpool_types::{Chain, ChainId, ChainPhase, ChainReport, ContentHash, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Checker {
+    /// By generation and index.
+    checksums: BTreeMap<(u64, u64), ContentHash>,
+    /// The chains that each epoch created.
+    plans: BTreeMap<u64, ContentHash>,
+    known_chains: BTreeSet<ChainId>,
+    loaded_stages: BTreeSet<(ChainId, NodeId)>,
+    /// The highest committed state on any node.
+    pub newest: Entry,
+    violation: Option<String>,
+}
+
+impl Checker {
+    pub fn record_load(&mut self, chain: ChainId, node: NodeId) {
+        self.loaded_stages.insert((chain, node));
+    }
+
+    pub fn take_violation(&mut self) -> Result<(), String> {
+        self.violation.take().map_or(Ok(()), Err)
+    }
+
+    pub fn check_committed(&mut self, entry: &Entry) {
+        let Version { generation, index, .. } = entry.version;
+        let result = match self.checksums.insert((generation, index), entry.get_checksum()) {
+            Some(checksum) if checksum == entry.get_checksum() => Ok(()),
+            Some(_) => Err(format!("two states are committed at index {index}")),
+            None => self.check_new_state(entry),
+        };
+        self.violation = self.violation.take().or(result.err());
+        if entry.version > self.newest.version {
+            self.newest = entry.clone();
+        }
+    }
+
+    fn check_new_state(&mut self, state: &State) -> Result<(), String> {
+        for (epoch, plan) in state.plans.iter().rev().take(2) {
+            let hash = ContentHash::hash_value(&plan.chains);
+            if *self.plans.entry(epoch).or_insert(hash) != hash {
+                return Err(format!("epoch {epoch} names two plans"));
+            }
+        }
+        let mut active_models = BTreeSet::new();
+        for (id, chain, status) in state.list_chains() {
+            if self.known_chains.insert(id) {
+                check_layers(chain)?;
+                chain.stages.iter().try_for_each(|stage| check_budget(state, stage.node))?;
+            }
+            if status.phase == ChainPhase::Active {
+                active_models.insert(chain.model);
+                if !chain.stages.iter().all(|stage| self.loaded_stages.contains(&(id, stage.node))) {
+                    return Err(format!("a chain of epoch {} is active before its stages have loaded", id.epoch));
+                }
+            }
+        }
+        if active_models.len() > 1 { Err("chains of two models are active".into()) } else { Ok(()) }
+    }
+}
+
+fn check_layers(chain: &Chain) -> Result<(), String> {
+    let is_complete = chain.stages.iter().flat_map(|stage| stage.get_layers()).eq(0..LAYER_COUNT);
+    if is_complete { Ok(()) } else { Err(format!("a chain of epoch {} does not cover each layer once", chain.epoch)) }
+}
+
+/// Counts weights and cache from the model itself, without the planner's accounting.
+fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
+    let profile = build_workload(0).profile;
+    let mut assigned_bytes = 0;
+    for (_, chain, status) in state.list_chains() {
+        let is_target = status.phase != ChainPhase::Draining && status.successors.is_empty();
+        for stage in chain.stages.iter().filter(|stage| is_target && stage.node == node) {
+            assigned_bytes += stage.list_shards(LAYER_COUNT).map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>();
+            assigned_bytes += u64::from(stage.layer_count * chain.slot_count * chain.context_tokens) * KV_BYTES_PER_TOKEN;
+        }
+    }
+    match state.nodes.get(&node).map_or(0, |record| record.budget_bytes) {
+        budget_bytes if assigned_bytes <= budget_bytes => Ok(()),
+        budget_bytes => Err(format!("a plan assigns {assigned_bytes} bytes, over the budget of {budget_bytes}")),
+    }
+}
+
+impl World {
+    pub fn list_views(&self) -> impl Iterator<Item = &ControlView> {
+        self.machines.iter().filter_map(|machine| Some(&*machine.get_running_process()?.view))
+    }
+
+    /// The slots of the chains that would answer a request: active at their first stage, with every hop working.
+    pub fn count_serving_slots(&self) -> u32 {
+        let is_serving = |id: &ChainId, chain: &Chain| {
+            let nodes = chain.stages.iter().map(|stage| stage.node);
+            let is_working = |(from, to)| {
+                let report = self.find_process(from).and_then(|process| process.worker.report.get(id));
+                self.can_nodes_connect(from, to) && matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
+            };
+            let first_view = self.find_process(chain.stages[0].node).map(|process| &process.view);
+            nodes.clone().zip(nodes.cycle().skip(1)).all(is_working)
+                && first_view.is_some_and(|view| view.chains.iter().any(|chain| chain.id == *id && chain.phase == ChainPhase::Active))
+        };
+        self.checker.newest.chains.iter().filter(|(id, chain)| is_serving(id, chain)).map(|(_, chain)| chain.slot_count).sum()
+    }
+
+    /// Whether every running node is confirmed, has a leader and has synced the newest state, whose voters all run.
+    pub fn has_converged(&self) -> bool {
+        let newest = &self.checker.newest;
+        let mut running = self.machines.iter().filter(|machine| machine.get_running_process().is_some());
+        self.list_views().all(|view| view.is_confirmed && view.leader.is_some())
+            && running.all(|machine| machine.disks.last().is_some_and(|disk| disk.committed.version == newest.version))
+            && newest.header.voters.outgoing.is_empty()
+            && newest.header.voters.iter().all(|voter| self.find_process(voter).is_some())
+    }
+
+    /// Whether the requested model is served, and no chain is pending, draining or broken.
+    pub fn has_recovered(&self) -> bool {
+        let is_settled = |view: &ControlView| {
+            view.workload == view.requested_workload
+                && view.chains.iter().all(|chain| chain.phase == ChainPhase::Active && !chain.is_broken)
+        };
+        self.has_converged() && self.list_views().all(is_settled) && self.count_serving_slots() > 0
+    }
+}

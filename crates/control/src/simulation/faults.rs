@@ -1,0 +1,258 @@
+//! Random fleets under random faults. After the faults stop, the cluster must serve again.
+
+use super::{
+    machine::{LAYER_COUNT, WIRED_LINK, WIRELESS_LINK, generate_node_id},
+    seeds::{assert_defect_caught, assert_seeds_pass},
+    world::{Defect, World},
+};
+use crate::commands::Request;
+use layerpool_types::Availability;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+
+const FAULT_COUNT: usize = 12;
+/// Covers a cold start's grace period, a stall timeout and the exclusion that follows it.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(30);
+
+struct Run {
+    world: World,
+    budgets: Vec<u64>,
+    /// A node's identity was destroyed, which can cost the quorum for good.
+    has_lost_identity: bool,
+    /// The machine that runs from an old disk, until the cluster has converged.
+    restored_machine: Option<usize>,
+    log: Vec<String>,
+}
+
+fn run_seed(seed: u64, defect: Option<Defect>) -> Result<(), String> {
+    let mut random = ChaCha8Rng::seed_from_u64(!seed);
+    let machine_count: u32 = random.random_range(1..=8);
+    let wireless_probability = [0.0, 0.3, 1.0][random.random_range(0..3)];
+    let least_layer_count = LAYER_COUNT.div_ceil(machine_count);
+    let draw_machine = |_| {
+        let link = if random.random_bool(wireless_probability) { WIRELESS_LINK } else { WIRED_LINK };
+        (random.random_range(least_layer_count..=LAYER_COUNT.min(2 * least_layer_count + 1)), link)
+    };
+    let fleet: Vec<_> = (0..machine_count).map(draw_machine).collect();
+    let world = World::new(seed, &fleet, defect);
+    let budgets = world.machines.iter().map(|machine| machine.budget_bytes).collect();
+    let mut run = Run { world, budgets, has_lost_identity: false, restored_machine: None, log: Vec::new() };
+    run.inject_and_heal().map_err(|failure| format!("{failure}\n  faults: {}", run.log.join(", ")))
+}
+
+impl Run {
+    fn inject_and_heal(&mut self) -> Result<(), String> {
+        let formation_time = Duration::from_millis(self.world.random.random_range(0..8000));
+        self.world.run_for(formation_time)?;
+        for _ in 0..FAULT_COUNT {
+            let index = self.choose_machine();
+            let name = self.inject_fault(index)?;
+            self.log.push(format!("{:?} {name} {index}", self.world.now));
+            let limit_ms = if self.world.random.random_bool(0.25) { 12_000 } else { 1500 };
+            let pause = Duration::from_millis(self.world.random.random_range(0..limit_ms));
+            self.world.run_for(pause)?;
+            if self.world.has_converged() && self.world.machines.iter().all(|machine| machine.get_running_process().is_some()) {
+                self.restored_machine = None;
+            }
+        }
+        self.heal_faults()?;
+        if self.world.run_until(RECOVERY_TIMEOUT, World::has_recovered)?.is_none() {
+            let views = self.world.list_views().map(|view| format!("{} (leader {:?})", view.explanation, view.leader));
+            return Err(format!("no recovery: {}", views.collect::<Vec<_>>().join(" | ")));
+        }
+        Ok(())
+    }
+
+    /// Prefers the leader.
+    fn choose_machine(&mut self) -> usize {
+        let leader = self.world.checker.newest.header.leader.filter(|_| self.world.random.random_bool(0.3));
+        leader.map_or_else(|| self.world.random.random_range(0..self.world.machines.len()), super::machine::get_machine_index)
+    }
+
+    fn inject_fault(&mut self, index: usize) -> Result<&'static str, String> {
+        let world = &mut self.world;
+        let machine_count = world.machines.len();
+        let (kind, other) = (world.random.random_range(0..22), world.random.random_range(0..machine_count));
+        let machine = &mut world.machines[index];
+        Ok(match kind {
+            0..2 => {
+                machine.process = None;
+                "kill"
+            }
+            2..4 => {
+                world.start_process(index);
+                "restart"
+            }
+            4..6 => return self.restore_old_disk(index),
+            6 if index != 0 => {
+                self.erase_disk(index);
+                "empty disk"
+            }
+            7 => {
+                machine.budget_bytes = self.budgets[index] / 2;
+                world.start_process(index);
+                "smaller memory"
+            }
+            8 => {
+                machine.process.iter_mut().for_each(|process| _ = process.held_inputs.get_or_insert_default());
+                "stop"
+            }
+            9..11 => {
+                let side: Vec<bool> = (0..machine_count).map(|other| other == index || world.random.random_bool(0.25)).collect();
+                let is_one_way = world.random.random_bool(0.3);
+                let pairs = (0..machine_count).flat_map(|from| (0..machine_count).map(move |to| (from, to)));
+                world.blocked_pairs = pairs.filter(|&(from, to)| side[from] != side[to] && (side[from] || !is_one_way)).collect();
+                "partition"
+            }
+            11 if other != index => {
+                world.blocked_pairs.extend([(index, other), (other, index)]);
+                "cut a link of"
+            }
+            12 => {
+                world.machines.iter_mut().for_each(|machine| machine.process = None);
+                for index in 0..machine_count {
+                    if world.random.random_bool(0.8) {
+                        world.start_process(index);
+                    }
+                }
+                "power cut"
+            }
+            13 => {
+                machine.is_disk_full = true;
+                "fill the disk of"
+            }
+            14 => {
+                world.disturbance = 0.2;
+                "disturb the network"
+            }
+            15 => {
+                machine.availability = if other % 2 == 0 { Availability::Paused } else { Availability::Draining };
+                world.publish_facts(index);
+                "pause or drain"
+            }
+            16 => {
+                world.set_model(index, (other % 2) as u8);
+                "set the model at"
+            }
+            17 if other != 0 => {
+                let node = world.machines[other].id;
+                world.submit_request(index, Request::RemoveNode(node));
+                self.has_lost_identity = true;
+                "remove a node at"
+            }
+            18 => {
+                machine.budget_bytes = self.budgets[index] / 2;
+                world.publish_facts(index);
+                "lower the budget of"
+            }
+            _ => {
+                self.repair_machines();
+                "repair"
+            }
+        })
+    }
+
+    /// Stays within the documented limits: one old disk at a time, and a sole voter, past or present, must find a
+    /// member that is up to date.
+    fn restore_old_disk(&mut self, index: usize) -> Result<&'static str, String> {
+        let world = &mut self.world;
+        let (id, disk_count) = (world.machines[index].id, world.machines[index].disks.len());
+        if disk_count == 0 || self.restored_machine.is_some_and(|restored| restored != index) {
+            return Ok("skip the old disk of");
+        }
+        let kept_count = if world.random.random_bool(0.3) { 1 } else { world.random.random_range(1..=disk_count) };
+        let disks = &world.machines[index].disks;
+        let was_sole_voter = disks[kept_count - 1..].iter().any(|disk| disk.accepted.header.voters.is_only_voter(id));
+        let is_healthy = world.has_recovered()
+            && world.disturbance == 0.0
+            && (1..world.machines.len()).all(|other| world.can_connect(0, other))
+            && world.blocked_pairs.is_empty();
+        if was_sole_voter && (!is_healthy || world.machines.len() == 1) {
+            return Ok("skip the old disk of");
+        }
+        world.machines[index].disks.truncate(kept_count);
+        world.start_process(index);
+        self.restored_machine = Some(index);
+        if was_sole_voter {
+            world.run_for(Duration::from_secs(5))?;
+        }
+        Ok("old disk")
+    }
+
+    fn erase_disk(&mut self, index: usize) {
+        let machine = &mut self.world.machines[index];
+        (machine.id, machine.disks, machine.shards) = (generate_node_id(index, &mut self.world.random), Vec::new(), [].into());
+        self.world.start_process(index);
+        self.has_lost_identity = true;
+    }
+
+    fn repair_machines(&mut self) {
+        (self.world.blocked_pairs, self.world.disturbance) = Default::default();
+        for index in 0..self.world.machines.len() {
+            let machine = &mut self.world.machines[index];
+            (machine.budget_bytes, machine.availability) = (self.budgets[index], Availability::Available);
+            machine.is_disk_full = false;
+            match machine.process {
+                Some(_) => self.world.resume_process(index),
+                None => self.world.start_process(index),
+            }
+        }
+    }
+
+    /// Does what an operator would: rejoins removed machines, and runs `recover` only if a lost voter requires it.
+    fn heal_faults(&mut self) -> Result<(), String> {
+        self.repair_machines();
+        if self.has_lost_identity {
+            // Outlasts a removal that is still being repeated.
+            self.world.run_for(QUORUM_TIMEOUT)?;
+            for index in 0..self.world.machines.len() {
+                if self.world.checker.newest.is_removed(&self.world.machines[index].id) {
+                    self.erase_disk(index);
+                }
+            }
+            let has_leader = |world: &World| world.list_views().any(|view| view.leader.is_some());
+            if self.world.run_until(QUORUM_TIMEOUT, has_leader)?.is_none() {
+                self.log.push(format!("{:?} recover", self.world.now));
+                self.world.submit_request(0, Request::Recover);
+            }
+        }
+        self.world.run_until(QUORUM_TIMEOUT, World::has_converged)?;
+        if self.world.list_views().any(|view| view.workload.is_none()) {
+            self.world.set_model(0, 0);
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn invariants_hold_and_service_returns() {
+    assert_seeds_pass(300, |seed| run_seed(seed, None));
+}
+
+#[test]
+fn same_seed_gives_same_state() {
+    let run_world = || {
+        let mut world = World::new(5, &[(5, WIRELESS_LINK); 6], None);
+        world.disturbance = 0.1;
+        world.run_for(Duration::from_secs(30)).unwrap();
+        (world.checker.newest.get_checksum(), world.random.random::<u64>())
+    };
+    assert_eq!(run_world(), run_world());
+}
+
+#[test]
+fn unsynced_plan_is_caught() {
+    assert_defect_caught(100, "two states are committed", |seed| run_seed(seed, Some(Defect::UnsyncedPlan)));
+}
+
+#[test]
+fn uncounted_cache_is_caught() {
+    assert_defect_caught(100, "over the budget", |seed| run_seed(seed, Some(Defect::UncountedCache)));
+}
+
+#[test]
+fn activation_before_loading_is_caught() {
+    assert_defect_caught(100, "before its stages have loaded", |seed| run_seed(seed, Some(Defect::EarlyActivation)));
+}

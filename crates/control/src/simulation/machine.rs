@@ -1,0 +1,155 @@
+//! A simulated machine: its hardware, its disk and its process.
+
+use super::worker::Worker;
+use crate::{ControlView, consensus::DurableState, coordinator::PlanOutcome, message::Message, node::ControlNode};
+use layerpool_membership::{
+    AccessLink, HopError, Member, MemberState,
+    swim::{self, Swim},
+};
+use layerpool_planner::{Hop, Workload, compute_stage_memory, get_required_budget_bytes};
+use layerpool_types::{
+    Availability, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeFacts, NodeId, ShardProfile, ShardSet,
+};
+use rand::Rng;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub const LAYER_COUNT: u32 = 12;
+pub const SESSION_COUNT: u32 = 6;
+pub const CONTEXT_TOKENS: u32 = 1024;
+pub const KV_BYTES_PER_TOKEN: u64 = 512;
+
+pub const WIRED_LINK: LinkEstimate =
+    LinkEstimate { bits_per_second: 1_000_000_000, round_trip_microseconds: 300, loss_per_million: 0 };
+pub const WIRELESS_LINK: LinkEstimate =
+    LinkEstimate { bits_per_second: 50_000_000, round_trip_microseconds: 20_000, loss_per_million: 10_000 };
+
+const SPEED: ComputeSpeed = ComputeSpeed {
+    read_bytes_per_second: 10_000_000_000,
+    matrix_operations_per_second: 200_000_000_000,
+    attention_operations_per_second: 50_000_000_000,
+    layer_overhead_nanoseconds: 10_000,
+};
+
+/// Workloads differ only in `model_index`.
+pub fn build_workload(model_index: u8) -> Workload {
+    let build_shard = |bytes, kv_bytes_per_token| ShardProfile {
+        disk_bytes: bytes,
+        resident_bytes: bytes,
+        shared_read_bytes: bytes,
+        matrix_operations: 2 * bytes,
+        kv_bytes_per_token,
+        ..ShardProfile::default()
+    };
+    let profile = ModelProfile {
+        name: format!("model-{model_index}"),
+        embedding: build_shard(100_000, 0),
+        layers: vec![build_shard(10_000_000, KV_BYTES_PER_TOKEN); LAYER_COUNT as usize],
+        head: build_shard(100_000, 0),
+        activation_bytes_per_token: 1024,
+        max_batch_rows: 32,
+        context_limit: CONTEXT_TOKENS,
+        ..ModelProfile::default()
+    };
+    let model = ContentHash([model_index; 32]);
+    let (session_count, context_tokens) = (SESSION_COUNT, CONTEXT_TOKENS);
+    Workload { model, profile: profile.into(), session_count, context_tokens, forced_placement: None }
+}
+
+/// The budget that holds any `layer_count` layers with all slots.
+pub fn compute_budget_bytes(layer_count: u32) -> u64 {
+    let memory = compute_stage_memory(&build_workload(0).profile, 0..layer_count, SESSION_COUNT, CONTEXT_TOKENS);
+    get_required_budget_bytes(memory.get_total_bytes() + 100_000)
+}
+
+pub enum Input {
+    Timeout,
+    Control(NodeId, Message),
+    Gossip(NodeId, swim::Message),
+    Write(DurableState),
+    Plan(PlanOutcome),
+    Hop(Hop, Result<LinkEstimate, HopError>),
+}
+
+pub struct Process {
+    pub start_id: u64,
+    pub start_time: Duration,
+    pub control: ControlNode,
+    pub swim: Swim,
+    pub worker: Worker,
+    pub view: Arc<ControlView>,
+    /// The time of the earliest queued `Input::Timeout`.
+    pub wake_time: Option<Duration>,
+    /// Inputs that arrived while the process was stopped; `None` while it runs.
+    pub held_inputs: Option<Vec<Input>>,
+}
+
+pub struct Machine {
+    pub id: NodeId,
+    pub name: String,
+    pub budget_bytes: u64,
+    pub availability: Availability,
+    pub link: LinkEstimate,
+    /// Every control state that was synced, oldest first.
+    pub disks: Vec<DurableState>,
+    pub is_disk_full: bool,
+    pub shards: BTreeMap<ContentHash, ShardSet>,
+    pub process: Option<Process>,
+}
+
+/// A random id that ends in the machine's index.
+pub fn generate_node_id(index: usize, random: &mut impl Rng) -> NodeId {
+    let mut id = NodeId(random.random());
+    id.0[30..].copy_from_slice(&(index as u16).to_le_bytes());
+    id
+}
+
+pub fn get_machine_index(id: NodeId) -> usize {
+    usize::from(u16::from_le_bytes([id.0[30], id.0[31]]))
+}
+
+impl Machine {
+    pub fn new(index: usize, layer_count: u32, link: LinkEstimate, random: &mut impl Rng) -> Self {
+        Self {
+            id: generate_node_id(index, random),
+            name: format!("node-{index}"),
+            budget_bytes: compute_budget_bytes(layer_count),
+            availability: Availability::Available,
+            link,
+            disks: Vec::new(),
+            is_disk_full: false,
+            shards: BTreeMap::new(),
+            process: None,
+        }
+    }
+
+    /// The process, unless there is none or it is stopped.
+    pub fn get_running_process(&self) -> Option<&Process> {
+        self.process.as_ref().filter(|process| process.held_inputs.is_none())
+    }
+
+    pub fn build_facts(&self) -> Arc<NodeFacts> {
+        Arc::new(NodeFacts {
+            name: self.name.clone(),
+            budget_bytes: self.budget_bytes,
+            disk_budget_bytes: 1 << 40,
+            speed: Some(SPEED),
+            availability: self.availability,
+            holdings: self.shards.clone().into_iter().collect(),
+            ..NodeFacts::default()
+        })
+    }
+
+    pub fn start_process(&mut self, now: Duration, is_new_cluster: bool, random: &mut impl Rng) {
+        self.disks.extend(is_new_cluster.then(|| DurableState::create_cluster(self.id)));
+        let start_id = (now.as_millis() as u64) << 12 | random.random_range(0..1 << 12);
+        let link = AccessLink { uplink: Some(self.link), downlink: Some(self.link), ..AccessLink::default() };
+        let member = Member { state: MemberState::Alive, start_id, facts: self.build_facts(), addresses: [].into(), link };
+        let swim = Swim::new(Duration::ZERO, self.id, member, random.random());
+        let durable = self.disks.last().cloned().unwrap_or_default();
+        let mut control = ControlNode::new(self.id, durable, is_new_cluster, random.random());
+        control.set_members(swim.build_member_map().into());
+        let (worker, view) = Default::default();
+        self.process =
+            Some(Process { start_id, start_time: now, control, swim, worker, view, wake_time: None, held_inputs: None });
+    }
+}

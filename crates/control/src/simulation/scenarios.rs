@@ -1,0 +1,285 @@
+//! Named failures and the response that each must get. Times are simulated.
+
+use super::{
+    machine::{SESSION_COUNT, WIRED_LINK, WIRELESS_LINK, build_workload, compute_budget_bytes, get_machine_index},
+    worker::{LOAD_TIME, SILENCE_TIMEOUT},
+    world::World,
+};
+use crate::{ControlError, commands::Request};
+use layerpool_types::{Availability, ChainId, LinkEstimate, NodeId};
+use std::{collections::BTreeSet, time::Duration};
+
+/// Five machines of which any three hold the model.
+const WIRED_FLEET: [(u32, LinkEstimate); 5] = [(4, WIRED_LINK); 5];
+
+impl World {
+    /// A cluster that serves, has its final voters and has finished its background copies.
+    fn start_serving(seed: u64, fleet: &[(u32, LinkEstimate)], has_backups: bool) -> Self {
+        let mut world = World::new(seed, fleet, None);
+        world.has_backups = has_backups;
+        world.wait_until(10, World::has_recovered);
+        world.run_seconds(15);
+        world
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, timeout_seconds: u64, condition: impl Fn(&World) -> bool) -> Duration {
+        let elapsed = self.run_until(Duration::from_secs(timeout_seconds), condition).unwrap();
+        let explanations: BTreeSet<&str> = self.list_views().map(|view| view.explanation.as_str()).collect();
+        assert!(elapsed.is_some(), "timed out after {timeout_seconds} s: {explanations:?}");
+        elapsed.unwrap_or_default()
+    }
+
+    #[track_caller]
+    fn assert_throughout(&mut self, seconds: u64, condition: impl Fn(&World) -> bool) {
+        assert_eq!(self.run_until(Duration::from_secs(seconds), |world| !condition(world)), Ok(None));
+    }
+
+    fn run_seconds(&mut self, seconds: u64) {
+        self.run_for(Duration::from_secs(seconds)).unwrap();
+    }
+
+    fn is_fully_serving(&self) -> bool {
+        self.count_serving_slots() == SESSION_COUNT
+    }
+
+    fn get_epoch(&self) -> u64 {
+        self.checker.newest.header.epoch
+    }
+
+    fn list_chain_ids(&self) -> Vec<ChainId> {
+        self.checker.newest.chains.iter().map(|(id, _)| id).collect()
+    }
+
+    fn list_stage_machines(&self) -> Vec<usize> {
+        let stages = self.checker.newest.chains.iter().flat_map(|(_, chain)| &chain.stages);
+        stages.map(|stage| get_machine_index(stage.node)).collect()
+    }
+
+    fn list_voter_machines(&self) -> BTreeSet<usize> {
+        self.checker.newest.header.voters.iter().map(get_machine_index).collect()
+    }
+
+    /// A stage's machine other than the one with the model files.
+    fn find_victim(&self) -> usize {
+        self.list_stage_machines().into_iter().find(|index| *index != 0).unwrap()
+    }
+
+    fn kill_processes(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        indexes.into_iter().for_each(|index| self.machines[index].process = None);
+    }
+
+    fn set_availability(&mut self, index: usize, availability: Availability) {
+        self.machines[index].availability = availability;
+        self.publish_facts(index);
+    }
+
+    fn get_penalty(&self, node: NodeId) -> f64 {
+        let state = &self.checker.newest;
+        state.policy.get(&()).map_or(0.0, |policy| policy.get_node_penalty(node, state.header.clock_milliseconds))
+    }
+
+    #[track_caller]
+    fn run_request(&mut self, index: usize, request: Request) -> Result<(), ControlError> {
+        self.submit_request(index, request);
+        self.wait_until(25, |world| world.last_result.is_some());
+        self.last_result.take().unwrap()
+    }
+}
+
+#[test]
+fn machines_that_start_together_give_one_plan() {
+    for (machine_count, voter_count) in [(1, 1), (2, 1), (3, 3), (4, 3), (5, 5), (14, 5)] {
+        let world = World::start_serving(1, &vec![(12_u32.div_ceil(machine_count), WIRED_LINK); machine_count as usize], true);
+        assert_eq!((world.get_epoch(), world.list_voter_machines().len()), (1, voter_count));
+    }
+}
+
+#[test]
+fn spare_with_the_layers_takes_over_within_two_seconds_of_detection() {
+    for seed in 0..40 {
+        let mut world = World::start_serving(seed, &WIRED_FLEET, true);
+        (0..WIRED_FLEET.len()).for_each(|index| world.install_model_files(index));
+        world.run_seconds(2);
+        let victim = world.list_stage_machines()[seed as usize % 3];
+        let is_killed = seed % 2 == 0;
+        match &mut world.machines[victim].process {
+            Some(process) if !is_killed => process.held_inputs = Some(Vec::new()),
+            process => *process = None,
+        }
+        let detection_time = if is_killed { Duration::ZERO } else { SILENCE_TIMEOUT };
+        let elapsed = world.wait_until(20, World::is_fully_serving);
+        assert!(elapsed <= detection_time + LOAD_TIME + Duration::from_secs(2), "seed {seed} took {elapsed:?}");
+    }
+}
+
+#[test]
+fn restart_within_the_grace_period_keeps_the_plan() {
+    let mut world = World::start_serving(2, &[(1, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK)], false);
+    let (chain_ids, transfer_count, victim) = (world.list_chain_ids(), world.transfer_count, world.find_victim());
+    world.kill_processes([victim]);
+    world.run_seconds(8);
+    assert!(world.list_views().all(|view| view.explanation.contains(&format!("node-{victim} to return"))));
+    world.start_process(victim);
+    world.wait_until(3, World::is_fully_serving);
+    world.run_seconds(30);
+    assert_eq!((world.list_chain_ids(), world.transfer_count), (chain_ids, transfer_count));
+}
+
+#[test]
+fn staggered_restart_of_all_machines_keeps_the_plan() {
+    let mut world = World::start_serving(3, &WIRED_FLEET, true);
+    let (chain_ids, transfer_count) = (world.list_chain_ids(), world.transfer_count);
+    world.kill_processes(0..5);
+    for index in 0..5 {
+        world.start_process(index);
+        world.run_seconds(4);
+    }
+    world.wait_until(5, World::has_recovered);
+    assert_eq!((world.list_chain_ids(), world.transfer_count), (chain_ids, transfer_count));
+}
+
+#[test]
+fn intact_chain_serves_after_a_power_cut_without_a_quorum() {
+    let mut world = World::start_serving(4, &WIRED_FLEET, true);
+    let stages = world.list_stage_machines();
+    world.kill_processes(0..5);
+    stages.iter().for_each(|index| world.start_process(*index));
+    world.wait_until(8, World::is_fully_serving);
+    let absent: BTreeSet<_> = (0..5).filter(|index| !stages.contains(index)).map(|index| world.machines[index].id).collect();
+    assert!(world.list_views().all(|view| view.leader.is_none() && view.missing_voters.iter().eq(&absent)));
+}
+
+#[test]
+fn recover_restores_service_and_the_lost_voters_can_return() {
+    let mut world = World::start_serving(5, &WIRED_FLEET, true);
+    assert!(matches!(world.run_request(0, Request::Recover), Err(ControlError::Refused(_))));
+    let victim = world.find_victim();
+    let absent = [victim, (1..5).find(|index| *index != victim).unwrap()];
+    world.kill_processes(0..5);
+    (0..5).filter(|index| !absent.contains(index)).for_each(|index| world.start_process(index));
+    world.run_seconds(10);
+    assert!(world.list_views().all(|view| view.explanation.contains(&format!("node-{victim}"))));
+    world.run_request(0, Request::Recover).unwrap();
+    world.wait_until(15, World::is_fully_serving);
+    absent.into_iter().for_each(|index| world.start_process(index));
+    world.wait_until(20, |world| world.has_recovered() && world.list_voter_machines().len() == 5);
+}
+
+#[test]
+fn chain_is_undisturbed_by_the_loss_of_the_quorum() {
+    let mut world = World::start_serving(6, &[(12, WIRED_LINK), (1, WIRED_LINK), (1, WIRED_LINK)], true);
+    let stages = world.list_stage_machines();
+    world.kill_processes((0..3).filter(|index| !stages.contains(index)));
+    world.assert_throughout(60, World::is_fully_serving);
+}
+
+#[test]
+fn laptops_leave_together_with_the_creator() {
+    let fleet = [vec![(1, WIRELESS_LINK); 8], vec![(3, WIRED_LINK); 6]].concat();
+    let mut world = World::start_serving(7, &fleet, true);
+    assert!(world.list_voter_machines().iter().all(|index| *index >= 8));
+    world.kill_processes(0..8);
+    let has_leader = |world: &World| world.list_views().all(|view| view.leader.is_some());
+    world.assert_throughout(60, |world| world.is_fully_serving() && world.get_epoch() == 1 && has_leader(world));
+}
+
+#[test]
+fn small_pool_continues_with_fewer_slots_until_the_machine_returns() {
+    let mut world = World::start_serving(8, &[(5, WIRED_LINK), (5, WIRED_LINK), (2, WIRED_LINK)], true);
+    world.kill_processes([2]);
+    world.wait_until(15, |world| (1..SESSION_COUNT).contains(&world.count_serving_slots()));
+    world.run_seconds(60);
+    world.start_process(2);
+    world.wait_until(15, World::is_fully_serving);
+}
+
+#[test]
+fn dead_voters_are_replaced_one_after_another() {
+    let mut world = World::start_serving(9, &[(12, WIRED_LINK); 9], true);
+    for _ in 0..4 {
+        let leader = get_machine_index(world.checker.newest.header.leader.unwrap());
+        world.kill_processes([leader]);
+        world.wait_until(10, |world| world.has_converged() && world.list_voter_machines().len() == 5);
+    }
+}
+
+#[test]
+fn creator_returns_with_its_first_disk() {
+    let mut world = World::start_serving(10, &WIRED_FLEET, true);
+    let chain_ids = world.list_chain_ids();
+    world.machines[0].disks.truncate(1);
+    world.start_process(0);
+    world.wait_until(5, World::has_recovered);
+    assert_eq!(world.list_chain_ids(), chain_ids);
+}
+
+#[test]
+fn cut_between_two_stages_is_routed_around() {
+    let mut world = World::start_serving(11, &WIRED_FLEET, true);
+    let stages = world.list_stage_machines();
+    world.blocked_pairs.extend([(stages[0], stages[1]), (stages[1], stages[0])]);
+    world.wait_until(25, World::is_fully_serving);
+}
+
+#[test]
+fn restart_with_a_smaller_budget_moves_layers() {
+    let mut world = World::start_serving(12, &[(5, WIRED_LINK); 3], true);
+    let victim = world.find_victim();
+    world.machines[victim].budget_bytes = compute_budget_bytes(2);
+    world.start_process(victim);
+    world.wait_until(8, |world| world.is_fully_serving() && world.get_epoch() > 1);
+}
+
+#[test]
+fn drain_moves_layers_without_a_penalty() {
+    for availability in [Availability::Draining, Availability::Paused] {
+        let mut world = World::start_serving(13, &WIRED_FLEET, false);
+        let victim = world.find_victim();
+        world.set_availability(victim, availability);
+        world.wait_until(8, |world| world.is_fully_serving() && !world.list_stage_machines().contains(&victim));
+        world.kill_processes([victim]);
+        world.assert_throughout(20, World::is_fully_serving);
+        assert_eq!(world.get_penalty(world.machines[victim].id), 0.0);
+    }
+}
+
+#[test]
+fn penalty_survives_a_change_of_leader() {
+    let mut world = World::start_serving(14, &WIRED_FLEET, true);
+    let leader = get_machine_index(world.checker.newest.header.leader.unwrap());
+    let victim = (leader + 1) % 5;
+    world.kill_processes([victim]);
+    world.run_seconds(15);
+    world.kill_processes([leader]);
+    world.run_seconds(15);
+    assert!(world.get_penalty(world.machines[victim].id) > 0.9);
+}
+
+#[test]
+fn model_that_does_not_fit_leaves_the_old_one_serving_and_repairable() {
+    let mut world = World::start_serving(15, &WIRED_FLEET, true);
+    let mut oversized = build_workload(1);
+    oversized.context_tokens *= 100;
+    world.run_request(3, Request::SetWorkload(oversized.into())).unwrap();
+    world.assert_throughout(10, World::is_fully_serving);
+    assert!(world.list_views().all(|view| view.shortfall_bytes > 0));
+    world.kill_processes([world.find_victim()]);
+    world.wait_until(15, World::is_fully_serving);
+
+    world.set_model(0, 1);
+    world.wait_until(20, |world| world.list_views().all(|view| view.workload.as_deref() == Some(&build_workload(1))));
+}
+
+#[test]
+fn removing_the_leader_rotates_the_secret_and_leaving_does_not() {
+    let mut world = World::start_serving(16, &[(12, WIRED_LINK); 4], true);
+    let leader = world.checker.newest.header.leader.unwrap();
+    let (leaver, requester) = ((get_machine_index(leader) + 1) % 4, (get_machine_index(leader) + 2) % 4);
+    world.run_request(leaver, Request::RemoveNode(world.machines[leaver].id)).unwrap();
+    world.wait_until(1, |world| world.checker.newest.is_removed(&world.machines[leaver].id));
+    assert_eq!(world.checker.newest.header.rotated_secret, None);
+    world.run_request(requester, Request::RemoveNode(leader)).unwrap();
+    let header = &world.checker.newest.header;
+    assert!(header.rotated_secret.is_some() && !header.voters.contains(&leader));
+}

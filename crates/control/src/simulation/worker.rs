@@ -1,0 +1,144 @@
+//! A model of a node's worker: it fetches, reserves memory for, loads and links each chain of its confirmed view.
+
+use super::world::World;
+use crate::ChainView;
+use layerpool_planner::{compute_node_bytes, get_usable_bytes};
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, NodeId, ShardKey, WorkerReport};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub const LOAD_TIME: Duration = Duration::from_millis(300);
+/// How long a chain link stays silent before its stage gives it up. A closed link is noticed at once.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
+const REQUEST_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Activity {
+    Fetching,
+    Loading { end_time: Duration },
+    Loaded,
+}
+
+#[derive(Clone)]
+struct Task {
+    chain: Arc<Chain>,
+    activity: Activity,
+    /// When the whole chain was last linked, and when this node's own hops last worked.
+    linked_time: Option<Duration>,
+    hop_time: Option<Duration>,
+    /// When the last request ends, once the chain drains.
+    idle_time: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Worker {
+    tasks: BTreeMap<ChainId, Task>,
+    pub report: WorkerReport,
+}
+
+impl Worker {
+    pub fn is_loaded(&self, id: &ChainId) -> bool {
+        self.tasks.get(id).is_some_and(|task| task.activity == Activity::Loaded)
+    }
+}
+
+impl World {
+    /// Advances the worker of a running process by one tick, and returns its report.
+    pub fn advance_worker(&mut self, index: usize) -> WorkerReport {
+        let (id, mut report) = (self.machines[index].id, WorkerReport::new());
+        let view = self.get_process(index).view.clone();
+        let is_own = |chain: &&ChainView| view.is_confirmed && chain.chain.stages.iter().any(|stage| stage.node == id);
+        let own_chains: Vec<&ChainView> = view.chains.iter().filter(is_own).collect();
+        self.get_process(index).worker.tasks.retain(|id, _| own_chains.iter().any(|chain| chain.id == *id));
+        for chain in own_chains {
+            let Some(workload) = view.find_workload(chain.chain.model) else {
+                report.extend(self.advance_link(index, chain).map(|state| (chain.id, state)));
+                continue;
+            };
+            let fits = |world: &World, chains: &[&Chain]| {
+                compute_node_bytes(&workload.profile, chains, id) <= get_usable_bytes(world.machines[index].budget_bytes)
+            };
+            let (linked_time, hop_time, idle_time) = Default::default();
+            let task = Task { chain: chain.chain.clone(), activity: Activity::Fetching, linked_time, hop_time, idle_time };
+            let mut activity = self.get_process(index).worker.tasks.entry(chain.id).or_insert(task).activity;
+            let is_paused = self.machines[index].availability == Availability::Paused;
+            let state = match activity {
+                _ if is_paused || activity == Activity::Fetching && !fits(self, &[&chain.chain]) => {
+                    activity = Activity::Fetching;
+                    ChainReport::Refused { reason: "paused or over budget".into() }
+                }
+                Activity::Fetching => self.fetch_stage_shards(index, &chain.chain).unwrap_or_else(|| {
+                    let tasks = self.machines[index].process.iter().flat_map(|process| process.worker.tasks.values());
+                    let resident = tasks.filter(|task| task.activity != Activity::Fetching).map(|task| &*task.chain);
+                    if !fits(self, &resident.chain([&*chain.chain]).collect::<Vec<_>>()) {
+                        return ChainReport::WaitingForMemory;
+                    }
+                    activity = Activity::Loading { end_time: self.now + LOAD_TIME };
+                    ChainReport::Loading { done_bytes: 0, total_bytes: 1 }
+                }),
+                Activity::Loading { end_time } if self.now < end_time => ChainReport::Loading { done_bytes: 0, total_bytes: 1 },
+                Activity::Loading { .. } | Activity::Loaded => {
+                    activity = Activity::Loaded;
+                    self.checker.record_load(chain.id, id);
+                    self.get_process(index).worker.tasks.entry(chain.id).and_modify(|task| task.activity = activity);
+                    self.advance_link(index, chain).expect("the chain is loaded")
+                }
+            };
+            self.get_process(index).worker.tasks.entry(chain.id).and_modify(|task| task.activity = activity);
+            report.insert(chain.id, state);
+        }
+        if let Some(workload) = view.workload.as_ref().filter(|_| self.has_backups) {
+            self.fetch_shard(index, workload.model, view.backup_shards.iter().copied());
+        }
+        report
+    }
+
+    /// Returns `None` once the machine has all shards of its stages.
+    fn fetch_stage_shards(&mut self, index: usize, chain: &Chain) -> Option<ChainReport> {
+        let id = self.machines[index].id;
+        let stages = chain.stages.iter().filter(|stage| stage.node == id);
+        let missing_count = self.fetch_shard(index, chain.model, stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())));
+        match missing_count {
+            0 => None,
+            _ if self.machines[index].is_disk_full => Some(ChainReport::Refused { reason: "the disk is full".into() }),
+            _ => Some(ChainReport::Fetching { done_bytes: 0, total_bytes: missing_count as u64 }),
+        }
+    }
+
+    /// Copies one of `keys` from a reachable holder, and returns how many were missing before.
+    fn fetch_shard(&mut self, index: usize, model: ContentHash, keys: impl Iterator<Item = ShardKey>) -> usize {
+        let has_shard = |holder: usize, key| self.machines[holder].shards.get(&model).is_some_and(|keys| keys.contains(&key));
+        let missing: Vec<ShardKey> = keys.filter(|key| !has_shard(index, *key)).collect();
+        let has_source = |key: &&ShardKey| (0..self.machines.len()).any(|holder| has_shard(holder, **key) && self.can_connect(index, holder));
+        if let Some(key) = missing.iter().find(has_source).filter(|_| !self.machines[index].is_disk_full) {
+            self.machines[index].shards.entry(model).or_default().insert(*key);
+            self.transfer_count += 1;
+            self.publish_facts(index);
+        }
+        missing.len()
+    }
+
+    /// Returns `None` unless this machine has loaded `chain`.
+    fn advance_link(&mut self, index: usize, chain: &ChainView) -> Option<ChainReport> {
+        let (id, now) = (self.machines[index].id, self.now);
+        let is_loaded = |node: NodeId| self.find_process(node).is_some_and(|process| process.worker.is_loaded(&chain.id));
+        let nodes = chain.chain.stages.iter().map(|stage| stage.node);
+        let hops = nodes.clone().zip(nodes.clone().cycle().skip(1));
+        let down_hops: Vec<_> = hops.filter(|&(from, to)| !is_loaded(to) || !self.can_nodes_connect(from, to)).collect();
+        let own_down_hop = down_hops.iter().find(|(from, _)| *from == id).map(|&(_, next)| (next, !is_loaded(next)));
+        let is_ring_closed = !nodes.clone().all(is_loaded);
+        let task = self.get_process(index).worker.tasks.get_mut(&chain.id).filter(|task| task.activity == Activity::Loaded)?;
+        let track_time = |time: Option<Duration>, is_up: bool, is_closed: bool| {
+            if is_up { Some(now) } else { time.filter(|time| !is_closed && now < *time + SILENCE_TIMEOUT) }
+        };
+        task.linked_time = track_time(task.linked_time, down_hops.is_empty(), is_ring_closed);
+        task.hop_time = track_time(task.hop_time, own_down_hop.is_none(), own_down_hop.is_some_and(|(_, is_closed)| is_closed));
+        if chain.phase == ChainPhase::Draining {
+            task.idle_time.get_or_insert(now + REQUEST_TIME);
+        }
+        Some(ChainReport::Loaded {
+            is_linked: task.linked_time.is_some(),
+            unreachable_node: own_down_hop.map(|(next, _)| next).filter(|_| task.hop_time.is_none()),
+            has_requests: task.idle_time.is_none_or(|time| now < time),
+        })
+    }
+}
