@@ -91,6 +91,8 @@ impl ControlNode {
 
     /// The result appears in [`Effects::results`] under `request_id`.
     pub fn submit_request(&mut self, now: Duration, request_id: u64, request: Request) {
+        // A recovery declares the absent machines lost, so repairs need not wait for them.
+        self.is_cold_start &= !matches!(request, Request::Recover);
         self.commands.submit_request(now, request_id, request);
     }
 

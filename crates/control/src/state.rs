@@ -7,7 +7,7 @@ use crate::{
 use layerpool_membership::Beacon;
 use layerpool_planner::{PolicyState, Workload};
 use layerpool_transport::ClusterSecret;
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, LinkEstimate, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -103,13 +103,17 @@ pub struct ChainStatus {
     pub is_repair: bool,
     /// The chains that take this one's place once none of them is pending.
     pub successors: Vec<ChainId>,
+    /// The hop after each stage, as measured before the commit.
+    pub hops: Vec<Option<LinkEstimate>>,
 }
 
 /// The planner's findings about the pool as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    /// Why the requested workload is not fully served; empty if it is.
+    /// Why the requested workload cannot be fully placed; empty if it is.
     pub problem: String,
+    /// Lost nodes for whose return a repair is held back.
+    pub awaited_nodes: Vec<NodeId>,
     pub shortfall_bytes: u64,
     pub indispensable_nodes: Vec<NodeId>,
 }

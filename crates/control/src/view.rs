@@ -5,7 +5,7 @@ use crate::{
     state::{State, WorkloadRole},
 };
 use layerpool_planner::Workload;
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, LinkEstimate, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -31,6 +31,8 @@ pub struct ControlView {
     pub condition: ClusterCondition,
     /// One sentence on what the cluster is doing or waiting for.
     pub explanation: String,
+    /// Why the planner cannot place `requested_workload`, or some of its slots. A new request clears it.
+    pub placement_problem: Option<String>,
     /// Memory that the pool lacks for `requested_workload`; zero when it fits.
     pub shortfall_bytes: u64,
     /// Chain members without which the remaining nodes could not hold the model.
@@ -57,6 +59,8 @@ pub struct ChainView {
     pub phase: ChainPhase,
     /// The leader has seen a stage or a hop fail. The stages keep running, since the chain may relink.
     pub is_broken: bool,
+    /// The hop after each stage, where it was measured before the commit. The last one returns to the first stage.
+    pub hops: Vec<Option<LinkEstimate>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -107,7 +111,7 @@ pub(crate) fn build_view(
     let chains = state.list_chains().map(|(id, chain, status)| {
         let has_absent_stage = !list_absent(&mut chain.stages.iter().map(|stage| stage.node)).is_empty();
         let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage };
-        ChainView { id, chain: chain.clone(), phase: status.phase, is_broken }
+        ChainView { id, chain: chain.clone(), phase: status.phase, is_broken, hops: status.hops.clone() }
     });
     let requested_workload = state.workloads.get(&WorkloadRole::Requested).cloned();
     let summary = state.summary.get(&()).cloned().unwrap_or_default();
@@ -120,6 +124,7 @@ pub(crate) fn build_view(
         workload: state.workloads.get(&WorkloadRole::Served).cloned().or(requested_workload.clone()),
         requested_workload,
         chains: chains.collect(),
+        placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,
         indispensable_nodes: summary.indispensable_nodes.clone(),
         nodes: state.nodes.iter().map(|(id, record)| (id, record.clone())).collect(),
@@ -129,7 +134,8 @@ pub(crate) fn build_view(
     };
     let (condition, activity) = describe_activity(&view, state);
     let problem = match leader {
-        Some(_) => summary.problem.clone(),
+        Some(_) if summary.awaited_nodes.is_empty() => summary.problem.clone(),
+        Some(_) => format!("waiting for {} to return", state.join_node_names(&summary.awaited_nodes)),
         None if view.missing_voters.is_empty() => String::new(),
         None => format!(
             "the voters have no quorum, so the plan cannot change: switch on {}, or run `layerpool recover` if they \

@@ -108,7 +108,9 @@ impl Cluster {
             self.restored_node.take_if(|node| *node == index);
         }
         let (committed, term) = (consensus.get_committed(), consensus.durable.term);
-        if *self.checksums.entry(committed.version.index).or_insert(committed.get_checksum()) != committed.get_checksum() {
+        if *self.checksums.entry(committed.version.index).or_insert(committed.get_checksum())
+            != committed.get_checksum()
+        {
             return Err(format!("two states are committed at index {}", committed.version.index));
         }
         if matches!(consensus.role, Role::Leader(_)) && *self.leaders.entry(term).or_insert(index) != index {
@@ -166,7 +168,8 @@ impl Cluster {
         while self.messages.len() > 60 {
             self.messages.swap_remove(self.random.random_range(0..self.messages.len()));
         }
-        let is_fast = |(from, to, _): &(usize, usize, _)| !self.slow_nodes.contains(from) && !self.slow_nodes.contains(to);
+        let is_fast =
+            |(from, to, _): &(usize, usize, _)| !self.slow_nodes.contains(from) && !self.slow_nodes.contains(to);
         let indexes: Vec<usize> = (0..self.messages.len()).collect();
         let get_weight = |index: &usize| if is_fast(&self.messages[*index]) { 50 } else { 1 };
         let index = *indexes.choose_weighted(&mut self.random, get_weight).ok()?;
@@ -177,7 +180,9 @@ impl Cluster {
     /// Returns the recipient.
     fn deliver_message(&mut self, (from, to, mut message): (usize, usize, ConsensusMessage)) -> usize {
         match (self.defect, &mut message) {
-            (Some(Defect::NoConfirmation), ConsensusMessage::ConfirmReply { term, entry, .. }) => (*term, *entry) = (0, None),
+            (Some(Defect::NoConfirmation), ConsensusMessage::ConfirmReply { term, entry, .. }) => {
+                (*term, *entry) = (0, None)
+            }
             (
                 Some(Defect::NoMarkers),
                 ConsensusMessage::VoteReply { marker, .. } | ConsensusMessage::AppendReply { marker, .. },

@@ -3,7 +3,7 @@
 use super::{Step, diagnosis::Diagnoses};
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, HopMeasurement};
-use layerpool_types::{LinkEstimate, NodeId};
+use layerpool_types::{Chain, LinkEstimate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One more measurement runs at a time for each this many members. A small cluster may share one Wi-Fi channel.
@@ -21,6 +21,12 @@ pub(super) struct Hops {
     running: BTreeSet<Hop>,
 }
 
+/// The hop after each stage, including those within one node.
+pub fn list_hops(chain: &Chain) -> impl Iterator<Item = Hop> {
+    let nodes = chain.stages.iter().map(|stage| stage.node);
+    nodes.clone().zip(nodes.cycle().skip(1))
+}
+
 impl Hops {
     /// Returns whether this result completes the queue.
     pub fn handle_result(&mut self, clock_ms: u64, hop: Hop, result: Result<LinkEstimate, HopError>) -> bool {
@@ -30,6 +36,11 @@ impl Hops {
         }
         self.measurements.insert(hop, HopMeasurement { link: result.ok(), measured_at_ms: clock_ms });
         was_running && self.running.is_empty() && self.queue.is_empty()
+    }
+
+    /// The measured link after each stage of `chain`.
+    pub fn list_links(&self, chain: &Chain) -> Vec<Option<LinkEstimate>> {
+        list_hops(chain).map(|hop| self.measurements.get(&hop)?.link).collect()
     }
 
     /// The measurements for the planner, corrected by what the committed chains show.
@@ -42,8 +53,7 @@ impl Hops {
             let Some(diagnosis) = diagnoses.get(&id) else { continue };
             let failure = HopMeasurement { link: None, measured_at_ms: step.clock_ms };
             self.measurements.extend(diagnosis.failed_hops.iter().map(|hop| (*hop, failure)));
-            let nodes = chain.stages.iter().map(|stage| stage.node).filter(|_| diagnosis.is_linked);
-            for hop in nodes.clone().zip(nodes.cycle().skip(1)) {
+            for hop in list_hops(chain).filter(|_| diagnosis.is_linked) {
                 if self.measurements.get(&hop).is_some_and(|measurement| measurement.link.is_none()) {
                     self.measurements.remove(&hop);
                 }

@@ -3,6 +3,7 @@
 use super::{
     Step,
     diagnosis::{Diagnoses, Diagnosis},
+    hops::Hops,
 };
 use crate::{
     PlanRecord,
@@ -35,7 +36,7 @@ pub(super) fn list_target_chains(state: &State) -> impl Iterator<Item = (ChainId
 }
 
 /// Adds the next numbered plan to the draft, with its chains pending. `replacements` is not empty.
-pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Vec<Replacement>) {
+pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Vec<Replacement>, hops: &Hops) {
     let state = &mut step.draft;
     state.header.epoch += 1;
     let epoch = state.header.epoch;
@@ -52,8 +53,13 @@ pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Ve
         for layout in added {
             let chain = Arc::new(layout.into_chain(epoch, workload));
             let id = chain.compute_id();
-            let status =
-                ChainStatus { phase: ChainPhase::Pending, is_broken: false, is_repair, successors: Vec::new() };
+            let status = ChainStatus {
+                phase: ChainPhase::Pending,
+                is_broken: false,
+                is_repair,
+                successors: Vec::new(),
+                hops: hops.list_links(&chain),
+            };
             state.chains.insert(id, chain.clone());
             state.statuses.insert(id, status);
             record.chains.push(chain);

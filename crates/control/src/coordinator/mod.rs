@@ -11,6 +11,8 @@ mod offer;
 mod planning;
 mod voters;
 
+#[cfg(test)]
+pub use hops::list_hops;
 pub use job::{PlanJob, PlanOutcome};
 
 use crate::{
@@ -192,6 +194,7 @@ impl Coordinator {
     fn apply_commands(&mut self, step: &mut Step) {
         if let Some(workload) = self.requested_workload.take() {
             step.draft.workloads.insert(WorkloadRole::Requested, workload);
+            step.draft.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
         }
         self.removals.retain(|node, (time, _)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);
         // A voter is replaced first, since revoking it could cost the quorum.

@@ -3,6 +3,7 @@
 use super::{
     Step,
     health::Health,
+    hops::Hops,
     lifecycle::{Replacement, commit_plan, list_target_chains},
 };
 use crate::message::Message;
@@ -76,7 +77,7 @@ impl Offer {
     }
 
     /// Commits the replacements whose nodes have all accepted, and records the budgets that they declared.
-    pub fn commit_accepted(mut self, step: &mut Step, health: &mut Health) {
+    pub fn commit_accepted(mut self, step: &mut Step, health: &mut Health, hops: &Hops) {
         let mut budgets = BTreeMap::new();
         for (node, part) in self.parts {
             match part.reply.unwrap_or_else(|| Err("it did not answer".into())) {
@@ -92,7 +93,7 @@ impl Offer {
             step.draft.nodes.update(stage.node, |record| record.budget_bytes = budgets[&stage.node]);
         }
         if !self.replacements.is_empty() {
-            commit_plan(step, &self.workload, self.replacements);
+            commit_plan(step, &self.workload, self.replacements, hops);
         }
     }
 }

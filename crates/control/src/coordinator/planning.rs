@@ -140,7 +140,7 @@ impl Planning {
         }
         if let Some((mut offer, basis)) = self.offer.take().filter(|(_, basis)| *basis == self.situation.basis) {
             if offer.collect_replies(step) {
-                offer.commit_accepted(step, health);
+                offer.commit_accepted(step, health, &self.hops);
                 self.decision_due = Duration::ZERO;
             } else {
                 self.offer = Some((offer, basis));
@@ -221,7 +221,7 @@ impl Planning {
         let may_skip_hops = self.measurement_time.is_some_and(|time| step.now >= time + HOP_MEASUREMENT_TIMEOUT);
 
         self.hops.queue = decision.stale_hops;
-        let (mut replacements, mut awaited_nodes) = (Vec::new(), BTreeSet::new());
+        let (mut replacements, mut awaited_nodes) = (Vec::new(), BTreeSet::<&NodeId>::new());
         for change in decision.changes {
             let replaced: Vec<ChainId> = change.replaced.iter().map(|index| chain_ids[*index]).collect();
             let replaced_diagnoses = replaced.iter().filter_map(|id| diagnoses.get(id));
@@ -236,11 +236,10 @@ impl Planning {
                 replacements.extend(split_change(replaced, change));
             }
         }
-        let problem = match awaited_nodes.len() {
-            0 => problem,
-            _ => format!("waiting for {} to return", step.draft.join_node_names(awaited_nodes)),
-        };
-        step.draft.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = (problem, shortfall_bytes));
+        step.draft.update_summary(|summary| {
+            (summary.problem, summary.shortfall_bytes) = (problem, shortfall_bytes);
+            summary.awaited_nodes = awaited_nodes.into_iter().copied().collect();
+        });
         if !replacements.is_empty() {
             self.offer_count += 1;
             self.offer = Some((Offer::new(step, self.term << 32 | self.offer_count, workload, replacements), basis));

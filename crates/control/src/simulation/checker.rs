@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{
     ControlView,
+    coordinator::list_hops,
     state::{Entry, State, Version},
 };
 use layerpool_planner::get_shard_disk_bytes;
@@ -83,8 +84,10 @@ fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
     for (_, chain, status) in state.list_chains() {
         let is_target = status.phase != ChainPhase::Draining && status.successors.is_empty();
         for stage in chain.stages.iter().filter(|stage| is_target && stage.node == node) {
-            assigned_bytes += stage.list_shards(LAYER_COUNT).map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>();
-            assigned_bytes += u64::from(stage.layer_count * chain.slot_count * chain.context_tokens) * KV_BYTES_PER_TOKEN;
+            assigned_bytes +=
+                stage.list_shards(LAYER_COUNT).map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>();
+            assigned_bytes +=
+                u64::from(stage.layer_count * chain.slot_count * chain.context_tokens) * KV_BYTES_PER_TOKEN;
         }
     }
     match state.nodes.get(&node).map_or(0, |record| record.budget_bytes) {
@@ -101,16 +104,23 @@ impl World {
     /// The slots of the chains that would answer a request: active at their first stage, with every hop working.
     pub fn count_serving_slots(&self) -> u32 {
         let is_serving = |id: &ChainId, chain: &Chain| {
-            let nodes = chain.stages.iter().map(|stage| stage.node);
             let is_working = |(from, to)| {
                 let report = self.find_process(from).and_then(|process| process.worker.report.get(id));
                 self.can_nodes_connect(from, to) && matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
             };
             let first_view = self.find_process(chain.stages[0].node).map(|process| &process.view);
-            nodes.clone().zip(nodes.cycle().skip(1)).all(is_working)
-                && first_view.is_some_and(|view| view.chains.iter().any(|chain| chain.id == *id && chain.phase == ChainPhase::Active))
+            list_hops(chain).all(is_working)
+                && first_view.is_some_and(|view| {
+                    view.chains.iter().any(|chain| chain.id == *id && chain.phase == ChainPhase::Active)
+                })
         };
-        self.checker.newest.chains.iter().filter(|(id, chain)| is_serving(id, chain)).map(|(_, chain)| chain.slot_count).sum()
+        self.checker
+            .newest
+            .chains
+            .iter()
+            .filter(|(id, chain)| is_serving(id, chain))
+            .map(|(_, chain)| chain.slot_count)
+            .sum()
     }
 
     /// Whether every running node is confirmed, has a leader and has synced the newest state, whose voters all run.

@@ -53,7 +53,9 @@ impl Run {
             let limit_ms = if self.world.random.random_bool(0.25) { 12_000 } else { 1500 };
             let pause = Duration::from_millis(self.world.random.random_range(0..limit_ms));
             self.world.run_for(pause)?;
-            if self.world.has_converged() && self.world.machines.iter().all(|machine| machine.get_running_process().is_some()) {
+            if self.world.has_converged()
+                && self.world.machines.iter().all(|machine| machine.get_running_process().is_some())
+            {
                 self.restored_machine = None;
             }
         }
@@ -68,7 +70,10 @@ impl Run {
     /// Prefers the leader.
     fn choose_machine(&mut self) -> usize {
         let leader = self.world.checker.newest.header.leader.filter(|_| self.world.random.random_bool(0.3));
-        leader.map_or_else(|| self.world.random.random_range(0..self.world.machines.len()), super::machine::get_machine_index)
+        leader.map_or_else(
+            || self.world.random.random_range(0..self.world.machines.len()),
+            super::machine::get_machine_index,
+        )
     }
 
     fn inject_fault(&mut self, index: usize) -> Result<&'static str, String> {
@@ -100,10 +105,12 @@ impl Run {
                 "stop"
             }
             9..11 => {
-                let side: Vec<bool> = (0..machine_count).map(|other| other == index || world.random.random_bool(0.25)).collect();
+                let side: Vec<bool> =
+                    (0..machine_count).map(|other| other == index || world.random.random_bool(0.25)).collect();
                 let is_one_way = world.random.random_bool(0.3);
                 let pairs = (0..machine_count).flat_map(|from| (0..machine_count).map(move |to| (from, to)));
-                world.blocked_pairs = pairs.filter(|&(from, to)| side[from] != side[to] && (side[from] || !is_one_way)).collect();
+                world.blocked_pairs =
+                    pairs.filter(|&(from, to)| side[from] != side[to] && (side[from] || !is_one_way)).collect();
                 "partition"
             }
             11 if other != index => {
@@ -183,7 +190,8 @@ impl Run {
 
     fn erase_disk(&mut self, index: usize) {
         let machine = &mut self.world.machines[index];
-        (machine.id, machine.disks, machine.shards) = (generate_node_id(index, &mut self.world.random), Vec::new(), [].into());
+        (machine.id, machine.disks, machine.shards) =
+            (generate_node_id(index, &mut self.world.random), Vec::new(), [].into());
         self.world.start_process(index);
         self.has_lost_identity = true;
     }

@@ -143,13 +143,22 @@ impl Machine {
         self.disks.extend(is_new_cluster.then(|| DurableState::create_cluster(self.id)));
         let start_id = (now.as_millis() as u64) << 12 | random.random_range(0..1 << 12);
         let link = AccessLink { uplink: Some(self.link), downlink: Some(self.link), ..AccessLink::default() };
-        let member = Member { state: MemberState::Alive, start_id, facts: self.build_facts(), addresses: [].into(), link };
+        let member =
+            Member { state: MemberState::Alive, start_id, facts: self.build_facts(), addresses: [].into(), link };
         let swim = Swim::new(Duration::ZERO, self.id, member, random.random());
         let durable = self.disks.last().cloned().unwrap_or_default();
         let mut control = ControlNode::new(self.id, durable, is_new_cluster, random.random());
         control.set_members(swim.build_member_map().into());
         let (worker, view) = Default::default();
-        self.process =
-            Some(Process { start_id, start_time: now, control, swim, worker, view, wake_time: None, held_inputs: None });
+        self.process = Some(Process {
+            start_id,
+            start_time: now,
+            control,
+            swim,
+            worker,
+            view,
+            wake_time: None,
+            held_inputs: None,
+        });
     }
 }

@@ -90,7 +90,8 @@ impl World {
 #[test]
 fn machines_that_start_together_give_one_plan() {
     for (machine_count, voter_count) in [(1, 1), (2, 1), (3, 3), (4, 3), (5, 5), (14, 5)] {
-        let world = World::start_serving(1, &vec![(12_u32.div_ceil(machine_count), WIRED_LINK); machine_count as usize], true);
+        let world =
+            World::start_serving(1, &vec![(12_u32.div_ceil(machine_count), WIRED_LINK); machine_count as usize], true);
         assert_eq!((world.get_epoch(), world.list_voter_machines().len()), (1, voter_count));
     }
 }
@@ -115,7 +116,8 @@ fn spare_with_the_layers_takes_over_within_two_seconds_of_detection() {
 
 #[test]
 fn restart_within_the_grace_period_keeps_the_plan() {
-    let mut world = World::start_serving(2, &[(1, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK)], false);
+    let mut world =
+        World::start_serving(2, &[(1, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK)], false);
     let (chain_ids, transfer_count, victim) = (world.list_chain_ids(), world.transfer_count, world.find_victim());
     world.kill_processes([victim]);
     world.run_seconds(8);
@@ -141,12 +143,13 @@ fn staggered_restart_of_all_machines_keeps_the_plan() {
 
 #[test]
 fn intact_chain_serves_after_a_power_cut_without_a_quorum() {
-    let mut world = World::start_serving(4, &WIRED_FLEET, true);
+    let mut world = World::start_serving(4, &[&WIRED_FLEET[..3], &[(0, WIRED_LINK); 2]].concat(), true);
     let stages = world.list_stage_machines();
     world.kill_processes(0..5);
     stages.iter().for_each(|index| world.start_process(*index));
     world.wait_until(8, World::is_fully_serving);
-    let absent: BTreeSet<_> = (0..5).filter(|index| !stages.contains(index)).map(|index| world.machines[index].id).collect();
+    let absent: BTreeSet<_> =
+        (0..5).filter(|index| !stages.contains(index)).map(|index| world.machines[index].id).collect();
     assert!(world.list_views().all(|view| view.leader.is_none() && view.missing_voters.iter().eq(&absent)));
 }
 

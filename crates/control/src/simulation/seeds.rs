@@ -43,7 +43,8 @@ pub fn assert_seeds_pass(default_count: u64, run_seed: impl Fn(u64) -> Result<()
 
 /// Asserts that one of the first `seed_count` seeds fails with a message that contains `expected`.
 pub fn assert_defect_caught(seed_count: u64, expected: &str, run_seed: impl Fn(u64) -> Result<(), String> + Sync) {
-    let run_filtered = |seed| run_seed(seed).or_else(|failure| if failure.contains(expected) { Err(failure) } else { Ok(()) });
+    let run_filtered =
+        |seed| run_seed(seed).or_else(|failure| if failure.contains(expected) { Err(failure) } else { Ok(()) });
     let failures = collect_failures(0..seed_count, 1, run_filtered);
     assert!(!failures.is_empty(), "none of {seed_count} seeds failed with {expected:?}");
     println!("caught by seed {}: {}", failures[0].0, failures[0].1);

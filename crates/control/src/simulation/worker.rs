@@ -1,9 +1,11 @@
 //! A model of a node's worker: it fetches, reserves memory for, loads and links each chain of its confirmed view.
 
 use super::world::World;
-use crate::ChainView;
+use crate::{ChainView, coordinator::list_hops};
 use layerpool_planner::{compute_node_bytes, get_usable_bytes};
-use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, NodeId, ShardKey, WorkerReport};
+use layerpool_types::{
+    Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, NodeId, ShardKey, WorkerReport,
+};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub const LOAD_TIME: Duration = Duration::from_millis(300);
@@ -55,10 +57,12 @@ impl World {
                 continue;
             };
             let fits = |world: &World, chains: &[&Chain]| {
-                compute_node_bytes(&workload.profile, chains, id) <= get_usable_bytes(world.machines[index].budget_bytes)
+                compute_node_bytes(&workload.profile, chains, id)
+                    <= get_usable_bytes(world.machines[index].budget_bytes)
             };
             let (linked_time, hop_time, idle_time) = Default::default();
-            let task = Task { chain: chain.chain.clone(), activity: Activity::Fetching, linked_time, hop_time, idle_time };
+            let task =
+                Task { chain: chain.chain.clone(), activity: Activity::Fetching, linked_time, hop_time, idle_time };
             let mut activity = self.get_process(index).worker.tasks.entry(chain.id).or_insert(task).activity;
             let is_paused = self.machines[index].availability == Availability::Paused;
             let state = match activity {
@@ -75,7 +79,9 @@ impl World {
                     activity = Activity::Loading { end_time: self.now + LOAD_TIME };
                     ChainReport::Loading { done_bytes: 0, total_bytes: 1 }
                 }),
-                Activity::Loading { end_time } if self.now < end_time => ChainReport::Loading { done_bytes: 0, total_bytes: 1 },
+                Activity::Loading { end_time } if self.now < end_time => {
+                    ChainReport::Loading { done_bytes: 0, total_bytes: 1 }
+                }
                 Activity::Loading { .. } | Activity::Loaded => {
                     activity = Activity::Loaded;
                     self.checker.record_load(chain.id, id);
@@ -96,7 +102,8 @@ impl World {
     fn fetch_stage_shards(&mut self, index: usize, chain: &Chain) -> Option<ChainReport> {
         let id = self.machines[index].id;
         let stages = chain.stages.iter().filter(|stage| stage.node == id);
-        let missing_count = self.fetch_shard(index, chain.model, stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())));
+        let missing_count =
+            self.fetch_shard(index, chain.model, stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())));
         match missing_count {
             0 => None,
             _ if self.machines[index].is_disk_full => Some(ChainReport::Refused { reason: "the disk is full".into() }),
@@ -106,9 +113,12 @@ impl World {
 
     /// Copies one of `keys` from a reachable holder, and returns how many were missing before.
     fn fetch_shard(&mut self, index: usize, model: ContentHash, keys: impl Iterator<Item = ShardKey>) -> usize {
-        let has_shard = |holder: usize, key| self.machines[holder].shards.get(&model).is_some_and(|keys| keys.contains(&key));
+        let has_shard =
+            |holder: usize, key| self.machines[holder].shards.get(&model).is_some_and(|keys| keys.contains(&key));
         let missing: Vec<ShardKey> = keys.filter(|key| !has_shard(index, *key)).collect();
-        let has_source = |key: &&ShardKey| (0..self.machines.len()).any(|holder| has_shard(holder, **key) && self.can_connect(index, holder));
+        let has_source = |key: &&ShardKey| {
+            (0..self.machines.len()).any(|holder| has_shard(holder, **key) && self.can_connect(index, holder))
+        };
         if let Some(key) = missing.iter().find(has_source).filter(|_| !self.machines[index].is_disk_full) {
             self.machines[index].shards.entry(model).or_default().insert(*key);
             self.transfer_count += 1;
@@ -120,18 +130,21 @@ impl World {
     /// Returns `None` unless this machine has loaded `chain`.
     fn advance_link(&mut self, index: usize, chain: &ChainView) -> Option<ChainReport> {
         let (id, now) = (self.machines[index].id, self.now);
-        let is_loaded = |node: NodeId| self.find_process(node).is_some_and(|process| process.worker.is_loaded(&chain.id));
-        let nodes = chain.chain.stages.iter().map(|stage| stage.node);
-        let hops = nodes.clone().zip(nodes.clone().cycle().skip(1));
-        let down_hops: Vec<_> = hops.filter(|&(from, to)| !is_loaded(to) || !self.can_nodes_connect(from, to)).collect();
+        let is_loaded =
+            |node: NodeId| self.find_process(node).is_some_and(|process| process.worker.is_loaded(&chain.id));
+        let hops = list_hops(&chain.chain);
+        let down_hops: Vec<_> =
+            hops.filter(|&(from, to)| !is_loaded(to) || !self.can_nodes_connect(from, to)).collect();
         let own_down_hop = down_hops.iter().find(|(from, _)| *from == id).map(|&(_, next)| (next, !is_loaded(next)));
-        let is_ring_closed = !nodes.clone().all(is_loaded);
-        let task = self.get_process(index).worker.tasks.get_mut(&chain.id).filter(|task| task.activity == Activity::Loaded)?;
+        let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
+        let task =
+            self.get_process(index).worker.tasks.get_mut(&chain.id).filter(|task| task.activity == Activity::Loaded)?;
         let track_time = |time: Option<Duration>, is_up: bool, is_closed: bool| {
             if is_up { Some(now) } else { time.filter(|time| !is_closed && now < *time + SILENCE_TIMEOUT) }
         };
         task.linked_time = track_time(task.linked_time, down_hops.is_empty(), is_ring_closed);
-        task.hop_time = track_time(task.hop_time, own_down_hop.is_none(), own_down_hop.is_some_and(|(_, is_closed)| is_closed));
+        task.hop_time =
+            track_time(task.hop_time, own_down_hop.is_none(), own_down_hop.is_some_and(|(_, is_closed)| is_closed));
         if chain.phase == ChainPhase::Draining {
             task.idle_time.get_or_insert(now + REQUEST_TIME);
         }

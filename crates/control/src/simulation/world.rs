@@ -138,9 +138,9 @@ impl World {
     }
 
     pub fn can_connect(&self, from: usize, to: usize) -> bool {
-        [(from, to), (to, from)].iter().all(|pair| {
-            self.machines[pair.0].get_running_process().is_some() && !self.blocked_pairs.contains(pair)
-        })
+        [(from, to), (to, from)]
+            .iter()
+            .all(|pair| self.machines[pair.0].get_running_process().is_some() && !self.blocked_pairs.contains(pair))
     }
 
     pub fn can_nodes_connect(&self, from: NodeId, to: NodeId) -> bool {
@@ -149,7 +149,11 @@ impl World {
     }
 
     /// Returns the time that `condition` took to hold, or `None` after `timeout`. An error is a violated invariant.
-    pub fn run_until(&mut self, timeout: Duration, condition: impl Fn(&World) -> bool) -> Result<Option<Duration>, String> {
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        condition: impl Fn(&World) -> bool,
+    ) -> Result<Option<Duration>, String> {
         let start_time = self.now;
         while !condition(self) {
             if self.now >= start_time + timeout {
@@ -188,7 +192,11 @@ impl World {
             }
             let mut report = self.advance_worker(index);
             if self.defect == Some(Defect::EarlyActivation) {
-                let loaded = layerpool_types::ChainReport::Loaded { is_linked: true, unreachable_node: None, has_requests: true };
+                let loaded = layerpool_types::ChainReport::Loaded {
+                    is_linked: true,
+                    unreachable_node: None,
+                    has_requests: true,
+                };
                 report.values_mut().for_each(|state| *state = loaded.clone());
             }
             if report != self.get_process(index).worker.report {
@@ -204,7 +212,9 @@ impl World {
         match &input {
             Input::Write(_) if self.defect == Some(Defect::UnsyncedPlan) && !machine.disks.is_empty() => {}
             Input::Write(state) if is_synced => machine.disks.push(state.clone()),
-            Input::Timeout if machine.process.as_ref().is_some_and(|process| process.wake_time > Some(world_time)) => return,
+            Input::Timeout if machine.process.as_ref().is_some_and(|process| process.wake_time > Some(world_time)) => {
+                return;
+            }
             _ => {}
         }
         self.call_process(index, |process, now| match input {
@@ -236,7 +246,8 @@ impl World {
         let deadline = effects.deadline;
         self.apply_effects(index, effects);
         let process = self.get_process(index);
-        let wake_time = process.start_time + deadline.min(process.swim.poll_timeout()).max(now + Duration::from_micros(100));
+        let wake_time =
+            process.start_time + deadline.min(process.swim.poll_timeout()).max(now + Duration::from_micros(100));
         if process.wake_time.is_none_or(|time| wake_time < time) {
             process.wake_time = Some(wake_time);
             self.queue_input(index, wake_time - self.now, Input::Timeout);
@@ -244,7 +255,9 @@ impl World {
         let id = self.machines[index].id;
         for output in outputs {
             match output {
-                Output::Send { recipient, message, .. } => self.send_datagram(index, recipient, || Input::Gossip(id, message.clone())),
+                Output::Send { recipient, message, .. } => {
+                    self.send_datagram(index, recipient, || Input::Gossip(id, message.clone()))
+                }
                 Output::Sync(peer) => self.exchange_members(index, get_machine_index(peer)),
                 _ => {}
             }
@@ -297,7 +310,8 @@ impl World {
         let (mut sender, mut recipient) = (from, to);
         while let Some(current) = message {
             let peer = self.machines[sender].id;
-            message = self.call_process(recipient, |process, now| process.swim.handle_sync(now, peer, current)).flatten();
+            message =
+                self.call_process(recipient, |process, now| process.swim.handle_sync(now, peer, current)).flatten();
             (sender, recipient) = (recipient, sender);
         }
     }
