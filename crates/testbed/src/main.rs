@@ -20,6 +20,8 @@ enum Command {
     Faults(commands::faults::FaultsOptions),
     /// Run scripted fault scenarios
     Cases(commands::faults::CasesOptions),
+    /// Put load on a cluster that is already running, and check the record against the promises
+    Record(commands::record::RecordOptions),
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -31,5 +33,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Bench(options) => commands::bench::run_bench(*options).await,
         Command::Faults(options) => commands::faults::run_faults(options),
         Command::Cases(options) => commands::faults::run_cases(options),
+        Command::Record(options) => commands::record::run_record(options).await,
     }
 }

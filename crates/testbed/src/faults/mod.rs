@@ -19,6 +19,6 @@ pub use cases::Case;
 pub use checker::{Promise, Violation, check_history};
 pub use fleets::Topology;
 pub use harness::{Harness, HarnessOptions, Verdict};
-pub use history::{History, Recorder};
+pub use history::{Checkpoint, History, Recorder};
 pub use injection::FaultKind;
-pub use observer::observe_node;
+pub use observer::{observe_node, observe_reachability};

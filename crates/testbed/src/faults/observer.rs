@@ -1,6 +1,6 @@
 //! Records what one node reports.
 
-use super::history::{Observation, Recorder};
+use super::history::{Observation, Outage, OutageKind, Recorder};
 use crate::Endpoint;
 use crate::load::get_unix_time;
 use crate::status::{ClusterStatus, LocalStatus};
@@ -28,5 +28,22 @@ pub async fn observe_node(endpoint: Endpoint, recorder: Recorder) {
                 known_plans.push(plan);
             }
         }
+    }
+}
+
+/// Records an outage from the last answer of `endpoint` until its next one, whenever a poll fails in between. This
+/// stands in for the harness's own knowledge when the faults come from outside.
+pub async fn observe_reachability(endpoint: Endpoint, recorder: Recorder) {
+    let mut last_success_time = Some(get_unix_time());
+    loop {
+        let poll_time = get_unix_time();
+        if endpoint.fetch_path("/health").await.is_ok() {
+            recorder.lock().end_outage(&endpoint.name, OutageKind::ApiDown);
+            last_success_time = Some(poll_time);
+        } else if let Some(start_time) = last_success_time.take() {
+            let host = endpoint.name.clone();
+            recorder.lock().outages.push(Outage { host, kind: OutageKind::ApiDown, start_time, end_time: None });
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
