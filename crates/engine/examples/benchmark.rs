@@ -1,0 +1,218 @@
+//! Times one process on one model: decode, batched decode, prefill and the sampler, beside the memory bandwidth and
+//! the time that `measure_speed` and the profile predict. See `docs/engine.md`.
+#![expect(clippy::disallowed_methods, reason = "no result of the engine depends on this file's arithmetic")]
+
+use anyhow::Result;
+use clap::Parser;
+use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards, measure_speed};
+use layerpool_model::{ModelCache, ModelSource, open_model};
+use layerpool_platform::HugePageBuffer;
+use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+#[derive(Parser)]
+struct Options {
+    /// A GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET.
+    #[arg(long)]
+    model: ModelSource,
+    #[arg(long, value_delimiter = ',', default_value = "2,4")]
+    threads: Vec<usize>,
+    #[arg(long, default_value_t = Isa::detect_best())]
+    kernels: Isa,
+    /// Numbers of sequences that decode in one batch.
+    #[arg(long, value_delimiter = ',', default_value = "1,6")]
+    sessions: Vec<usize>,
+    /// Numbers of prompt tokens in one batch.
+    #[arg(long, value_delimiter = ',', default_value = "256", num_args = 0..)]
+    prefill: Vec<usize>,
+    /// Numbers of cached positions before the timed ones.
+    #[arg(long, value_delimiter = ',', default_value = "64")]
+    depth: Vec<usize>,
+    /// Seconds for each case.
+    #[arg(long, default_value_t = 1.0)]
+    seconds: f64,
+    /// How long an idle worker spins before it parks.
+    #[arg(long)]
+    spin_microseconds: Option<u64>,
+    /// Runs at a node's priority instead of the normal one.
+    #[arg(long)]
+    lowest_priority: bool,
+}
+
+/// One batch of `session_count` segments of `row_count` rows, each after `depth` cached positions.
+struct Case {
+    session_count: usize,
+    row_count: usize,
+    depth: usize,
+}
+
+impl Case {
+    fn count_session_pages(&self) -> usize {
+        (self.depth + self.row_count).div_ceil(PAGE_TOKENS as usize)
+    }
+
+    /// The expected weight bytes of one pass, if rows select experts uniformly.
+    fn count_weight_bytes(&self, profile: &ModelProfile) -> f64 {
+        let idle_share = 1.0 - f64::from(profile.active_expert_count) / f64::from(profile.expert_count.max(1));
+        let expert_share = 1.0 - idle_share.powi((self.session_count * self.row_count) as i32);
+        let shards = profile.layers.iter().chain([&profile.head]);
+        shards.map(|shard| shard.shared_read_bytes as f64 + expert_share * shard.expert_bytes as f64).sum()
+    }
+
+    fn count_cache_bytes(&self, profile: &ModelProfile) -> f64 {
+        profile.layers.iter().map(|layer| layer.kv_bytes_per_token as f64).sum::<f64>()
+            * (self.session_count * self.depth) as f64
+    }
+
+    fn count_matrix_operations(&self, profile: &ModelProfile) -> f64 {
+        let row_operations: u64 = profile.layers.iter().map(|layer| layer.matrix_operations).sum();
+        (self.session_count as u64 * (self.row_count as u64 * row_operations + profile.head.matrix_operations)) as f64
+    }
+
+    fn count_attention_operations(&self, profile: &ModelProfile) -> f64 {
+        let position_count = self.session_count * self.row_count * (self.depth + self.row_count.div_ceil(2));
+        profile.layers.iter().map(|layer| layer.attention_operations as f64).sum::<f64>() * position_count as f64
+    }
+
+    fn predict_seconds(&self, profile: &ModelProfile, speed: &ComputeSpeed) -> f64 {
+        let read_rate = speed.read_bytes_per_second as f64;
+        let matrix_seconds = self.count_matrix_operations(profile) / speed.matrix_operations_per_second as f64;
+        let attention_seconds = self.count_attention_operations(profile) / speed.attention_operations_per_second as f64;
+        matrix_seconds.max(self.count_weight_bytes(profile) / read_rate)
+            + attention_seconds.max(self.count_cache_bytes(profile) / read_rate)
+            + profile.layers.len() as f64 * speed.layer_overhead_nanoseconds as f64 * 1e-9
+    }
+
+    /// Runs one layer per call, as a node does, on new random tokens each time.
+    fn run_batch(&self, stage: &mut StageModel, pool: &mut ComputePool, random: &mut ChaCha8Rng) -> Result<Duration> {
+        let (hidden_size, token_limit) = (stage.get_hidden_size(), stage.get_vocabulary_size() as u32);
+        let tokens: Vec<u32> =
+            (0..self.session_count * self.row_count).map(|_| random.random_range(0..token_limit)).collect();
+        let pages: Vec<u32> = (0..(self.session_count * self.count_session_pages()) as u32).collect();
+        let mut activations = vec![0.0; tokens.len() * hidden_size];
+        let start_time = Instant::now();
+        stage.embed_tokens(&tokens, &mut activations)?;
+        let mut segments: Vec<Segment> = (activations.chunks_mut(self.row_count * hidden_size))
+            .zip(pages.chunks(self.count_session_pages()))
+            .map(|(activations, page_table)| Segment { activations, start_position: self.depth as u32, page_table })
+            .collect();
+        for layer in stage.get_layer_range() {
+            stage.run_layers(pool, layer..layer + 1, &mut segments)?;
+        }
+        let rows: Vec<&[f32]> =
+            segments.iter().map(|segment| &segment.activations[(self.row_count - 1) * hidden_size..]).collect();
+        stage.compute_logits(pool, &rows, |_, logits| _ = black_box(logits))?;
+        Ok(start_time.elapsed())
+    }
+}
+
+/// The median of at least three durations, in seconds.
+fn measure_median(seconds: f64, mut function: impl FnMut() -> Result<Duration>) -> Result<f64> {
+    let (start_time, mut durations) = (Instant::now(), Vec::new());
+    while durations.len() < 3 || start_time.elapsed().as_secs_f64() < seconds {
+        durations.push(function()?);
+    }
+    durations.sort();
+    Ok(durations[durations.len() / 2].as_secs_f64())
+}
+
+/// Bytes per second when each thread reads its own part of `memory`, with no other work and no synchronization.
+fn measure_bandwidth(memory: &[u8], thread_count: usize) -> Result<f64> {
+    let read_part = |part: &[u8]| black_box(part.as_chunks::<64>().0.iter().fold(0, |sum, line| sum ^ line[0]));
+    let seconds = measure_median(0.3, || {
+        let start_time = Instant::now();
+        std::thread::scope(|scope| {
+            memory
+                .chunks(memory.len().div_ceil(thread_count))
+                .for_each(|part| _ = scope.spawn(move || read_part(part)));
+        });
+        Ok(start_time.elapsed())
+    })?;
+    Ok(memory.len() as f64 / seconds)
+}
+
+fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()> {
+    // The exponential tail of a language model's logits.
+    let logits: Vec<f32> = (0..vocabulary_size).map(|_| -1.5 * (1.0 - random.random::<f32>()).ln()).collect();
+    let base = SamplingParameters::default();
+    print!("sampler, {vocabulary_size} tokens:");
+    for (name, parameters) in [
+        ("greedy", SamplingParameters { temperature: 0.0, ..base.clone() }),
+        ("unfiltered", base.clone()),
+        ("top_k 40", SamplingParameters { top_k: 40, ..base.clone() }),
+        ("top_p 0.95", SamplingParameters { top_p: 0.95, ..base.clone() }),
+        ("20 logprobs", SamplingParameters { top_logprob_count: Some(20), ..base }),
+    ] {
+        let mut sampler = Sampler::new(parameters);
+        let seconds = measure_median(0.02, || {
+            let start_time = Instant::now();
+            black_box(sampler.sample_token(&logits, random.random()));
+            Ok(start_time.elapsed())
+        })?;
+        print!(" {name} {:.0} us;", seconds * 1e6);
+    }
+    println!();
+    Ok(())
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let model =
+        open_model(&options.model, &ModelCache::new(std::env::temp_dir().join("layerpool-benchmark")), &|_| {})?;
+    let (header, random) = (model.get_header(), &mut ChaCha8Rng::seed_from_u64(0));
+    let profile = build_profile(header)?;
+    let shapes =
+        options.sessions.iter().map(|&count| (count, 1)).chain(options.prefill.iter().map(|&count| (1, count)));
+    let cases: Vec<Case> = (options.depth.iter())
+        .flat_map(|&depth| {
+            shapes.clone().map(move |(session_count, row_count)| Case { session_count, row_count, depth })
+        })
+        .collect();
+    let page_count = cases.iter().map(|case| case.session_count * case.count_session_pages()).max().unwrap_or(1) as u32;
+    let shards =
+        load_all_shards(&model, &mut ComputePool::new(std::thread::available_parallelism()?.get(), options.kernels)?)?;
+    let mut stage = StageModel::new(header, 0..profile.layers.len() as u32, shards, page_count)?;
+    // Every page gets real keys and values.
+    let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0 };
+    first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, random)?;
+    (1..page_count).try_for_each(|page| stage.copy_page(0, page))?;
+    let mut memory = HugePageBuffer::allocate(1 << 30)?;
+    memory.fill(1);
+
+    for &thread_count in &options.threads {
+        let create_pool = if options.lowest_priority { ComputePool::with_lowest_priority } else { ComputePool::new };
+        let mut pool = create_pool(thread_count, options.kernels)?;
+        if let Some(microseconds) = options.spin_microseconds {
+            pool.set_spin_duration(Duration::from_micros(microseconds));
+        }
+        let speed = measure_speed(&mut pool, u64::MAX)?;
+        let bandwidth = measure_bandwidth(&memory, thread_count)?;
+        println!(
+            "{}, {}, {thread_count} threads: memory {:.1} GB/s; {speed:?}",
+            profile.name,
+            options.kernels,
+            bandwidth / 1e9
+        );
+        println!("sessions  rows  depth  tokens/s  us/layer   GB/s  of memory  GOP/s  predicted/measured time");
+        for case in &cases {
+            let seconds = measure_median(options.seconds, || case.run_batch(&mut stage, &mut pool, random))?;
+            let read_rate = (case.count_weight_bytes(&profile) + case.count_cache_bytes(&profile)) / seconds;
+            println!(
+                "{:8} {:5} {:6} {:9.1} {:9.1} {:6.1} {:9.0}% {:6.0}  {:.2}",
+                case.session_count,
+                case.row_count,
+                case.depth,
+                (case.session_count * case.row_count) as f64 / seconds,
+                seconds * 1e6 / profile.layers.len() as f64,
+                read_rate / 1e9,
+                100.0 * read_rate / bandwidth,
+                (case.count_matrix_operations(&profile) + case.count_attention_operations(&profile)) / seconds / 1e9,
+                case.predict_seconds(&profile, &speed) / seconds,
+            );
+        }
+    }
+    report_sampler(header.config.vocabulary_size, random)
+}

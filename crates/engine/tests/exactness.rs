@@ -1,0 +1,255 @@
+//! The same bits for any thread count, instruction set, batch, chunking, page assignment and split into stages.
+
+use layerpool_engine::{
+    ComputePool, EngineError, Isa, LoadedShard, Reference, Segment, StageModel, load_all_shards, load_shard,
+};
+use layerpool_kernels::TensorType;
+use layerpool_model::{ModelFile, Preset, SyntheticSpec};
+use layerpool_types::{FinishReason, GenerationEvent, GenerationRequest, PAGE_TOKENS, SamplingParameters, ShardKey};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::io::Read;
+use std::ops::Range;
+use std::sync::Arc;
+
+struct Fixture {
+    model: ModelFile,
+    shards: Vec<Arc<LoadedShard>>,
+}
+
+impl Fixture {
+    fn new(spec: &SyntheticSpec) -> Self {
+        let model = spec.open_model().unwrap();
+        let shards = load_all_shards(&model, &mut create_pool()).unwrap();
+        Self { model, shards }
+    }
+
+    fn create_stage(&self, layers: Range<u32>, page_count: u32) -> StageModel {
+        StageModel::new(self.model.get_header(), layers, self.shards.clone(), page_count).unwrap()
+    }
+
+    fn get_layer_count(&self) -> u32 {
+        self.model.get_header().config.layer_count as u32
+    }
+
+    fn compute_reference_logits(&self, tokens: &[u32]) -> Vec<Vec<u32>> {
+        let mut reference = Reference::load(&self.model, tokens.len() as u32, 1, Isa::detect_best()).unwrap();
+        let mut rows = Vec::new();
+        reference.evaluate_tokens(tokens, |_, logits| rows.push(convert_to_bits(logits))).unwrap();
+        rows
+    }
+}
+
+fn create_pool() -> ComputePool {
+    ComputePool::new(1, Isa::detect_best()).unwrap()
+}
+
+fn convert_to_bits(values: &[f32]) -> Vec<u32> {
+    assert!(values.iter().all(|value| value.is_finite()));
+    values.iter().map(|value| value.to_bits()).collect()
+}
+
+fn draw_tokens(random: &mut ChaCha8Rng, count: usize) -> Vec<u32> {
+    (0..count).map(|_| random.random_range(0..256)).collect()
+}
+
+fn embed_tokens(stage: &StageModel, tokens: &[u32]) -> Vec<f32> {
+    let mut activations = vec![0.0; tokens.len() * stage.get_hidden_size()];
+    stage.embed_tokens(tokens, &mut activations).unwrap();
+    activations
+}
+
+fn compute_logits(stage: &mut StageModel, pool: &mut ComputePool, activations: &[f32]) -> Vec<Vec<u32>> {
+    let rows: Vec<&[f32]> = activations.chunks(stage.get_hidden_size()).collect();
+    let mut logits = Vec::new();
+    stage.compute_logits(pool, &rows, |_, row| logits.push(convert_to_bits(row))).unwrap();
+    logits
+}
+
+/// Runs sequences of `lengths` in random batches through random stages, each layer on a random pool.
+fn assert_random_schedule_is_exact(spec: &SyntheticSpec, lengths: &[usize], seed: u64) {
+    let (fixture, random) = (Fixture::new(spec), &mut ChaCha8Rng::seed_from_u64(seed));
+    let sequences: Vec<Vec<u32>> = lengths.iter().map(|&length| draw_tokens(random, length)).collect();
+    let expected: Vec<_> = sequences.iter().map(|tokens| fixture.compute_reference_logits(tokens)).collect();
+
+    let pages_per_sequence = lengths.iter().max().unwrap().div_ceil(PAGE_TOKENS as usize);
+    let mut pages: Vec<u32> = (0..(pages_per_sequence * lengths.len()) as u32).collect();
+    pages.shuffle(random);
+    let page_tables: Vec<&[u32]> = pages.chunks(pages_per_sequence).collect();
+    let cut = random.random_range(1..fixture.get_layer_count());
+    let mut stages =
+        [0..cut, cut..fixture.get_layer_count()].map(|layers| fixture.create_stage(layers, pages.len() as u32));
+    let isas: Vec<Isa> = Isa::list_supported().collect();
+    let mut pools: Vec<_> = [1, 2, 3, 4, 7]
+        .iter()
+        .zip(isas.iter().cycle())
+        .map(|(&count, &isa)| ComputePool::new(count, isa).unwrap())
+        .collect();
+    pools.iter().for_each(|pool| pool.set_spin_duration(std::time::Duration::from_micros(20)));
+
+    let mut positions = vec![0; lengths.len()];
+    while positions != lengths {
+        let mut free_rows = stages[0].get_max_batch_rows();
+        let mut parts = Vec::new();
+        let row_limit = *[1, 1, 3, 20, free_rows].choose(random).unwrap();
+        for _ in 0..*[1, 2, 6, 40].choose(random).unwrap() {
+            let sequence = random.random_range(0..lengths.len());
+            let start = positions[sequence];
+            let row_count = random.random_range(1..=row_limit).min(free_rows).min(lengths[sequence] - start);
+            parts.push((sequence, start, embed_tokens(&stages[0], &sequences[sequence][start..start + row_count])));
+            positions[sequence] += row_count;
+            free_rows -= row_count;
+        }
+        for stage in &mut stages {
+            for layer in stage.get_layer_range() {
+                parts.shuffle(random);
+                let segments = parts.iter_mut().map(|(sequence, start, activations)| Segment {
+                    activations,
+                    start_position: *start as u32,
+                    page_table: page_tables[*sequence],
+                });
+                let pool_index = random.random_range(0..pools.len());
+                stage.run_layers(&mut pools[pool_index], layer..layer + 1, &mut segments.collect::<Vec<_>>()).unwrap();
+            }
+        }
+        for (sequence, start, activations) in parts {
+            let pool_index = random.random_range(0..pools.len());
+            for (position, actual) in
+                (start..).zip(compute_logits(&mut stages[1], &mut pools[pool_index], &activations))
+            {
+                assert!(
+                    actual == expected[sequence][position],
+                    "{}: sequence {sequence}, position {position}",
+                    spec.name
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn every_architecture_is_exact_under_random_schedules() {
+    for (seed, architecture) in (0..).zip(["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2"]) {
+        assert_random_schedule_is_exact(&SyntheticSpec::build_small(architecture), &[330, 150, 65, 1], seed);
+    }
+}
+
+#[test]
+fn float_weights_are_exact_under_random_schedules() {
+    for (tensor_type, architecture) in
+        [(TensorType::F32, "deepseek2"), (TensorType::F16, "llama"), (TensorType::BF16, "qwen3moe")]
+    {
+        let spec = SyntheticSpec { tensor_type, ..SyntheticSpec::build_small(architecture) };
+        assert_random_schedule_is_exact(&spec, &[130, 40], 7);
+    }
+}
+
+#[test]
+fn long_contexts_are_exact_when_threads_split_them() {
+    for kv_head_count in [1, 2] {
+        let spec =
+            SyntheticSpec { layer_count: 2, kv_head_count, context_limit: 3072, ..SyntheticSpec::build_small("llama") };
+        assert_random_schedule_is_exact(&spec, &[3000, 2500], 11);
+    }
+}
+
+#[test]
+fn skipping_or_swapping_any_layer_changes_the_logits() {
+    let fixture = Fixture::new(&Preset::Micro.get_spec());
+    let layer_count = fixture.get_layer_count();
+    let (mut stage, mut pool) = (fixture.create_stage(0..layer_count, 1), create_pool());
+    let mut run_in_order = |order: &[u32]| {
+        let mut activations = embed_tokens(&stage, &[72, 105, 33]);
+        for &layer in order {
+            let segment = Segment { activations: &mut activations, start_position: 0, page_table: &[0] };
+            stage.run_layers(&mut pool, layer..layer + 1, &mut [segment]).unwrap();
+        }
+        compute_logits(&mut stage, &mut pool, &activations).pop()
+    };
+    let order: Vec<u32> = (0..layer_count).collect();
+    let expected = run_in_order(&order);
+    for index in 0..order.len() {
+        let (mut skipped, mut swapped) = (order.clone(), order.clone());
+        skipped.remove(index);
+        swapped.swap(index, (index + 1) % order.len());
+        assert_ne!(run_in_order(&skipped), expected, "skipping layer {index}");
+        assert_ne!(run_in_order(&swapped), expected, "swapping layer {index}");
+    }
+    assert_eq!(run_in_order(&order), expected);
+}
+
+#[test]
+fn a_sequence_continues_exactly_from_a_copied_page() {
+    let fixture = Fixture::new(&SyntheticSpec::build_small("llama"));
+    let random = &mut ChaCha8Rng::seed_from_u64(3);
+    let original = draw_tokens(random, 90);
+    let branch = [&original[..70], &draw_tokens(random, 5)].concat();
+    let layers = 0..fixture.get_layer_count();
+    let (mut stage, mut pool) = (fixture.create_stage(layers.clone(), 3), create_pool());
+    let segment = Segment { activations: &mut embed_tokens(&stage, &original), start_position: 0, page_table: &[0, 1] };
+    stage.run_layers(&mut pool, layers.clone(), &mut [segment]).unwrap();
+    stage.copy_page(1, 2).unwrap();
+    let activations = &mut embed_tokens(&stage, &branch[70..]);
+    stage
+        .run_layers(&mut pool, layers, &mut [Segment { activations, start_position: 70, page_table: &[0, 2] }])
+        .unwrap();
+    assert_eq!(compute_logits(&mut stage, &mut pool, activations), fixture.compute_reference_logits(&branch)[70..]);
+}
+
+#[test]
+fn the_reference_ends_at_the_length_or_a_stop_token() {
+    let model = SyntheticSpec::build_small("llama").open_model().unwrap();
+    let mut reference = Reference::load(&model, 64, 2, Isa::detect_best()).unwrap();
+    let mut generate = |max_tokens, stop_tokens| {
+        let sampling = SamplingParameters::default();
+        let request = GenerationRequest {
+            prompt: vec![1, 2, 3],
+            max_tokens,
+            stop_tokens,
+            sampling,
+            user_key: 0,
+            conversation_key: 0,
+        };
+        let mut events = Vec::new();
+        reference.generate(&request, |event| {
+            events.push(event);
+            true
+        });
+        events
+    };
+    let events = generate(61, vec![]);
+    assert_eq!((events.len(), &events[62]), (63, &GenerationEvent::Finished(FinishReason::Length)));
+    let GenerationEvent::Token(first_token) = &events[1] else { panic!("expected a token, got {:?}", events[1]) };
+    let stopped = [&events[..2], &[GenerationEvent::Finished(FinishReason::StopToken)]].concat();
+    assert_eq!(generate(61, vec![first_token.id]), stopped);
+    assert!(matches!(generate(62, vec![])[..], [GenerationEvent::Failed(_)]));
+}
+
+#[test]
+fn invalid_arguments_are_errors() {
+    let fixture = Fixture::new(&SyntheticSpec::build_small("llama"));
+    let (mut stage, mut pool) = (fixture.create_stage(1..3, 8), create_pool());
+    let (width, max_rows) = (stage.get_hidden_size(), stage.get_max_batch_rows());
+    for (layers, length, start_position, page_table, expected) in [
+        (0..2, width, 0, &[0][..], "layers 0..2"),
+        (1..2, width + 1, 0, &[0], "hidden_size"),
+        (1..2, width * (max_rows + 1), 0, &[0; 8], "max_batch_rows"),
+        (1..2, width, 64, &[0], "page_table"),
+        (1..2, width, 64, &[8, 0], "page 8"),
+    ] {
+        let segment = Segment { activations: &mut vec![0.0; length], start_position, page_table };
+        let message = stage.run_layers(&mut pool, layers, &mut [segment]).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    assert!(stage.embed_tokens(&[u32::MAX], &mut vec![0.0; width]).is_err());
+    assert!(stage.copy_page(0, 8).is_err());
+
+    let (header, key) = (fixture.model.get_header(), ShardKey::Layer(0));
+    assert!(matches!(StageModel::new(header, 0..1, vec![], 1), Err(EngineError::MissingShard(ShardKey::Layer(0)))));
+    let byte_count = header.count_shard_bytes(key);
+    for length in [byte_count - 1, byte_count + 1] {
+        let mut reader = fixture.model.open_shard(key).chain(&[0][..]).take(length);
+        assert!(matches!(load_shard(header, key, Isa::Scalar, &mut reader), Err(EngineError::ShardRead { .. })));
+    }
+}

@@ -1,0 +1,73 @@
+//! Real memory use against the profile. This binary has one test, because it measures the whole process.
+#![cfg(target_os = "linux")]
+
+use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards};
+use layerpool_model::SyntheticSpec;
+use layerpool_types::{PAGE_TOKENS, SamplingParameters};
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+struct CountingAllocator(AtomicU64);
+
+// SAFETY: every call is passed on to the system allocator unchanged.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        // SAFETY: the caller upholds the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller upholds the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator(AtomicU64::new(0));
+
+fn read_anonymous_bytes() -> u64 {
+    let summary = std::fs::read_to_string("/proc/self/smaps_rollup").unwrap();
+    let line = summary.lines().find_map(|line| line.strip_prefix("Anonymous:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024
+}
+
+#[test]
+fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
+    const PAGE_COUNT: u32 = 40;
+    let mut pool = ComputePool::new(1, Isa::detect_best()).unwrap();
+    for architecture in ["llama", "qwen3moe", "deepseek2"] {
+        let base = SyntheticSpec::build_small(architecture);
+        let spec = SyntheticSpec { hidden_size: 512, feed_forward_size: 768, vocabulary_size: 20_000, ..base };
+        let model = spec.open_model().unwrap();
+        let (header, layers) = (model.get_header(), 0..spec.layer_count as u32);
+        let profile = build_profile(header).unwrap();
+        let shards = profile.layers.iter().chain([&profile.embedding, &profile.head]);
+        let shard_bytes: u64 = shards
+            .map(|shard| shard.resident_bytes + shard.kv_bytes_per_token * u64::from(PAGE_COUNT * PAGE_TOKENS))
+            .sum();
+        let expected_bytes = shard_bytes + profile.scratch_bytes + profile.head_scratch_bytes;
+        let mut activations = vec![1.0; profile.max_batch_rows as usize * spec.hidden_size];
+        let tokens: Vec<u32> = (0..profile.max_batch_rows).collect();
+        let page_table: Vec<u32> = (0..PAGE_COUNT).collect();
+        let mut sampler = Sampler::new(SamplingParameters { top_p: 0.999, ..Default::default() });
+
+        let initial_bytes = read_anonymous_bytes();
+        let shards = load_all_shards(&model, &mut pool).unwrap();
+        let mut stage = StageModel::new(header, layers.clone(), shards, PAGE_COUNT).unwrap();
+        let allocation_count = ALLOCATOR.0.load(Ordering::Relaxed);
+        stage.embed_tokens(&tokens, &mut activations).unwrap();
+        let segment = Segment { activations: &mut activations, start_position: 0, page_table: &page_table };
+        stage.run_layers(&mut pool, layers, &mut [segment]).unwrap();
+        assert_eq!(ALLOCATOR.0.load(Ordering::Relaxed), allocation_count);
+        let rows = [&activations[..spec.hidden_size]; 20];
+        stage.compute_logits(&mut pool, &rows, |_, logits| drop(sampler.sample_token(logits, 0))).unwrap();
+
+        let actual_bytes = read_anonymous_bytes() - initial_bytes;
+        assert!(actual_bytes <= expected_bytes, "{architecture}: {actual_bytes} bytes exceed {expected_bytes}");
+        assert!(
+            actual_bytes >= expected_bytes / 100 * 95,
+            "{architecture}: {actual_bytes} of {expected_bytes} bytes are reserved"
+        );
+    }
+}
