@@ -4,6 +4,7 @@ use crate::{
     compute_stage_memory, compute_stage_overhead_bytes,
     context::{Context, Host},
     cost::CostModel,
+    sum_model_disk_bytes,
 };
 use std::ops::Range;
 
@@ -29,9 +30,7 @@ impl<'a, 'b> Capacity<'a, 'b> {
             cost_model: context.build_cost_model(slot_count),
             overhead_bytes,
             memory_sums: accumulate((0..context.layer_count as u32).map(get_layer_bytes)),
-            model_disk_bytes: (0..context.layer_count)
-                .map(|layer| context.sum_layer_disk_bytes(layer, |_| false))
-                .sum(),
+            model_disk_bytes: sum_model_disk_bytes(&workload.profile),
         }
     }
 

@@ -24,7 +24,7 @@ pub enum ChangeKind {
     Formation,
     /// Replaces a broken chain.
     Repair,
-    /// Moves layers off a draining node while their chain still serves.
+    /// Moves layers off a node that drains or has lowered its budget, while their chain still serves.
     Drain,
     /// Brings back slots that a repair gave up.
     Restoration,

@@ -2,10 +2,10 @@
 
 use crate::{
     Change, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode, Workload,
-    list_weight_shards,
+    compute_stage_overhead_bytes, list_weight_shards, sum_model_disk_bytes,
 };
 use layerpool_fleet::Fleet;
-use layerpool_types::{Availability, LinkEstimate, NodeId, ShardSet};
+use layerpool_types::{Availability, LinkEstimate, ModelProfile, NodeId, ShardSet};
 
 /// Each round measures the new hops of the best plan so far.
 const MAX_ROUND_COUNT: usize = 32;
@@ -13,13 +13,21 @@ const MAX_ROUND_COUNT: usize = 32;
 /// The id of the node at `index` of a dry run.
 pub fn build_node_id(index: usize) -> NodeId {
     let mut bytes = [0; 32];
-    bytes[..8].copy_from_slice(&(index as u64).to_be_bytes());
+    bytes[..4].copy_from_slice(&(index as u32).to_be_bytes());
     NodeId(bytes)
 }
 
 /// The inverse of [`build_node_id`].
 pub fn get_node_index(id: NodeId) -> usize {
-    u64::from_be_bytes(std::array::from_fn(|index| id.0[index])) as usize
+    u32::from_be_bytes(std::array::from_fn(|index| id.0[index])) as usize
+}
+
+/// Scales the budgets of `fleet` to the model, and adds each node's buffers, which shrink less than the weights.
+pub fn scale_fleet(fleet: &mut Fleet, profile: &ModelProfile) {
+    fleet.scale_budgets(
+        sum_model_disk_bytes(profile),
+        compute_stage_overhead_bytes(profile) + profile.head_scratch_bytes,
+    );
 }
 
 impl Pool {

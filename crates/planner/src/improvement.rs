@@ -2,7 +2,7 @@
 //! beats the best prediction of the current plan by a margin. `journal/replan-policy.md` compares other rules.
 
 use crate::{
-    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState,
+    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState, Pool,
     context::{Context, count_slots, list_nodes},
     list_hops,
     penalty::IMPROVEMENT_PENALTY_LIMIT,
@@ -10,7 +10,7 @@ use crate::{
     repair::build_shifting_hosts,
     replicas::search_plan,
 };
-use layerpool_types::{ChainId, ChainPhase, NodeId};
+use layerpool_types::{ChainId, ChainPhase, NodeId, Stage};
 use std::collections::BTreeSet;
 
 /// Longer than two of the one-minute swings of shaky Wi-Fi, and short enough to react within five minutes.
@@ -70,15 +70,12 @@ impl ImprovementSearch {
             let next_search_ms = now_ms + SAMPLE_INTERVAL_MS;
             *self = Self { chain_ids, known_nodes, next_search_ms, search_count: self.search_count, ..Self::default() };
         }
-        if now_ms < self.next_sample_ms && !self.trial.as_ref().is_some_and(|trial| trial.is_passed) {
-            return Decision::default();
+        if now_ms >= self.next_sample_ms || self.trial.as_ref().is_some_and(|trial| trial.is_passed) {
+            self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
+            if self.trial.take_if(|trial| !trial.record_sample(&build_context(), now_ms, inputs)).is_some() {
+                self.next_search_ms = self.next_search_ms.min(now_ms + TRIAL_HOP_AGE_MS);
+            }
         }
-        self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
-        let context = build_context();
-        if self.trial.take_if(|trial| !trial.record_sample(&context, now_ms, inputs)).is_some() {
-            self.next_search_ms = self.next_search_ms.min(now_ms + TRIAL_HOP_AGE_MS);
-        }
-        let mut stale_hops = Vec::new();
         if now_ms >= self.next_search_ms {
             self.next_search_ms = now_ms + SEARCH_INTERVAL_MS;
             self.search(
@@ -89,14 +86,14 @@ impl ImprovementSearch {
         }
         // One chain at a time is kept fresh, so the probe traffic does not grow with the cluster.
         let watched = list_layouts(inputs, &[self.search_count % inputs.chains.len()]);
-        stale_hops.extend(list_stale_hops(&context, &watched, now_ms, CURRENT_HOP_AGE_MS));
+        let mut stale_hops = list_stale_hops(inputs.pool, &watched, now_ms, CURRENT_HOP_AGE_MS);
         let mut changes = Vec::new();
         if let Some(trial) = &self.trial {
             if trial.replaced.len() == 1 {
                 let compared = [list_layouts(inputs, &trial.replaced), trial.added.clone()].concat();
-                stale_hops.extend(list_stale_hops(&context, &compared, now_ms, TRIAL_HOP_AGE_MS));
+                stale_hops.extend(list_stale_hops(inputs.pool, &compared, now_ms, TRIAL_HOP_AGE_MS));
             }
-            changes.extend(trial.is_passed.then(|| trial.build_proposal(inputs).into_change(&context)));
+            changes.extend(trial.is_passed.then(|| trial.build_proposal(inputs).into_change(&build_context())));
         }
         stale_hops.sort();
         stale_hops.dedup();
@@ -156,7 +153,7 @@ impl ImprovementSearch {
 impl Trial {
     /// Returns false if the trial has failed.
     fn record_sample(&mut self, context: &Context, now_ms: u64, inputs: Inputs) -> bool {
-        let can_hold = |stage: &layerpool_types::Stage| {
+        let can_hold = |stage: &Stage| {
             context.build_host(stage.node).is_some_and(|host| host.memory_bytes >= stage.memory.get_total_bytes())
         };
         let current_throughput = context.sum_throughput(&list_layouts(inputs, &self.replaced));
@@ -197,9 +194,9 @@ fn list_measured_nodes(context: &Context) -> BTreeSet<NodeId> {
     context.list_hosts(|id| context.pool.nodes[&id].uplink.is_some()).iter().map(|host| host.id).collect()
 }
 
-fn list_stale_hops(context: &Context, layouts: &[ChainLayout], now_ms: u64, max_age_ms: u64) -> Vec<Hop> {
+fn list_stale_hops(pool: &Pool, layouts: &[ChainLayout], now_ms: u64, max_age_ms: u64) -> Vec<Hop> {
     let is_stale = |hop: &Hop| {
-        context.pool.hops.get(hop).is_none_or(|measured| now_ms.saturating_sub(measured.measured_at_ms) >= max_age_ms)
+        pool.hops.get(hop).is_none_or(|measured| now_ms.saturating_sub(measured.measured_at_ms) >= max_age_ms)
     };
     layouts.iter().flat_map(|layout| list_hops(&layout.stages)).filter(is_stale).collect()
 }

@@ -22,6 +22,13 @@ impl PoolNode {
     }
 }
 
+impl Pool {
+    /// The hop's measurement, or else the slower of the two access links. `None` if its connection failed.
+    pub fn estimate_hop(&self, hop: Hop) -> Option<LinkEstimate> {
+        Links::new(self, 0).estimate_hop(hop)
+    }
+}
+
 pub(crate) struct Links<'a> {
     pool: &'a Pool,
     oldest_ms: u64,

@@ -79,6 +79,11 @@ pub fn get_shard_resident_bytes(profile: &ModelProfile, key: ShardKey) -> u64 {
     get_shard(profile, key).map_or(0, |shard| shard.resident_bytes)
 }
 
+/// The size of all weight shards on disk.
+pub fn sum_model_disk_bytes(profile: &ModelProfile) -> u64 {
+    list_weight_shards(profile).map(|key| get_shard_disk_bytes(profile, key)).sum()
+}
+
 /// All weight shards of the model, in layer order.
 pub fn list_weight_shards(profile: &ModelProfile) -> impl Iterator<Item = ShardKey> + use<> {
     let layers = (0..profile.layers.len() as u32).map(ShardKey::Layer);

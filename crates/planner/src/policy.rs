@@ -1,9 +1,10 @@
 //! When to change the plan: formation, repair and restoration of slots. `improvement` has the voluntary replans.
 
 use crate::{
-    ChainLayout, Change, ChangeKind, CurrentChain, Decision, Inputs, PlacementError, PolicyState,
+    ChainLayout, Change, ChangeKind, CurrentChain, Decision, Inputs, PlacementError, PolicyState, PoolNode,
     context::{Context, Host, count_slots, list_nodes, list_slot_counts},
     forced::build_forced_layout,
+    get_usable_bytes,
     improvement::ImprovementSearch,
     list_hops,
     penalty::RESTORATION_PENALTY_LIMIT,
@@ -11,7 +12,7 @@ use crate::{
     replicas::{refine_replicas, search_plan},
     shortfall::{check_sources, find_shortfall},
 };
-use layerpool_types::{Availability, ChainId, ContentHash, NodeId};
+use layerpool_types::{Availability, ChainId, ContentHash, NodeId, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     slice::from_ref,
@@ -57,9 +58,10 @@ type CacheKey = ((ContentHash, u32, u32), Vec<(ChainId, Health)>);
 /// A node's memory and disk budgets, its availability, and whether its link is measured.
 type Offer = (u64, u64, Availability, bool);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Health {
     Intact,
+    /// Serves until its replacement is ready.
     Draining,
     Broken,
 }
@@ -191,17 +193,23 @@ impl Proposal {
 }
 
 fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
-    let get_stage_health = |node: &NodeId| match inputs.pool.nodes.get(node).filter(|node| node.is_present) {
-        Some(node) if matches!(node.availability, Availability::Available | Availability::OnBattery) => Health::Intact,
-        Some(node) if node.availability == Availability::Draining => Health::Draining,
-        _ => Health::Broken,
+    let stages = &current.chain.stages;
+    let get_stage_health = |stage: &Stage| match inputs.pool.nodes.get(&stage.node).filter(|node| node.is_present) {
+        None => Health::Broken,
+        Some(node) => match node.availability {
+            Availability::Paused | Availability::MemoryPressure => Health::Broken,
+            Availability::Draining => Health::Draining,
+            _ if is_over_budget(stages, stage.node, node) => Health::Draining,
+            Availability::Available | Availability::OnBattery => Health::Intact,
+        },
     };
-    let healths: Vec<Health> = current.chain.stages.iter().map(|stage| get_stage_health(&stage.node)).collect();
-    match () {
-        () if current.is_broken || healths.contains(&Health::Broken) => Health::Broken,
-        () if healths.contains(&Health::Draining) => Health::Draining,
-        () => Health::Intact,
-    }
+    stages.iter().map(get_stage_health).fold(if current.is_broken { Health::Broken } else { Health::Intact }, Ord::max)
+}
+
+/// Whether the owner has lowered the node's budget below its part of `stages`.
+fn is_over_budget(stages: &[Stage], id: NodeId, node: &PoolNode) -> bool {
+    let assigned = stages.iter().filter(|stage| stage.node == id).map(|stage| stage.memory.get_total_bytes());
+    assigned.sum::<u64>() > get_usable_bytes(node.budget_bytes)
 }
 
 /// Whether the chains are missing or were made for another workload.
@@ -298,6 +306,9 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
 fn describe_damage(context: &Context, layout: &ChainLayout) -> String {
     let describe_node = |id: NodeId| match context.pool.nodes.get(&id) {
         None => Some(format!("{id:?} left the cluster")),
+        Some(node) if node.is_present && is_over_budget(&layout.stages, id, node) => {
+            Some(format!("{} lowered its budget", node.name))
+        }
         Some(node) => Some(format!("{} {}", node.name, node.describe_unavailability()?)),
     };
     let causes: BTreeSet<String> = layout.stages.iter().filter_map(|stage| describe_node(stage.node)).collect();

@@ -14,6 +14,8 @@ use std::{collections::BTreeSet, slice::from_ref};
 
 /// Transferring as many bytes as were lost is worth this fraction of the chain's speed.
 const MOVEMENT_SURCHARGE: f64 = 0.3;
+/// For any transfer at all, since service then also waits for the grace period.
+const TRANSFER_SURCHARGE: f64 = 0.25;
 /// A repair that moves more than this multiple of the lost bytes is chosen only if no other one fits its slots.
 const MAX_MOVEMENT_RATIO: f64 = 1.25;
 /// A repair that moves only the lost layers and keeps all slots and this much of the speed ends the search.
@@ -89,8 +91,10 @@ pub(crate) fn repair_chain<'a>(
             hosts.sort_by_cached_key(|host| !has_lost_layer(host, &is_lost));
             let layout = search_chain(&capacity, &shortlist_hosts(&capacity, hosts), options)?;
             let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / lost_bytes;
-            let score = context.score_layouts(from_ref(&layout), broken.slot_count);
-            Some(((movement_ratio <= MAX_MOVEMENT_RATIO, score / (1.0 + MOVEMENT_SURCHARGE * movement_ratio)), layout))
+            let surcharge =
+                if movement_ratio > 0.0 { TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio } else { 0.0 };
+            let score = context.score_layouts(from_ref(&layout), broken.slot_count) / (1.0 + surcharge);
+            Some(((movement_ratio <= MAX_MOVEMENT_RATIO, score), layout))
         };
         let filled = evaluate(build_filling_hosts(&capacity, &kept, &is_lost, spares));
         if let Some(((true, _), layout)) = &filled

@@ -188,14 +188,14 @@ fn build_keeping_order(problem: &Problem) -> Vec<usize> {
         let kept = keeper.and_then(get_current).map_or(layer_count..layer_count, |r| r.start as usize..r.end as usize);
         let has_gap = layer < kept.start;
         while layer < kept.start {
-            let key = ShardKey::Layer(layer as u32);
-            let fitting = others.iter().enumerate().filter(|&(_, &host)| problem.range_ends[host][layer] > layer);
-            let Some((index, &host)) =
-                fitting.min_by_key(|&(_, &host)| !problem.hosts[host].node.shards.contains(&key))
-            else {
-                break;
+            let find_held_end = |host: usize| {
+                let shards = &problem.hosts[host].node.shards;
+                let end = problem.range_ends[host][layer];
+                (layer..end).find(|&layer| !shards.contains(&ShardKey::Layer(layer as u32))).unwrap_or(end)
             };
-            layer = problem.range_ends[host][layer];
+            let fitting = others.iter().enumerate().filter(|&(_, &host)| problem.range_ends[host][layer] > layer);
+            let Some((index, &host)) = fitting.min_by_key(|&(_, &host)| Reverse(find_held_end(host))) else { break };
+            layer = Some(find_held_end(host)).filter(|&end| end > layer).unwrap_or(problem.range_ends[host][layer]);
             order.push(others.remove(index));
         }
         first_gap_end = first_gap_end.or(has_gap.then_some(order.len()));

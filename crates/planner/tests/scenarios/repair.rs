@@ -59,10 +59,7 @@ fn backups_let_the_wired_machines_continue_in_the_evening_and_the_slots_return()
         simulation.fail_node(name);
         simulation.run_until_active();
         assert!((1..6).contains(&simulation.count_slots()));
-        assert_eq!(
-            simulation.history[1].1.transfer_bytes, 0,
-            "the backups are on the nodes that take over from {name}"
-        );
+        assert_eq!(simulation.history[1].1.transfer_bytes, 0, "{name}: {:?}", simulation.history[1]);
         simulation.run_seconds(20);
         assert_eq!(simulation.error.as_ref().unwrap().get_helpful_nodes(), [simulation.find_node(name)]);
 
@@ -100,7 +97,7 @@ fn a_failed_hop_is_avoided_without_moving_every_layer() {
     simulation.chains[0].is_broken = true;
     simulation.run_seconds(5);
     assert!(list_hops(&simulation.chains[0].chain.stages).all(|other| other != hop));
-    assert!(simulation.history[1].1.transfer_bytes < sum_model_bytes(&simulation.workload) / 3);
+    assert!(simulation.history[1].1.transfer_bytes < sum_model_disk_bytes(&simulation.workload.profile) / 3);
 }
 
 #[test]
@@ -115,6 +112,20 @@ fn a_draining_node_hands_over_and_a_node_on_battery_takes_nothing() {
     let mut names = simulation.list_used_names();
     names.sort();
     assert_eq!((names, simulation.count_changes(ChangeKind::Drain)), (vec!["fast-0", "slow-0"], 1));
+}
+
+#[test]
+fn a_lower_budget_moves_only_the_layers_that_no_longer_fit() {
+    let mut simulation = build_simulation(&["member 2 2.6 90 CABLE", "spare 1 2.6 10 CABLE"]);
+    simulation.run_until_active();
+    simulation.get_node_mut("member-1").budget_bytes = 2_000_000_000;
+    simulation.run_seconds(5);
+    let [_, (_, change)] = &simulation.history[..] else { panic!("{:#?}", simulation.history) };
+    assert_eq!(
+        (change.kind, change.reason.split(';').next()),
+        (ChangeKind::Drain, Some("member-1 lowered its budget"))
+    );
+    assert!(change.transfer_bytes <= 600_000_000, "{change:#?}");
 }
 
 #[test]

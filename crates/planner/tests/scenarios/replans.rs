@@ -176,7 +176,8 @@ fn machines_that_start_over_five_minutes_end_near_the_best_plan() {
             simulation.run_seconds(240);
             simulation.run_until_active();
             worst_speed = worst_speed.min(simulation.predict_speed() / together.predict_speed());
-            worst_bytes = worst_bytes.max(simulation.transferred_bytes / sum_model_bytes(&simulation.workload) as f64);
+            worst_bytes = worst_bytes
+                .max(simulation.transferred_bytes / sum_model_disk_bytes(&simulation.workload.profile) as f64);
             most_plans = most_plans.max(simulation.history.len());
         }
         println!(

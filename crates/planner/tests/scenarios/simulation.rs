@@ -21,10 +21,6 @@ pub fn build_workload(preset: &str, session_count: u32, context_tokens: u32) -> 
     }
 }
 
-pub fn sum_model_bytes(workload: &Workload) -> u64 {
-    list_weight_shards(&workload.profile).map(|key| get_shard_disk_bytes(&workload.profile, key)).sum()
-}
-
 pub struct Simulation {
     pub fleet: Fleet,
     pub workload: Workload,
@@ -71,7 +67,7 @@ impl Simulation {
     }
 
     pub fn with_scaled_fleet(mut fleet: Fleet, workload: Workload) -> Self {
-        fleet.scale_budgets(sum_model_bytes(&workload), compute_stage_overhead_bytes(&workload.profile));
+        scale_fleet(&mut fleet, &workload.profile);
         Self::new(fleet, workload)
     }
 
