@@ -16,6 +16,8 @@ enum Command {
     Load(commands::load::LoadCommandOptions),
     /// Measure layerpool and llama.cpp in turn, and compare them with the roofline
     Bench(Box<commands::bench::BenchOptions>),
+    /// Run the scenarios of `bench` against a server that is already running
+    Measure(commands::measure::MeasureOptions),
     /// Inject random faults under load, and check the record against the promises
     Faults(commands::faults::FaultsOptions),
     /// Run scripted fault scenarios
@@ -31,6 +33,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Up(options) => commands::up::run_up(options).await,
         Command::Load(options) => commands::load::run_load(options).await,
         Command::Bench(options) => commands::bench::run_bench(*options).await,
+        Command::Measure(options) => commands::measure::run_measure(options).await,
         Command::Faults(options) => commands::faults::run_faults(options),
         Command::Cases(options) => commands::faults::run_cases(options),
         Command::Record(options) => commands::record::run_record(options).await,

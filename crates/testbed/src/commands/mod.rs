@@ -4,6 +4,7 @@ pub mod bench;
 pub mod exec;
 pub mod faults;
 pub mod load;
+pub mod measure;
 pub mod record;
 pub mod up;
 
