@@ -49,7 +49,7 @@ impl ClusterOptions {
     }
 }
 
-pub(crate) fn find_sibling_binary() -> PathBuf {
+pub fn find_sibling_binary() -> PathBuf {
     std::env::current_exe().unwrap_or_default().with_file_name("layerpool")
 }
 

@@ -16,11 +16,12 @@ mod network;
 mod node;
 mod reference;
 mod sandbox;
+pub mod scale;
 pub mod status;
 mod testbed;
 mod wait;
 
-pub use cluster::{Cluster, ClusterOptions};
+pub use cluster::{Cluster, ClusterOptions, find_sibling_binary};
 pub use command::run_to_completion;
 pub use cores::CoreList;
 pub use endpoint::Endpoint;

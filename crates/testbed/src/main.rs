@@ -20,6 +20,8 @@ enum Command {
     Measure(commands::measure::MeasureOptions),
     /// Inject random faults under load, and check the record against the promises
     Faults(commands::faults::FaultsOptions),
+    /// Form a large cluster, and measure its costs and its recovery from failures
+    Scale(commands::scale::ScaleOptions),
     /// Run scripted fault scenarios
     Cases(commands::faults::CasesOptions),
     /// Put load on a cluster that is already running, and check the record against the promises
@@ -35,6 +37,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Bench(options) => commands::bench::run_bench(*options).await,
         Command::Measure(options) => commands::measure::run_measure(options).await,
         Command::Faults(options) => commands::faults::run_faults(options),
+        Command::Scale(options) => commands::scale::run_scale(options).await,
         Command::Cases(options) => commands::faults::run_cases(options),
         Command::Record(options) => commands::record::run_record(options).await,
     }

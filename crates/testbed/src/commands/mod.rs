@@ -6,6 +6,7 @@ pub mod faults;
 pub mod load;
 pub mod measure;
 pub mod record;
+pub mod scale;
 pub mod up;
 
 use anyhow::{Context, Result};

@@ -126,13 +126,9 @@ impl Network {
 
     /// The bytes that all interfaces of a host have (received, sent).
     pub fn read_byte_counts(&self, host_index: usize) -> Result<(u64, u64)> {
-        let table =
-            self.get_namespace(host_index).run_inside(|| std::fs::read_to_string("/proc/thread-self/net/dev"))?;
-        let mut totals = (0, 0);
-        for line in table.lines().filter(|line| line.trim_start().starts_with("eth")) {
-            let fields: Vec<_> = line.split([' ', ':']).filter(|field| !field.is_empty()).collect();
-            totals = (totals.0 + fields[1].parse::<u64>()?, totals.1 + fields[9].parse::<u64>()?);
-        }
+        let devices = self.get_namespace(host_index).read_device_byte_counts()?;
+        let counts = devices.iter().filter(|(name, _)| name.starts_with("eth")).map(|(_, counts)| counts);
+        let totals = counts.fold((0, 0), |totals, counts| (totals.0 + counts.0, totals.1 + counts.1));
         Ok(totals)
     }
 }

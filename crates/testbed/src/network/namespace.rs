@@ -60,6 +60,16 @@ impl Namespace {
             .with_context(|| format!("cannot set the sysctl net/{path} to {value}"))
     }
 
+    /// The name of each device, with the bytes that it has (received, sent).
+    pub fn read_device_byte_counts(&self) -> Result<Vec<(String, (u64, u64))>> {
+        let table = self.run_inside(|| std::fs::read_to_string("/proc/thread-self/net/dev"))?;
+        let parse_line = |(name, counters): (&str, &str)| {
+            let fields: Vec<_> = counters.split_whitespace().collect();
+            Ok((name.trim().to_owned(), (fields[0].parse()?, fields[8].parse()?)))
+        };
+        table.lines().filter_map(|line| line.split_once(':')).map(parse_line).collect()
+    }
+
     /// A path by which `ip` and `nsenter` can open the namespace while this process lives.
     pub fn get_path(&self) -> String {
         format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())

@@ -1,0 +1,199 @@
+//! Failures of one node, of many nodes and of a switch, under light load.
+
+use super::{POLL_INTERVAL, Phase, TIMEOUT, is_fully_serving};
+use crate::Cluster;
+use crate::load::{LoadOptions, RequestRecord, RunningLoad};
+use crate::status::{ChainStatus, ClusterStatus};
+use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+const CUT_TIME: Duration = Duration::from_secs(30);
+const CHURN_TIME: Duration = Duration::from_secs(60);
+
+/// Applies faults to a cluster and watches it through nodes that no fault has touched.
+struct FailureRun<'a> {
+    cluster: &'a mut Cluster,
+    random: ChaCha8Rng,
+    /// The names of the nodes that are dead or cut off now, and of those that ever were.
+    absent: BTreeSet<String>,
+    touched: BTreeSet<String>,
+    /// Untouched nodes that were reported dead.
+    evicted: BTreeSet<String>,
+}
+
+pub async fn run_failure_phase(cluster: &mut Cluster, phase: Phase) -> Result<Vec<RequestRecord>> {
+    let (seed, node_count) = (cluster.testbed.seed + phase as u64, cluster.nodes.len());
+    let options =
+        LoadOptions { think_seconds: 2.0, ..LoadOptions::new(node_count.div_ceil(10), 3 * TIMEOUT.as_secs()) };
+    let endpoints: Vec<_> = cluster.list_endpoints().into_iter().step_by(10).collect();
+    let load = RunningLoad::start(&endpoints, &options, cluster.options.context_tokens, seed);
+    let (absent, touched, evicted) = Default::default();
+    let mut run = FailureRun { cluster, random: ChaCha8Rng::seed_from_u64(seed), absent, touched, evicted };
+    let before = run.wait_for_recovery().await?.0;
+    match phase {
+        Phase::OneDeath => run.kill_one_member(&before).await?,
+        Phase::MassDeath => run.kill_many_nodes(&before).await?,
+        Phase::SwitchCut => run.cut_switch().await?,
+        _ => run.churn_nodes().await?,
+    }
+    run.restart_nodes()?;
+    let seconds = run.wait_for_recovery().await?.1;
+    let records = load.drain_requests().await;
+    let failed_count =
+        records.iter().filter(|record| record.has_failed() && !run.touched.contains(&record.node)).count();
+    println!(
+        "  all back and serving after {seconds:.1} s; {failed_count} of {} requests failed; {} live nodes evicted",
+        records.len(),
+        run.evicted.len()
+    );
+    ensure!(run.evicted.is_empty(), "live nodes were reported dead: {:?}", run.evicted);
+    Ok(records)
+}
+
+/// The node of each layer.
+fn list_layer_nodes(chain: &ChainStatus) -> Vec<&str> {
+    chain.stages.iter().flat_map(|stage| std::iter::repeat_n(stage.node.as_str(), stage.layer_count as usize)).collect()
+}
+
+impl FailureRun<'_> {
+    async fn observe_cluster(&mut self) -> Result<ClusterStatus> {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let untouched = self.cluster.nodes.iter().filter(|node| !self.touched.contains(&node.name));
+        let status = untouched.choose(&mut self.random).context("no node is left")?.endpoint.fetch_status().await?;
+        let dead = status.members.iter().filter(|member| member.state == "dead").map(|member| &member.name);
+        self.evicted.extend(dead.filter(|name| !self.touched.contains(*name)).cloned());
+        Ok(status)
+    }
+
+    async fn observe_until(&mut self, deadline: Instant) -> Result<()> {
+        while Instant::now() < deadline {
+            self.observe_cluster().await?;
+        }
+        Ok(())
+    }
+
+    /// The slots of the serving chains that have no absent node.
+    fn count_intact_slots(&self, status: &ClusterStatus) -> u32 {
+        let is_intact = |chain: &&ChainStatus| chain.stages.iter().all(|stage| !self.absent.contains(&stage.node));
+        status.list_serving_chains().filter(is_intact).map(|chain| chain.slot_count).sum()
+    }
+
+    /// Waits until every present node is alive and the cluster serves all sessions without the absent ones.
+    async fn wait_for_recovery(&mut self) -> Result<(ClusterStatus, f64)> {
+        let start = Instant::now();
+        loop {
+            let status = self.observe_cluster().await?;
+            if is_fully_serving(&status, self.cluster)
+                && self.count_intact_slots(&status) >= self.cluster.options.session_count
+                && status.count_alive_members() + self.absent.len() >= self.cluster.nodes.len()
+            {
+                return Ok((status, start.elapsed().as_secs_f64()));
+            }
+            let slot_count = self.count_intact_slots(&status);
+            ensure!(start.elapsed() < TIMEOUT, "no recovery, with {slot_count} slots: {}", status.describe_state());
+        }
+    }
+
+    fn mark_absent(&mut self, node_index: usize) {
+        self.absent.insert(self.cluster.nodes[node_index].name.clone());
+        self.touched.insert(self.cluster.nodes[node_index].name.clone());
+    }
+
+    fn kill_node(&mut self, node_index: usize) {
+        self.cluster.nodes[node_index].kill_process();
+        self.mark_absent(node_index);
+    }
+
+    fn restart_nodes(&mut self) -> Result<()> {
+        self.absent.clear();
+        self.cluster.start_remaining_nodes()
+    }
+
+    async fn kill_one_member(&mut self, before: &ClusterStatus) -> Result<()> {
+        let chain = before.chains.choose(&mut self.random).context("no chain serves")?;
+        let stage = chain.stages.choose(&mut self.random).context("a chain has no stage")?;
+        self.kill_node(self.cluster.find_node(&stage.node)?);
+        let (after, seconds) = self.wait_for_recovery().await?;
+        let ended_count = before.chains.iter().filter(|chain| !after.chains.contains(chain)).count();
+        let old_nodes = list_layer_nodes(chain);
+        let created = after.chains.iter().filter(|chain| !before.chains.contains(chain));
+        let moved_count = created
+            .flat_map(|chain| list_layer_nodes(chain).into_iter().zip(&old_nodes))
+            .filter(|(new, old)| new != *old)
+            .count();
+        println!(
+            "one death: repaired after {seconds:.1} s; {ended_count} chains replaced; it held {} layers, and {moved_count} moved",
+            stage.layer_count
+        );
+        Ok(())
+    }
+
+    async fn kill_many_nodes(&mut self, before: &ClusterStatus) -> Result<()> {
+        let leader_index = self.cluster.find_node(before.leader.as_ref().context("there is no leader")?)?;
+        // A majority of the voters must survive, or the cluster waits for `layerpool recover`, as designed.
+        let candidates =
+            (0..self.cluster.nodes.len()).filter(|&index| !before.voters.contains(&self.cluster.nodes[index].name));
+        let victims = candidates.choose_multiple(&mut self.random, (self.cluster.nodes.len() / 10).saturating_sub(1));
+        victims.into_iter().chain([leader_index]).for_each(|index| self.kill_node(index));
+        let slot_count = self.count_intact_slots(before);
+        let seconds = self.wait_for_recovery().await?.1;
+        println!(
+            "{} deaths with the leader: {slot_count} slots left; all serve after {seconds:.1} s",
+            self.absent.len()
+        );
+        Ok(())
+    }
+
+    /// Cuts off the floor switch with the fewest voters, and its Wi-Fi cells.
+    async fn cut_switch(&mut self) -> Result<()> {
+        let testbed = self.cluster.testbed.clone();
+        let voters = self.observe_cluster().await?.voters;
+        let mut floors = BTreeMap::<usize, Vec<usize>>::new();
+        for (index, machine) in testbed.fleet.machines.iter().enumerate() {
+            let get_parent = |segment: &usize| {
+                testbed.fleet.segments[*segment].uplink.map(|link| link.segment_index).filter(|parent| *parent > 0)
+            };
+            let floor = std::iter::successors(Some(machine.links[0].segment_index), get_parent).last();
+            floors.entry(floor.unwrap_or(0)).or_default().push(index);
+        }
+        let count_voters = |hosts: &[usize]| {
+            hosts.iter().filter(|&&index| voters.contains(&testbed.fleet.machines[index].name)).count()
+        };
+        let (segment, hosts) =
+            floors.into_iter().min_by_key(|(_, hosts)| count_voters(hosts)).context("the fleet is empty")?;
+        let set_uplink =
+            |state| testbed.get_network()?.get_fabric().run_ip(&format!("link set uplink{segment} {state}"));
+        set_uplink("down")?;
+        hosts.iter().for_each(|&index| self.mark_absent(index));
+        let start = Instant::now();
+        // In a small fleet one switch has more machines than there are spares.
+        if hosts.len() * 10 <= self.cluster.nodes.len() {
+            println!(
+                "switch with {} nodes cut off: all slots serve after {:.1} s",
+                hosts.len(),
+                self.wait_for_recovery().await?.1
+            );
+        } else {
+            println!("switch with {} nodes cut off: too few machines are left for all slots", hosts.len());
+        }
+        self.observe_until(start + CUT_TIME).await?;
+        set_uplink("up")
+    }
+
+    async fn churn_nodes(&mut self) -> Result<()> {
+        let (start, death_count) = (Instant::now(), self.cluster.nodes.len().div_ceil(100));
+        for (step, index) in
+            (0..self.cluster.nodes.len()).choose_multiple(&mut self.random, death_count).into_iter().enumerate()
+        {
+            self.kill_node(index);
+            self.observe_until(start + CHURN_TIME * (step as u32 + 1) / death_count as u32).await?;
+        }
+        let seconds = self.wait_for_recovery().await?.1;
+        println!("churn, {death_count} deaths in {CHURN_TIME:?}: all slots serve {seconds:.1} s after its end");
+        Ok(())
+    }
+}
