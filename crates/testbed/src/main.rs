@@ -20,6 +20,8 @@ enum Command {
     Measure(commands::measure::MeasureOptions),
     /// Inject random faults under load, and check the record against the promises
     Faults(commands::faults::FaultsOptions),
+    /// Compare measured link rates with shaped ones, and count the probes of an idle cluster
+    Links(commands::links::LinksOptions),
     /// Form a large cluster, and measure its costs and its recovery from failures
     Scale(commands::scale::ScaleOptions),
     /// Run scripted fault scenarios
@@ -37,6 +39,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Bench(options) => commands::bench::run_bench(*options).await,
         Command::Measure(options) => commands::measure::run_measure(options).await,
         Command::Faults(options) => commands::faults::run_faults(options),
+        Command::Links(options) => commands::links::run_links(options).await,
         Command::Scale(options) => commands::scale::run_scale(options).await,
         Command::Cases(options) => commands::faults::run_cases(options),
         Command::Record(options) => commands::record::run_record(options).await,

@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod exec;
 pub mod faults;
+pub mod links;
 pub mod load;
 pub mod measure;
 pub mod record;

@@ -118,9 +118,15 @@ impl FailureRun<'_> {
         let stage = chain.stages.choose(&mut self.random).context("a chain has no stage")?;
         self.kill_node(self.cluster.find_node(&stage.node)?);
         let (after, seconds) = self.wait_for_recovery().await?;
-        let ended_count = before.chains.iter().filter(|chain| !after.chains.contains(chain)).count();
+        let has_chain = |status: &ClusterStatus, chain: &ChainStatus| {
+            status.chains.iter().any(|other| other.describe_placement() == chain.describe_placement())
+        };
+        let ended_count = before.chains.iter().filter(|chain| !has_chain(&after, chain)).count();
+        for chain in [chain].into_iter().chain(after.chains.iter().filter(|chain| !has_chain(before, chain))) {
+            println!("  {}", chain.describe_placement());
+        }
         let old_nodes = list_layer_nodes(chain);
-        let created = after.chains.iter().filter(|chain| !before.chains.contains(chain));
+        let created = after.chains.iter().filter(|chain| !has_chain(before, chain));
         let moved_count = created
             .flat_map(|chain| list_layer_nodes(chain).into_iter().zip(&old_nodes))
             .filter(|(new, old)| new != *old)
