@@ -65,10 +65,10 @@ pub struct MemberStatus {
     pub version: String,
     pub availability: AvailabilityStatus,
     pub disk_budget_bytes: u64,
-    /// Measured weight read rate of the compute threads.
-    pub read_bytes_per_second: Option<u64>,
-    /// The measured access link.
+    pub compute_speed: Option<layerpool_types::ComputeSpeed>,
+    /// The measured access link, away from the node and towards it.
     pub link: Option<LinkStatus>,
+    pub downlink: Option<LinkStatus>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod demo;
 pub mod foreground;
 mod model;
 pub mod options;
+mod plan;
 pub mod progress;
 mod reference;
 mod service;
@@ -21,6 +22,8 @@ pub enum Command {
     Up(up::UpOptions),
     /// Show the cluster's machines and plan
     Status(status::StatusOptions),
+    /// Show where a model would go and how fast it would run, without downloading it
+    Plan(plan::PlanOptions),
     /// Chat in the terminal
     Chat(chat::ChatOptions),
     /// Print a link to the dashboard that allows administration
@@ -45,6 +48,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(options) => up::run_up(options),
         Command::Status(options) => run_future(status::run_status(options)),
+        Command::Plan(options) => run_future(plan::run_plan(options)),
         Command::Chat(options) => run_future(chat::run_chat(options)),
         Command::Dashboard(options) => run_future(share::run_dashboard(options)),
         Command::Share(options) => run_future(share::run_share(options)),

@@ -4,7 +4,7 @@ use super::Node;
 use layerpool_api as api;
 use layerpool_control::{ChainView, ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_planner::{compute_node_bytes, get_shard_disk_bytes, list_weight_shards};
+use layerpool_planner::{compute_node_bytes, sum_model_disk_bytes};
 use layerpool_transport::Incompatibility;
 use layerpool_types::{Chain, ChainPhase, NodeId};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -69,9 +69,7 @@ impl Node {
             model: view.workload.as_ref().map(|workload| api::ModelStatus {
                 name: workload.profile.name.clone(),
                 layer_count: workload.profile.layers.len() as u32,
-                weight_bytes: list_weight_shards(&workload.profile)
-                    .map(|key| get_shard_disk_bytes(&workload.profile, key))
-                    .sum(),
+                weight_bytes: sum_model_disk_bytes(&workload.profile),
                 sessions: workload.session_count,
                 context_tokens: workload.context_tokens,
             }),
@@ -189,7 +187,8 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.version = member.facts.version.clone();
             status.availability = member.facts.availability.into();
             status.disk_budget_bytes = member.facts.disk_budget_bytes;
-            status.read_bytes_per_second = member.facts.speed.map(|speed| speed.read_bytes_per_second);
+            status.compute_speed = member.facts.speed;
+            status.downlink = member.link.downlink;
             status.link = member.link.uplink;
         }
         status

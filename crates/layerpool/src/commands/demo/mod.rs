@@ -73,8 +73,7 @@ async fn run_scenario(options: &DemoOptions, group: &mut ProcessGroup) -> anyhow
     }
     let (weight_bytes, profile) = prepare_model(options.model.clone(), ModelCache::new(&group.cache_directory)).await?;
     let mut fleet = Fleet::load_studio();
-    let buffer_bytes = layerpool_planner::compute_stage_overhead_bytes(&profile) + profile.head_scratch_bytes;
-    fleet.scale_budgets(weight_bytes, buffer_bytes);
+    layerpool_planner::scale_fleet(&mut fleet, &profile);
     write_output(&format!(
         "Starting {} nodes on loopback for a model of {}. The largest memory budget is {}.\n",
         fleet.machines.len(),

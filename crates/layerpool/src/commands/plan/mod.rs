@@ -1,0 +1,109 @@
+//! `layerpool plan`: a dry run on a fleet file or the live cluster's machines. It reads only the model's header.
+
+mod report;
+
+use super::{client::ClientOptions, options::resolve_context_tokens, terminal::write_output};
+use crate::node::{data_directory::ModelRequest, source::DEFAULT_SESSION_COUNT};
+use anyhow::{Context, bail};
+use clap::value_parser;
+use layerpool_api::{ClusterStatus, MemberState, MemberStatus};
+use layerpool_fleet::Fleet;
+use layerpool_model::ModelSource;
+use layerpool_planner::{Hop, Pool, PoolNode, Workload, build_node_id, get_node_index, plan_formation, scale_fleet};
+use layerpool_types::{Availability, ContentHash, ShardSet};
+use report::PlanReport;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct PlanOptions {
+    /// The model: a GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
+    #[arg(long, value_name = "SOURCE")]
+    model: ModelSource,
+    /// Plan for the machines of this TOML file instead of the running cluster; the first one has the model's file
+    #[arg(long, value_name = "FILE")]
+    fleet: Option<PathBuf>,
+    /// Scale the fleet's budgets from its model_size to the size of this model
+    #[arg(long, requires = "fleet")]
+    scale: bool,
+    /// The number of concurrent chats
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_SESSION_COUNT, value_parser = value_parser!(u32).range(1..=100_000))]
+    sessions: u32,
+    /// The tokens that each chat may hold [default: the smaller of 32768 and the model's limit]
+    #[arg(long, value_name = "TOKENS")]
+    context: Option<u32>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
+    let request = ModelRequest {
+        source: options.model.to_string(),
+        session_count: options.sessions,
+        context_tokens: options.context,
+        forced_placement: None,
+    };
+    let profile = tokio::task::spawn_blocking(move || request.read_profile()).await??;
+    let workload = Workload {
+        model: ContentHash::hash_value(&profile),
+        session_count: options.sessions,
+        context_tokens: resolve_context_tokens(options.context, profile.context_limit)?,
+        profile: profile.into(),
+        forced_placement: None,
+    };
+    let (mut pool, source_index, fleet) = match &options.fleet {
+        Some(path) => {
+            let mut fleet = read_fleet(path)?;
+            if options.scale {
+                scale_fleet(&mut fleet, &workload.profile);
+            }
+            (Pool::from_fleet(&fleet), 0, Some(fleet))
+        }
+        None => {
+            let status = options.client.build_client()?.fetch_status().await?;
+            let local_index = status.members.iter().position(|member| member.name == status.local.name);
+            (build_live_pool(&status), local_index.context("the node is not a member of its cluster yet")?, None)
+        }
+    };
+    pool.set_source(build_node_id(source_index), &workload);
+    let access_links = pool.clone();
+    let estimate_hop = |hop @ (from, to): Hop| match &fleet {
+        Some(fleet) => Some(fleet.estimate_path(get_node_index(from), get_node_index(to))),
+        None => access_links.estimate_hop(hop),
+    };
+    let result = plan_formation(&workload, &mut pool, estimate_hop);
+    let report = PlanReport::new(&workload, &pool, result);
+    write_output(&if options.json { format!("{:#}\n", serde_json::to_value(&report)?) } else { report.format_text() });
+    match report.problem {
+        Some(problem) => bail!("the model does not fit: {problem}"),
+        None => Ok(()),
+    }
+}
+
+fn read_fleet(path: &Path) -> anyhow::Result<Fleet> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read --fleet {}", path.display()))?;
+    text.parse().with_context(|| format!("cannot use --fleet {}", path.display()))
+}
+
+fn build_live_pool(status: &ClusterStatus) -> Pool {
+    let build_node = |member: &MemberStatus| PoolNode {
+        name: member.name.clone(),
+        is_present: member.state != MemberState::Dead,
+        // A node that keeps only its current layers takes none of a new plan.
+        availability: if member.availability == Default::default() {
+            Availability::Available
+        } else {
+            Availability::Paused
+        },
+        budget_bytes: member.budget_bytes,
+        disk_budget_bytes: member.disk_budget_bytes,
+        speed: member.compute_speed,
+        uplink: member.link,
+        downlink: member.downlink,
+        shards: ShardSet::new(),
+    };
+    let nodes = status.members.iter().enumerate().map(|(index, member)| (build_node_id(index), build_node(member)));
+    Pool { nodes: nodes.collect(), hops: Default::default() }
+}

@@ -1,0 +1,218 @@
+//! What `layerpool plan` prints.
+
+use crate::commands::terminal::{format_table, sanitize_line};
+use layerpool_planner::{
+    Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Workload, assess_failure,
+    assign_backups, explain_nodes, get_shard_disk_bytes, predict_tokens_per_second, sum_model_disk_bytes,
+};
+use layerpool_types::{
+    ChainPhase, LinkEstimate, ModelProfile, NodeId, ShardKey, Stage, StageMemory, format_bit_rate, format_size,
+};
+use serde::Serialize;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// Failures are assessed for the machines of this many chains, at one repair search each.
+const MAX_ASSESSED_CHAIN_COUNT: usize = 4;
+
+#[derive(Serialize)]
+pub struct PlanReport {
+    /// Why the model does not fit.
+    pub problem: Option<String>,
+    shortfall_bytes: u64,
+    sessions: u32,
+    context_tokens: u32,
+    /// Predicted for each session with all sessions in flight, counting queueing and prefill.
+    tokens_per_second: f64,
+    /// The same for one session alone on the fastest chain.
+    single_session_tokens_per_second: f64,
+    transfer_bytes: u64,
+    transfer_seconds: f64,
+    chains: Vec<ChainReport>,
+    nodes: Vec<NodeReport>,
+    profile: Arc<ModelProfile>,
+}
+
+#[derive(Serialize)]
+struct ChainReport {
+    slot_count: u32,
+    stages: Vec<StageReport>,
+}
+
+#[derive(Serialize)]
+struct StageReport {
+    node: String,
+    first_layer: u32,
+    layer_count: u32,
+    #[serde(flatten)]
+    memory: StageMemory,
+    /// The hop to the next stage's node.
+    link: Option<LinkEstimate>,
+}
+
+#[derive(Serialize)]
+struct NodeReport {
+    name: String,
+    budget_bytes: u64,
+    assigned_bytes: u64,
+    /// For the node's own shards, and for second copies of other nodes' shards.
+    shard_disk_bytes: u64,
+    backup_disk_bytes: u64,
+    reason: String,
+    /// What is left once the second copies exist and this node fails. `None` for a spare.
+    after_failure: Option<FailureOutcome>,
+}
+
+impl PlanReport {
+    pub fn new(workload: &Workload, pool: &Pool, result: Result<Change, PlacementError>) -> Self {
+        let (change, error) = (result.as_ref().ok(), result.as_ref().err());
+        let layouts = change.iter().flat_map(|change| change.added.clone());
+        let chains: Vec<CurrentChain> = layouts
+            .map(|layout| CurrentChain {
+                chain: layout.into_chain(1, workload),
+                phase: ChainPhase::Active,
+                is_broken: false,
+            })
+            .collect();
+        let predict =
+            |current: &CurrentChain, count| predict_tokens_per_second(workload, pool, &current.chain.stages, count);
+        let throughputs = chains
+            .iter()
+            .map(|current| f64::from(current.chain.slot_count) * predict(current, current.chain.slot_count));
+        Self {
+            problem: error.map(ToString::to_string),
+            shortfall_bytes: match error {
+                Some(PlacementError::Memory { missing_bytes, .. }) => *missing_bytes,
+                _ => 0,
+            },
+            sessions: workload.session_count,
+            context_tokens: workload.context_tokens,
+            tokens_per_second: throughputs.fold(0.0, |sum, throughput| sum + throughput)
+                / f64::from(workload.session_count),
+            single_session_tokens_per_second: chains.iter().map(|current| predict(current, 1)).fold(0.0, f64::max),
+            transfer_bytes: change.map_or(0, |change| change.transfer_bytes),
+            transfer_seconds: change.map_or(0.0, |change| change.transfer_seconds),
+            chains: chains.iter().map(|current| describe_chain(pool, current)).collect(),
+            nodes: describe_nodes(Inputs { workload, pool, chains: &chains }),
+            profile: workload.profile.clone(),
+        }
+    }
+
+    pub fn format_text(&self) -> String {
+        let mut text = format!(
+            "{}: {}, {} layers, {} sessions of up to {} tokens\n",
+            sanitize_line(&self.profile.name),
+            format_size(sum_model_disk_bytes(&self.profile)),
+            self.profile.layers.len(),
+            self.sessions,
+            self.context_tokens
+        );
+        if self.problem.is_none() {
+            text += &format!(
+                "Predicted speed: {} tokens/s for each session, {} for one alone (prompts included)\nLoading: {} to transfer, about {}\n",
+                format_speed(self.tokens_per_second),
+                format_speed(self.single_session_tokens_per_second),
+                format_size(self.transfer_bytes),
+                format_seconds(self.transfer_seconds)
+            );
+        }
+        for chain in &self.chains {
+            let rows = chain.stages.iter().map(|stage| {
+                [
+                    format!("{}-{}", stage.first_layer, stage.first_layer + stage.layer_count - 1),
+                    stage.node.clone(),
+                    format_size(stage.memory.weight_bytes),
+                    format_size(stage.memory.cache_bytes),
+                    format_size(stage.memory.scratch_bytes),
+                    stage.link.map_or("-".to_owned(), |link| format_bit_rate(link.bits_per_second)),
+                ]
+            });
+            text += &format!("\nChain with {} slots", chain.slot_count);
+            text += &format_section(["LAYERS", "MACHINE", "WEIGHTS", "CACHE", "SCRATCH", "NEXT HOP"], rows);
+        }
+        let node_rows = self.nodes.iter().map(|node| {
+            let [assigned, budget, shards, backups] =
+                [node.assigned_bytes, node.budget_bytes, node.shard_disk_bytes, node.backup_disk_bytes]
+                    .map(format_size);
+            [node.name.clone(), assigned, budget, shards, backups, node.reason.clone()]
+        });
+        text += &format_section(["MACHINE", "MEMORY", "BUDGET", "DISK", "BACKUPS", "REASON"], node_rows);
+        let failures = self.nodes.iter().filter_map(|node| Some((node, node.after_failure.as_ref()?)));
+        let failure_rows = failures.map(|(node, outcome)| match outcome.slot_count {
+            0 => [node.name.clone(), "none: service stops".to_owned(), "-".to_owned(), "-".to_owned()],
+            slot_count => [
+                node.name.clone(),
+                slot_count.to_string(),
+                format_speed(outcome.tokens_per_second),
+                format!("{}, {}", format_size(outcome.transfer_bytes), format_seconds(outcome.transfer_seconds)),
+            ],
+        });
+        if self.problem.is_none() {
+            text += &format_section(["WITHOUT", "SLOTS", "TOKENS/S", "TO TRANSFER"], failure_rows);
+        }
+        text
+    }
+}
+
+fn format_section<const COUNT: usize>(heading: [&str; COUNT], rows: impl Iterator<Item = [String; COUNT]>) -> String {
+    format!("\n{}", format_table(&Vec::from_iter([heading.map(str::to_owned)].into_iter().chain(rows))))
+}
+
+fn format_speed(tokens_per_second: f64) -> String {
+    format!("{tokens_per_second:.*}", if tokens_per_second < 3.0 { 2 } else { 1 })
+}
+
+fn format_seconds(seconds: f64) -> String {
+    humantime::format_duration(Duration::from_secs(seconds.ceil() as u64)).to_string()
+}
+
+fn describe_chain(pool: &Pool, current: &CurrentChain) -> ChainReport {
+    let stages = &current.chain.stages;
+    let next_nodes = stages.iter().cycle().skip(1).map(|stage| stage.node);
+    let describe_stage = |(stage, next_node): (&Stage, NodeId)| StageReport {
+        node: pool.nodes[&stage.node].name.clone(),
+        first_layer: stage.first_layer,
+        layer_count: stage.layer_count,
+        memory: stage.memory,
+        link: pool.estimate_hop((stage.node, next_node)).filter(|_| stage.node != next_node),
+    };
+    ChainReport {
+        slot_count: current.chain.slot_count,
+        stages: stages.iter().zip(next_nodes).map(describe_stage).collect(),
+    }
+}
+
+fn describe_nodes(inputs: Inputs) -> Vec<NodeReport> {
+    let profile = &inputs.workload.profile;
+    let mut stages: BTreeMap<NodeId, (usize, Vec<&Stage>)> = BTreeMap::new();
+    let mut loaded_pool = inputs.pool.clone();
+    let mut add_shards = |id: NodeId, keys: &mut dyn Iterator<Item = ShardKey>| {
+        loaded_pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
+    };
+    for (chain_index, current) in inputs.chains.iter().enumerate() {
+        for stage in &current.chain.stages {
+            stages.entry(stage.node).or_insert((chain_index, Vec::new())).1.push(stage);
+            add_shards(stage.node, &mut stage.list_shards(profile.layers.len() as u32));
+        }
+    }
+    let backups = assign_backups(inputs);
+    backups.iter().for_each(|(&id, keys)| add_shards(id, &mut keys.iter().copied()));
+    let describe_node = |(id, reason): (NodeId, String)| {
+        let node = &inputs.pool.nodes[&id];
+        let own_stages = || stages.get(&id).into_iter().flat_map(|(_, stages)| stages);
+        let get_copied_bytes = |key| if node.shards.contains(&key) { 0 } else { get_shard_disk_bytes(profile, key) };
+        let is_assessed = stages.get(&id).is_some_and(|&(chain_index, _)| chain_index < MAX_ASSESSED_CHAIN_COUNT);
+        NodeReport {
+            name: node.name.clone(),
+            budget_bytes: node.budget_bytes,
+            assigned_bytes: own_stages().map(|stage| stage.memory.get_total_bytes()).sum(),
+            shard_disk_bytes: own_stages()
+                .flat_map(|stage| stage.list_shards(profile.layers.len() as u32))
+                .map(get_copied_bytes)
+                .sum(),
+            backup_disk_bytes: backups.get(&id).into_iter().flatten().copied().map(get_copied_bytes).sum(),
+            reason,
+            after_failure: is_assessed.then(|| assess_failure(Inputs { pool: &loaded_pool, ..inputs }, id)),
+        }
+    };
+    explain_nodes(&PolicyState::default(), 0, inputs).into_iter().map(describe_node).collect()
+}
