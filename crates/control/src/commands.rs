@@ -29,6 +29,14 @@ struct PendingRequest {
     request: Request,
     start_time: Duration,
     retry_due: Duration,
+    recovery_step: RecoveryStep,
+}
+
+enum RecoveryStep {
+    Start,
+    Collecting,
+    /// The new generation exists in memory. It is on disk once this node leads it.
+    Electing,
 }
 
 pub struct Commands {
@@ -50,7 +58,13 @@ impl Commands {
     }
 
     pub fn submit_request(&mut self, now: Duration, request_id: u64, request: Request) {
-        self.pending.push(PendingRequest { request_id, request, start_time: now, retry_due: now });
+        self.pending.push(PendingRequest {
+            request_id,
+            request,
+            start_time: now,
+            retry_due: now,
+            recovery_step: RecoveryStep::Start,
+        });
     }
 
     pub fn handle_leave_reply(&mut self) {
@@ -84,7 +98,6 @@ impl Commands {
     ) -> Option<Result<(), ControlError>> {
         let state = consensus.get_committed().clone();
         let refuse = |reason: String| Some(Err(ControlError::Refused(reason)));
-        let is_first_attempt = pending.retry_due == pending.start_time;
         let is_due = now >= pending.retry_due;
         if is_due {
             pending.retry_due = now + RETRY_INTERVAL;
@@ -107,28 +120,43 @@ impl Commands {
                 return refuse(format!("{} is the cluster's only member", state.get_node_name(node)));
             }
             Request::RemoveNode(node) => Command::RemoveNode(*node),
-            Request::Recover => {
-                if let Some(leader) = leader {
-                    let name = state.get_node_name(&leader);
-                    return refuse(format!(
-                        "no recovery is needed: the voters have a quorum, and {name} is the leader"
-                    ));
-                } else if state.version.index == 0 {
-                    return refuse("this node has no cluster state; run the command on an existing member".into());
-                } else if is_first_attempt {
-                    consensus.prepare_recovery(now);
-                } else if now >= pending.start_time + RECOVERY_DELAY {
-                    consensus.force_recovery(now);
-                    return Some(Ok(()));
-                }
-                return None;
-            }
+            Request::Recover => return advance_recovery(now, leader, consensus, pending),
         };
         if let Some(recipient) = state.header.leader.filter(|_| is_due) {
             consensus.outbox.send(recipient, Message::Command(command));
         }
         check_timeout(now, pending)
     }
+}
+
+fn advance_recovery(
+    now: Duration,
+    leader: Option<NodeId>,
+    consensus: &mut Consensus,
+    pending: &mut PendingRequest,
+) -> Option<Result<(), ControlError>> {
+    let state = consensus.get_committed();
+    let refuse = |reason: String| Some(Err(ControlError::Refused(reason)));
+    match (&pending.recovery_step, leader) {
+        (RecoveryStep::Electing, Some(_)) => return Some(Ok(())),
+        (_, Some(leader)) => {
+            let name = state.get_node_name(&leader);
+            return refuse(format!("no recovery is needed: the voters have a quorum, and {name} is the leader"));
+        }
+        _ if state.version.index == 0 => {
+            return refuse("this node has no cluster state; run the command on an existing member".into());
+        }
+        (RecoveryStep::Start, None) => {
+            consensus.prepare_recovery(now);
+            pending.recovery_step = RecoveryStep::Collecting;
+        }
+        (RecoveryStep::Collecting, None) if now >= pending.start_time + RECOVERY_DELAY => {
+            consensus.force_recovery(now);
+            pending.recovery_step = RecoveryStep::Electing;
+        }
+        _ => {}
+    }
+    check_timeout(now, pending)
 }
 
 fn check_timeout(now: Duration, pending: &PendingRequest) -> Option<Result<(), ControlError>> {

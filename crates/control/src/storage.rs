@@ -25,7 +25,7 @@ pub enum StorageError {
     Database(#[from] redb::Error),
     #[error("its format version is {0}, and this release reads only version {FORMAT_VERSION}")]
     UnknownVersion(u32),
-    #[error("its contents are corrupt")]
+    #[error("its contents are corrupt; if the cluster has other members, delete it and they will supply the state")]
     Corrupt,
 }
 

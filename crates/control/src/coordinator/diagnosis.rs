@@ -14,6 +14,8 @@ use std::{
 /// The accepted age of a report from a node that its predecessor cannot reach, and from its chain's other nodes.
 const UNREACHABLE_REPORT_AGE: Duration = Duration::from_millis(200);
 const TROUBLED_REPORT_AGE: Duration = Duration::from_millis(1500);
+/// A node of a pending chain may be slow to answer, because a shard transfer fills its link.
+const PENDING_PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A hop between two loaded, responsive nodes has failed once it is down for this long.
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A chain that is not serving has stalled once no stage's report changes for this long.
@@ -107,7 +109,9 @@ impl Diagnosis {
             || nodes.iter().any(|node| step.draft.is_removed(node))
             || !self.silent_nodes.is_empty() && !self.reports.values().any(is_linked);
         self.is_linked = !self.is_troubled && first_report.is_some();
-        if !self.is_troubled && self.phase != Some(ChainPhase::Pending) {
+        if self.phase == Some(ChainPhase::Pending) {
+            self.silent_nodes.retain(|node| health.has_missed_pings(now, node, PENDING_PING_TIMEOUT));
+        } else if !self.is_troubled {
             self.silent_nodes.clear();
         }
         self.trouble_time = (!self.is_linked).then(|| self.trouble_time.unwrap_or(now));

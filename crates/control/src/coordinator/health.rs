@@ -103,7 +103,7 @@ impl Health {
     /// Pings `id` unless its last report is at most `max_age` old.
     pub fn request_report(&mut self, step: &mut Step, id: NodeId, max_age: Duration) {
         let node = self.nodes.entry(id).or_default();
-        if node.ping.is_none() && node.contact.as_ref().is_none_or(|contact| step.now > contact.time + max_age) {
+        if node.ping.is_none() && node.contact.as_ref().is_none_or(|contact| step.now - contact.time > max_age) {
             node.ping = Some(Ping { start_time: step.now, retry_due: step.now + PING_INTERVAL });
             step.outbox.send(id, Message::Ping);
         }
@@ -125,8 +125,12 @@ impl Health {
     }
 
     pub fn is_silent(&self, now: Duration, id: &NodeId) -> bool {
-        let ping = self.nodes.get(id).and_then(|node| node.ping.as_ref());
-        ping.is_some_and(|ping| now >= ping.start_time + PING_TIMEOUT)
+        self.has_missed_pings(now, id, PING_TIMEOUT)
+    }
+
+    /// Whether `id` has left pings unanswered for `timeout`.
+    pub fn has_missed_pings(&self, now: Duration, id: &NodeId, timeout: Duration) -> bool {
+        self.nodes.get(id).and_then(|node| node.ping.as_ref()).is_some_and(|ping| now >= ping.start_time + timeout)
     }
 
     pub fn is_excluded(&self, id: &NodeId) -> bool {

@@ -40,7 +40,10 @@ use voters::VoterSelector;
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(20);
 const BUSY_STEP_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_STEP_INTERVAL: Duration = Duration::from_millis(500);
-/// Every entry travels to every node, so a crowd of new members is admitted in batches.
+/// Every node receives, checks and stores every entry. So the pause after an entry grows with the cluster, and a crowd
+/// of new members is admitted in batches.
+const ENTRY_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
+const MAX_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
 const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// A removal is forgotten this long after its sender stops repeating it.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -71,7 +74,7 @@ pub struct Coordinator {
     /// The cluster time at `start_time`.
     start_clock_ms: u64,
     start_time: Duration,
-    step_time: Duration,
+    earliest_step_time: Duration,
     step_due: Duration,
     admission_due: Duration,
     requested_workload: Option<Arc<Workload>>,
@@ -91,7 +94,7 @@ impl Coordinator {
             random,
             start_clock_ms: committed.header.clock_milliseconds,
             start_time: now,
-            step_time: Duration::ZERO,
+            earliest_step_time: now,
             step_due: now,
             admission_due: now,
             requested_workload: None,
@@ -158,7 +161,7 @@ impl Coordinator {
             self.step_due = now + MIN_STEP_INTERVAL;
             return;
         }
-        self.step_time = now;
+        self.earliest_step_time = now + MIN_STEP_INTERVAL;
         let (committed, clock_ms) = (consensus.get_committed().clone(), self.get_clock_ms(now));
         let mut outbox = std::mem::take(&mut consensus.outbox);
         let draft = State::clone(&committed);
@@ -178,13 +181,15 @@ impl Coordinator {
         self.step_due = now + if is_busy { BUSY_STEP_INTERVAL } else { IDLE_STEP_INTERVAL };
         if draft.has_table_changes() || draft.header != committed.header {
             draft.header.clock_milliseconds = clock_ms;
+            let entry_interval = ENTRY_INTERVAL_PER_NODE * draft.nodes.iter().len() as u32;
+            self.earliest_step_time = now + entry_interval.clamp(MIN_STEP_INTERVAL, MAX_ENTRY_INTERVAL);
+            self.step_due = self.earliest_step_time;
             consensus.propose_state(now, draft);
-            self.request_step();
         }
     }
 
     fn request_step(&mut self) {
-        self.step_due = self.step_due.min(self.step_time + MIN_STEP_INTERVAL);
+        self.step_due = self.step_due.min(self.earliest_step_time);
     }
 
     fn get_clock_ms(&self, now: Duration) -> u64 {
@@ -212,7 +217,8 @@ impl Coordinator {
         }
     }
 
-    /// Gossip carries only nodes that have proved to hold the cluster's secret.
+    /// Admits a member once it has answered the leader itself, which the transport allows only with the current
+    /// secret. Gossip is no proof: it may come through a node that has missed a rotation.
     fn admit_members(&mut self, step: &mut Step) {
         if step.now < self.admission_due {
             return;
@@ -222,6 +228,10 @@ impl Coordinator {
             match step.draft.nodes.get(id) {
                 Some(record) if record.name == *name => continue,
                 Some(_) => step.draft.nodes.update(*id, |record| record.name = name.clone()),
+                None if !self.health.has_reported(id) => {
+                    self.health.request_report(step, *id, Duration::MAX);
+                    continue;
+                }
                 None => {
                     let (name, budget_bytes) = (name.clone(), member.facts.budget_bytes);
                     step.draft.nodes.insert(*id, NodeRecord { name, budget_bytes, ..NodeRecord::default() });
