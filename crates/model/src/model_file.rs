@@ -14,11 +14,12 @@ pub struct ModelFile {
     metadata: ModelMetadata,
     shards: BTreeMap<ShardKey, Extent>,
     manifest_path: Option<PathBuf>,
+    is_remote: bool,
 }
 
 impl ModelFile {
     pub(crate) fn new(metadata: ModelMetadata, shards: BTreeMap<ShardKey, Extent>) -> Self {
-        Self { metadata, shards, manifest_path: None }
+        Self { metadata, shards, manifest_path: None, is_remote: false }
     }
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.
@@ -30,6 +31,15 @@ impl ModelFile {
     pub(crate) fn with_manifest_cache(self, cache_directory: &Path, version: ContentHash) -> Self {
         let cache_key = ContentHash::hash_value(&(version, &self.metadata));
         Self { manifest_path: Some(cache_directory.join("manifests").join(cache_key.to_string())), ..self }
+    }
+
+    pub(crate) fn mark_remote(self) -> Self {
+        Self { is_remote: true, ..self }
+    }
+
+    /// Whether reading a shard sends requests to a hub, because the model is not downloaded.
+    pub fn is_remote(&self) -> bool {
+        self.is_remote
     }
 
     pub fn get_metadata(&self) -> &ModelMetadata {

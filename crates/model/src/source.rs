@@ -66,7 +66,7 @@ impl fmt::Display for ModelSource {
 #[derive(Clone)]
 pub struct ModelCache {
     pub directory: PathBuf,
-    /// A hub model above this size is not stored: its shards are read from the hub on demand.
+    /// A hub model that needs a larger download, or more than the free space, is read from the hub on demand.
     pub download_limit_bytes: u64,
     pub hub_endpoint: String,
     pub hub_token: Option<String>,

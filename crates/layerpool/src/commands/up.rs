@@ -98,7 +98,7 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     let request = request.filter(|request| Some(request) != directory.get_settings().replaced_model.as_ref());
     if let Some(request) = request.as_ref().filter(|&request| Some(request) != directory.get_settings().model.as_ref())
     {
-        request.read_profile().with_context(|| format!("cannot serve {}", request.source))?;
+        request.inspect_source().with_context(|| format!("cannot serve {}", request.source))?;
     }
     directory.update_settings(|settings| options.node.override_settings(settings))?;
     let runtime =

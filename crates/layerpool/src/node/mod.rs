@@ -4,6 +4,7 @@ mod admin;
 mod backend;
 mod chain_worker;
 pub mod data_directory;
+mod download_check;
 mod ledger;
 mod metadata;
 mod owner;
@@ -54,6 +55,7 @@ pub struct Node {
     host: Arc<StageHost>,
     router: Router,
     ledger: MemoryLedger,
+    disk_budget_bytes: u64,
     isa: Isa,
     load_thread_count: usize,
     limits: watch::Sender<Limits>,
@@ -61,6 +63,7 @@ pub struct Node {
     /// The error says why there is none.
     served_model: Mutex<Result<Arc<ServedModel>, String>>,
     source_progress: Mutex<Option<Progress>>,
+    download_shortfall: Mutex<Option<download_check::DownloadShortfall>>,
     peer_progress: Mutex<progress::PeerProgress>,
     conditions: Mutex<owner::Conditions>,
     departure: Notify,
@@ -120,12 +123,14 @@ impl Node {
             control,
             store,
             ledger: MemoryLedger::default(),
+            disk_budget_bytes,
             isa,
             load_thread_count: thread_count.min(MAX_CONCURRENT_LOAD_COUNT),
             limits: watch::Sender::new(Limits { budget_bytes, availability: Availability::Available }),
             reports,
             served_model: Mutex::new(Err("the cluster has no model yet".into())),
             source_progress: Mutex::default(),
+            download_shortfall: Mutex::default(),
             peer_progress: Mutex::default(),
             conditions: Mutex::default(),
             departure: Notify::new(),

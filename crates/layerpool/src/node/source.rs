@@ -5,12 +5,12 @@ use crate::commands::{
     options::{resolve_cache_directory, resolve_context_tokens},
     progress::convert_progress,
 };
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use layerpool_control::ControlError;
 use layerpool_engine::build_profile;
-use layerpool_model::{ModelCache, ModelSource, open_model, read_header};
+use layerpool_model::{ModelCache, ModelSource, open_model};
 use layerpool_planner::Workload;
-use layerpool_types::ModelProfile;
+use layerpool_types::ContentHash;
 use std::{sync::Arc, time::Duration};
 
 pub const DEFAULT_SESSION_COUNT: u32 = 6;
@@ -18,10 +18,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl ModelRequest {
     /// Reads the model's header alone, and checks that the engine can run it as requested. Blocks.
-    pub fn read_profile(&self) -> anyhow::Result<ModelProfile> {
-        let header = read_header(&self.source.parse()?, &ModelCache::new(resolve_cache_directory()?))?;
-        let profile = build_profile(&header)?;
-        resolve_context_tokens(self.context_tokens, profile.context_limit)?;
+    /// Returns the workload with a zero model hash, and whether weights have to come from a hub.
+    pub fn inspect_source(&self) -> anyhow::Result<(Workload, bool)> {
+        let cache = ModelCache { download_limit_bytes: 0, ..ModelCache::new(resolve_cache_directory()?) };
+        let model = open_model(&self.source.parse()?, &cache, &|_| {})?;
+        let profile = build_profile(model.get_header())?;
         if let Some(stages) = &self.forced_placement {
             let (layer_count, expected_count) =
                 (stages.iter().map(|stage| u64::from(stage.layer_count)).sum::<u64>(), profile.layers.len());
@@ -31,7 +32,18 @@ impl ModelRequest {
             );
             ensure!(stages.iter().all(|stage| stage.layer_count > 0), "--placement has a stage with layer_count 0");
         }
-        Ok(profile)
+        let workload = Workload {
+            model: ContentHash([0; 32]),
+            context_tokens: resolve_context_tokens(self.context_tokens, profile.context_limit)?,
+            profile: Arc::new(profile),
+            session_count: self.session_count,
+            forced_placement: self.forced_placement.clone(),
+        };
+        Ok((workload, model.is_remote()))
+    }
+
+    async fn read_workload(self) -> anyhow::Result<(Workload, bool)> {
+        tokio::task::spawn_blocking(move || self.inspect_source()).await?
     }
 }
 
@@ -44,22 +56,43 @@ pub fn format_absolute_source(source: &ModelSource) -> anyhow::Result<String> {
 }
 
 impl Node {
-    /// Downloads or synthesizes the model if necessary, and lets peers fetch its shards from this node.
+    /// Opens a source for a change of model. A hub model that the pool cannot hold is refused before its download.
     pub async fn open_source(self: &Arc<Self>, request: ModelRequest) -> anyhow::Result<Workload> {
-        let node = self.clone();
+        let (workload, is_remote) = request.clone().read_workload().await?;
+        if is_remote && let Some(shortfall) = self.find_download_shortfall(&workload).await {
+            bail!("{}", shortfall.explanation);
+        }
+        self.serve_source(&request, workload).await
+    }
+
+    /// Opens a source at start-up. The download of a hub model waits until enough machines have joined, unless the
+    /// cluster has a model already and the request is not new.
+    async fn reopen_source(self: &Arc<Self>, request: &ModelRequest, is_new: bool) -> anyhow::Result<Workload> {
+        let (workload, is_remote) = request.clone().read_workload().await?;
+        if is_remote && (is_new || !self.check_for_model().await?) {
+            self.wait_for_capacity(&workload).await;
+        }
+        self.serve_source(request, workload).await
+    }
+
+    /// Waits for the confirmed state, and returns whether the cluster has been asked for a model.
+    async fn check_for_model(&self) -> anyhow::Result<bool> {
+        Ok(self.control.watch_view().wait_for(|view| view.is_confirmed).await?.requested_workload.is_some())
+    }
+
+    /// Downloads the model if it fits this node's disk budget, hashes it, and lets peers fetch its shards from this node.
+    async fn serve_source(self: &Arc<Self>, request: &ModelRequest, workload: Workload) -> anyhow::Result<Workload> {
+        let (node, source) = (self.clone(), request.source.parse()?);
         let open_blocking = move || {
-            let profile = Arc::new(request.read_profile()?);
             let report_progress = |progress| *node.source_progress.lock() = Some(convert_progress(progress));
-            let cache = ModelCache::new(resolve_cache_directory()?);
-            let model = open_model(&request.source.parse()?, &cache, &report_progress)?;
+            let download_limit_bytes = node.disk_budget_bytes.saturating_sub(node.store.get_used_bytes());
+            let cache = ModelCache { download_limit_bytes, ..ModelCache::new(resolve_cache_directory()?) };
+            let model = open_model(&source, &cache, &report_progress)?;
+            if model.is_remote() {
+                tracing::info!("{source} does not fit this machine's disk, so its shards are read from the hub");
+            }
             let manifest = Arc::new(model.compute_manifest(&report_progress)?);
-            let workload = Workload {
-                model: manifest.compute_hash(),
-                context_tokens: resolve_context_tokens(request.context_tokens, profile.context_limit)?,
-                profile,
-                session_count: request.session_count,
-                forced_placement: request.forced_placement,
-            };
+            let workload = Workload { model: manifest.compute_hash(), ..workload };
             node.store.add_source(manifest, Arc::new(model))?;
             anyhow::Ok(workload)
         };
@@ -74,11 +107,10 @@ impl Node {
         let stored_request = self.data_directory.get_settings().model;
         let Some(request) = new_request.or(stored_request.clone()) else { return Ok(()) };
         let is_new = stored_request.as_ref() != Some(&request);
-        let opened = self.open_source(request.clone()).await.with_context(|| format!("cannot open {}", request.source));
-        let mut views = self.control.watch_view();
+        let opened =
+            self.reopen_source(&request, is_new).await.with_context(|| format!("cannot open {}", request.source));
         loop {
-            let has_model = views.wait_for(|view| view.is_confirmed).await?.requested_workload.is_some();
-            if has_model && !is_new {
+            if self.check_for_model().await? && !is_new {
                 if let Err(error) = opened {
                     tracing::warn!("{error:#}; continuing with the shards that the cluster has");
                 }

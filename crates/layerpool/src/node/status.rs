@@ -53,6 +53,7 @@ impl Node {
             _ => None,
         };
         let counters = self.membership.get_counters();
+        let download = self.download_shortfall.lock().clone().filter(|_| view.requested_workload.is_none());
         api::ClusterStatus {
             cluster_id: self.transport.get_cluster_id().to_string(),
             state: match view.condition {
@@ -61,8 +62,8 @@ impl Node {
                 ClusterCondition::Serving => api::ClusterState::Serving,
                 ClusterCondition::Repairing => api::ClusterState::Repairing,
             },
-            explanation: view.explanation.clone(),
-            shortfall_bytes: view.shortfall_bytes,
+            shortfall_bytes: download.as_ref().map_or(view.shortfall_bytes, |download| download.memory_bytes),
+            explanation: download.map_or_else(|| view.explanation.clone(), |download| download.explanation),
             epoch: view.active_epoch,
             leader: view.leader.map(|id| names.get_name(&id)),
             voters: view.voters.iter().map(|id| names.get_name(id)).collect(),

@@ -7,10 +7,14 @@ use crate::{ModelError, Result};
 use ring::digest::{Context, SHA256};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-/// One request. At 1 Gbit/s, a round trip of 20 ms between requests costs 13%; other files download meanwhile.
+/// The size of one request, and of the buffer of each file that is downloading.
 const STEP_BYTES: u64 = 16 << 20;
+
+pub(super) fn get_partial_path(path: &Path) -> PathBuf {
+    path.with_added_extension("partial")
+}
 
 /// Appends to `PATH.partial`, and renames that once it is complete, synced and equal to the listed checksum.
 pub(super) fn download_file(
@@ -20,7 +24,7 @@ pub(super) fn download_file(
     buffer: &mut Vec<u8>,
     counter: &ProgressCounter,
 ) -> Result<()> {
-    let partial_path = path.with_added_extension("partial");
+    let partial_path = get_partial_path(path);
     let mut download = || {
         fs::create_dir_all(path.parent().unwrap_or(path))?;
         // Several processes may share a cache. The lock file is separate because the partial file is renamed.

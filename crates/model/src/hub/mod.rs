@@ -68,8 +68,8 @@ impl Repository {
         Ok(Self { client, name: name.to_owned(), directory: repository_directory.join(&listing.commit), listing })
     }
 
-    /// Validates the model through range requests, then downloads it unless it exceeds `download_limit_bytes`.
-    /// The hash identifies the model's files.
+    /// Validates the model through range requests, then downloads it unless the remaining bytes exceed
+    /// `download_limit_bytes` or the free disk space. The hash identifies the model's files.
     pub fn open_model(
         &self,
         quantization: Option<&str>,
@@ -79,8 +79,19 @@ impl Repository {
         let (model, files) = self.read_model(quantization)?;
         let version = ContentHash::hash_value(&(&self.name, &self.listing.commit, &files));
         let missing_files: Vec<&ListedFile> = files.iter().copied().filter(|file| !self.is_downloaded(file)).collect();
-        if missing_files.is_empty() || count_bytes(&files) > download_limit_bytes {
+        if missing_files.is_empty() {
             return Ok((model, version));
+        }
+        let get_partial_bytes = |file: &&ListedFile| {
+            download::get_partial_path(&self.directory.join(&file.name)).metadata().map_or(0, |metadata| metadata.len())
+        };
+        let remaining_bytes =
+            count_bytes(&missing_files).saturating_sub(missing_files.iter().map(get_partial_bytes).sum());
+        let repository_directory = self.directory.parent().unwrap_or(&self.directory);
+        let free_bytes =
+            fs4::available_space(repository_directory).map_err(ModelError::attach_path(repository_directory))?;
+        if remaining_bytes.max(1) > download_limit_bytes.min(free_bytes) {
+            return Ok((model.mark_remote(), version));
         }
         let counter = ProgressCounter::new(Activity::Downloading, count_bytes(&missing_files), progress);
         map_in_parallel(&missing_files, |buffer, file| {

@@ -110,6 +110,7 @@ fn model_above_the_limit_is_read_on_demand_across_expired_urls() {
     let mut fixture = Fixture::start_with_splits();
     fixture.cache.download_limit_bytes = fixture.count_file_bytes() as u64 - 1;
     let model = fixture.open_model("hf:owner/model").unwrap();
+    assert!(model.is_remote());
     exercise_model(&model);
     assert_eq!(fixture.hub.lock_state().redirect_count, 2);
     fixture.hub.lock_state().signature += 1;

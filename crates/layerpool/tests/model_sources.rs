@@ -1,0 +1,130 @@
+//! Real and unusual model sources on real processes over loopback.
+
+use anyhow::Result;
+use layerpool_model::SyntheticSpec;
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Reference, Testbed, TestbedOptions,
+    load::{ChatClient, Outcome, RequestRecord},
+    status::ClusterStatus,
+};
+use serde_json::json;
+use std::{fs, io::Write, os::unix::fs::PermissionsExt, path::Path, sync::Arc, time::Duration};
+
+const TIMEOUT: Duration = Duration::from_secs(300);
+/// 269 MB in one safetensors file, and 326 MB once its tied embedding is repeated.
+const HUB_MODEL: &str = "hf:HuggingFaceTB/SmolLM2-135M-Instruct";
+const DOWNLOAD_VARIABLE: &str = "LAYERPOOL_TEST_DOWNLOADS";
+
+fn skip_unless_downloading(test_name: &str) -> bool {
+    let is_skipped = std::env::var_os(DOWNLOAD_VARIABLE).is_none();
+    if is_skipped {
+        // A direct write is not captured by the test harness.
+        std::io::stderr()
+            .write_all(format!("SKIPPED {test_name}: {DOWNLOAD_VARIABLE} is not set\n").as_bytes())
+            .unwrap();
+    }
+    is_skipped
+}
+
+fn prepare_cluster(source: &str, node_count: usize, budget: &str) -> Result<(Arc<Testbed>, Cluster)> {
+    let fleet = format!(
+        "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {node_count}\nbudget = '{budget}'\ncores = 1\n\
+         links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
+    );
+    let testbed = Testbed::create(fleet.parse()?, &TestbedOptions::new(Isolation::Loopback))?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), source, 2, 256);
+    let mut cluster = Cluster::prepare(&testbed, &options, 0..node_count)?;
+    let cache_directory = cluster.nodes[0].host_directory.join("cache");
+    cluster.nodes[0].environment.push(("LAYERPOOL_CACHE_DIR".into(), cache_directory.display().to_string()));
+    Ok((testbed, cluster))
+}
+
+/// The size of the creator's downloads and cached manifests.
+fn count_cached_bytes(cluster: &Cluster) -> u64 {
+    fn count_bytes(path: &Path) -> u64 {
+        match path.read_dir() {
+            Ok(entries) => entries.map(|entry| count_bytes(&entry.unwrap().path())).sum(),
+            Err(_) => path.metadata().unwrap().len(),
+        }
+    }
+    count_bytes(&cluster.nodes[0].host_directory.join("cache"))
+}
+
+/// Asks through the last node, and checks the answer against the reference.
+async fn ask_question(testbed: &Testbed, cluster: &Cluster) -> Result<RequestRecord> {
+    let request = json!({
+        "messages": [{"role": "user", "content": "What is the capital of France?"}],
+        "temperature": 0, "max_tokens": 40, "seed": 1, "logprobs": true,
+    });
+    let record = ChatClient::new(cluster.list_endpoints().last().unwrap(), TIMEOUT).record_request(request).await;
+    assert_eq!(record.outcome, Outcome::Completed);
+    Reference::start(testbed, &cluster.options, 1).await?.verify_records(std::slice::from_ref(&record)).await?;
+    Ok(record)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hub_model_waits_for_three_nodes_and_answers_sensibly() -> Result<()> {
+    if skip_unless_downloading("hub_model_waits_for_three_nodes_and_answers_sensibly") {
+        return Ok(());
+    }
+    let (testbed, mut cluster) = prepare_cluster(HUB_MODEL, 3, "170 MB")?;
+    cluster.start_creator().await?;
+    let is_short = |status: &ClusterStatus| status.shortfall_bytes > 0 && status.explanation.contains("not downloaded");
+    cluster.wait_for_status("the creator alone reports the shortfall", TIMEOUT, is_short).await?;
+    assert!(count_cached_bytes(&cluster) < 10_000);
+
+    cluster.start_remaining_nodes()?;
+    let status = cluster.wait_until_serving(TIMEOUT).await?;
+    assert!(status.members.iter().all(|member| member.assigned_bytes > 0));
+    assert!(count_cached_bytes(&cluster) > 269_000_000);
+    let record = ask_question(&testbed, &cluster).await?;
+    assert!(record.text.contains("Paris"), "{}", record.text);
+    assert_eq!(record.finish_reason.as_deref(), Some("stop"));
+
+    let cached_bytes = count_cached_bytes(&cluster);
+    let refusal = cluster.nodes[0].run_cli(&["model", "set", "hf:HuggingFaceTB/SmolLM2-360M-Instruct"]).unwrap_err();
+    assert!(format!("{refusal:#}").contains("not downloaded, because the pool's memory is"), "{refusal:#}");
+    assert!(count_cached_bytes(&cluster) < cached_bytes + 10_000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn creator_without_disk_space_relays_the_hub_once_the_disks_suffice() -> Result<()> {
+    if skip_unless_downloading("creator_without_disk_space_relays_the_hub_once_the_disks_suffice") {
+        return Ok(());
+    }
+    let (testbed, mut cluster) = prepare_cluster(HUB_MODEL, 3, "500 MB")?;
+    cluster.nodes[0].budget_bytes = 20_000_000;
+    cluster.nodes[..2].iter_mut().for_each(|node| node.extra_arguments.push("--disk=20MB".into()));
+    cluster.start_creator().await?;
+    cluster.nodes[1].start_process()?;
+    let lacks_disk = |status: &ClusterStatus| status.explanation.contains("not downloaded, because the pool's disks");
+    cluster.wait_for_status("the disk shortfall is reported", TIMEOUT, lacks_disk).await?;
+
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    assert!(ask_question(&testbed, &cluster).await?.text.contains("Paris"));
+    assert!(count_cached_bytes(&cluster) < 1_000_000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_only_directory_with_spaces_and_accents_is_served_unchanged() -> Result<()> {
+    let temporary_directory = tempfile::tempdir()?;
+    let directory = temporary_directory.path().join("Modèles de l'été");
+    let path = directory.join("modèle ñ.gguf");
+    SyntheticSpec::build_small("qwen3moe").write_file(&path, &|_| {})?;
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o444))?;
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o555))?;
+    // Root may write regardless of permissions, so the absence of writes is checked too.
+    let read_times = || anyhow::Ok((directory.metadata()?.modified()?, path.metadata()?.modified()?));
+    let expected_times = read_times()?;
+
+    let (testbed, mut cluster) = prepare_cluster(&directory.display().to_string(), 2, "100 MB")?;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    assert_eq!(ask_question(&testbed, &cluster).await?.text.len(), 40);
+    assert_eq!(read_times()?, expected_times);
+    Ok(fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?)
+}
