@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 const MODEL_HASH: ContentHash = ContentHash([1; 32]);
 const LAYER_COUNT: u32 = 8;
 const CONTEXT_TOKENS: u32 = 2048;
-const NODE_COUNT: usize = 4;
+const HOST_COUNT: usize = 4;
 
 struct Cluster {
     model: ModelFile,
@@ -34,7 +34,7 @@ impl Cluster {
         let model = spec.open_model().unwrap();
         let shards = load_all_shards(&model, &mut ComputePool::new(1, Isa::detect_best()).unwrap()).unwrap();
         let reference = Reference::load(&model, CONTEXT_TOKENS, 1, Isa::detect_best()).unwrap();
-        let transports = create_loopback_cluster(NODE_COUNT).await;
+        let transports = create_loopback_cluster(HOST_COUNT).await;
         let start_host = |transport: &Transport| {
             let isa = *Isa::list_supported().collect::<Vec<_>>().choose(random).unwrap();
             StageHost::start(transport.clone(), ComputeThread::start(random.random_range(1..=3), isa).unwrap())
@@ -148,7 +148,7 @@ async fn random_placements_equal_the_reference() {
             sample(&mut random, LAYER_COUNT as usize - 1, cut_count).iter().map(|cut| cut as u32 + 1).collect();
         cuts.push(0);
         cuts.sort();
-        let placement: Vec<_> = cuts.into_iter().map(|cut| (random.random_range(0..NODE_COUNT), cut)).collect();
+        let placement: Vec<_> = cuts.into_iter().map(|cut| (random.random_range(0..HOST_COUNT), cut)).collect();
         let _stages = cluster.start_chain(&cluster.build_chain(seed + 1, &placement));
 
         let document = make_request(&mut random, &[], 620, 1).prompt;
@@ -157,7 +157,7 @@ async fn random_placements_equal_the_reference() {
             .into();
         let streams: Vec<_> = requests
             .iter()
-            .map(|request| cluster.submit_request(random.random_range(0..NODE_COUNT), request))
+            .map(|request| cluster.submit_request(random.random_range(0..HOST_COUNT), request))
             .collect();
         for (request, outcome) in
             requests.iter().zip(futures::future::join_all(streams.into_iter().map(collect_outcome)).await)
