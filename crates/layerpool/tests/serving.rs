@@ -56,8 +56,13 @@ async fn run_random_placement(seed: u32) -> Result<Vec<RequestRecord>> {
     let mut cuts: Vec<usize> = sample(&mut random, LAYER_COUNT - 1, cut_count).iter().map(|cut| cut + 1).collect();
     cuts.extend([0, LAYER_COUNT]);
     cuts.sort();
-    let stages: Vec<_> =
-        cuts.windows(2).map(|cut| (format!("node-{}", random.random_range(0..3)), cut[1] - cut[0])).collect();
+    // Consecutive stages on one node would be merged.
+    let mut node_index = random.random_range(0..3);
+    let assign_stage = |cut: &[usize]| {
+        node_index = (node_index + random.random_range(1..3)) % 3;
+        (format!("node-{node_index}"), cut[1] - cut[0])
+    };
+    let stages: Vec<_> = cuts.windows(2).map(assign_stage).collect();
     let format_stage =
         |(node, layer_count): &(String, usize)| format!("[[stage]]\nnode = '{node}'\nlayer_count = {layer_count}\n");
     let placement_path = testbed.get_directory().join("placement.toml");
