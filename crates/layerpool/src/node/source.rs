@@ -8,9 +8,9 @@ use crate::commands::{
 use anyhow::{Context, bail, ensure};
 use layerpool_control::ControlError;
 use layerpool_engine::build_profile;
-use layerpool_model::{ModelCache, ModelSource, open_model};
+use layerpool_model::{ModelCache, ModelHeader, ModelSource, open_model, read_header};
 use layerpool_planner::Workload;
-use layerpool_types::ContentHash;
+use layerpool_types::{ContentHash, ModelProfile};
 use std::{sync::Arc, time::Duration};
 
 pub const DEFAULT_SESSION_COUNT: u32 = 6;
@@ -18,11 +18,21 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl ModelRequest {
     /// Reads the model's header alone, and checks that the engine can run it as requested. Blocks.
-    /// Returns the workload with a zero model hash, and whether weights have to come from a hub.
+    pub fn read_profile(&self) -> anyhow::Result<ModelProfile> {
+        let header = read_header(&self.source.parse()?, &ModelCache::new(resolve_cache_directory()?))?;
+        Ok(Arc::unwrap_or_clone(self.build_workload(&header)?.profile))
+    }
+
+    /// Like `read_profile`, for a model that will be served. Also returns whether its weights are still on a hub.
     pub fn inspect_source(&self) -> anyhow::Result<(Workload, bool)> {
         let cache = ModelCache { download_limit_bytes: 0, ..ModelCache::new(resolve_cache_directory()?) };
         let model = open_model(&self.source.parse()?, &cache, &|_| {})?;
-        let profile = build_profile(model.get_header())?;
+        Ok((self.build_workload(model.get_header())?, model.is_remote()))
+    }
+
+    /// The model hash is zero, since the weights have not been read.
+    fn build_workload(&self, header: &ModelHeader) -> anyhow::Result<Workload> {
+        let profile = build_profile(header)?;
         if let Some(stages) = &self.forced_placement {
             let (layer_count, expected_count) =
                 (stages.iter().map(|stage| u64::from(stage.layer_count)).sum::<u64>(), profile.layers.len());
@@ -32,14 +42,13 @@ impl ModelRequest {
             );
             ensure!(stages.iter().all(|stage| stage.layer_count > 0), "--placement has a stage with layer_count 0");
         }
-        let workload = Workload {
+        Ok(Workload {
             model: ContentHash([0; 32]),
             context_tokens: resolve_context_tokens(self.context_tokens, profile.context_limit)?,
             profile: Arc::new(profile),
             session_count: self.session_count,
             forced_placement: self.forced_placement.clone(),
-        };
-        Ok((workload, model.is_remote()))
+        })
     }
 
     async fn read_workload(self) -> anyhow::Result<(Workload, bool)> {
