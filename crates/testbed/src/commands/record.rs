@@ -29,7 +29,10 @@ pub async fn run_record(options: RecordOptions) -> Result<()> {
     let mut history = History { session_count: options.cluster.session_count, ..Default::default() };
     let mut endpoints = Vec::new();
     for text in &options.addresses {
-        let address = text.to_socket_addrs()?.find(|address| address.is_ipv4()).with_context(|| format!("{text} has no IPv4 address"))?;
+        let address = text
+            .to_socket_addrs()?
+            .find(|address| address.is_ipv4())
+            .with_context(|| format!("{text} has no IPv4 address"))?;
         let mut endpoint = Endpoint { name: text.clone(), address, namespace: None, api_key: options.api_key.clone() };
         let status = endpoint.fetch_status().await?;
         history.budgets.extend(status.members.into_iter().map(|member| (member.name, member.budget_bytes)));

@@ -93,7 +93,7 @@ pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
 
 /// The complete shard files in a data directory, sorted. Each is named by its content hash.
 pub fn list_shard_files(data_directory: &Path) -> Vec<PathBuf> {
-    let entries = std::fs::read_dir(data_directory.join("shards")).into_iter().flatten().flatten();
+    let entries = std::fs::read_dir(data_directory.join("shards/shards")).into_iter().flatten().flatten();
     let mut paths: Vec<_> = entries.map(|entry| entry.path()).filter(|path| path.extension().is_none()).collect();
     paths.sort();
     paths
