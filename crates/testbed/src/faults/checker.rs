@@ -54,6 +54,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     checker.check_epochs();
     checker.check_chains();
     checker.check_checkpoints();
+    checker.check_final_epoch();
     checker.check_process_memory();
     for record in &history.requests {
         checker.check_ending(record);
@@ -151,6 +152,16 @@ impl Checker<'_> {
                 format!("epochs {epochs:?} assign {assigned_bytes} bytes to {host}, whose budget is {budget_bytes}")
             });
         }
+    }
+
+    /// A run that ends without recovering has no checkpoint after its last fault.
+    fn check_final_epoch(&mut self) {
+        let epochs = self.history.observations.iter().map(|observation| (&observation.host, observation.status.epoch));
+        let highest_epoch = epochs.clone().map(|entry| entry.1).max();
+        let final_epoch = epochs.collect::<BTreeMap<_, _>>().into_values().max();
+        self.require(final_epoch == highest_epoch, Promise::DurablePlan, || {
+            format!("epoch {highest_epoch:?} had activated, and in the end no node knows more than {final_epoch:?}")
+        });
     }
 
     fn check_checkpoints(&mut self) {
