@@ -3,7 +3,7 @@
 use super::harness::{CONTEXT_TOKENS, Harness, SESSION_COUNT};
 use super::injection::{ActiveFault, FaultKind};
 use crate::status::{ChainStatus, ClusterStatus};
-use crate::wait_until;
+use crate::{Node, wait_until};
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rand::Rng;
@@ -19,6 +19,7 @@ const LONG_FAULT_MINIMUM: Duration = Duration::from_secs(6);
 const SHORT_FAULT_SECONDS: std::ops::Range<f64> = 0.0..3.0;
 /// This share of the faults comes with a burst of twice as many requests as there are slots.
 const BURST_SHARE: f64 = 0.3;
+const ELECTION_LIMIT: Duration = Duration::from_secs(15);
 const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -80,6 +81,9 @@ pub async fn run_campaign(
         let phase = *PHASES.choose(&mut harness.random).expect("not empty");
         for label in run_fault(harness, &status, kind, role, phase).await? {
             *counts.entry(label).or_default() += 1;
+        }
+        if recover_if_required(harness).await? {
+            *counts.entry("recover".to_owned()).or_default() += 1;
         }
         status = harness.wait_until_recovered().await?;
     }
@@ -194,14 +198,42 @@ fn select_nodes(
     Ok((node_index, stage_nodes[next_position % stage_nodes.len()]))
 }
 
-/// Losing the state of a voter is only survived unaided while the other voters, with their disks, are a majority.
+/// The voters whose identity has not been erased with a disk.
+fn count_intact_voters(harness: &Harness, status: &ClusterStatus) -> usize {
+    status.voters.iter().filter(|name| harness.cluster.nodes.iter().any(|node| node.name == **name)).count()
+}
+
+/// A committed plan is only promised to survive while the other voters, with their disks, are a majority.
 fn is_within_guarantee(harness: &Harness, status: &ClusterStatus, kind: FaultKind, node_index: usize) -> bool {
     let is_voter = status.voters.contains(&harness.cluster.nodes[node_index].name);
-    let is_intact =
-        |name: &&String| Some(*name) == harness.find_node(name).ok().map(|index| &harness.cluster.nodes[index].name);
-    let other_voter_count = status.voters.iter().filter(is_intact).count() - usize::from(is_voter);
     let loses_state = matches!(kind, FaultKind::EmptyDisk | FaultKind::OldDisk);
-    !(loses_state && is_voter) || other_voter_count > status.voters.len() / 2
+    !(loses_state && is_voter) || count_intact_voters(harness, status) - 1 > status.voters.len() / 2
+}
+
+/// A restarted voter needs answers from `n - majority + 1` of the `n` voters besides itself. If erased disks leave
+/// too few for that, and there is no leader, the documented way out is `layerpool recover`. Returns whether it was run.
+async fn recover_if_required(harness: &mut Harness) -> Result<bool> {
+    let has_first_disk = |node: &Node| node.name == node.endpoint.name;
+    if harness.cluster.nodes.iter().all(has_first_disk) {
+        return Ok(false);
+    }
+    let endpoints = harness.cluster.list_endpoints();
+    let check_leader = async || {
+        for endpoint in &endpoints {
+            ensure!(endpoint.fetch_status().await?.leader.is_some(), "{} has no leader", endpoint.name);
+        }
+        Ok(())
+    };
+    if wait_until("there is a leader", ELECTION_LIMIT, check_leader).await.is_ok() {
+        return Ok(false);
+    }
+    let status = endpoints[0].fetch_status().await?;
+    let is_required = count_intact_voters(harness, &status) <= status.voters.len().div_ceil(2);
+    if is_required {
+        harness.add_note("recover");
+        harness.cluster.nodes[0].run_cli(&["recover"])?;
+    }
+    Ok(is_required)
 }
 
 async fn hold_fault(harness: &mut Harness, fault: &ActiveFault, kind: FaultKind) -> Result<()> {

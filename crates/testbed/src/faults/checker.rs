@@ -86,11 +86,11 @@ impl Checker<'_> {
         let mut first_plans = BTreeMap::new();
         for plan in &self.history.plans {
             let first = *first_plans.entry(plan.epoch).or_insert(plan);
-            self.require(
-                (first.unix_seconds, &first.reason) == (plan.unix_seconds, &plan.reason),
-                Promise::DurablePlan,
-                || format!("epoch {} is both {:?} and {:?}", plan.epoch, first.reason, plan.reason),
-            );
+            // The reason is extended when a chain is aborted.
+            let is_same_reason = first.reason.starts_with(&plan.reason) || plan.reason.starts_with(&first.reason);
+            self.require(is_same_reason && first.unix_seconds == plan.unix_seconds, Promise::DurablePlan, || {
+                format!("epoch {} is both {:?} and {:?}", plan.epoch, first.reason, plan.reason)
+            });
         }
         for (epoch, chains) in self.chains.clone() {
             let slot_count: u32 = chains.values().map(|chain| chain.slot_count).sum();

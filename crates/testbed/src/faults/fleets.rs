@@ -6,8 +6,8 @@ use anyhow::Result;
 use layerpool_fleet::Fleet;
 
 pub const LAYER_COUNT: u64 = 96;
-/// Scratch memory and buffers of one node, with the share of its budget that stays unassigned.
-const BUFFER_BYTES: u64 = 8_000_000;
+/// Scratch memory and buffers of one node.
+const BUFFER_BYTES: u64 = 2_000_000;
 /// A layer of the studio's full-scale model with its KV.
 const STUDIO_LAYER_BYTES: f64 = 5.2e9;
 
@@ -43,12 +43,12 @@ impl Topology {
         let layer_bytes = std::fs::metadata(&options.model)?.len() / LAYER_COUNT + cache_bytes;
         let mut fleet = match self {
             Self::Single => build_uniform_fleet(1, 0, 104 * layer_bytes)?,
-            Self::Pair => build_uniform_fleet(2, 0, 50 * layer_bytes)?,
-            Self::Triple => build_uniform_fleet(3, 0, 50 * layer_bytes)?,
-            Self::Tight => build_uniform_fleet(4, 0, 25 * layer_bytes)?,
-            Self::Spacious => build_uniform_fleet(5, 0, 50 * layer_bytes)?,
-            Self::Mixed => build_uniform_fleet(6, 2, 25 * layer_bytes)?,
-            Self::Wireless => build_uniform_fleet(0, 5, 25 * layer_bytes)?,
+            Self::Pair => build_uniform_fleet(2, 0, 52 * layer_bytes)?,
+            Self::Triple => build_uniform_fleet(3, 0, 52 * layer_bytes)?,
+            Self::Tight => build_uniform_fleet(4, 0, 27 * layer_bytes)?,
+            Self::Spacious => build_uniform_fleet(5, 0, 52 * layer_bytes)?,
+            Self::Mixed => build_uniform_fleet(6, 2, 27 * layer_bytes)?,
+            Self::Wireless => build_uniform_fleet(0, 5, 27 * layer_bytes)?,
             Self::Studio => Fleet::load_studio(),
         };
         let scale = layer_bytes as f64 / STUDIO_LAYER_BYTES;
