@@ -220,7 +220,11 @@ impl Node {
             };
             Some(RoutingTable {
                 routes: list_chains(ChainPhase::Active).map(build_route).collect(),
-                loading_models: list_chains(ChainPhase::Pending).map(|chain| chain.chain.model).collect(),
+                // Without a leader, no pending chain can activate.
+                loading_models: list_chains(ChainPhase::Pending)
+                    .filter(|_| view.leader.is_some())
+                    .map(|chain| chain.chain.model)
+                    .collect(),
                 explanation: view.explanation.clone(),
             })
         };
