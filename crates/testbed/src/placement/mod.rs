@@ -1,0 +1,69 @@
+//! Measurements of placement on running clusters: prediction, traps, memory limits and replans.
+
+mod memory;
+mod quality;
+mod replans;
+mod setup;
+
+use anyhow::Result;
+pub use setup::PlacementOptions;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum PlacementCase {
+    /// Predicted against measured speed for one and six sessions: two machines at 10 Gbit/s
+    PredictPair,
+    /// Four equal machines at 1 Gbit/s
+    PredictUniform,
+    /// Two large and four small machines
+    PredictMixed,
+    /// Three machines at 100 Mbit/s
+    PredictSlowLinks,
+    /// A chain that needs a machine on Wi-Fi
+    PredictWifi,
+    /// The planner's split of the studio against a memory-proportional one and hand-made ones
+    Worth,
+    /// A slow machine, a thin uplink, an asymmetric link, a slow port and a host with two links
+    Traps,
+    /// Shard transfer against the link's rate, and loading from the local disk
+    Transfer,
+    /// Full contexts under kernel-enforced limits, through a replan (for synthetic:micro)
+    Memory,
+    /// The owner's program fills a node's memory
+    Pressure,
+    /// 15 minutes on Wi-Fi whose rate swings tenfold
+    Noise,
+    /// A link of the chain collapses
+    CollapsedLink,
+    /// A much better machine joins
+    BetterMachine,
+    /// The best machine is down one minute in five
+    Unreliable,
+    /// The bytes that a repair moves
+    Movement,
+    /// The studio's machines start over five minutes
+    Formation,
+}
+
+impl PlacementCase {
+    /// Prints the measurements, and fails if they miss the case's target.
+    pub async fn run_case(self, options: &PlacementOptions) -> Result<()> {
+        match self {
+            Self::PredictPair => quality::check_prediction(options, &quality::PAIR).await,
+            Self::PredictUniform => quality::check_prediction(options, &quality::UNIFORM).await,
+            Self::PredictMixed => quality::check_prediction(options, &quality::MIXED).await,
+            Self::PredictSlowLinks => quality::check_prediction(options, &quality::SLOW_LINKS).await,
+            Self::PredictWifi => quality::check_prediction(options, &quality::WIFI_MEMBER).await,
+            Self::Worth => quality::check_worth(options).await,
+            Self::Traps => quality::check_traps(options).await,
+            Self::Transfer => quality::check_transfer(options).await,
+            Self::Memory => memory::check_memory_limits(options).await,
+            Self::Pressure => memory::check_memory_pressure(options).await,
+            Self::Noise => replans::check_noise(options).await,
+            Self::CollapsedLink => replans::check_collapsed_link(options).await,
+            Self::BetterMachine => replans::check_better_machine(options).await,
+            Self::Unreliable => replans::check_unreliable_machine(options).await,
+            Self::Movement => replans::check_movement(options).await,
+            Self::Formation => replans::check_formation(options).await,
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The first plan: how well it is predicted, what it is worth, whether it avoids traps, and how fast it loads.
+
+use super::setup::*;
+use crate::status::{ChainStatus, ClusterStatus};
+use anyhow::{Context, Result, ensure};
+use layerpool_fleet::Fleet;
+use std::time::{Duration, Instant};
+
+pub const PAIR: [Group; 1] = [("node", 2, 0.6, 4, FAST_CABLE)];
+pub const UNIFORM: [Group; 1] = [("node", 4, 0.28, 2, CABLE)];
+pub const MIXED: [Group; 2] = [("large", 2, 0.35, 2, FAST_CABLE), ("small", 4, 0.1, 1, CABLE)];
+pub const SLOW_LINKS: [Group; 1] = [("node", 3, 0.38, 2, SLOW_CABLE)];
+pub const WIFI_MEMBER: [Group; 2] = [("wired", 2, 0.48, 2, CABLE), ("laptop", 1, 0.15, 2, WIFI)];
+
+pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> Result<()> {
+    let (cluster, _) = options.start_groups(groups).await?;
+    let plan = options.run_plan(cluster.nodes[0].create_cli_command(&["plan"]))?;
+    let mut worst_error = 0.0f64;
+    let session_count = options.cluster.session_count as usize;
+    for (user_count, predicted) in [(1, plan.single_session_tokens_per_second), (session_count, plan.tokens_per_second)] {
+        let (summary, records) = options.measure_speed(&cluster, user_count).await?;
+        let error = predicted / summary.tokens_per_session_second - 1.0;
+        let usages = records.iter().filter_map(|record| record.usage);
+        let position_sum: u64 = usages.map(|usage| usage.completion_tokens * (usage.prompt_tokens + usage.completion_tokens / 2)).sum();
+        println!(
+            "  {user_count} sessions: predicted {predicted:.2}, measured {:.2} tokens/s ({:+.0}%); median gap {:.1} ms, {:.2} prompt tokens per output token, mean position {}",
+            summary.tokens_per_session_second,
+            error * 100.0,
+            summary.gap_seconds.p50 * 1e3,
+            summary.get_uncached_tokens_per_output_token(),
+            position_sum / summary.output_tokens.max(1)
+        );
+        worst_error = worst_error.max(error.abs());
+    }
+    let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
+    std::fs::write(cluster.testbed.get_log_path("status"), status.to_string())?;
+    ensure!(worst_error <= 0.2, "a prediction is off by {:.0}%", worst_error * 100.0);
+    Ok(())
+}
+
+/// Layers for the first `weights.len()` machines in proportion to `weights`, by largest remainder.
+fn divide_layers(fleet: &Fleet, weights: &[f64], layer_count: u32) -> String {
+    let shares: Vec<f64> = weights.iter().map(|weight| weight / weights.iter().sum::<f64>() * f64::from(layer_count)).collect();
+    let mut counts: Vec<u32> = shares.iter().map(|&share| share as u32).collect();
+    let mut indices: Vec<usize> = (0..shares.len()).collect();
+    indices.sort_by(|&left, &right| shares[right].fract().total_cmp(&shares[left].fract()));
+    let missing_count = (layer_count - counts.iter().sum::<u32>()) as usize;
+    indices[..missing_count].iter().for_each(|&index| counts[index] += 1);
+    let stages = fleet.machines.iter().zip(counts).filter(|&(_, count)| count > 0);
+    stages.map(|(machine, count)| format!("[[stage]]\nnode = '{}'\nlayer_count = {count}\n", machine.name)).collect()
+}
+
+pub async fn check_worth(options: &PlacementOptions) -> Result<()> {
+    let fleet = options.build_studio()?;
+    let budgets: Vec<f64> = fleet.machines.iter().map(|machine| machine.budget_bytes as f64).collect();
+    let splits: [(&str, Option<&[f64]>); 5] = [
+        ("planner", None),
+        ("memory-proportional", Some(&budgets)),
+        ("wired, by memory", Some(&budgets[..6])),
+        ("wired, by cores", Some(&[26.0, 26.0, 11.0, 11.0, 11.0, 11.0])),
+        ("five machines", Some(&[33.0, 33.0, 10.0, 10.0, 10.0])),
+    ];
+    let mut speeds = Vec::new();
+    for (name, weights) in splits {
+        let mut cluster = options.prepare_cluster(fleet.clone())?;
+        if let Some(weights) = weights {
+            let path = cluster.testbed.get_directory().join("placement.toml");
+            std::fs::write(&path, divide_layers(&fleet, weights, 96))?;
+            cluster.nodes[0].role_arguments.push(format!("--placement={}", path.display()));
+        }
+        start_nodes(&mut cluster, usize::MAX).await?;
+        let (summary, _) = options.measure_speed(&cluster, options.cluster.session_count as usize).await?;
+        println!("  {name}: {:.2} tokens/s, p99 gap {:.0} ms", summary.tokens_per_session_second, summary.gap_seconds.p99 * 1e3);
+        speeds.push(summary.tokens_per_session_second);
+    }
+    let ratios = (speeds[0] / speeds[1], speeds[0] / speeds[2..].iter().copied().fold(0.0, f64::max));
+    println!("  the planner reaches {:.2}x the proportional split and {:.2}x the best hand-made one", ratios.0, ratios.1);
+    ensure!(ratios.0 >= 2.0 && ratios.1 >= 0.95, "expected 2x and 0.95x");
+    Ok(())
+}
+
+pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
+    const ANNEX_CABLE: &str = r#"{ to = "annex", rate = "1 Gbit/s" }"#;
+    const ASYMMETRIC: &str = r#"{ to = "core", rate = "1 Gbit/s", upload_rate = "5 Mbit/s" }"#;
+    const BOTH_LINKS: &str = r#"{ to = "cell", rate = "50 Mbit/s", delay_ms = 10, loss_percent = 1 }, { to = "core", rate = "1 Gbit/s" }"#;
+    type IsExpected = fn(&[&str]) -> bool;
+    let avoids_trap: IsExpected = |names| !names.contains(&"trap");
+    let traps: [(&str, &[Group], IsExpected); 5] = [
+        ("a large but slow machine", &[("plain", 3, 0.4, 2, CABLE), ("trap", 1, 1.2, 1, CABLE)], avoids_trap),
+        ("a thin uplink", &[("plain", 3, 0.4, 1, CABLE), ("trap", 2, 0.4, 1, ANNEX_CABLE)], avoids_trap),
+        ("an asymmetric link", &[("plain", 2, 0.4, 2, CABLE), ("trap", 1, 0.4, 2, ASYMMETRIC)], |names| names.last() == Some(&"trap")),
+        // The slow port costs little as an additional last stage, but must not replace an equal machine.
+        ("a port at 100 Mbit/s", &[("plain", 3, 0.4, 2, CABLE), ("trap", 1, 0.4, 2, SLOW_CABLE)], |names| {
+            names.iter().filter(|&&name| name == "plain").count() == 3 && !names[1..names.len() - 1].contains(&"trap")
+        }),
+        (
+            "a host with Wi-Fi and a cable",
+            &[("plain", 1, 0.6, 2, CABLE), ("trap", 1, 0.6, 2, WIFI), ("both", 1, 0.6, 2, BOTH_LINKS)],
+            avoids_trap,
+        ),
+    ];
+    let mut missed = Vec::new();
+    for (index, (description, groups, is_expected)) in traps.into_iter().enumerate() {
+        println!("  {description}:");
+        let mut cluster = options.prepare_cluster(options.build_fleet(groups)?)?;
+        if index == 0 {
+            cluster.nodes[3].extra_arguments.push("--kernels=scalar".to_owned());
+        }
+        // The first plan is made as soon as the model fits, so the trap must be a member by then.
+        cluster.nodes[1..].reverse();
+        let ChainStatus { stages, .. } = start_nodes(&mut cluster, usize::MAX).await?;
+        let names: Vec<&str> = stages.iter().filter_map(|stage| stage.node.split('-').next()).collect();
+        let members = cluster.nodes[0].endpoint.fetch_status().await?.members;
+        members.iter().filter(|member| member.name == "trap-0").for_each(|member| println!("  trap-0: {}", member.reason));
+        missed.extend((!is_expected(&names)).then_some(description));
+    }
+    ensure!(missed.is_empty(), "wrong placement with {missed:?}");
+    Ok(())
+}
+
+/// The source has a budget for no layer, so one node fetches the whole model. A restart then loads it from disk.
+pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
+    let mut worst_fraction = f64::INFINITY;
+    for (link, bits_per_second) in [(CABLE, 1e9), (FAST_CABLE, 1e10)] {
+        let mut cluster = options.prepare_cluster(options.build_fleet(&[("source", 1, 0.0, 4, link), ("node", 1, 1.1, 4, link)])?)?;
+        cluster.start_creator().await?;
+        cluster.start_remaining_nodes()?;
+        let model_bytes = options.measure_workload_bytes()?.0 as f64;
+        let mut samples = Vec::new();
+        for fraction in [0.05, 0.9] {
+            let endpoint = &cluster.nodes[1].endpoint;
+            let deadline = Instant::now() + START_TIMEOUT;
+            let received_bytes = loop {
+                let received_bytes = endpoint.fetch_status().await.map_or(0, |status| status.local.shard_bytes_received) as f64;
+                if received_bytes >= fraction * model_bytes {
+                    break received_bytes;
+                }
+                ensure!(Instant::now() < deadline, "the transfer did not reach {fraction} of the model");
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            };
+            samples.push((Instant::now(), received_bytes));
+        }
+        let bytes_per_second = (samples[1].1 - samples[0].1) / (samples[1].0 - samples[0].0).as_secs_f64();
+        cluster.wait_until_serving(START_TIMEOUT).await?;
+        let disk_bytes_per_second = measure_disk_rate(&cluster.nodes[1].host_directory.join("probe"))?;
+        let fraction = bytes_per_second / (bits_per_second / 8.0f64).min(disk_bytes_per_second);
+        worst_fraction = worst_fraction.min(fraction);
+
+        cluster.nodes[1].kill_process();
+        cluster.wait_for_status("the chain breaks", START_TIMEOUT, |status: &ClusterStatus| status.state != "serving").await?;
+        let start_time = Instant::now();
+        cluster.nodes[1].start_process()?;
+        cluster.wait_until_serving(START_TIMEOUT).await?;
+        println!(
+            "  {:.0} Gbit/s: {:.0} MB/s, {:.0}% of the slower of link and disk ({:.0} MB/s); serving {:.1} s after a restart",
+            bits_per_second / 1e9,
+            bytes_per_second / 1e6,
+            fraction * 100.0,
+            disk_bytes_per_second / 1e6,
+            start_time.elapsed().as_secs_f64()
+        );
+    }
+    ensure!(worst_fraction >= 0.85, "expected 85%");
+    Ok(())
+}
+
+/// The bytes per second of a sequential write of 1 GiB that is synced at its end.
+fn measure_disk_rate(path: &std::path::Path) -> Result<f64> {
+    use std::io::Write;
+    let (mut file, buffer, start_time) = (std::fs::File::create(path)?, vec![1; 1 << 20], Instant::now());
+    (0..1024).try_for_each(|_| file.write_all(&buffer)).and_then(|()| file.sync_data()).context("cannot time the disk")?;
+    let seconds = start_time.elapsed().as_secs_f64();
+    std::fs::remove_file(path)?;
+    Ok(f64::from(1 << 30) / seconds)
+}

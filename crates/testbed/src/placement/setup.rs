@@ -1,0 +1,164 @@
+//! The fleets of the placement cases, and what the cases ask of a cluster.
+
+use crate::load::{LoadOptions, LoadSummary, RequestRecord, run_warm_load};
+use crate::status::{ChainStatus, ClusterStatus};
+use crate::{Cluster, ClusterOptions, Testbed, TestbedOptions};
+use anyhow::{Context, Result, ensure};
+use layerpool_fleet::Fleet;
+use serde::Deserialize;
+use std::process::Command;
+use std::time::Duration;
+
+pub const START_TIMEOUT: Duration = Duration::from_secs(900);
+/// Nodes measure their compute speed when they start. Here they share a memory bus, so they start in turn.
+const START_INTERVAL: Duration = Duration::from_millis(1200);
+
+pub const CABLE: &str = r#"{ to = "core", rate = "1 Gbit/s" }"#;
+pub const FAST_CABLE: &str = r#"{ to = "core", rate = "10 Gbit/s" }"#;
+pub const SLOW_CABLE: &str = r#"{ to = "core", rate = "100 Mbit/s" }"#;
+pub const WIFI: &str = r#"{ to = "cell", rate = "200 Mbit/s", delay_ms = 2, jitter_ms = 4, loss_percent = 0.5 }"#;
+
+/// A name, a count, each machine's budget as a fraction of the whole workload's memory, its cores and its links.
+pub type Group = (&'static str, usize, f64, u32, &'static str);
+
+#[derive(Clone, clap::Args)]
+pub struct PlacementOptions {
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    #[command(flatten)]
+    pub testbed: TestbedOptions,
+    /// The length of each speed measurement
+    #[arg(long = "duration", value_name = "SECONDS", default_value_t = 60)]
+    pub duration_seconds: u64,
+    /// Divide the cores of the studio's machines by this number, rounding up
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub core_divisor: u32,
+}
+
+/// The output of `layerpool plan --json`.
+#[derive(Deserialize)]
+pub struct DryRun {
+    pub problem: Option<String>,
+    pub tokens_per_second: f64,
+    pub single_session_tokens_per_second: f64,
+    pub chains: Vec<DryRunChain>,
+}
+
+#[derive(Deserialize)]
+pub struct DryRunChain {
+    pub stages: Vec<crate::status::StageStatus>,
+}
+
+impl PlacementOptions {
+    /// Completes `command` to `layerpool plan` for this workload, and runs it.
+    pub fn run_plan(&self, mut command: Command) -> Result<DryRun> {
+        let ClusterOptions { model, session_count, context_tokens, .. } = &self.cluster;
+        command.args([format!("--model={model}"), format!("--sessions={session_count}"), format!("--context={context_tokens}")]);
+        let output = command.arg("--json").output()?;
+        serde_json::from_slice(&output.stdout).with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())
+    }
+
+    /// Plans for `groups` with budgets as fractions of `unit_bytes`.
+    pub fn plan_groups(&self, groups: &[Group], unit_bytes: u64) -> Result<DryRun> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, format_fleet(groups, unit_bytes))?;
+        let mut command = Command::new(&self.cluster.binary);
+        command.args(["plan", "--fleet"]).arg(file.path());
+        self.run_plan(command)
+    }
+
+    /// The (weight, cache, scratch) bytes of the whole workload on one machine.
+    pub fn measure_workload_bytes(&self) -> Result<(u64, u64, u64)> {
+        let plan = self.plan_groups(&[("large", 1, 1.0, 1, CABLE)], 1 << 50)?;
+        let stage = &plan.chains.first().context("the model does not fit one petabyte")?.stages[0];
+        Ok((stage.weight_bytes, stage.cache_bytes, stage.scratch_bytes))
+    }
+
+    /// The fleet of `groups`, with each node's buffers on top of its budget.
+    pub fn build_fleet(&self, groups: &[Group]) -> Result<Fleet> {
+        let (weight_bytes, cache_bytes, scratch_bytes) = self.measure_workload_bytes()?;
+        let mut fleet: Fleet = format_fleet(groups, weight_bytes + cache_bytes).parse()?;
+        fleet.scale_budgets(0, scratch_bytes);
+        Ok(fleet)
+    }
+
+    pub fn build_studio(&self) -> Result<Fleet> {
+        let (weight_bytes, _, scratch_bytes) = self.measure_workload_bytes()?;
+        let mut fleet = Fleet::load_studio();
+        fleet.scale_budgets(weight_bytes, scratch_bytes);
+        fleet.machines.iter_mut().for_each(|machine| machine.core_count = machine.core_count.div_ceil(self.core_divisor));
+        Ok(fleet)
+    }
+
+    pub fn prepare_cluster(&self, fleet: Fleet) -> Result<Cluster> {
+        let machine_count = fleet.machines.len();
+        Cluster::prepare(&Testbed::create(fleet, &self.testbed)?, &self.cluster, 0..machine_count)
+    }
+
+    /// Starts all of `groups` and waits until they serve.
+    pub async fn start_groups(&self, groups: &[Group]) -> Result<(Cluster, ChainStatus)> {
+        let mut cluster = self.prepare_cluster(self.build_fleet(groups)?)?;
+        let chain = start_nodes(&mut cluster, usize::MAX).await?;
+        Ok((cluster, chain))
+    }
+
+    pub async fn measure_speed(&self, cluster: &Cluster, user_count: usize) -> Result<(LoadSummary, Vec<RequestRecord>)> {
+        let load = LoadOptions { requests_logprobs: false, ..LoadOptions::new(user_count, self.duration_seconds) };
+        let endpoints = [cluster.nodes[0].endpoint.clone()];
+        let records = run_warm_load(&endpoints, &load, self.cluster.context_tokens, self.testbed.seed).await?;
+        check_no_failure(&records)?;
+        Ok((LoadSummary::compute(&records, user_count), records))
+    }
+}
+
+/// Besides the switch `core` there is a switch `annex` behind 20 Mbit/s and a Wi-Fi `cell`.
+pub fn format_fleet(groups: &[Group], unit_bytes: u64) -> String {
+    let format_group = |&(name, count, fraction, core_count, links): &Group| {
+        let budget_bytes = (fraction * unit_bytes as f64) as u64;
+        format!("[[machine]]\nname = '{name}'\ncount = {count}\nbudget = '{budget_bytes}'\ncores = {core_count}\nlinks = [{links}]\n")
+    };
+    let segments = r#"
+        switch = [{ name = "core" }, { name = "annex", uplink = { to = "core", rate = "20 Mbit/s" } }]
+        wifi_cell = [{ name = "cell", rate = "600 Mbit/s", uplink = { to = "core", rate = "1 Gbit/s" } }]
+    "#;
+    segments.to_owned() + &groups.iter().map(format_group).collect::<String>()
+}
+
+/// Starts the first `node_count` nodes in turn, and returns the chain that serves.
+pub async fn start_nodes(cluster: &mut Cluster, node_count: usize) -> Result<ChainStatus> {
+    cluster.start_creator().await?;
+    for node in cluster.nodes.iter_mut().take(node_count).skip(1) {
+        tokio::time::sleep(START_INTERVAL).await;
+        node.start_process()?;
+    }
+    let chain = get_chain(cluster.wait_until_serving(START_TIMEOUT).await?)?;
+    println!("  serving {}", chain.describe_placement());
+    Ok(chain)
+}
+
+/// Waits until one chain newer than `epoch` serves alone.
+pub async fn wait_for_new_chain(cluster: &mut Cluster, epoch: u64, timeout: Duration) -> Result<ChainStatus> {
+    let is_replaced = |status: &ClusterStatus| matches!(&status.chains[..], [chain] if chain.epoch > epoch && chain.state == "serving");
+    let chain = get_chain(cluster.wait_for_status("a new chain serves", timeout, is_replaced).await?)?;
+    println!("  serving {}", chain.describe_placement());
+    Ok(chain)
+}
+
+pub fn get_chain(status: ClusterStatus) -> Result<ChainStatus> {
+    status.list_serving_chains().last().cloned().with_context(|| format!("no chain serves: {}", status.describe_state()))
+}
+
+/// Prints and counts the plans that created a chain after `epoch`.
+pub async fn count_replans(cluster: &Cluster, epoch: u64) -> Result<usize> {
+    let mut plans = cluster.nodes[0].endpoint.fetch_plans().await?;
+    plans.retain(|plan| plan.epoch > epoch && !plan.chains.is_empty());
+    plans.iter().for_each(|plan| println!("  plan {}: {}", plan.epoch, plan.reason));
+    Ok(plans.len())
+}
+
+pub fn check_no_failure(records: &[RequestRecord]) -> Result<()> {
+    let failure = records.iter().find(|record| record.has_failed()).map(|record| &record.outcome);
+    ensure!(failure.is_none(), "a request ended with {failure:?}");
+    ensure!(records.iter().any(|record| !record.text.is_empty()), "no request got a token");
+    Ok(())
+}
