@@ -11,6 +11,9 @@ use std::{collections::BTreeMap, ops::Range};
 /// chain has time for them, and the prefix cache is smaller.
 const MISSING_SLOT_FACTOR: f64 = 0.85;
 
+/// A gain in speed must repay its transfers within a working day.
+const PAYBACK_SECONDS: f64 = 8.0 * 3600.0;
+
 pub(crate) struct Context<'a> {
     pub workload: &'a Workload,
     pub pool: &'a Pool,
@@ -171,6 +174,11 @@ impl<'a> Context<'a> {
     pub fn sum_missing_bytes(&self, layouts: &[ChainLayout]) -> u64 {
         let missing = self.list_missing_shards(layouts);
         missing.iter().map(|&(_, key)| get_shard_disk_bytes(&self.workload.profile, key)).sum()
+    }
+
+    /// The factor of speed that repays the transfers of `layouts`.
+    pub fn compute_payback_gain(&self, layouts: &[ChainLayout]) -> f64 {
+        1.0 + self.estimate_transfer_seconds(layouts) / PAYBACK_SECONDS
     }
 
     /// The time of the busiest link, when each missing shard leaves its best connected holder once.

@@ -97,7 +97,8 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
         };
         pool.nodes.insert(build_node_id(index), node);
     }
-    pool.set_source(build_node_id(0), &workload);
+    // With the model on every disk, speed is the only objective.
+    (0..weights.len()).for_each(|index| pool.set_source(build_node_id(index), &workload));
     let (switch_count, uplink_rate) = (rng.random_range(1..=3), sample_logarithmic(rng, 2e7..1e10));
     let switches: BTreeMap<NodeId, u32> =
         pool.nodes.keys().map(|&id| (id, rng.random_range(0..switch_count))).collect();

@@ -27,8 +27,6 @@ const MIN_GAIN: f64 = 1.2;
 const MIN_NEW_NODE_GAIN: f64 = 1.08;
 /// A chain that is still loading serves nobody, and is replaced without a trial if a new node gains this much.
 const MIN_PENDING_GAIN: f64 = 2.0;
-/// The gain must repay the transfer within a working day.
-const PAYBACK_SECONDS: f64 = 8.0 * 3600.0;
 /// With several chains, one search in this many covers the whole plan and the others cover one chain each.
 const WHOLE_PLAN_SEARCH_RATIO: usize = 8;
 
@@ -133,7 +131,7 @@ impl ImprovementSearch {
         }
         let has_new_node = list_nodes(&added).any(|id| !self.known_nodes.contains(&id) && !used.contains(&id));
         let is_pending = inputs.chains.iter().all(|current| current.phase == ChainPhase::Pending);
-        let payback_gain = 1.0 + context.estimate_transfer_seconds(&added) / PAYBACK_SECONDS;
+        let payback_gain = context.compute_payback_gain(&added);
         let min_gain = payback_gain.max(if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN });
         if added_throughput >= current_throughput * min_gain {
             self.trial = Some(Trial {

@@ -18,7 +18,10 @@ const MOVEMENT_SURCHARGE: f64 = 0.3;
 const TRANSFER_SURCHARGE: f64 = 0.25;
 /// A repair that moves more than this multiple of the lost bytes is chosen only if no other one fits its slots.
 const MAX_MOVEMENT_RATIO: f64 = 1.25;
-/// A repair that moves only the lost layers and keeps all slots and this much of the speed ends the search.
+/// A transfer of this length, during which nothing serves, is worth half the speed. Slots can be restored afterwards.
+const OUTAGE_SECONDS: f64 = 600.0;
+/// A repair that moves only the lost layers, keeps all slots, and meets these two limits ends the search.
+const SUFFICIENT_TRANSFER_SECONDS: f64 = 2.0;
 const SUFFICIENT_SPEED_FRACTION: f64 = 0.85;
 /// One slot less can free enough memory to drop a slow node, so the search continues past a loss down to this.
 const MIN_EXPLORED_SCORE_FRACTION: f64 = 0.7;
@@ -91,14 +94,19 @@ pub(crate) fn repair_chain<'a>(
             hosts.sort_by_cached_key(|host| !has_lost_layer(host, &is_lost));
             let layout = search_chain(&capacity, &shortlist_hosts(&capacity, hosts), options)?;
             let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / lost_bytes;
-            let surcharge =
-                if movement_ratio > 0.0 { TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio } else { 0.0 };
+            let outage_surcharge = context.estimate_transfer_seconds(from_ref(&layout)) / OUTAGE_SECONDS;
+            let surcharge = if movement_ratio > 0.0 {
+                TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio + outage_surcharge
+            } else {
+                0.0
+            };
             let score = context.score_layouts(from_ref(&layout), broken.slot_count) / (1.0 + surcharge);
             Some(((movement_ratio <= MAX_MOVEMENT_RATIO, score), layout))
         };
         let filled = evaluate(build_filling_hosts(&capacity, &kept, &is_lost, spares));
         if let Some(((true, _), layout)) = &filled
             && slot_count == broken.slot_count
+            && context.estimate_transfer_seconds(from_ref(layout)) <= SUFFICIENT_TRANSFER_SECONDS
             && context.sum_throughput(from_ref(layout)) >= sufficient_throughput
         {
             return Some(layout.clone());

@@ -19,6 +19,8 @@ const MIN_REPLICA_GAIN: f64 = 1.05;
 const OFFERED_SPARE_COUNT: usize = 6;
 /// Prefers shards that are already on disk where speed is nearly equal.
 const MOVEMENT_SURCHARGE: f64 = 0.01;
+/// A load that takes under five minutes does not affect the choice of nodes.
+const MIN_CONSIDERED_PAYBACK_GAIN: f64 = 1.01;
 /// The local search of a whole plan.
 const STEP_BUDGET: usize = 60_000_000;
 
@@ -29,7 +31,7 @@ pub(crate) fn search_plan<'a>(
     session_count: u32,
 ) -> Option<Vec<ChainLayout>> {
     let max_used_count = hosts.len() - hosts.len() * SPARE_PERCENT / 100;
-    let single = search_single_chain(context, hosts.to_vec(), session_count, STEP_BUDGET).map(|layout| vec![layout]);
+    let single = search_repaying_chain(context, hosts, session_count);
     let mut best = single.map(|layouts| ((true, context.sum_throughput(&layouts)), layouts));
     for chain_count in list_chain_counts(session_count).skip(1) {
         let Some(layouts) = pack_replicas(context, hosts, session_count, chain_count) else { continue };
@@ -45,6 +47,24 @@ pub(crate) fn search_plan<'a>(
         refine_replicas(context, hosts, &mut layouts, &indexes);
     }
     Some(layouts)
+}
+
+/// The fastest single chain, unless its slowest links lengthen loading by more than their nodes' speed repays.
+fn search_repaying_chain<'a>(context: &Context<'a>, hosts: &[Host<'a>], slot_count: u32) -> Option<Vec<ChainLayout>> {
+    let get_rate = |id: NodeId| context.pool.nodes[&id].get_downlink().bits_per_second;
+    let get_value = |layouts: &[ChainLayout]| context.sum_throughput(layouts) / context.compute_payback_gain(layouts);
+    let mut best = vec![search_single_chain(context, hosts.to_vec(), slot_count, STEP_BUDGET)?];
+    let mut latest = best.clone();
+    while context.compute_payback_gain(&latest) > MIN_CONSIDERED_PAYBACK_GAIN {
+        let slowest_rate = list_nodes(&latest).map(get_rate).min()?;
+        let faster_hosts = hosts.iter().filter(|host| get_rate(host.id) / 2 > slowest_rate).cloned().collect();
+        let Some(layout) = search_single_chain(context, faster_hosts, slot_count, STEP_BUDGET) else { break };
+        latest = vec![layout];
+        if get_value(&latest) > get_value(&best) {
+            best = latest.clone();
+        }
+    }
+    Some(best)
 }
 
 pub(crate) fn search_single_chain<'a>(

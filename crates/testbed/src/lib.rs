@@ -14,6 +14,7 @@ pub mod faults;
 pub mod load;
 mod network;
 mod node;
+pub mod placement;
 mod reference;
 mod sandbox;
 pub mod scale;

@@ -24,6 +24,8 @@ enum Command {
     Links(commands::links::LinksOptions),
     /// Form a large cluster, and measure its costs and its recovery from failures
     Scale(commands::scale::ScaleOptions),
+    /// Measure predictions, traps, memory limits and replans
+    Placement(commands::placement::PlacementCommandOptions),
     /// Run scripted fault scenarios
     Cases(commands::faults::CasesOptions),
     /// Put load on a cluster that is already running, and check the record against the promises
@@ -41,6 +43,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Faults(options) => commands::faults::run_faults(options),
         Command::Links(options) => commands::links::run_links(options).await,
         Command::Scale(options) => commands::scale::run_scale(options).await,
+        Command::Placement(options) => commands::placement::run_placement(options).await,
         Command::Cases(options) => commands::faults::run_cases(options),
         Command::Record(options) => commands::record::run_record(options).await,
     }

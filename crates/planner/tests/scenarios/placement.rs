@@ -79,10 +79,11 @@ fn a_host_with_wifi_and_a_cable_counts_as_wired() {
 }
 
 #[test]
-fn the_full_studio_fits_and_says_what_each_failure_leaves() {
+fn the_full_studio_uses_its_wired_machines_and_says_what_each_failure_leaves() {
     let mut simulation = Simulation::new(Fleet::load_studio(), build_workload("studio", 6, 32_768));
     simulation.run_until_active();
-    assert_eq!(simulation.count_slots(), 6);
+    let names = simulation.list_used_names();
+    assert!(simulation.count_slots() == 6 && names.iter().all(|name| !name.contains("laptop")), "{names:?}");
     let reasons = explain_nodes(&simulation.state, 0, simulation.get_inputs());
     assert!(reasons[&simulation.find_node("small-laptop-0")].starts_with("spare"), "{reasons:#?}");
     for name in ["workstation-1", "desktop-0"] {

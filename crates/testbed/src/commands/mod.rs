@@ -6,6 +6,7 @@ pub mod faults;
 pub mod links;
 pub mod load;
 pub mod measure;
+pub mod placement;
 pub mod record;
 pub mod scale;
 pub mod up;

@@ -24,14 +24,21 @@ fn limit_memory(options: &PlacementOptions) -> PlacementOptions {
 /// Sends one request more than there are sessions, each of which ends exactly at the context limit.
 async fn fill_contexts(cluster: &Cluster, first_seed: u32) -> Result<Vec<RequestRecord>> {
     let client = ChatClient::new(&cluster.nodes[0].endpoint, EVENT_TIMEOUT);
-    let usage = client.record_request(create_single_turn_request(1, 1, 0)).await.usage.context("a short request failed")?;
+    let usage =
+        client.record_request(create_single_turn_request(1, 1, 0)).await.usage.context("a short request failed")?;
     let context_tokens = cluster.options.context_tokens as usize;
     let prompt_bytes = context_tokens - OUTPUT_TOKENS - (usage.prompt_tokens as usize - 1);
     let seeds = first_seed..=first_seed + cluster.options.session_count;
-    let records = join_all(seeds.map(|seed| client.record_request(create_single_turn_request(prompt_bytes, OUTPUT_TOKENS, seed)))).await;
+    let records = join_all(
+        seeds.map(|seed| client.record_request(create_single_turn_request(prompt_bytes, OUTPUT_TOKENS, seed))),
+    )
+    .await;
     for RequestRecord { outcome, usage, .. } in &records {
         let token_count = usage.map(|usage| (usage.prompt_tokens + usage.completion_tokens) as usize);
-        ensure!(*outcome == Outcome::Completed && token_count == Some(context_tokens), "{outcome:?} with {token_count:?} tokens");
+        ensure!(
+            *outcome == Outcome::Completed && token_count == Some(context_tokens),
+            "{outcome:?} with {token_count:?} tokens"
+        );
     }
     Ok(records)
 }
@@ -39,7 +46,12 @@ async fn fill_contexts(cluster: &Cluster, first_seed: u32) -> Result<Vec<Request
 fn print_memory(cluster: &mut Cluster) -> Result<()> {
     for node in cluster.nodes.iter_mut().filter(|node| node.is_started()) {
         let anonymous_bytes = node.measure_resources()?.anonymous_bytes;
-        println!("  {}: {} resident, budget {}", node.name, format_size(anonymous_bytes), format_size(node.budget_bytes));
+        println!(
+            "  {}: {} resident, budget {}",
+            node.name,
+            format_size(anonymous_bytes),
+            format_size(node.budget_bytes)
+        );
     }
     Ok(())
 }
@@ -59,7 +71,11 @@ pub async fn check_memory_limits(options: &PlacementOptions) -> Result<()> {
     let chain = start_nodes(&mut cluster, 4).await?;
     let start_time = Instant::now();
     let request_count = fill_contexts(&cluster, 1).await?.len();
-    println!("  {request_count} requests reached {} tokens in {:.0?}", options.cluster.context_tokens, start_time.elapsed());
+    println!(
+        "  {request_count} requests reached {} tokens in {:.0?}",
+        options.cluster.context_tokens,
+        start_time.elapsed()
+    );
     print_memory(&mut cluster)?;
 
     cluster.start_remaining_nodes()?;
@@ -77,7 +93,8 @@ pub async fn check_memory_limits(options: &PlacementOptions) -> Result<()> {
 /// to 70% of it, which fits only after the node has freed its layers.
 pub async fn check_memory_pressure(options: &PlacementOptions) -> Result<()> {
     let options = &limit_memory(options);
-    let (mut cluster, chain) = options.start_groups(&[("member", 2, 0.55, 2, FAST_CABLE), ("spare", 1, 0.55, 1, FAST_CABLE)]).await?;
+    let (mut cluster, chain) =
+        options.start_groups(&[("member", 2, 0.55, 2, FAST_CABLE), ("spare", 1, 0.55, 1, FAST_CABLE)]).await?;
     let name = &chain.stages.iter().find(|stage| stage.node != "member-0").context("the chain has one stage")?.node;
     let node = &cluster.nodes[cluster.find_node(name)?];
     let step = vec![b'x'; (node.budget_bytes / 100) as usize];

@@ -14,14 +14,16 @@ pub const WIFI_MEMBER: [Group; 2] = [("wired", 2, 0.48, 2, CABLE), ("laptop", 1,
 
 pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> Result<()> {
     let (cluster, _) = options.start_groups(groups).await?;
-    let plan = options.run_plan(cluster.nodes[0].create_cli_command(&["plan"]))?;
+    let plan = options.run_plan(cluster.nodes[0].create_cli_command(&["plan"]))?.serving.context("no chain serves")?;
     let mut worst_error = 0.0f64;
     let session_count = options.cluster.session_count as usize;
-    for (user_count, predicted) in [(1, plan.single_session_tokens_per_second), (session_count, plan.tokens_per_second)] {
+    for (user_count, predicted) in [(1, plan.single_session_tokens_per_second), (session_count, plan.tokens_per_second)]
+    {
         let (summary, records) = options.measure_speed(&cluster, user_count).await?;
         let error = predicted / summary.tokens_per_session_second - 1.0;
         let usages = records.iter().filter_map(|record| record.usage);
-        let position_sum: u64 = usages.map(|usage| usage.completion_tokens * (usage.prompt_tokens + usage.completion_tokens / 2)).sum();
+        let position_sum: u64 =
+            usages.map(|usage| usage.completion_tokens * (usage.prompt_tokens + usage.completion_tokens / 2)).sum();
         println!(
             "  {user_count} sessions: predicted {predicted:.2}, measured {:.2} tokens/s ({:+.0}%); median gap {:.1} ms, {:.2} prompt tokens per output token, mean position {}",
             summary.tokens_per_session_second,
@@ -40,7 +42,8 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
 
 /// Layers for the first `weights.len()` machines in proportion to `weights`, by largest remainder.
 fn divide_layers(fleet: &Fleet, weights: &[f64], layer_count: u32) -> String {
-    let shares: Vec<f64> = weights.iter().map(|weight| weight / weights.iter().sum::<f64>() * f64::from(layer_count)).collect();
+    let shares: Vec<f64> =
+        weights.iter().map(|weight| weight / weights.iter().sum::<f64>() * f64::from(layer_count)).collect();
     let mut counts: Vec<u32> = shares.iter().map(|&share| share as u32).collect();
     let mut indices: Vec<usize> = (0..shares.len()).collect();
     indices.sort_by(|&left, &right| shares[right].fract().total_cmp(&shares[left].fract()));
@@ -70,11 +73,18 @@ pub async fn check_worth(options: &PlacementOptions) -> Result<()> {
         }
         start_nodes(&mut cluster, usize::MAX).await?;
         let (summary, _) = options.measure_speed(&cluster, options.cluster.session_count as usize).await?;
-        println!("  {name}: {:.2} tokens/s, p99 gap {:.0} ms", summary.tokens_per_session_second, summary.gap_seconds.p99 * 1e3);
+        println!(
+            "  {name}: {:.2} tokens/s, p99 gap {:.0} ms",
+            summary.tokens_per_session_second,
+            summary.gap_seconds.p99 * 1e3
+        );
         speeds.push(summary.tokens_per_session_second);
     }
     let ratios = (speeds[0] / speeds[1], speeds[0] / speeds[2..].iter().copied().fold(0.0, f64::max));
-    println!("  the planner reaches {:.2}x the proportional split and {:.2}x the best hand-made one", ratios.0, ratios.1);
+    println!(
+        "  the planner reaches {:.2}x the proportional split and {:.2}x the best hand-made one",
+        ratios.0, ratios.1
+    );
     ensure!(ratios.0 >= 2.0 && ratios.1 >= 0.95, "expected 2x and 0.95x");
     Ok(())
 }
@@ -82,13 +92,16 @@ pub async fn check_worth(options: &PlacementOptions) -> Result<()> {
 pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
     const ANNEX_CABLE: &str = r#"{ to = "annex", rate = "1 Gbit/s" }"#;
     const ASYMMETRIC: &str = r#"{ to = "core", rate = "1 Gbit/s", upload_rate = "5 Mbit/s" }"#;
-    const BOTH_LINKS: &str = r#"{ to = "cell", rate = "50 Mbit/s", delay_ms = 10, loss_percent = 1 }, { to = "core", rate = "1 Gbit/s" }"#;
+    const BOTH_LINKS: &str =
+        r#"{ to = "cell", rate = "50 Mbit/s", delay_ms = 10, loss_percent = 1 }, { to = "core", rate = "1 Gbit/s" }"#;
     type IsExpected = fn(&[&str]) -> bool;
     let avoids_trap: IsExpected = |names| !names.contains(&"trap");
     let traps: [(&str, &[Group], IsExpected); 5] = [
         ("a large but slow machine", &[("plain", 3, 0.4, 2, CABLE), ("trap", 1, 1.2, 1, CABLE)], avoids_trap),
         ("a thin uplink", &[("plain", 3, 0.4, 1, CABLE), ("trap", 2, 0.4, 1, ANNEX_CABLE)], avoids_trap),
-        ("an asymmetric link", &[("plain", 2, 0.4, 2, CABLE), ("trap", 1, 0.4, 2, ASYMMETRIC)], |names| names.last() == Some(&"trap")),
+        ("an asymmetric link", &[("plain", 2, 0.4, 2, CABLE), ("trap", 1, 0.4, 2, ASYMMETRIC)], |names| {
+            names.last() == Some(&"trap")
+        }),
         // The slow port costs little as an additional last stage, but must not replace an equal machine.
         ("a port at 100 Mbit/s", &[("plain", 3, 0.4, 2, CABLE), ("trap", 1, 0.4, 2, SLOW_CABLE)], |names| {
             names.iter().filter(|&&name| name == "plain").count() == 3 && !names[1..names.len() - 1].contains(&"trap")
@@ -111,7 +124,10 @@ pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
         let ChainStatus { stages, .. } = start_nodes(&mut cluster, usize::MAX).await?;
         let names: Vec<&str> = stages.iter().filter_map(|stage| stage.node.split('-').next()).collect();
         let members = cluster.nodes[0].endpoint.fetch_status().await?.members;
-        members.iter().filter(|member| member.name == "trap-0").for_each(|member| println!("  trap-0: {}", member.reason));
+        members
+            .iter()
+            .filter(|member| member.name == "trap-0")
+            .for_each(|member| println!("  trap-0: {}", member.reason));
         missed.extend((!is_expected(&names)).then_some(description));
     }
     ensure!(missed.is_empty(), "wrong placement with {missed:?}");
@@ -122,7 +138,8 @@ pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
 pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
     let mut worst_fraction = f64::INFINITY;
     for (link, bits_per_second) in [(CABLE, 1e9), (FAST_CABLE, 1e10)] {
-        let mut cluster = options.prepare_cluster(options.build_fleet(&[("source", 1, 0.0, 4, link), ("node", 1, 1.1, 4, link)])?)?;
+        let mut cluster =
+            options.prepare_cluster(options.build_fleet(&[("source", 1, 0.0, 4, link), ("node", 1, 1.1, 4, link)])?)?;
         cluster.start_creator().await?;
         cluster.start_remaining_nodes()?;
         let model_bytes = options.measure_workload_bytes()?.0 as f64;
@@ -131,7 +148,8 @@ pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
             let endpoint = &cluster.nodes[1].endpoint;
             let deadline = Instant::now() + START_TIMEOUT;
             let received_bytes = loop {
-                let received_bytes = endpoint.fetch_status().await.map_or(0, |status| status.local.shard_bytes_received) as f64;
+                let received_bytes =
+                    endpoint.fetch_status().await.map_or(0, |status| status.local.shard_bytes_received) as f64;
                 if received_bytes >= fraction * model_bytes {
                     break received_bytes;
                 }
@@ -147,7 +165,9 @@ pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
         worst_fraction = worst_fraction.min(fraction);
 
         cluster.nodes[1].kill_process();
-        cluster.wait_for_status("the chain breaks", START_TIMEOUT, |status: &ClusterStatus| status.state != "serving").await?;
+        cluster
+            .wait_for_status("the chain breaks", START_TIMEOUT, |status: &ClusterStatus| status.state != "serving")
+            .await?;
         let start_time = Instant::now();
         cluster.nodes[1].start_process()?;
         cluster.wait_until_serving(START_TIMEOUT).await?;
@@ -168,7 +188,10 @@ pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
 fn measure_disk_rate(path: &std::path::Path) -> Result<f64> {
     use std::io::Write;
     let (mut file, buffer, start_time) = (std::fs::File::create(path)?, vec![1; 1 << 20], Instant::now());
-    (0..1024).try_for_each(|_| file.write_all(&buffer)).and_then(|()| file.sync_data()).context("cannot time the disk")?;
+    (0..1024)
+        .try_for_each(|_| file.write_all(&buffer))
+        .and_then(|()| file.sync_data())
+        .context("cannot time the disk")?;
     let seconds = start_time.elapsed().as_secs_f64();
     std::fs::remove_file(path)?;
     Ok(f64::from(1 << 30) / seconds)

@@ -14,12 +14,22 @@ use tokio::time::sleep;
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn start_load(options: &PlacementOptions, cluster: &Cluster) -> RunningLoad {
-    let load = LoadOptions { think_seconds: 2.0, event_timeout_seconds: 600, ..LoadOptions::new(options.cluster.session_count as usize, 3600) };
-    RunningLoad::start(&[cluster.nodes[0].endpoint.clone()], &load, options.cluster.context_tokens, options.testbed.seed)
+    let load = LoadOptions {
+        think_seconds: 2.0,
+        event_timeout_seconds: 600,
+        ..LoadOptions::new(options.cluster.session_count as usize, 3600)
+    };
+    RunningLoad::start(
+        &[cluster.nodes[0].endpoint.clone()],
+        &load,
+        options.cluster.context_tokens,
+        options.testbed.seed,
+    )
 }
 
 async fn sum_received_bytes(cluster: &Cluster) -> Result<u64> {
-    let statuses = futures::future::try_join_all(cluster.list_endpoints().iter().map(|endpoint| endpoint.fetch_status())).await?;
+    let statuses =
+        futures::future::try_join_all(cluster.list_endpoints().iter().map(|endpoint| endpoint.fetch_status())).await?;
     Ok(statuses.iter().map(|status| status.local.shard_bytes_received).sum())
 }
 
@@ -30,7 +40,8 @@ pub async fn check_noise(options: &PlacementOptions) -> Result<()> {
     let (load, mut random) = (start_load(options, &cluster), ChaCha8Rng::seed_from_u64(options.testbed.seed));
     let mut phases = [(0, true); 4];
     for second in 0..15 * 60 {
-        for ((change_second, is_slow), host_index) in phases.iter_mut().zip(2..).filter(|(phase, _)| phase.0 == second) {
+        for ((change_second, is_slow), host_index) in phases.iter_mut().zip(2..).filter(|(phase, _)| phase.0 == second)
+        {
             (*change_second, *is_slow) = (second + random.random_range(5..=60), !*is_slow);
             let mut link = cluster.testbed.fleet.machines[host_index].links[0];
             if *is_slow {
@@ -82,10 +93,15 @@ async fn expect_one_replan(
 
 /// The spare is slower than the members, and the first machine has the model's file.
 pub async fn check_collapsed_link(options: &PlacementOptions) -> Result<()> {
-    let mut cluster = options.prepare_cluster(options.build_fleet(&[("member", 3, 0.4, 2, CABLE), ("spare", 1, 0.4, 1, CABLE)])?)?;
+    let mut cluster =
+        options.prepare_cluster(options.build_fleet(&[("member", 3, 0.4, 2, CABLE), ("spare", 1, 0.4, 1, CABLE)])?)?;
     let chain = start_nodes(&mut cluster, usize::MAX).await?;
     expect_one_replan(options, cluster, chain, |cluster| {
-        cluster.testbed.get_network()?.set_link_conditions(1, 0, &scale_rate(cluster.testbed.fleet.machines[1].links[0], 200))
+        cluster.testbed.get_network()?.set_link_conditions(
+            1,
+            0,
+            &scale_rate(cluster.testbed.fleet.machines[1].links[0], 200),
+        )
     })
     .await
 }
@@ -119,7 +135,8 @@ pub async fn check_unreliable_machine(options: &PlacementOptions) -> Result<()> 
 
 /// The spares join only after the failure, so that no second copy on them hides a transfer.
 pub async fn check_movement(options: &PlacementOptions) -> Result<()> {
-    let mut cluster = options.prepare_cluster(options.build_fleet(&[("member", 4, 0.28, 1, CABLE), ("spare", 2, 0.16, 1, CABLE)])?)?;
+    let mut cluster = options
+        .prepare_cluster(options.build_fleet(&[("member", 4, 0.28, 1, CABLE), ("spare", 2, 0.16, 1, CABLE)])?)?;
     let chain = start_nodes(&mut cluster, 4).await?;
     let stage = chain.stages[1..].iter().find(|stage| stage.node != "member-0").context("the chain has one stage")?;
     let lost_index = cluster.find_node(&stage.node)?;
@@ -151,13 +168,19 @@ pub async fn check_formation(options: &PlacementOptions) -> Result<()> {
     let chain = get_chain(cluster.wait_until_serving(START_TIMEOUT).await?)?;
     let received_ratio = sum_received_bytes(&cluster).await? as f64 / options.measure_workload_bytes()?.0 as f64;
     let plans = cluster.nodes[0].endpoint.fetch_plans().await?;
-    let stages = plans.iter().flat_map(|plan| &plan.chains).flat_map(|chain| &chain.stages).filter(|stage| stage.node != cluster.nodes[0].name);
-    let copies: std::collections::BTreeSet<_> =
-        stages.flat_map(|stage| (stage.first_layer..stage.first_layer + stage.layer_count).map(|layer| (&stage.node, layer))).collect();
-    let planned_ratio = copies.len() as f64 / f64::from(chain.stages.iter().map(|stage| stage.layer_count).sum::<u32>());
+    let stages = plans
+        .iter()
+        .flat_map(|plan| &plan.chains)
+        .flat_map(|chain| &chain.stages)
+        .filter(|stage| stage.node != cluster.nodes[0].name);
+    let copies: std::collections::BTreeSet<_> = stages
+        .flat_map(|stage| (stage.first_layer..stage.first_layer + stage.layer_count).map(|layer| (&stage.node, layer)))
+        .collect();
+    let planned_ratio =
+        copies.len() as f64 / f64::from(chain.stages.iter().map(|stage| stage.layer_count).sum::<u32>());
     count_replans(&cluster, 0).await?;
-    let best_speed = options.run_plan(cluster.nodes[0].create_cli_command(&["plan"]))?.tokens_per_second;
-    let speed_ratio = chain.predicted_tokens_per_second.context("status has no prediction")? / best_speed;
+    let plan = options.run_plan(cluster.nodes[0].create_cli_command(&["plan"]))?;
+    let speed_ratio = plan.serving.context("no chain serves")?.tokens_per_second / plan.tokens_per_second;
     println!(
         "  ended on {} at {speed_ratio:.2}x the best plan's predicted speed; plans needed {planned_ratio:.2}x the model, and with second copies {received_ratio:.2}x arrived",
         chain.describe_placement()

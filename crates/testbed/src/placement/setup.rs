@@ -40,8 +40,15 @@ pub struct PlacementOptions {
 pub struct DryRun {
     pub problem: Option<String>,
     pub tokens_per_second: f64,
-    pub single_session_tokens_per_second: f64,
     pub chains: Vec<DryRunChain>,
+    /// For the chains that serve now.
+    pub serving: Option<Prediction>,
+}
+
+#[derive(Deserialize)]
+pub struct Prediction {
+    pub tokens_per_second: f64,
+    pub single_session_tokens_per_second: f64,
 }
 
 #[derive(Deserialize)]
@@ -53,7 +60,11 @@ impl PlacementOptions {
     /// Completes `command` to `layerpool plan` for this workload, and runs it.
     pub fn run_plan(&self, mut command: Command) -> Result<DryRun> {
         let ClusterOptions { model, session_count, context_tokens, .. } = &self.cluster;
-        command.args([format!("--model={model}"), format!("--sessions={session_count}"), format!("--context={context_tokens}")]);
+        command.args([
+            format!("--model={model}"),
+            format!("--sessions={session_count}"),
+            format!("--context={context_tokens}"),
+        ]);
         let output = command.arg("--json").output()?;
         serde_json::from_slice(&output.stdout).with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())
     }
@@ -86,7 +97,10 @@ impl PlacementOptions {
         let (weight_bytes, _, scratch_bytes) = self.measure_workload_bytes()?;
         let mut fleet = Fleet::load_studio();
         fleet.scale_budgets(weight_bytes, scratch_bytes);
-        fleet.machines.iter_mut().for_each(|machine| machine.core_count = machine.core_count.div_ceil(self.core_divisor));
+        fleet
+            .machines
+            .iter_mut()
+            .for_each(|machine| machine.core_count = machine.core_count.div_ceil(self.core_divisor));
         Ok(fleet)
     }
 
@@ -102,7 +116,11 @@ impl PlacementOptions {
         Ok((cluster, chain))
     }
 
-    pub async fn measure_speed(&self, cluster: &Cluster, user_count: usize) -> Result<(LoadSummary, Vec<RequestRecord>)> {
+    pub async fn measure_speed(
+        &self,
+        cluster: &Cluster,
+        user_count: usize,
+    ) -> Result<(LoadSummary, Vec<RequestRecord>)> {
         let load = LoadOptions { requests_logprobs: false, ..LoadOptions::new(user_count, self.duration_seconds) };
         let endpoints = [cluster.nodes[0].endpoint.clone()];
         let records = run_warm_load(&endpoints, &load, self.cluster.context_tokens, self.testbed.seed).await?;
@@ -115,7 +133,9 @@ impl PlacementOptions {
 pub fn format_fleet(groups: &[Group], unit_bytes: u64) -> String {
     let format_group = |&(name, count, fraction, core_count, links): &Group| {
         let budget_bytes = (fraction * unit_bytes as f64) as u64;
-        format!("[[machine]]\nname = '{name}'\ncount = {count}\nbudget = '{budget_bytes}'\ncores = {core_count}\nlinks = [{links}]\n")
+        format!(
+            "[[machine]]\nname = '{name}'\ncount = {count}\nbudget = '{budget_bytes}'\ncores = {core_count}\nlinks = [{links}]\n"
+        )
     };
     let segments = r#"
         switch = [{ name = "core" }, { name = "annex", uplink = { to = "core", rate = "20 Mbit/s" } }]
@@ -145,7 +165,11 @@ pub async fn wait_for_new_chain(cluster: &mut Cluster, epoch: u64, timeout: Dura
 }
 
 pub fn get_chain(status: ClusterStatus) -> Result<ChainStatus> {
-    status.list_serving_chains().last().cloned().with_context(|| format!("no chain serves: {}", status.describe_state()))
+    status
+        .list_serving_chains()
+        .last()
+        .cloned()
+        .with_context(|| format!("no chain serves: {}", status.describe_state()))
 }
 
 /// Prints and counts the plans that created a chain after `epoch`.

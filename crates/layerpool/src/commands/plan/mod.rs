@@ -6,13 +6,19 @@ use super::{client::ClientOptions, options::resolve_context_tokens, terminal::wr
 use crate::node::{data_directory::ModelRequest, source::DEFAULT_SESSION_COUNT};
 use anyhow::{Context, bail};
 use clap::value_parser;
-use layerpool_api::{ClusterStatus, MemberState, MemberStatus};
+use layerpool_api::{ChainState, ClusterStatus, MemberState, MemberStatus};
 use layerpool_fleet::Fleet;
 use layerpool_model::ModelSource;
-use layerpool_planner::{Hop, Pool, PoolNode, Workload, build_node_id, get_node_index, plan_formation, scale_fleet};
-use layerpool_types::{Availability, ContentHash, ShardSet};
-use report::PlanReport;
-use std::path::{Path, PathBuf};
+use layerpool_planner::{
+    ChainLayout, Hop, HopMeasurement, Pool, PoolNode, Workload, build_node_id, get_node_index, plan_formation,
+    scale_fleet,
+};
+use layerpool_types::{Availability, ContentHash, NodeId, ShardSet, Stage};
+use report::{PlanReport, Prediction};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 #[derive(clap::Args)]
 pub struct PlanOptions {
@@ -53,6 +59,7 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
         profile: profile.into(),
         forced_placement: None,
     };
+    let mut serving = None;
     let (mut pool, source_index, fleet) = match &options.fleet {
         Some(path) => {
             let mut fleet = read_fleet(path)?;
@@ -64,7 +71,9 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
         None => {
             let status = options.client.build_client()?.fetch_status().await?;
             let local_index = status.members.iter().position(|member| member.name == status.local.name);
-            (build_live_pool(&status), local_index.context("the node is not a member of its cluster yet")?, None)
+            let mut pool = build_live_pool(&status);
+            serving = predict_serving_chains(&workload, &mut pool, &status);
+            (pool, local_index.context("the node is not a member of its cluster yet")?, None)
         }
     };
     pool.set_source(build_node_id(source_index), &workload);
@@ -74,7 +83,8 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
         None => access_links.estimate_hop(hop),
     };
     let result = plan_formation(&workload, &mut pool, estimate_hop);
-    let report = PlanReport::new(&workload, &pool, result);
+    let mut report = PlanReport::new(&workload, &pool, result);
+    report.serving = serving;
     write_output(&if options.json { format!("{:#}\n", serde_json::to_value(&report)?) } else { report.format_text() });
     match report.problem {
         Some(problem) => bail!("the model does not fit: {problem}"),
@@ -106,4 +116,27 @@ fn build_live_pool(status: &ClusterStatus) -> Pool {
     };
     let nodes = status.members.iter().enumerate().map(|(index, member)| (build_node_id(index), build_node(member)));
     Pool { nodes: nodes.collect(), hops: Default::default() }
+}
+
+/// Adds the serving chains' measured hops to `pool`, and predicts their speed if they serve the model of `workload`.
+fn predict_serving_chains(workload: &Workload, pool: &mut Pool, status: &ClusterStatus) -> Option<Prediction> {
+    let ids: BTreeMap<String, NodeId> = pool.nodes.iter().map(|(&id, node)| (node.name.clone(), id)).collect();
+    let mut layouts = Vec::new();
+    for chain in status.chains.iter().filter(|chain| chain.state == ChainState::Serving) {
+        let mut stages = Vec::new();
+        for (stage, next_stage) in chain.stages.iter().zip(chain.stages.iter().cycle().skip(1)) {
+            let (node, next_node) = (*ids.get(&stage.node)?, *ids.get(&next_stage.node)?);
+            if stage.link.is_some() {
+                pool.hops.insert((node, next_node), HopMeasurement { link: stage.link, measured_at_ms: 0 });
+            }
+            let (first_layer, layer_count) = (stage.first_layer, stage.layer_count);
+            stages.push(Stage { node, first_layer, layer_count, memory: Default::default() });
+        }
+        layouts.push(ChainLayout { slot_count: chain.slot_count, stages });
+    }
+    let profile = &workload.profile;
+    let is_complete =
+        |layout: &ChainLayout| layout.stages.iter().flat_map(Stage::get_layers).eq(0..profile.layers.len() as u32);
+    let is_same_model = status.model.as_ref()?.name == profile.name && layouts.iter().all(is_complete);
+    (is_same_model && !layouts.is_empty()).then(|| Prediction::compute(workload, pool, &layouts))
 }

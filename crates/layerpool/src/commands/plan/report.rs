@@ -2,8 +2,9 @@
 
 use crate::commands::terminal::{format_table, sanitize_line};
 use layerpool_planner::{
-    Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Workload, assess_failure,
-    assign_backups, explain_nodes, get_shard_disk_bytes, predict_tokens_per_second, sum_model_disk_bytes,
+    ChainLayout, Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Workload,
+    assess_failure, assign_backups, explain_nodes, get_shard_disk_bytes, predict_tokens_per_second,
+    sum_model_disk_bytes,
 };
 use layerpool_types::{
     ChainPhase, LinkEstimate, ModelProfile, NodeId, ShardKey, Stage, StageMemory, format_bit_rate, format_size,
@@ -21,15 +22,41 @@ pub struct PlanReport {
     shortfall_bytes: u64,
     sessions: u32,
     context_tokens: u32,
-    /// Predicted for each session with all sessions in flight, counting queueing and prefill.
-    tokens_per_second: f64,
-    /// The same for one session alone on the fastest chain.
-    single_session_tokens_per_second: f64,
+    #[serde(flatten)]
+    prediction: Prediction,
+    /// For the chains with which the live cluster serves this model now.
+    pub serving: Option<Prediction>,
     transfer_bytes: u64,
     transfer_seconds: f64,
     chains: Vec<ChainReport>,
     nodes: Vec<NodeReport>,
     profile: Arc<ModelProfile>,
+}
+
+/// Output tokens per second of one session, counting queueing and prefill.
+#[derive(Serialize)]
+pub struct Prediction {
+    /// With all sessions in flight.
+    tokens_per_second: f64,
+    /// Alone on the fastest chain.
+    single_session_tokens_per_second: f64,
+}
+
+impl Prediction {
+    pub fn compute(workload: &Workload, pool: &Pool, layouts: &[ChainLayout]) -> Self {
+        let predict = |layout: &ChainLayout, count| predict_tokens_per_second(workload, pool, &layout.stages, count);
+        let throughputs =
+            layouts.iter().map(|layout| f64::from(layout.slot_count) * predict(layout, layout.slot_count));
+        Self {
+            tokens_per_second: throughputs.fold(0.0, |sum, value| sum + value) / f64::from(workload.session_count),
+            single_session_tokens_per_second: layouts.iter().map(|layout| predict(layout, 1)).fold(0.0, f64::max),
+        }
+    }
+
+    fn format_text(&self) -> String {
+        let [together, alone] = [self.tokens_per_second, self.single_session_tokens_per_second].map(format_speed);
+        format!("{together} tokens/s for each session, {alone} for one alone (predicted, prompts included)")
+    }
 }
 
 #[derive(Serialize)]
@@ -65,19 +92,10 @@ struct NodeReport {
 impl PlanReport {
     pub fn new(workload: &Workload, pool: &Pool, result: Result<Change, PlacementError>) -> Self {
         let (change, error) = (result.as_ref().ok(), result.as_ref().err());
-        let layouts = change.iter().flat_map(|change| change.added.clone());
-        let chains: Vec<CurrentChain> = layouts
-            .map(|layout| CurrentChain {
-                chain: layout.into_chain(1, workload),
-                phase: ChainPhase::Active,
-                is_broken: false,
-            })
-            .collect();
-        let predict =
-            |current: &CurrentChain, count| predict_tokens_per_second(workload, pool, &current.chain.stages, count);
-        let throughputs = chains
-            .iter()
-            .map(|current| f64::from(current.chain.slot_count) * predict(current, current.chain.slot_count));
+        let layouts = change.map_or(&[][..], |change| &change.added);
+        let chains = layouts.iter().map(|layout| layout.clone().into_chain(1, workload));
+        let chains =
+            Vec::from_iter(chains.map(|chain| CurrentChain { chain, phase: ChainPhase::Active, is_broken: false }));
         Self {
             problem: error.map(ToString::to_string),
             shortfall_bytes: match error {
@@ -86,9 +104,8 @@ impl PlanReport {
             },
             sessions: workload.session_count,
             context_tokens: workload.context_tokens,
-            tokens_per_second: throughputs.fold(0.0, |sum, throughput| sum + throughput)
-                / f64::from(workload.session_count),
-            single_session_tokens_per_second: chains.iter().map(|current| predict(current, 1)).fold(0.0, f64::max),
+            prediction: Prediction::compute(workload, pool, layouts),
+            serving: None,
             transfer_bytes: change.map_or(0, |change| change.transfer_bytes),
             transfer_seconds: change.map_or(0.0, |change| change.transfer_seconds),
             chains: chains.iter().map(|current| describe_chain(pool, current)).collect(),
@@ -108,12 +125,14 @@ impl PlanReport {
         );
         if self.problem.is_none() {
             text += &format!(
-                "Predicted speed: {} tokens/s for each session, {} for one alone (prompts included)\nLoading: {} to transfer, about {}\n",
-                format_speed(self.tokens_per_second),
-                format_speed(self.single_session_tokens_per_second),
+                "Speed: {}\nLoading: {} to transfer, about {}\n",
+                self.prediction.format_text(),
                 format_size(self.transfer_bytes),
                 format_seconds(self.transfer_seconds)
             );
+        }
+        if let Some(serving) = &self.serving {
+            text += &format!("Serving now: {}\n", serving.format_text());
         }
         for chain in &self.chains {
             let rows = chain.stages.iter().map(|stage| {
