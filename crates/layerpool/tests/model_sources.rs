@@ -55,6 +55,7 @@ async fn ask_question(testbed: &Testbed, cluster: &Cluster) -> Result<RequestRec
     let request = json!({
         "messages": [{"role": "user", "content": "What is the capital of France?"}],
         "temperature": 0, "max_tokens": 40, "seed": 1, "logprobs": true,
+        "stream": true, "stream_options": {"include_usage": true},
     });
     let record = ChatClient::new(cluster.list_endpoints().last().unwrap(), TIMEOUT).record_request(request).await;
     assert_eq!(record.outcome, Outcome::Completed);
