@@ -50,8 +50,8 @@ fn count_cached_bytes(cluster: &Cluster) -> u64 {
     count_bytes(&cluster.nodes[0].host_directory.join("cache"))
 }
 
-/// Asks through the last node, and checks the answer against the reference.
-async fn ask_question(testbed: &Testbed, cluster: &Cluster) -> Result<RequestRecord> {
+/// Asks through the last node.
+async fn ask_question(cluster: &Cluster) -> RequestRecord {
     let request = json!({
         "messages": [{"role": "user", "content": "What is the capital of France?"}],
         "temperature": 0, "max_tokens": 40, "seed": 1, "logprobs": true,
@@ -59,8 +59,11 @@ async fn ask_question(testbed: &Testbed, cluster: &Cluster) -> Result<RequestRec
     });
     let record = ChatClient::new(cluster.list_endpoints().last().unwrap(), TIMEOUT).record_request(request).await;
     assert_eq!(record.outcome, Outcome::Completed);
-    Reference::start(testbed, &cluster.options, 1).await?.verify_records(std::slice::from_ref(&record)).await?;
-    Ok(record)
+    record
+}
+
+async fn verify_record(testbed: &Testbed, cluster: &Cluster, record: &RequestRecord) -> Result<()> {
+    Reference::start(testbed, &cluster.options, 1).await?.verify_records(std::slice::from_ref(record)).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -78,7 +81,8 @@ async fn hub_model_waits_for_three_nodes_and_answers_sensibly() -> Result<()> {
     let status = cluster.wait_until_serving(TIMEOUT).await?;
     assert!(status.members.iter().all(|member| member.assigned_bytes > 0));
     assert!(count_cached_bytes(&cluster) > 269_000_000);
-    let record = ask_question(&testbed, &cluster).await?;
+    let record = ask_question(&cluster).await;
+    verify_record(&testbed, &cluster, &record).await?;
     assert!(record.text.contains("Paris"), "{}", record.text);
     assert_eq!(record.finish_reason.as_deref(), Some("stop"));
 
@@ -104,7 +108,9 @@ async fn creator_without_disk_space_relays_the_hub_once_the_disks_suffice() -> R
 
     cluster.start_remaining_nodes()?;
     cluster.wait_until_serving(TIMEOUT).await?;
-    assert!(ask_question(&testbed, &cluster).await?.text.contains("Paris"));
+    let record = ask_question(&cluster).await;
+    verify_record(&testbed, &cluster, &record).await?;
+    assert!(record.text.contains("Paris"));
     assert!(count_cached_bytes(&cluster) < 1_000_000);
     Ok(())
 }
@@ -125,7 +131,39 @@ async fn read_only_directory_with_spaces_and_accents_is_served_unchanged() -> Re
     cluster.start_creator().await?;
     cluster.start_remaining_nodes()?;
     cluster.wait_until_serving(TIMEOUT).await?;
-    assert_eq!(ask_question(&testbed, &cluster).await?.text.len(), 40);
+    let record = ask_question(&cluster).await;
+    verify_record(&testbed, &cluster, &record).await?;
+    assert_eq!(record.text.len(), 40);
     assert_eq!(read_times()?, expected_times);
     Ok(fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs 23 GB of memory and 45 GB under TESTBED_WORK_DIR"]
+async fn peak_memory_stays_within_budget_for_a_model_of_21_gigabytes() -> Result<()> {
+    const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
+    let directory = tempfile::tempdir_in(TestbedOptions::new(Isolation::Loopback).work_directory)?;
+    let path = directory.path().join("large.gguf");
+    let moe = layerpool_model::Preset::Moe.get_spec();
+    SyntheticSpec { hidden_size: 2048, head_count: 16, feed_forward_size: 512, expert_count: 64, ..moe }
+        .write_file(&path, &|_| {})?;
+    assert!(path.metadata()?.len() > 21_000_000_000);
+
+    // The creator only hashes and sends, and the budgets of the others only just suffice.
+    let (testbed, mut cluster) = prepare_cluster(&path.display().to_string(), 5, "5550 MB")?;
+    cluster.nodes[0].budget_bytes = 20_000_000;
+    cluster.nodes.iter_mut().for_each(|node| node.extra_arguments.push("--disk=5550MB".into()));
+    let start = std::time::Instant::now();
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(6 * TIMEOUT).await?;
+    println!("serving after {:.0?}", start.elapsed());
+    let record = ask_question(&cluster).await;
+    for node in &mut cluster.nodes {
+        let peak_bytes = node.measure_resources()?.peak_resident_bytes;
+        println!("{}: peak {peak_bytes} bytes, budget {}", node.name, node.budget_bytes);
+        assert!(peak_bytes <= node.budget_bytes + FIXED_OVERHEAD_BYTES);
+        node.kill_process();
+    }
+    verify_record(&testbed, &cluster, &record).await
 }

@@ -40,6 +40,8 @@ pub struct Node {
 pub struct ResourceUsage {
     /// Anonymous resident memory, which excludes the executable and the page cache.
     pub anonymous_bytes: u64,
+    /// The highest resident size so far, including mapped pages of the executable.
+    pub peak_resident_bytes: u64,
     pub cpu_seconds: f64,
     pub thread_count: u64,
     pub descriptor_count: u64,
@@ -149,6 +151,7 @@ impl Node {
         let tick_count: u64 = times.map(str::parse::<u64>).sum::<Result<_, _>>()?;
         Ok(ResourceUsage {
             anonymous_bytes: read_field("RssAnon:")? * 1024,
+            peak_resident_bytes: read_field("VmHWM:")? * 1024,
             cpu_seconds: tick_count as f64 / sysconf(SysconfVar::CLK_TCK)?.context("CLK_TCK is undefined")? as f64,
             thread_count: read_field("Threads:")?,
             descriptor_count: std::fs::read_dir(directory.join("fd"))?.count() as u64,
