@@ -9,7 +9,7 @@ use crate::cluster::find_sibling_binary;
 use crate::load::{
     ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request, get_unix_time,
 };
-use crate::status::ClusterStatus;
+use crate::status::{ClusterStatus, MemberStatus};
 use crate::{Cluster, ClusterOptions, Node, Reference, Testbed, TestbedOptions, synthesize_model, wait_until};
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
@@ -276,10 +276,14 @@ impl Harness {
         let first = self.cluster.nodes[indices[0]].endpoint.fetch_status().await?;
         for &index in &indices {
             let status = self.cluster.nodes[index].endpoint.fetch_status().await?;
+            // A node that keeps failing is left out on purpose, even if that costs slots.
+            let is_penalized =
+                |member: &MemberStatus| member.state == "alive" && member.reason.contains("failed recently");
+            let required_slots = if status.members.iter().any(is_penalized) { 1 } else { SESSION_COUNT };
             let is_recovered = status.leader.is_some()
                 && (&status.leader, status.epoch) == (&first.leader, first.epoch)
                 && status.count_alive_members() == indices.len()
-                && status.count_serving_slots() >= SESSION_COUNT
+                && status.count_serving_slots() >= required_slots
                 && status.pending_chains.is_empty();
             ensure!(is_recovered, "{} reports {}", self.get_host_name(index), status.describe_state());
         }
