@@ -89,9 +89,10 @@ impl<'a> Batch<'a> {
         self.rows
     }
 
-    pub fn list_spans(&self) -> impl Iterator<Item = Span<'a>> {
-        self.segments.iter().scan(0, |next_row, segment| {
-            let (first_row, row_count) = (*next_row, segment.activations.len() / self.hidden_size);
+    pub fn list_spans(&self) -> impl Iterator<Item = Span<'a>> + Clone + use<'a> {
+        let hidden_size = self.hidden_size;
+        self.segments.iter().scan(0, move |next_row, segment| {
+            let (first_row, row_count) = (*next_row, segment.activations.len() / hidden_size);
             *next_row += row_count;
             let start_position = segment.start_position as usize;
             Some(Span { first_row, row_count, start_position, page_table: segment.page_table })

@@ -39,6 +39,11 @@ impl KvGeometry {
         self.kv_head_count * self.heads_per_kv_head
     }
 
+    /// The values in the partial result of one KV head and chunk.
+    pub fn get_partial_length(&self) -> usize {
+        self.shape.get_partial_length(self.heads_per_kv_head)
+    }
+
     /// Bytes of one page in one layer.
     pub fn count_page_bytes(&self) -> usize {
         self.kv_head_count * self.shape.get_page_bytes()
@@ -48,7 +53,7 @@ impl KvGeometry {
 /// Ordered by layer, KV head and page, so that attention over consecutive pages reads consecutive addresses.
 pub(crate) struct KvCache {
     memory: HugePageBuffer,
-    geometry: KvGeometry,
+    pub geometry: KvGeometry,
     page_count: usize,
 }
 
@@ -102,6 +107,11 @@ impl LayerCache<'_> {
         } else {
             pool.run_tasks(kv_head_count, &store_head);
         }
+    }
+
+    pub fn get_page(&self, kv_head: usize, page: u32) -> &[u8] {
+        let page_bytes = self.geometry.shape.get_page_bytes();
+        &self.heads.get_row(kv_head)[page as usize * page_bytes..][..page_bytes]
     }
 
     pub fn get_pages<'b>(&'b self, kv_head: usize, page_table: &'b [u32]) -> KvPages<'b> {

@@ -49,9 +49,21 @@ pub(crate) struct Matrix {
     pub offset: usize,
     pub shape: MatrixShape,
     pub count: usize,
+    /// Exceeds the size of a group where the groups of a gate and an up matrix alternate, as one stream.
+    pub group_stride: usize,
 }
 
 impl Matrix {
+    pub fn new(offset: usize, shape: MatrixShape, count: usize) -> Self {
+        Self { offset, shape, count, group_stride: shape.get_group_bytes() }
+    }
+
+    /// `group` counts through all matrices of the stack.
+    pub fn get_group_offset(&self, group: usize) -> usize {
+        self.offset + group * self.group_stride
+    }
+
+    /// Not for a gate or up matrix, whose groups are not contiguous.
     pub fn get_packed<'a>(&self, weights: &'a [u8], index: usize) -> &'a [u8] {
         let packed_bytes = self.shape.get_packed_bytes();
         &weights[self.offset + index * packed_bytes..][..packed_bytes]
@@ -85,7 +97,7 @@ impl ShardLayout {
             MATRIX_ORDER.iter().position(|&name| info.name.strip_suffix(".weight") == Some(name))
         });
         let mut offset = 0;
-        for (info, storage) in memory_order {
+        for (info, storage) in &mut memory_order {
             let byte_count = match *info.shape {
                 [_, _] if key == ShardKey::Embedding => info.byte_count as usize,
                 [length] => {
@@ -95,12 +107,22 @@ impl ShardLayout {
                 [column_count, row_count] | [column_count, row_count, _] => {
                     let shape = MatrixShape::new(info.tensor_type, row_count, column_count)?;
                     let count = info.shape.get(2).copied().unwrap_or(1);
-                    *storage = Storage::Matrix(Matrix { offset, shape, count });
+                    *storage = Storage::Matrix(Matrix::new(offset, shape, count));
                     shape.get_packed_bytes() * count
                 }
                 _ => return Err(EngineError::UnsupportedModel(format!("{} has shape {:?}", info.name, info.shape))),
             };
             offset += byte_count.next_multiple_of(ALIGNMENT_BYTES);
+        }
+        for index in 1..memory_order.len() {
+            if let [(info, Storage::Matrix(gate)), (_, Storage::Matrix(up))] = &mut memory_order[index - 1..=index]
+                && info.name.starts_with("ffn_gate")
+                && info.name != "ffn_gate_inp.weight"
+            {
+                up.offset = gate.offset + gate.group_stride;
+                gate.group_stride += up.group_stride;
+                up.group_stride = gate.group_stride;
+            }
         }
         Ok(Self { key, tensors, byte_count: offset })
     }
@@ -127,6 +149,14 @@ impl ShardLayout {
 
     fn describe_missing_tensor(&self, name: &str) -> EngineError {
         EngineError::UnsupportedModel(format!("shard {:?} has no tensor {name}", self.key))
+    }
+
+    /// The size of the vectors, which start the shard.
+    pub fn count_vector_bytes(&self) -> usize {
+        let get_offset = |(_, storage): &(_, Storage)| {
+            if let Storage::Matrix(matrix) = storage { Some(matrix.offset) } else { None }
+        };
+        self.tensors.iter().filter_map(get_offset).min().unwrap_or(0)
     }
 
     /// The size of the buffer through which the shard is read.

@@ -3,6 +3,7 @@
 use crate::ComputePool;
 use crate::arena::Arena;
 use crate::layout::Matrix;
+use crate::pool::Share;
 use crate::rows::{RowSet, Rows};
 use layerpool_kernels::{
     GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, apply_rms_norm, multiply_matrix,
@@ -99,6 +100,27 @@ impl TaskSplit {
     }
 }
 
+/// The weights with which a thread starts `multiply_matrices` on `matrices`, which are adjacent in memory.
+pub(crate) fn locate_share<'a, const N: usize>(weights: &'a [u8], matrices: [&Matrix; N], share: Share) -> &'a [u8] {
+    let splits = matrices.map(|matrix| TaskSplit::new(&matrix.shape));
+    let tasks = share.select_tasks(splits.iter().map(|split| split.task_count).sum());
+    let [start, end] = [tasks.start, tasks.end].map(|task_index| {
+        let (index, groups) = find_task(&splits, task_index);
+        matrices[index].get_group_offset(groups.start.min(groups.end))
+    });
+    weights.get(start..end).unwrap_or_default()
+}
+
+/// The matrix and the groups of a task. An index past the last task gives an empty range of the last matrix.
+fn find_task(splits: &[TaskSplit], mut task_index: usize) -> (usize, Range<usize>) {
+    let mut index = 0;
+    while index + 1 < splits.len() && task_index >= splits[index].task_count {
+        task_index -= splits[index].task_count;
+        index += 1;
+    }
+    (index, splits[index].get_groups(task_index))
+}
+
 /// Multiplies each matrix with `input` into its own output, in one phase.
 pub(crate) fn multiply_matrices<const N: usize>(
     pool: &mut ComputePool,
@@ -107,21 +129,17 @@ pub(crate) fn multiply_matrices<const N: usize>(
     products: [(&Matrix, &mut Rows<'_, f32>); N],
 ) {
     let isa = pool.get_isa();
+    let splits = products.each_ref().map(|(matrix, _)| TaskSplit::new(&matrix.shape));
     let products = products.map(|(matrix, output)| {
         assert_eq!(matrix.shape.get_row_count(), output.get_width());
-        (matrix.shape, matrix.get_packed(weights, 0), TaskSplit::new(&matrix.shape), &*output)
+        (matrix.shape, matrix.get_packed(weights, 0), &*output)
     });
-    let task_count = products.iter().map(|(_, _, split, _)| split.task_count).sum();
-    pool.run_tasks(task_count, &|mut task_index| {
-        for (shape, packed, split, output) in &products {
-            if task_index < split.task_count {
-                let groups = split.get_groups(task_index);
-                // SAFETY: the output is borrowed exclusively, and only this task writes the columns of `groups`.
-                let output = unsafe { output.get_output(0, groups.start * GROUP_ROWS) };
-                return multiply_matrix(isa, shape, packed, groups, input, output);
-            }
-            task_index -= split.task_count;
-        }
+    pool.run_tasks(splits.iter().map(|split| split.task_count).sum(), &move |task_index| {
+        let (index, groups) = find_task(&splits, task_index);
+        let (shape, packed, output) = &products[index];
+        // SAFETY: the output is borrowed exclusively, and only this task writes the columns of `groups`.
+        let output = unsafe { output.get_output(0, groups.start * GROUP_ROWS) };
+        multiply_matrix(isa, shape, packed, groups, input, output);
     });
 }
 
@@ -146,7 +164,7 @@ pub(crate) unsafe fn multiply_stack<'a>(
     get_product: impl Fn(usize) -> StackProduct<'a> + Sync,
 ) {
     let (isa, split, output) = (pool.get_isa(), TaskSplit::new(&stack.shape), &*output);
-    pool.run_tasks(product_count * split.task_count, &|task_index| {
+    pool.run_tasks(product_count * split.task_count, &move |task_index| {
         let product = get_product(task_index / split.task_count);
         let groups = split.get_groups(task_index % split.task_count);
         // SAFETY: products do not overlap, and within one only this task writes the columns of `groups`.

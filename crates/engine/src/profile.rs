@@ -17,9 +17,13 @@ pub const MAX_CONCURRENT_LOAD_COUNT: usize = 4;
 /// The heap memory that describes one tensor: its name, shape and offset, and its share of a `Layer`.
 const TENSOR_DESCRIPTOR_BYTES: usize = 256;
 
-/// A prefill chunk and 32 decoding rows. Narrow models get a smaller chunk, so that buffers scale with the model.
+/// A prefill chunk and the decoding rows beside it.
+pub(crate) const MAX_BATCH_ROWS: usize = 256 + DECODE_ROWS;
+const DECODE_ROWS: usize = 32;
+
+/// Narrow models get a smaller chunk, so that buffers scale with the model.
 pub(crate) fn choose_max_batch_rows(config: &ModelConfig) -> usize {
-    config.hidden_size.next_multiple_of(PAGE_TOKENS as usize).min(256) + 32
+    MAX_BATCH_ROWS.min(config.hidden_size.next_multiple_of(PAGE_TOKENS as usize) + DECODE_ROWS)
 }
 
 /// Fails for a model that the engine cannot run.

@@ -47,12 +47,12 @@ fn read_tensors(layout: &ShardLayout, isa: Isa, reader: &mut dyn Read, weights: 
             }
             Storage::Matrix(matrix) => {
                 let shape = matrix.shape;
-                let packed = &mut weights[matrix.offset..][..matrix.count * shape.get_packed_bytes()];
                 let first_rows = (0..shape.get_row_count()).step_by(GROUP_ROWS).cycle();
-                for (group, first_row) in packed.chunks_exact_mut(shape.get_group_bytes()).zip(first_rows) {
+                for (group_index, first_row) in (0..matrix.count * shape.get_group_count()).zip(first_rows) {
                     let row_count = GROUP_ROWS.min(shape.get_row_count() - first_row);
                     let source = &mut buffer[..row_count * shape.get_source_row_bytes()];
                     reader.read_exact(source)?;
+                    let group = &mut weights[matrix.get_group_offset(group_index)..][..shape.get_group_bytes()];
                     shape.pack_group(isa, source, group);
                 }
             }

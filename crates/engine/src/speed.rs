@@ -3,7 +3,8 @@
 use crate::arena::{Arena, allocate_buffer, reserve_buffer};
 use crate::batch::Span;
 use crate::kv_cache::{KvCache, KvGeometry};
-use crate::layer::attention::{Attention, take_partials};
+use crate::layer::attention::Attention;
+use crate::layer::attention_plan::AttentionPlan;
 use crate::layout::Matrix;
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
@@ -95,7 +96,7 @@ impl Matrices {
                 if self.next_group + group_count > self.group_count {
                     self.next_group = 0;
                 }
-                let matrix = Matrix { offset: self.next_group * self.group_shape.get_group_bytes(), shape, count: 1 };
+                let matrix = Matrix::new(self.next_group * self.group_shape.get_group_bytes(), shape, 1);
                 self.next_group += group_count;
                 input.quantize_rows(pool);
                 multiply_matrices(pool, &self.weights, input.select_all(), [(&matrix, &mut output)]);
@@ -119,15 +120,22 @@ fn measure_attention(pool: &mut ComputePool, memory_bytes: usize) -> Result<f64,
     let page_count = (memory_bytes / 2 / shape.get_page_bytes()).min(64);
     let position_count = page_count * PAGE_POSITIONS;
     let mut cache = KvCache::new(geometry, 1, page_count)?;
-    let partial_bytes = Arena::measure_bytes(|arena| take_partials(arena, &geometry, position_count as u32));
-    let mut scratch = reserve_buffer(partial_bytes + 2 * HEAD_COUNT * WIDTH * size_of::<f32>())?;
-    let mut arena = Arena::new(&mut scratch);
-    let (queries, mut output) = (arena.take_rows(1, HEAD_COUNT * WIDTH), arena.take_rows(1, HEAD_COUNT * WIDTH));
-    let partials = take_partials(&mut arena, &geometry, position_count as u32);
-    let attention =
-        Attention { cache: &cache.get_layer(0), scale: 1.0, queries: &queries, output: &mut output, partials };
     let page_table: Vec<u32> = (0..page_count as u32).collect();
     let span = Span { first_row: 0, row_count: 1, start_position: position_count - 1, page_table: &page_table };
-    let seconds = time_median(|| attention.run_spans(pool, [span].into_iter()));
+    let mut plan = AttentionPlan::new(geometry);
+    plan.add_spans([span].into_iter(), pool.get_thread_count(), usize::MAX);
+    let mut scratch = reserve_buffer((plan.partial_length + 3 * HEAD_COUNT * WIDTH) * size_of::<f32>())?;
+    let mut arena = Arena::new(&mut scratch);
+    let (queries, mut output) = (arena.take_rows(1, HEAD_COUNT * WIDTH), arena.take_rows(1, HEAD_COUNT * WIDTH));
+    let partials = arena.take_rows(1, plan.partial_length);
+    let attention = Attention {
+        plan: &plan,
+        cache: &cache.get_layer(0),
+        scale: 1.0,
+        queries: &queries,
+        output: &mut output,
+        partials,
+    };
+    let seconds = time_median(|| attention.run_tasks(pool));
     Ok((4 * HEAD_COUNT * WIDTH * position_count) as f64 / seconds)
 }

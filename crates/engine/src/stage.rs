@@ -5,6 +5,7 @@ use crate::batch::{Batch, BatchLimits, BatchRow, Segment};
 use crate::error::ensure_argument;
 use crate::head::Head;
 use crate::kv_cache::{KvCache, KvGeometry};
+use crate::layer::attention_plan::{AttentionPlan, count_partial_values};
 use crate::layer::rope::RopeTables;
 use crate::layer::{Layer, LayerContext};
 use crate::layout::ShardLayout;
@@ -131,8 +132,12 @@ impl StageModel {
             return Ok(());
         }
         self.rope.update_rows(pool.get_isa(), batch.get_rows());
+        let mut attention_plan = AttentionPlan::new(self.cache.geometry);
+        let max_partial_length = count_partial_values(&self.cache.geometry, self.config.context_limit);
+        attention_plan.add_spans(batch.list_spans(), pool.get_thread_count(), max_partial_length);
         for layer_index in layers.map(|layer| (layer - stage_range.start) as usize) {
             let (layer, shard) = &self.layers[layer_index];
+            let (next_layer, next_shard) = &self.layers[(layer_index + 1) % self.layers.len()];
             let mut context = LayerContext {
                 pool,
                 config: &self.config,
@@ -140,6 +145,8 @@ impl StageModel {
                 batch: &mut batch,
                 cache: self.cache.get_layer(layer_index),
                 rope: &self.rope,
+                attention_plan: &attention_plan,
+                next_layer: (next_layer, &next_shard.weights),
             };
             layer.run_rows(&mut context, Arena::new(&mut self.scratch));
         }

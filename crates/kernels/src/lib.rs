@@ -35,6 +35,7 @@ pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, quantize_input};
 pub use isa::{Isa, IsaError};
 pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};
 pub use output::OutputRows;
+pub use prefetch::{CACHE_LINE_BYTES, Prefetcher};
 pub use rope::{RopeStyle, apply_rope, fill_rope_table};
 pub use self_test::{SelfTestError, run_self_test};
 pub use tensor_type::TensorType;

@@ -1,8 +1,8 @@
 //! A mixture of experts. Rows are grouped by expert, so that a batch reads each selected expert once.
 
-use super::LayerContext;
 use super::feed_forward::{Assignments, ExpertRun, FeedForward};
 use super::routing::{Selection, count_temporary_values, select_experts};
+use super::{LayerContext, LocateNext};
 use crate::EngineError;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
@@ -13,7 +13,7 @@ use layerpool_model::ExpertConfig;
 
 pub(super) struct RoutedExperts {
     config: ExpertConfig,
-    router: Matrix,
+    pub router: Matrix,
     selection_bias: Option<Vector>,
     networks: FeedForward,
 }
@@ -50,10 +50,18 @@ impl RoutedExperts {
     }
 
     /// Adds each row's weighted expert outputs to the residual stream, in the order of their selection.
-    pub fn add_outputs(&self, context: &mut LayerContext, mut arena: Arena, input: &InputRows) {
+    pub fn add_outputs(
+        &self,
+        context: &mut LayerContext,
+        mut arena: Arena,
+        input: &InputRows,
+        locate_next: LocateNext,
+    ) {
         let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
         let residual_scale = context.config.residual_scale;
         let mut buffers = self.take_buffers(&mut arena, row_count);
+        // The experts are not known yet.
+        context.pool.set_lookahead(locate_next);
         multiply_matrices(context.pool, weights, input.select_all(), [(&self.router, &mut buffers.scores)]);
         let bias = self.selection_bias.map(|bias| bias.get_values(weights));
         let rows = (&mut buffers.scores, &mut buffers.temporary, &mut buffers.selections);
@@ -63,8 +71,9 @@ impl RoutedExperts {
         let run_count = buffers.group_by_expert();
 
         let ExpertBuffers { selections, runs, input_rows, mut hidden, mut outputs, .. } = buffers;
-        let assignments = Assignments { runs: runs.get_rows(0..run_count), input_rows: Some(input_rows.as_slice()) };
-        self.networks.run_assignments(context.pool, weights, input, &assignments, &mut hidden, &mut outputs);
+        let assignments =
+            Assignments { input, runs: runs.get_rows(0..run_count), input_rows: Some(input_rows.as_slice()) };
+        self.networks.run_assignments(context.pool, weights, assignments, &mut hidden, &mut outputs, locate_next);
         context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
             for selection in selections.get_row(row) {
                 add_scaled(

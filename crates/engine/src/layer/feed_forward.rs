@@ -1,13 +1,16 @@
 //! The gated feed-forward network `down(silu(gate(x)) * up(x))`, alone or as a stack of experts.
 
+use super::LocateNext;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout};
-use crate::product::{InputRows, StackProduct, multiply_stack};
+use crate::pool::Share;
+use crate::product::{InputRows, StackProduct, TaskSplit, multiply_stack};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use bytemuck::{Pod, Zeroable};
 use layerpool_kernels::{
-    GROUP_ROWS, INPUT_BLOCK_COLUMNS, MatrixInput, OutputRows, apply_silu_gate, multiply_matrix, quantize_input,
+    GROUP_ROWS, INPUT_BLOCK_COLUMNS, MatrixInput, MatrixShape, OutputRows, apply_silu_gate, multiply_matrix,
+    quantize_input,
 };
 use std::ops::Range;
 
@@ -24,6 +27,8 @@ pub(super) struct FeedForward {
     gate: Matrix,
     up: Matrix,
     down: Matrix,
+    /// The shapes of one gate group and one up group.
+    group_shapes: [MatrixShape; 2],
 }
 
 /// The consecutive assignments (pairs of an input row and an expert) that one expert processes.
@@ -42,7 +47,9 @@ impl ExpertRun {
 }
 
 /// The work of a stack of experts.
+#[derive(Clone, Copy)]
 pub(super) struct Assignments<'a> {
+    pub input: &'a InputRows<'a>,
     /// Disjoint.
     pub runs: &'a [ExpertRun],
     /// The input row of each assignment. `None` if assignment `i` reads row `i`.
@@ -53,7 +60,10 @@ impl FeedForward {
     pub fn new(layout: &ShardLayout, suffix: &str) -> Result<Self, EngineError> {
         let [gate, up, down] =
             ["gate", "up", "down"].map(|name| layout.require_matrix(&format!("ffn_{name}{suffix}.weight")));
-        Ok(Self { gate: gate?, up: up?, down: down? })
+        let (gate, up) = (gate?, up?);
+        let [gate_shape, up_shape] = [gate.shape, up.shape]
+            .map(|shape| MatrixShape::new(shape.get_tensor_type(), GROUP_ROWS, shape.get_column_count()));
+        Ok(Self { gate, up, down: down?, group_shapes: [gate_shape?, up_shape?] })
     }
 
     /// The input of the down matrix, in the one form that it reads.
@@ -66,6 +76,21 @@ impl FeedForward {
         }
     }
 
+    /// What a thread reads first in a dense network.
+    pub fn locate_dense_start<'a>(&self, weights: &'a [u8], share: Share) -> &'a [u8] {
+        let groups = share.select_tasks(self.gate.shape.get_group_count());
+        &weights[self.gate.get_group_offset(groups.start)..self.gate.get_group_offset(groups.end)]
+    }
+
+    /// What a thread reads first of the down matrices.
+    fn locate_down_share<'a>(&self, weights: &'a [u8], runs: &[ExpertRun], share: Share) -> &'a [u8] {
+        let split = TaskSplit::new(&self.down.shape);
+        share.select_tasks(runs.len() * split.task_count).next().map_or(&[], |task_index| {
+            let packed = self.down.get_packed(weights, runs[task_index / split.task_count].expert as usize);
+            &packed[split.get_groups(task_index % split.task_count).start * self.down.group_stride..]
+        })
+    }
+
     /// Runs a dense network on every row.
     pub fn run_rows(
         &self,
@@ -74,11 +99,19 @@ impl FeedForward {
         mut arena: Arena,
         input: &InputRows,
         output: &mut Rows<f32>,
+        locate_next: LocateNext,
     ) {
         let row_count = output.get_row_count();
         let runs = &[ExpertRun { expert: 0, first_assignment: 0, assignment_count: row_count as u32 }];
         let mut hidden = self.take_hidden(&mut arena, row_count);
-        self.run_assignments(pool, weights, input, &Assignments { runs, input_rows: None }, &mut hidden, output);
+        self.run_assignments(
+            pool,
+            weights,
+            Assignments { input, runs, input_rows: None },
+            &mut hidden,
+            output,
+            locate_next,
+        );
     }
 
     /// Writes one row of `output` for each assignment, in two phases.
@@ -86,16 +119,19 @@ impl FeedForward {
         &self,
         pool: &mut ComputePool,
         weights: &[u8],
-        input: &InputRows,
-        assignments: &Assignments,
+        assignments: Assignments,
         hidden: &mut InputRows,
         output: &mut Rows<f32>,
+        locate_next: LocateNext,
     ) {
         let runs = assignments.runs;
         assert!(runs.windows(2).all(|pair| pair[0].get_assignments().end <= pair[1].get_assignments().start));
         assert_eq!(output.get_width(), self.down.shape.get_row_count());
-        self.compute_hidden(pool, weights, input, assignments, hidden);
-        let get_product = |run_index: usize| StackProduct {
+        pool.set_lookahead(|share| [self.locate_down_share(weights, runs, share)]);
+        self.compute_hidden(pool, weights, assignments, hidden);
+        pool.set_lookahead(locate_next);
+        let hidden = &*hidden;
+        let get_product = move |run_index: usize| StackProduct {
             matrix_index: runs[run_index].expert as usize,
             input: hidden.select_range(runs[run_index].get_assignments()),
             first_row: runs[run_index].first_assignment as usize,
@@ -106,38 +142,32 @@ impl FeedForward {
     }
 
     /// One task computes one group of gate and up outputs of one expert, combines them and quantizes the result.
-    fn compute_hidden(
-        &self,
-        pool: &mut ComputePool,
-        weights: &[u8],
-        input: &InputRows,
-        assignments: &Assignments,
-        hidden: &mut InputRows,
-    ) {
+    fn compute_hidden(&self, pool: &mut ComputePool, weights: &[u8], assignments: Assignments, hidden: &mut InputRows) {
         let (isa, group_count, hidden) = (pool.get_isa(), self.gate.shape.get_group_count(), &*hidden);
-        pool.run_tasks(assignments.runs.len() * group_count, &|task_index| {
-            let (run, group) = (assignments.runs[task_index / group_count], task_index % group_count);
+        let Assignments { input, runs, input_rows } = assignments;
+        pool.run_tasks(runs.len() * group_count, &move |task_index| {
+            let (run, group) = (runs[task_index / group_count], task_index % group_count);
             let columns = group * GROUP_ROWS..self.gate.shape.get_row_count().min((group + 1) * GROUP_ROWS);
-            let [mut gate, mut up] = [const { Tile([0.0; TILE_ROWS * GROUP_ROWS]) }; 2];
+            let offsets =
+                [&self.gate, &self.up].map(|matrix| matrix.get_group_offset(run.expert as usize * group_count + group));
+            let mut tiles = [const { Tile([0.0; TILE_ROWS * GROUP_ROWS]) }; 2];
             for tile_start in run.get_assignments().step_by(TILE_ROWS) {
                 let tile = tile_start..run.get_assignments().end.min(tile_start + TILE_ROWS);
-                let tile_input = match assignments.input_rows {
+                let tile_input = match input_rows {
                     Some(rows) => MatrixInput { row_indices: Some(&rows[tile.clone()]), ..input.select_all() },
                     None => input.select_range(tile.clone()),
                 };
-                let [gate, up] = [(&self.gate, &mut gate), (&self.up, &mut up)].map(|(matrix, output)| {
-                    let output = &mut output.0[..tile.len() * GROUP_ROWS];
-                    let packed = matrix.get_packed(weights, run.expert as usize);
+                let [gate, up] = tiles.each_mut().map(|buffer| &mut buffer.0[..tile.len() * GROUP_ROWS]);
+                for ((shape, offset), output) in self.group_shapes.iter().zip(offsets).zip([&mut *gate, &mut *up]) {
                     multiply_matrix(
                         isa,
-                        &matrix.shape,
-                        packed,
-                        group..group + 1,
+                        shape,
+                        &weights[offset..],
+                        0..1,
                         tile_input,
                         OutputRows::new(output, GROUP_ROWS),
                     );
-                    output
-                });
+                }
                 apply_silu_gate(isa, gate, up);
                 for (assignment, values) in tile.zip(gate.chunks_exact(GROUP_ROWS)) {
                     // SAFETY: `hidden` is borrowed exclusively, and only this task has this assignment and group.

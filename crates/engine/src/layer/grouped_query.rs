@@ -1,10 +1,11 @@
 //! Grouped-query attention, with optional biases and norms of each head.
 
-use super::{LayerContext, attention};
+use super::{LayerContext, LocateNext, attention};
 use crate::EngineError;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
-use crate::product::multiply_matrices;
+use crate::pool::Share;
+use crate::product::{locate_share, multiply_matrices};
 use crate::rows::Rows;
 use layerpool_kernels::{Isa, MatrixInput, add_scaled, apply_rms_norm};
 
@@ -57,13 +58,27 @@ impl GroupedQueryAttention {
         [&self.query, &self.key, &self.value].map(|part| arena.take_rows(row_count, part.matrix.shape.get_row_count()))
     }
 
-    pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena, input: MatrixInput, output: &mut Rows<f32>) {
+    pub fn locate_start<'a>(&self, weights: &'a [u8], share: Share) -> &'a [u8] {
+        locate_share(weights, [&self.query.matrix, &self.key.matrix, &self.value.matrix], share)
+    }
+
+    pub fn run_rows(
+        &self,
+        context: &mut LayerContext,
+        mut arena: Arena,
+        input: MatrixInput,
+        output: &mut Rows<f32>,
+        locate_next: LocateNext,
+    ) {
         let (isa, weights, rope, rows) =
             (context.pool.get_isa(), context.weights, context.rope, context.batch.get_rows());
         let (epsilon, head_width) = (context.config.norm_epsilon, context.config.key_size);
         let [mut queries, mut keys, mut values] = self.take_buffers(&mut arena, rows.len());
         let products =
             [(&self.query.matrix, &mut queries), (&self.key.matrix, &mut keys), (&self.value.matrix, &mut values)];
+        context.pool.set_lookahead(|share| {
+            attention::locate_pages(context.attention_plan, &context.cache, share).into_iter().chain(locate_next(share))
+        });
         multiply_matrices(context.pool, weights, input, products);
         context.pool.map_rows(rows.len(), (&mut queries, &mut keys, &mut values), |row, (query, key, value)| {
             let temporary = &mut [0.0; MAX_HEAD_WIDTH][..head_width];
@@ -74,6 +89,7 @@ impl GroupedQueryAttention {
             rope.rotate_heads(isa, row, head_width, key);
         });
         context.cache.store_rows(context.pool, rows, &keys, &values);
+        context.pool.set_lookahead(locate_next);
         attention::attend_rows(context, arena, &queries, output);
     }
 }

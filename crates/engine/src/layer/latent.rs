@@ -5,7 +5,8 @@ use super::{LayerContext, attention};
 use crate::arena::Arena;
 use crate::kv_cache::KvGeometry;
 use crate::layout::{Matrix, ShardLayout, Vector};
-use crate::product::{InputRows, StackProduct, multiply_matrices, multiply_stack};
+use crate::pool::Share;
+use crate::product::{InputRows, StackProduct, locate_share, multiply_matrices, multiply_stack};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{MatrixInput, apply_rms_norm};
@@ -72,6 +73,10 @@ impl LatentAttention {
             latent_results: InputRows::take(arena, row_count, head_count * geometry.value_width),
             head_rows: arena.take_rows(head_count, row_count),
         }
+    }
+
+    pub fn locate_start<'a>(&self, weights: &'a [u8], share: Share) -> &'a [u8] {
+        locate_share(weights, [&self.query, &self.compression], share)
     }
 
     pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena, input: MatrixInput, output: &mut Rows<f32>) {

@@ -4,6 +4,7 @@
 //! routing) splits rows, and for a few rows runs on the caller alone.
 
 pub(crate) mod attention;
+pub(crate) mod attention_plan;
 mod experts;
 mod feed_forward;
 mod grouped_query;
@@ -15,9 +16,11 @@ use crate::arena::Arena;
 use crate::batch::Batch;
 use crate::kv_cache::{KvGeometry, LayerCache};
 use crate::layout::{Matrix, ShardLayout, Vector};
-use crate::product::{InputRows, multiply_matrices};
+use crate::pool::Share;
+use crate::product::{InputRows, locate_share, multiply_matrices};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
+use attention_plan::{AttentionPlan, count_partial_values};
 use experts::RoutedExperts;
 use feed_forward::FeedForward;
 use grouped_query::GroupedQueryAttention;
@@ -34,10 +37,17 @@ pub(crate) struct LayerContext<'a, 'b> {
     pub batch: &'a mut Batch<'b>,
     pub cache: LayerCache<'a>,
     pub rope: &'a RopeTables,
+    pub attention_plan: &'a AttentionPlan<'a>,
+    /// The layer that will probably run next, with its weights.
+    pub next_layer: (&'a Layer, &'a [u8]),
 }
+
+/// Locates what a thread reads after the current block.
+type LocateNext<'a> = &'a dyn Fn(Share) -> [&'a [u8]; 2];
 
 /// The locations of a layer's tensors in its shard.
 pub(crate) struct Layer {
+    vector_bytes: usize,
     attention_norm: Vector,
     attention: Attention,
     attention_output: Matrix,
@@ -74,6 +84,7 @@ impl Layer {
             None => Some(FeedForward::new(layout, "")?),
         };
         Ok(Self {
+            vector_bytes: layout.count_vector_bytes(),
             attention_norm: layout.require_vector("attn_norm.weight")?,
             attention,
             attention_output: layout.require_matrix("attn_output.weight")?,
@@ -100,7 +111,7 @@ impl Layer {
                 Attention::GroupedQuery(block) => drop(block.take_buffers(arena, row_count)),
                 Attention::Latent(block) => drop(block.take_buffers(arena, geometry, row_count)),
             }
-            attention::take_partials(arena, geometry, config.context_limit)
+            arena.take_rows::<f32>(1, count_partial_values(geometry, config.context_limit))
         });
         let dense_bytes =
             Arena::measure_bytes(|arena| self.dense.as_ref().map(|dense| dense.take_hidden(arena, row_count)));
@@ -108,6 +119,26 @@ impl Layer {
             Arena::measure_bytes(|arena| self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count)));
         Arena::measure_bytes(|arena| self.take_buffers(arena, row_count))
             + attention_bytes.max(dense_bytes).max(expert_bytes)
+    }
+
+    /// What a thread reads first in this layer. The caller also reads the vectors, which precede the matrices.
+    fn locate_start<'a>(&self, weights: &'a [u8], share: Share) -> [&'a [u8]; 2] {
+        let matrix_share = match &self.attention {
+            Attention::GroupedQuery(block) => block.locate_start(weights, share),
+            Attention::Latent(block) => block.locate_start(weights, share),
+        };
+        [&weights[..if share.worker_index == 0 { self.vector_bytes } else { 0 }], matrix_share]
+    }
+
+    /// What a thread reads after attention: its shares of the output matrix and of the matrix that follows.
+    fn locate_output<'a>(&self, weights: &'a [u8], share: Share) -> [&'a [u8]; 2] {
+        let next_share = match (&self.dense, &self.experts) {
+            (Some(dense), _) => dense.locate_dense_start(weights, share),
+            (None, experts) => {
+                experts.as_ref().map_or(&[][..], |experts| locate_share(weights, [&experts.router], share))
+            }
+        };
+        [locate_share(weights, [&self.attention_output], share), next_share]
     }
 
     pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) {
@@ -119,11 +150,13 @@ impl Layer {
             row.store_normalized(isa, residual, self.attention_norm.get_values(weights), norm_epsilon);
         });
         let (input, output) = (normalized.select_all(), &mut attended.values);
+        let locate_output = &|share| self.locate_output(weights, share);
         match &self.attention {
-            Attention::GroupedQuery(block) => block.run_rows(context, arena.open_scope(), input, output),
+            Attention::GroupedQuery(block) => block.run_rows(context, arena.open_scope(), input, output, locate_output),
             Attention::Latent(block) => block.run_rows(context, arena.open_scope(), input, output),
         }
         attended.quantize_rows(context.pool);
+        context.pool.set_lookahead(|share| [locate_output(share)[1]]);
         multiply_matrices(context.pool, weights, attended.select_all(), [(&self.attention_output, &mut update)]);
 
         let rows = (context.batch.get_residuals(), &mut update, &mut normalized);
@@ -134,14 +167,16 @@ impl Layer {
             add_scaled(isa, residual, update, residual_scale);
             row.store_normalized(isa, residual, self.feed_forward_norm.get_values(weights), norm_epsilon);
         });
+        let (next_layer, next_weights) = context.next_layer;
+        let locate_next = &|share| next_layer.locate_start(next_weights, share);
         if let Some(dense) = &self.dense {
-            dense.run_rows(context.pool, weights, arena.open_scope(), &normalized, &mut update);
+            dense.run_rows(context.pool, weights, arena.open_scope(), &normalized, &mut update, locate_next);
             context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
                 add_scaled(isa, residual, update.get_row(row), residual_scale);
             });
         }
         if let Some(experts) = &self.experts {
-            experts.add_outputs(context, arena, &normalized);
+            experts.add_outputs(context, arena, &normalized, locate_next);
         }
     }
 }

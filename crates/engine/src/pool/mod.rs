@@ -4,12 +4,16 @@
 //! sequential stream of weights. A thread whose queue is empty steals from the end of another's. The caller waits
 //! for tasks and never for threads, so a worker that is parked or preempted between tasks delays nothing.
 
+mod lookahead;
 mod queue;
 mod signal;
+
+pub(crate) use lookahead::Share;
 
 use crate::EngineError;
 use crossbeam_utils::CachePadded;
 use layerpool_kernels::Isa;
+use lookahead::{Lookahead, LookaheadCursor};
 use queue::TaskQueue;
 use signal::Signal;
 use std::cell::UnsafeCell;
@@ -36,10 +40,12 @@ pub struct ComputePool {
     shared: Arc<SharedState>,
     threads: Vec<JoinHandle<()>>,
     isa: Isa,
+    cursor: LookaheadCursor,
 }
 
 struct SharedState {
     queues: Box<[CachePadded<TaskQueue>]>,
+    lookaheads: Box<[CachePadded<Lookahead>]>,
     /// Written only while no task is pending, and read only by a thread that holds a task.
     function: CachePadded<UnsafeCell<Option<&'static TaskFunction<'static>>>>,
     pending_task_count: CachePadded<AtomicUsize>,
@@ -75,6 +81,7 @@ impl ComputePool {
         let thread_count = thread_count.clamp(1, MAX_THREAD_COUNT);
         let shared = Arc::new(SharedState {
             queues: (0..thread_count).map(|_| CachePadded::default()).collect(),
+            lookaheads: (0..thread_count).map(|_| CachePadded::default()).collect(),
             function: CachePadded::default(),
             pending_task_count: CachePadded::default(),
             work_signal: CachePadded::default(),
@@ -82,7 +89,7 @@ impl ComputePool {
             spin_nanoseconds: AtomicU64::new(DEFAULT_SPIN_DURATION.as_nanos() as u64),
             is_stopping: AtomicBool::new(false),
         });
-        let mut pool = Self { shared, threads: Vec::new(), isa };
+        let mut pool = Self { shared, threads: Vec::new(), isa, cursor: LookaheadCursor::default() };
         for worker_index in 1..thread_count {
             let shared = Arc::clone(&pool.shared);
             let thread = std::thread::Builder::new().name(format!("compute-{worker_index}")).spawn(move || {
@@ -112,6 +119,16 @@ impl ComputePool {
         self.shared.work_signal.notify_waiters();
     }
 
+    /// Tells each thread what it will read after the next phase, most urgent first. It only affects speed.
+    pub(crate) fn set_lookahead<'a, I: IntoIterator<Item = &'a [u8]>>(&self, locate_ranges: impl Fn(Share) -> I) {
+        let thread_count = self.get_thread_count();
+        if thread_count > 1 {
+            for (worker_index, lookahead) in self.shared.lookaheads.iter().enumerate() {
+                lookahead.store_ranges(locate_ranges(Share { worker_index, thread_count }));
+            }
+        }
+    }
+
     /// Calls `function(task_index)` once for each task index below `task_count`, and returns when all
     /// calls have returned. A panic in a task aborts the process.
     pub(crate) fn run_tasks(&mut self, task_count: usize, function: &TaskFunction<'_>) {
@@ -127,14 +144,14 @@ impl ComputePool {
             *shared.function.get() = Some(std::mem::transmute::<&TaskFunction<'_>, &TaskFunction<'static>>(function));
         }
         shared.pending_task_count.store(task_count, Ordering::Relaxed);
-        let get_boundary = |worker_index: usize| (task_count * worker_index).div_ceil(thread_count);
         for (worker_index, queue) in shared.queues.iter().enumerate() {
-            queue.fill(get_boundary(worker_index)..get_boundary(worker_index + 1));
+            queue.fill(Share { worker_index, thread_count }.select_tasks(task_count));
         }
         shared.work_signal.notify_waiters();
         shared.drain_queues(0);
+        self.cursor.load_ranges(&shared.lookaheads[0]);
         let is_complete = || shared.pending_task_count.load(Ordering::Acquire) == 0;
-        while !shared.completion_signal.wait_until(CALLER_SPIN_DURATION, is_complete) {}
+        while !shared.completion_signal.wait_until(CALLER_SPIN_DURATION, &mut self.cursor, is_complete) {}
     }
 }
 
@@ -151,10 +168,15 @@ impl Drop for ComputePool {
 impl SharedState {
     fn run_worker(&self, worker_index: usize) {
         let is_stopping = || self.is_stopping.load(Ordering::Acquire);
+        let mut cursor = LookaheadCursor::default();
         while !is_stopping() {
             let spin_duration = Duration::from_nanos(self.spin_nanoseconds.load(Ordering::Relaxed));
-            if self.work_signal.wait_until(spin_duration, || !self.queues[worker_index].is_empty() || is_stopping()) {
+            if self
+                .work_signal
+                .wait_until(spin_duration, &mut cursor, || !self.queues[worker_index].is_empty() || is_stopping())
+            {
                 self.drain_queues(worker_index);
+                cursor.load_ranges(&self.lookaheads[worker_index]);
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Waiting that spins first, then yields, then parks.
 
+use super::lookahead::LookaheadCursor;
 use parking_lot::{Condvar, Mutex};
 use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::time::{Duration, Instant};
@@ -18,14 +19,19 @@ pub(super) struct Signal {
 
 impl Signal {
     /// Returns true once `condition` holds, and false after a notification that ended parking.
-    pub fn wait_until(&self, spin_duration: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    pub fn wait_until(
+        &self,
+        spin_duration: Duration,
+        cursor: &mut LookaheadCursor,
+        mut condition: impl FnMut() -> bool,
+    ) -> bool {
         let mut start_time = None;
         loop {
             for _ in 0..POLLS_PER_CLOCK_READ {
                 if condition() {
                     return true;
                 }
-                std::hint::spin_loop();
+                cursor.advance();
             }
             let elapsed = start_time.get_or_insert_with(Instant::now).elapsed();
             if elapsed >= spin_duration {

@@ -1,0 +1,142 @@
+//! Divides attention over the cache into tasks of similar cost.
+//!
+//! A task covers some rows, some query heads of one KV head, and either the whole context or a run of its chunks.
+//! The kernels give the same bits for every such division.
+
+use crate::batch::Span;
+use crate::kv_cache::KvGeometry;
+use crate::profile::MAX_BATCH_ROWS;
+use arrayvec::ArrayVec;
+use layerpool_kernels::CHUNK_POSITIONS;
+use std::ops::Range;
+
+/// Several tasks for each thread let work stealing even out the threads.
+const TASKS_PER_THREAD: usize = 4;
+
+/// The queries (rows times heads) that share each key which a task loads. Fewer make memory the limit; the kernels
+/// gain nothing from more.
+const MIN_TASK_QUERIES: usize = 48;
+const MAX_TASK_QUERIES: usize = 192;
+
+/// Below this many pairs of a query and a position, a task takes less time than handing it to another thread.
+const MIN_TASK_PAIRS: usize = 1024;
+
+/// A row whose partial results exceed this has enough heads to be divided by heads alone.
+const MAX_PARTIAL_BYTES: usize = 4 << 20;
+
+/// Room for the partial results of four rows at `context_limit`. Further rows are divided by heads.
+pub(crate) fn count_partial_values(geometry: &KvGeometry, context_limit: u32) -> usize {
+    let chunk_count = 4 * geometry.kv_head_count * (context_limit as usize).div_ceil(CHUNK_POSITIONS);
+    (chunk_count * geometry.get_partial_length()).min(MAX_PARTIAL_BYTES / size_of::<f32>())
+}
+
+/// The tasks of one batch, which are the same in every layer.
+pub(crate) struct AttentionPlan<'a> {
+    pub geometry: KvGeometry,
+    pub jobs: ArrayVec<Job<'a>, MAX_BATCH_ROWS>,
+    pub task_count: usize,
+    /// The values that all partial results occupy.
+    pub partial_length: usize,
+}
+
+/// The tasks of one span: `tasks_per_kv_head` for each KV head.
+pub(crate) struct Job<'a> {
+    pub span: Span<'a>,
+    pub division: Division,
+    tasks_per_kv_head: usize,
+    first_task: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Division {
+    /// Tasks write their rows and heads of the output.
+    Queries { rows_per_task: usize, head_part_count: usize },
+    /// Tasks write partial results of a single row, by KV head and chunk, which a second phase merges.
+    Chunks { partial_offset: usize },
+}
+
+pub(crate) struct Task<'a> {
+    pub job: &'a Job<'a>,
+    pub kv_head: usize,
+    /// Counted from the start of the span.
+    pub rows: Range<usize>,
+    pub heads: Range<usize>,
+    pub chunks: Range<usize>,
+}
+
+impl Span<'_> {
+    pub fn count_chunks(&self) -> usize {
+        (self.start_position + self.row_count).div_ceil(CHUNK_POSITIONS)
+    }
+
+    /// The pairs of a row and a position that it attends to.
+    fn count_pairs(&self) -> usize {
+        self.row_count * (self.start_position + self.row_count.div_ceil(2))
+    }
+}
+
+impl<'a> AttentionPlan<'a> {
+    pub fn new(geometry: KvGeometry) -> Self {
+        Self { geometry, jobs: ArrayVec::new(), task_count: 0, partial_length: 0 }
+    }
+
+    /// Gives each of `spans`, which cover disjoint rows, tasks in proportion to its cost.
+    pub fn add_spans(
+        &mut self,
+        spans: impl Iterator<Item = Span<'a>> + Clone,
+        thread_count: usize,
+        max_partial_length: usize,
+    ) {
+        let KvGeometry { kv_head_count, heads_per_kv_head, .. } = self.geometry;
+        let thread_pairs = spans.clone().map(|span| span.count_pairs()).sum::<usize>() * kv_head_count / thread_count;
+        let min_pairs = MIN_TASK_PAIRS.div_ceil(heads_per_kv_head);
+        for span in spans.filter(|span| span.row_count > 0) {
+            // The fewest tasks per KV head with which no thread gets more than its share, and a better number.
+            let required_count = span.count_pairs().div_ceil((thread_pairs + 1).max(min_pairs));
+            let preferred_count = span.count_pairs().div_ceil((thread_pairs / TASKS_PER_THREAD + 1).max(min_pairs));
+            let partial_length = kv_head_count * span.count_chunks() * self.geometry.get_partial_length();
+            let divides_chunks = span.row_count == 1
+                && thread_count > 1
+                && preferred_count.min(span.count_chunks()) > 1
+                && (heads_per_kv_head < MIN_TASK_QUERIES || span.count_chunks() >= preferred_count)
+                && self.partial_length + partial_length <= max_partial_length;
+            let (division, tasks_per_kv_head) = if divides_chunks {
+                let division = Division::Chunks { partial_offset: self.partial_length };
+                self.partial_length += partial_length;
+                (division, preferred_count.min(span.count_chunks()))
+            } else {
+                let [min_rows, max_rows] = [MIN_TASK_QUERIES, MAX_TASK_QUERIES].map(|count| count / heads_per_kv_head);
+                let preferred_rows = (span.row_count / preferred_count).clamp(min_rows, max_rows);
+                let rows_per_task = preferred_rows.min(span.row_count / required_count).max(1);
+                let row_part_count = span.row_count.div_ceil(rows_per_task);
+                let head_part_count = required_count.div_ceil(row_part_count).min(heads_per_kv_head);
+                (Division::Queries { rows_per_task, head_part_count }, row_part_count * head_part_count)
+            };
+            self.jobs.push(Job { span, division, tasks_per_kv_head, first_task: self.task_count });
+            self.task_count += kv_head_count * tasks_per_kv_head;
+        }
+    }
+
+    pub fn get_task(&self, task_index: usize) -> Task<'_> {
+        let job = &self.jobs[self.jobs.partition_point(|job| job.first_task <= task_index) - 1];
+        let (index, head_count) = (task_index - job.first_task, self.geometry.heads_per_kv_head);
+        let (kv_head, part) = (index / job.tasks_per_kv_head, index % job.tasks_per_kv_head);
+        let (rows, heads, chunks) = match job.division {
+            Division::Queries { rows_per_task, head_part_count } => {
+                let first_row = part / head_part_count * rows_per_task;
+                let heads = divide_range(head_count, head_part_count, part % head_part_count);
+                (first_row..job.span.row_count.min(first_row + rows_per_task), heads, 0..job.span.count_chunks())
+            }
+            Division::Chunks { .. } => {
+                (0..1, 0..head_count, divide_range(job.span.count_chunks(), job.tasks_per_kv_head, part))
+            }
+        };
+        let first_head = kv_head * head_count;
+        Task { job, kv_head, rows, heads: first_head + heads.start..first_head + heads.end, chunks }
+    }
+}
+
+/// Part `part` of `0..length` in `part_count` nearly equal parts.
+fn divide_range(length: usize, part_count: usize, part: usize) -> Range<usize> {
+    length * part / part_count..length * (part + 1) / part_count
+}
