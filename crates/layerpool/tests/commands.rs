@@ -1,0 +1,94 @@
+//! Commands that need no cluster of their own: the demo, the service, and clients without a node.
+#![cfg(target_os = "linux")]
+
+use layerpool_transport::ClusterCredentials;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+use std::{fs, path::Path};
+
+/// A command whose home, temporary directory and `PATH` are all `directory`.
+fn create_command(directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_layerpool"));
+    command.args(arguments).env_clear().envs(["HOME", "TMPDIR", "PATH"].map(|name| (name, directory)));
+    command
+}
+
+fn expect_error(directory: &Path, arguments: &[&str], expected: &str) {
+    let output = create_command(directory, arguments).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(matches!(output.status.code(), Some(1 | 2)) && message.contains(expected), "{arguments:?}: {message}");
+}
+
+/// The number of processes that have `directory` in their command line.
+fn count_processes(directory: &Path) -> usize {
+    let command_lines =
+        fs::read_dir("/proc").unwrap().flatten().flat_map(|entry| fs::read(entry.path().join("cmdline")));
+    command_lines.filter(|line| String::from_utf8_lossy(line).contains(directory.to_str().unwrap())).count()
+}
+
+#[test]
+fn demo_equals_the_reference_and_leaves_nothing_behind() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = create_command(directory.path(), &["demo", "--model=synthetic:micro"]).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("All 12 answers equal the reference"), "{text}{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success());
+    assert_eq!((count_processes(directory.path()), fs::read_dir(&directory).unwrap().count()), (0, 0));
+}
+
+#[test]
+fn nodes_of_a_killed_demo_exit() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command(directory.path(), &["demo", "--model=synthetic:micro"]);
+    let mut demo = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    // The first line of progress follows the start of all nodes.
+    let mut progress = BufReader::new(demo.stderr.take().unwrap());
+    progress.read_line(&mut String::new()).unwrap();
+    assert_eq!(count_processes(directory.path()), 14);
+    demo.kill().and_then(|()| demo.wait()).unwrap();
+    let have_exited = (0..600).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        count_processes(directory.path()) == 0
+    });
+    assert!(have_exited);
+}
+
+#[test]
+fn service_is_installed_and_removed_through_systemd() {
+    let directory = tempfile::tempdir().unwrap();
+    let home = directory.path();
+    for program in ["systemctl", "loginctl"] {
+        fs::write(home.join(program), format!("#!/bin/sh\necho {program} \"$@\" >>\"$HOME/calls\"\n")).unwrap();
+        fs::set_permissions(home.join(program), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    expect_error(home, &["service", "install"], "no cluster");
+    let data_directory = home.join(".local/share/layerpool");
+    fs::create_dir_all(&data_directory).unwrap();
+    ClusterCredentials::generate().save(&data_directory).unwrap();
+
+    assert!(create_command(home, &["service", "install"]).output().unwrap().status.success());
+    let unit_path = home.join(".config/systemd/user/layerpool.service");
+    let expected = format!("layerpool\" \"up\" \"--data-dir\" \"{}\"\n", data_directory.display());
+    assert!(fs::read_to_string(&unit_path).unwrap().contains(&expected));
+    assert!(create_command(home, &["service", "uninstall"]).output().unwrap().status.success());
+    assert!(!unit_path.exists());
+    let expected = "systemctl --user daemon-reload\nsystemctl --user enable --now layerpool\nloginctl enable-linger\n\
+                    systemctl --user disable --now layerpool\n";
+    assert_eq!(fs::read_to_string(home.join("calls")).unwrap(), expected);
+}
+
+#[test]
+fn bad_arguments_and_a_missing_node_are_explained() {
+    let directory = tempfile::tempdir().unwrap();
+    let cases: &[(&[&str], &str)] = &[
+        (&["status"], "layerpool up"),
+        (&["invite", "--api=two words"], "--api"),
+        (&["pause", "soon"], "soon"),
+        (&["memory", "lots"], "lots"),
+        (&["model", "set"], "--sessions"),
+        (&["model", "synth", "huge", "--output=a.gguf"], "huge"),
+        (&["reference", "--model=synthetic:micro", "--context=9999999"], "--context"),
+    ];
+    cases.iter().for_each(|(arguments, expected)| expect_error(directory.path(), arguments, expected));
+}
