@@ -2,10 +2,36 @@
 
 use std::io;
 
-/// Whether a system battery is discharging. A machine whose batteries cannot be read counts as on mains power. Blocks.
+/// Whether the machine runs on its battery. One whose power source cannot be read counts as on mains power. Blocks.
+#[cfg(target_os = "linux")]
 pub fn is_on_battery() -> bool {
-    let batteries = starship_battery::Manager::new().and_then(|manager| manager.batteries());
-    batteries.into_iter().flatten().flatten().any(|battery| battery.state() == starship_battery::State::Discharging)
+    has_discharging_battery(std::path::Path::new("/sys/class/power_supply"))
+}
+
+#[cfg(target_os = "linux")]
+fn has_discharging_battery(supplies_directory: &std::path::Path) -> bool {
+    supplies_directory.read_dir().into_iter().flatten().flatten().any(|supply| {
+        let has_value =
+            |name, value| std::fs::read_to_string(supply.path().join(name)).is_ok_and(|text| text.trim() == value);
+        // The battery of a mouse or a keyboard has the scope `Device`.
+        has_value("type", "Battery") && has_value("status", "Discharging") && !has_value("scope", "Device")
+    })
+}
+
+/// Whether the machine runs on its battery. Blocks.
+#[cfg(target_os = "macos")]
+pub fn is_on_battery() -> bool {
+    let output = std::process::Command::new("pmset").args(["-g", "ps"]).output();
+    output.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains("'Battery Power'"))
+}
+
+/// Whether the machine runs on its battery.
+#[cfg(windows)]
+pub fn is_on_battery() -> bool {
+    use windows_sys::Win32::System::Power::{GetSystemPowerStatus, SYSTEM_POWER_STATUS};
+    let mut status = SYSTEM_POWER_STATUS::default();
+    // SAFETY: `status` is valid for writes during the call.
+    unsafe { GetSystemPowerStatus(&mut status) != 0 && status.ACLineStatus == 0 }
 }
 
 /// Blocks idle sleep until it is dropped or the process ends. The display may still sleep, and so may the machine when
@@ -65,5 +91,26 @@ impl IdleSleepBlock {
             0 => Err(io::Error::last_os_error()),
             _ => Ok(Self { _request: request }),
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::fs;
+
+    #[test]
+    fn only_a_discharging_system_battery_counts() {
+        let directory = tempfile::tempdir().unwrap();
+        let add_battery = |name, status, scope| {
+            let path = directory.path().join(name);
+            fs::create_dir(&path).unwrap();
+            for (file_name, value) in [("type", "Battery"), ("status", status), ("scope", scope)] {
+                fs::write(path.join(file_name), format!("{value}\n")).unwrap();
+            }
+            super::has_discharging_battery(directory.path())
+        };
+        assert!(!add_battery("mouse", "Discharging", "Device"));
+        assert!(!add_battery("BAT0", "Not charging", "System"));
+        assert!(add_battery("BAT1", "Discharging", "System"));
     }
 }
