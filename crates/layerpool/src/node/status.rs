@@ -127,10 +127,10 @@ impl Node {
             ChainPhase::Draining => api::ChainState::Draining,
         };
         let mut status = describe_chain(&view.chain, state, names);
-        if matches!(state, api::ChainState::Loading | api::ChainState::Broken) {
-            for (stage_status, stage) in status.stages.iter_mut().zip(&view.chain.stages) {
-                stage_status.progress = self.find_progress(stage.node, view.id);
-            }
+        let may_be_loading = matches!(state, api::ChainState::Loading | api::ChainState::Broken);
+        for (index, (stage_status, stage)) in status.stages.iter_mut().zip(&view.chain.stages).enumerate() {
+            stage_status.link = view.hops.get(index).copied().flatten();
+            stage_status.progress = may_be_loading.then(|| self.find_progress(stage.node, view.id)).flatten();
         }
         status
     }
