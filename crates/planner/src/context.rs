@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, ops::Range};
 /// chain has time for them, and the prefix cache is smaller.
 const MISSING_SLOT_FACTOR: f64 = 0.85;
 
+/// Prefers shards that are already on disk where speed is nearly equal.
+const DEFAULT_MOVEMENT_SURCHARGE: f64 = 0.01;
 /// A gain in speed must repay its transfers within a working day.
 const PAYBACK_SECONDS: f64 = 8.0 * 3600.0;
 
@@ -19,6 +21,8 @@ pub(crate) struct Context<'a> {
     pub pool: &'a Pool,
     pub links: Links<'a>,
     pub layer_count: usize,
+    /// `SearchOptions::movement_surcharge` for whole plans.
+    pub movement_surcharge: f64,
     state: &'a PolicyState,
     now_ms: u64,
     /// Nodes outside the current chains, and hops, are excluded from this penalty on.
@@ -54,7 +58,17 @@ impl<'a> Context<'a> {
             }
         }
         let links = Links::new(pool, 0).infer_bottlenecks();
-        Self { workload, pool, links, layer_count, state, now_ms, penalty_limit: f64::INFINITY, assigned_shards }
+        Self {
+            workload,
+            pool,
+            links,
+            layer_count,
+            movement_surcharge: DEFAULT_MOVEMENT_SURCHARGE,
+            state,
+            now_ms,
+            penalty_limit: f64::INFINITY,
+            assigned_shards,
+        }
     }
 
     /// Restricts the context for a change that is not forced.

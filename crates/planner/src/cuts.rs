@@ -5,6 +5,7 @@ use crate::{
     capacity::{Capacity, accumulate},
     context::Host,
     cost::{Cycle, HopCost, Load},
+    search::SearchOptions,
 };
 use std::ops::Range;
 
@@ -52,13 +53,13 @@ pub(crate) struct Problem<'a, 'b> {
 }
 
 impl<'a, 'b> Problem<'a, 'b> {
-    /// `movement_surcharge` is the surcharge for transferring the whole model.
-    pub fn new(capacity: &'b Capacity<'a, 'b>, hosts: &'b [Host<'a>], movement_surcharge: f64) -> Self {
+    pub fn new(capacity: &'b Capacity<'a, 'b>, hosts: &'b [Host<'a>], options: SearchOptions) -> Self {
         let (context, cost_model) = (capacity.context, &capacity.cost_model);
         let build_table = |host: &Host| {
+            let byte_surcharge = options.movement_surcharge / capacity.model_disk_bytes.max(1) as f64
+                + options.download_surcharge * 8.0 / host.node.get_downlink().bits_per_second.max(1) as f64;
             let get_movement = |layer| {
-                let missing_bytes = context.sum_layer_disk_bytes(layer, |key| host.node.shards.contains(&key));
-                movement_surcharge * missing_bytes as f64 / capacity.model_disk_bytes.max(1) as f64
+                byte_surcharge * context.sum_layer_disk_bytes(layer, |key| host.node.shards.contains(&key)) as f64
             };
             HostTable {
                 load_sums: accumulate(

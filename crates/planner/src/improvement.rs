@@ -122,7 +122,8 @@ impl ImprovementSearch {
         if added.len() > 1 && replaced.len() < inputs.chains.len() {
             return;
         }
-        let (current_throughput, added_throughput) = (context.sum_throughput(&current), context.sum_throughput(&added));
+        let (current_throughput, added_throughput) =
+            (value_current_chains(context, &current), context.sum_throughput(&added));
         if let Some(trial) = &mut self.trial
             && added_throughput < context.sum_throughput(&trial.added) * MIN_NEW_NODE_GAIN.sqrt()
         {
@@ -154,7 +155,7 @@ impl Trial {
         let can_hold = |stage: &Stage| {
             context.build_host(stage.node).is_some_and(|host| host.memory_bytes >= stage.memory.get_total_bytes())
         };
-        let current_throughput = context.sum_throughput(&list_layouts(inputs, &self.replaced));
+        let current_throughput = value_current_chains(context, &list_layouts(inputs, &self.replaced));
         self.best_current_throughput = self.best_current_throughput.max(current_throughput);
         self.worst_added_throughput = self.worst_added_throughput.min(context.sum_throughput(&self.added));
         self.is_passed |= now_ms.saturating_sub(self.started_ms) >= TRIAL_MS;
@@ -182,6 +183,11 @@ impl Trial {
         );
         Proposal { kind: ChangeKind::Improvement, replaced: self.replaced.clone(), added: self.added.clone(), reason }
     }
+}
+
+/// The throughput of `layouts`, less for the transfers that a pending chain still needs.
+fn value_current_chains(context: &Context, layouts: &[ChainLayout]) -> f64 {
+    context.sum_throughput(layouts) / context.compute_payback_gain(layouts)
 }
 
 fn list_layouts(inputs: Inputs, indexes: &[usize]) -> Vec<ChainLayout> {

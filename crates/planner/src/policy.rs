@@ -25,11 +25,18 @@ const MIN_CONFIRMED_FRACTION: f64 = 0.97;
 /// In a large pool some node is always changing, so proposals stand until one node in this many has.
 const CHANGED_NODE_RATIO: usize = 20;
 
+/// A restoration completes a repair, so it too avoids moving layers.
+const RESTORATION_MOVEMENT_SURCHARGE: f64 = 0.5;
+/// A restoration first waits this fraction of its transfer time, in case the lost node returns with its shards.
+const RESTORATION_WAIT_FRACTION: f64 = 0.25;
+
 /// The leader's working state: caches and the improvement on trial. A new leader starts with a new one.
 #[derive(Clone, Debug, Default)]
 pub struct Planner {
     cache: Option<Cache>,
     improvement: ImprovementSearch,
+    /// Since when the plan has been incomplete.
+    incomplete_since_ms: Option<u64>,
 }
 
 /// A change before its hops and transfers are worked out.
@@ -74,7 +81,7 @@ impl Planner {
         let is_intact = healths.iter().all(|&health| health == Health::Intact);
         let is_complete = is_intact && !is_outdated(inputs) && sum_slots(chains.iter()) == workload.session_count;
         if is_complete && workload.forced_placement.is_none() {
-            self.cache = None;
+            (self.cache, self.incomplete_since_ms) = (None, None);
             return self.improvement.decide(state, now_ms, inputs);
         }
         self.improvement.cancel_trial();
@@ -84,7 +91,12 @@ impl Planner {
             None => Ok(self.propose_cached(&context, state, now_ms, inputs, &healths)),
         });
         let (proposals, error) = result.unwrap_or_else(|error| (Vec::new(), Some(error)));
-        let changes = proposals.into_iter().map(|proposal| proposal.into_change(&context)).collect();
+        let waited_seconds = now_ms.saturating_sub(*self.incomplete_since_ms.get_or_insert(now_ms)) as f64 / 1e3;
+        let is_due = |change: &Change| {
+            change.kind != ChangeKind::Restoration
+                || waited_seconds >= change.transfer_seconds * RESTORATION_WAIT_FRACTION
+        };
+        let changes = proposals.into_iter().map(|proposal| proposal.into_change(&context)).filter(is_due).collect();
         Decision { changes, stale_hops: Vec::new(), error }
     }
 
@@ -248,7 +260,8 @@ fn propose_changes(
     } else {
         let mut proposals = propose_repairs(context, inputs, healths);
         if proposals.is_empty() {
-            let context = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
+            let mut context = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
+            context.movement_surcharge = RESTORATION_MOVEMENT_SURCHARGE;
             proposals.extend(propose_restoration(&context, inputs, healths));
         }
         proposals

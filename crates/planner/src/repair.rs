@@ -7,6 +7,7 @@ use crate::{
     context::{Context, Host, count_slots, list_nodes, list_slot_counts},
     search::{SearchOptions, search_chain, shortlist_hosts},
     shortfall::check_sources,
+    sum_model_disk_bytes,
 };
 use layerpool_types::{NodeId, ShardKey, Stage};
 use serde::{Deserialize, Serialize};
@@ -68,63 +69,112 @@ pub(crate) fn repair_chain<'a>(
     broken: &ChainLayout,
     spares: &[Host<'a>],
 ) -> Option<ChainLayout> {
-    let (kept, lost): (Vec<&Stage>, Vec<&Stage>) =
-        broken.stages.iter().partition(|stage| context.build_host(stage.node).is_some());
-    let mut is_lost = vec![false; context.layer_count];
-    lost.iter().flat_map(|stage| stage.get_layers()).for_each(|layer| is_lost[layer as usize] = true);
-    let sum_bytes = |is_counted: &dyn Fn(usize) -> bool| -> f64 {
-        let layers = (0..context.layer_count).filter(|&layer| is_counted(layer));
-        layers.map(|layer| context.sum_layer_disk_bytes(layer, |_| false) as f64).sum()
+    let damage = Damage::new(context, broken);
+    let former_throughput = context.sum_throughput(from_ref(broken));
+    let is_sufficient = |repair: &Repair| {
+        repair.is_small
+            && repair.layout.slot_count == broken.slot_count
+            && repair.transfer_seconds <= SUFFICIENT_TRANSFER_SECONDS
+            && former_throughput > 0.0
+            && context.sum_throughput(from_ref(&repair.layout)) >= former_throughput * SUFFICIENT_SPEED_FRACTION
     };
-    let model_bytes = sum_bytes(&|_| true);
-    // A failed hop or a lower budget loses no node, and then a mean stage sets the scale.
-    let lost_bytes = if lost.is_empty() { model_bytes / kept.len() as f64 } else { sum_bytes(&|layer| is_lost[layer]) };
-    let options =
-        SearchOptions { movement_surcharge: MOVEMENT_SURCHARGE * model_bytes / lost_bytes, step_budget: STEP_BUDGET };
-
-    let former_throughput = Some(context.sum_throughput(from_ref(broken))).filter(|&throughput| throughput > 0.0);
-    let sufficient_throughput =
-        former_throughput.map_or(f64::INFINITY, |throughput| throughput * SUFFICIENT_SPEED_FRACTION);
-
-    let mut best: Option<(f64, ChainLayout)> = None;
+    let mut best: Option<Repair> = None;
     for slot_count in list_slot_counts(broken.slot_count) {
         let capacity = Capacity::new(context, slot_count);
-        let evaluate = |hosts: Vec<Host<'a>>| {
-            let mut hosts = capacity.rank_hosts(hosts);
-            hosts.sort_by_cached_key(|host| !has_lost_layer(host, &is_lost));
-            let layout = search_chain(&capacity, &shortlist_hosts(&capacity, hosts), options)?;
-            let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / lost_bytes;
-            let outage_surcharge = context.estimate_transfer_seconds(from_ref(&layout)) / OUTAGE_SECONDS;
-            let surcharge = if movement_ratio > 0.0 {
-                TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio + outage_surcharge
-            } else {
-                0.0
-            };
-            let score = context.score_layouts(from_ref(&layout), broken.slot_count) / (1.0 + surcharge);
-            Some(((movement_ratio <= MAX_MOVEMENT_RATIO, score), layout))
-        };
-        let filled = evaluate(build_filling_hosts(&capacity, &kept, &is_lost, spares));
-        if let Some(((true, _), layout)) = &filled
-            && slot_count == broken.slot_count
-            && context.estimate_transfer_seconds(from_ref(layout)) <= SUFFICIENT_TRANSFER_SECONDS
-            && context.sum_throughput(from_ref(layout)) >= sufficient_throughput
-        {
-            return Some(layout.clone());
+        let filling = build_filling_hosts(&capacity, &damage.kept, &damage.is_lost, spares);
+        let shifting = build_shifting_hosts(context, &damage.kept, spares);
+        // Confined to the shards on disk, the search decides exactly whether a repair without a transfer exists.
+        let attempts = [(&filling, true), (&filling, false), (&shifting, true), (&shifting, false)];
+        let mut repairs = Vec::new();
+        for (hosts, is_confined) in attempts {
+            let hosts = if is_confined { confine_to_disk(context, hosts) } else { hosts.clone() };
+            match damage.search_repair(&capacity, hosts) {
+                Some(repair) if is_sufficient(&repair) => return Some(repair.layout),
+                repair => repairs.extend(repair),
+            }
         }
-        let results = filled.into_iter().chain(evaluate(build_shifting_hosts(context, &kept, spares)));
-        let Some(((_, score), layout)) = results.reduce(|a, b| if b.0 > a.0 { b } else { a }) else { continue };
+        let select_better = |a: Repair, b: Repair| if (b.is_small, b.score) > (a.is_small, a.score) { b } else { a };
+        let Some(repair) = repairs.into_iter().reduce(select_better) else { continue };
         match &best {
-            Some((best_score, _)) if score < best_score * MIN_EXPLORED_SCORE_FRACTION => break,
-            Some((best_score, _)) if score <= *best_score => {}
-            _ => best = Some((score, layout)),
+            Some(best) if repair.score < best.score * MIN_EXPLORED_SCORE_FRACTION => break,
+            Some(best) if repair.score <= best.score => {}
+            _ => best = Some(repair),
         }
     }
-    best.map(|(_, layout)| layout)
+    best.map(|repair| repair.layout)
 }
 
-fn has_lost_layer(host: &Host, is_lost: &[bool]) -> bool {
-    let is_needed = |key: &_| matches!(key, ShardKey::Layer(layer) if is_lost.get(*layer as usize) == Some(&true));
-    host.node.shards.iter().any(is_needed)
+struct Repair {
+    layout: ChainLayout,
+    /// Whether it moves at most `MAX_MOVEMENT_RATIO` times the lost bytes.
+    is_small: bool,
+    transfer_seconds: f64,
+    score: f64,
+}
+
+struct Damage<'a> {
+    slot_count: u32,
+    /// The stages whose nodes can still hold layers.
+    kept: Vec<&'a Stage>,
+    /// For each layer.
+    is_lost: Vec<bool>,
+    lost_bytes: f64,
+}
+
+impl<'a> Damage<'a> {
+    fn new(context: &Context, broken: &'a ChainLayout) -> Self {
+        let (kept, lost): (Vec<&Stage>, Vec<&Stage>) =
+            broken.stages.iter().partition(|stage| context.build_host(stage.node).is_some());
+        let (mut is_lost, mut lost_bytes) = (vec![false; context.layer_count], 0);
+        for layer in lost.iter().flat_map(|stage| stage.get_layers()) {
+            is_lost[layer as usize] = true;
+            lost_bytes += context.sum_layer_disk_bytes(layer as usize, |_| false);
+        }
+        if lost.is_empty() {
+            // A failed hop or a lower budget loses no node, and then a mean stage sets the scale.
+            lost_bytes = sum_model_disk_bytes(&context.workload.profile) / kept.len() as u64;
+        }
+        Self { slot_count: broken.slot_count, kept, is_lost, lost_bytes: lost_bytes.max(1) as f64 }
+    }
+
+    fn search_repair<'b>(&self, capacity: &Capacity<'b, '_>, hosts: Vec<Host<'b>>) -> Option<Repair> {
+        let context = capacity.context;
+        let is_lost =
+            |key: &ShardKey| matches!(*key, ShardKey::Layer(layer) if self.is_lost.get(layer as usize) == Some(&true));
+        let mut hosts = capacity.rank_hosts(hosts);
+        hosts.sort_by_cached_key(|host| !host.node.shards.iter().any(is_lost));
+        let options = SearchOptions {
+            movement_surcharge: MOVEMENT_SURCHARGE * capacity.model_disk_bytes as f64 / self.lost_bytes,
+            download_surcharge: 1.0 / OUTAGE_SECONDS,
+            step_budget: STEP_BUDGET,
+        };
+        let layout = search_chain(capacity, &shortlist_hosts(capacity, hosts), options)?;
+        let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / self.lost_bytes;
+        let transfer_seconds = context.estimate_transfer_seconds(from_ref(&layout));
+        let surcharge = match movement_ratio > 0.0 {
+            true => TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio + transfer_seconds / OUTAGE_SECONDS,
+            false => 0.0,
+        };
+        let score = context.score_layouts(from_ref(&layout), self.slot_count) / (1.0 + surcharge);
+        Some(Repair { layout, is_small: movement_ratio <= MAX_MOVEMENT_RATIO, transfer_seconds, score })
+    }
+}
+
+/// Allows each host only the layers that it has on disk. Returns no host if some layer is then allowed to none.
+fn confine_to_disk<'a>(context: &Context, hosts: &[Host<'a>]) -> Vec<Host<'a>> {
+    let mut is_covered = vec![false; context.layer_count];
+    let confine_host = |host: &Host<'a>| {
+        let is_allowed = |layer: usize| {
+            host.allowed_layers.as_ref().is_none_or(|is_allowed| is_allowed[layer])
+                && context.sum_layer_disk_bytes(layer, |key| host.node.shards.contains(&key)) == 0
+        };
+        let allowed_layers: Vec<bool> = (0..context.layer_count).map(is_allowed).collect();
+        is_covered.iter_mut().zip(&allowed_layers).for_each(|(is_covered, is_allowed)| *is_covered |= is_allowed);
+        allowed_layers.contains(&true).then(|| Host { allowed_layers: Some(allowed_layers), ..host.clone() })
+    };
+    let hosts = hosts.iter().filter(|host| host.node.shards.iter().any(|key| *key != ShardKey::Metadata));
+    let confined: Vec<Host> = hosts.filter_map(confine_host).collect();
+    if is_covered.contains(&false) { Vec::new() } else { confined }
 }
 
 /// Every surviving stage keeps exactly its layers. Spares, and the memory that survivors have left, take the lost ones.

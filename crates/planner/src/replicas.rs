@@ -17,8 +17,6 @@ const SPARE_PERCENT: usize = 15;
 const MIN_REPLICA_GAIN: f64 = 1.05;
 /// Spares that are offered to each chain of a plan with several.
 const OFFERED_SPARE_COUNT: usize = 6;
-/// Prefers shards that are already on disk where speed is nearly equal.
-const MOVEMENT_SURCHARGE: f64 = 0.01;
 /// A load that takes under five minutes does not affect the choice of nodes.
 const MIN_CONSIDERED_PAYBACK_GAIN: f64 = 1.01;
 /// The local search of a whole plan.
@@ -75,7 +73,11 @@ pub(crate) fn search_single_chain<'a>(
 ) -> Option<ChainLayout> {
     let capacity = Capacity::new(context, slot_count);
     let hosts = shortlist_hosts(&capacity, capacity.rank_hosts(hosts));
-    search_chain(&capacity, &hosts, SearchOptions { movement_surcharge: MOVEMENT_SURCHARGE, step_budget })
+    search_chain(
+        &capacity,
+        &hosts,
+        SearchOptions { movement_surcharge: context.movement_surcharge, download_surcharge: 0.0, step_budget },
+    )
 }
 
 /// Searches each of the chains at `indexes` again, on its own nodes and a few of the `hosts` that no chain uses.
@@ -134,7 +136,8 @@ fn pack_replicas<'a>(
 ) -> Option<Vec<ChainLayout>> {
     let mut capacity = Capacity::new(context, session_count / chain_count);
     let mut remaining: VecDeque<Host> = capacity.rank_hosts(hosts.to_vec()).into();
-    let options = SearchOptions { movement_surcharge: MOVEMENT_SURCHARGE, step_budget: 0 };
+    let options =
+        SearchOptions { movement_surcharge: context.movement_surcharge, download_surcharge: 0.0, step_budget: 0 };
     let mut layouts = Vec::new();
     for slot_count in divide_slots(session_count, chain_count) {
         if slot_count != capacity.get_slot_count() {

@@ -24,6 +24,8 @@ const MIN_GAIN: f64 = 1e-4;
 pub(crate) struct SearchOptions {
     /// The fraction of speed that is worth as much as transferring the whole model.
     pub movement_surcharge: f64,
+    /// The same for each second that a host spends downloading.
+    pub download_surcharge: f64,
     /// Bounds the local search, in steps of the dynamic program of about a nanosecond. Zero tries only the seeds.
     pub step_budget: usize,
 }
@@ -60,7 +62,7 @@ pub(crate) fn search_chain<'a>(
     hosts: &[Host<'a>],
     options: SearchOptions,
 ) -> Option<ChainLayout> {
-    let problem = Problem::new(capacity, hosts, options.movement_surcharge);
+    let problem = Problem::new(capacity, hosts, options);
     let solve_count = options.step_budget / problem.estimate_step_count().max(1);
     let mut search = OrderSearch { problem: &problem, solve_count, is_first_fixed: false };
     let mut seeds = vec![build_keeping_order(&problem), (0..hosts.len()).collect(), build_link_order(&problem)];
