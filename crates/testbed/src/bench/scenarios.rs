@@ -162,8 +162,8 @@ impl ScenarioRunner<'_> {
     }
 
     async fn measure_follow_up(&mut self) -> Result<Measurements> {
-        let mut request =
-            self.create_long_request((f64::from(self.context_tokens) * FOLLOW_UP_CONTEXT_SHARE) as usize, 8);
+        let usable_tokens = f64::from(self.context_tokens) - (4 * TEMPLATE_TOKENS) as f64;
+        let mut request = self.create_long_request((usable_tokens * FOLLOW_UP_CONTEXT_SHARE) as usize, 8);
         let (cold, cold_seconds) = self.time_first_token(0, request.clone()).await?;
         let turn = [create_message("assistant", &cold.text), create_message("user", "please make that shorter.")];
         request["messages"].as_array_mut().expect("a request has messages").extend(turn);

@@ -83,12 +83,13 @@ impl Disk {
     }
 }
 
-/// Replaces the directory `destination` with a copy of `source`.
+/// Replaces the directory `destination` with a copy of `source`, which a later power loss does not undo.
 pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     if destination.exists() {
         std::fs::remove_dir_all(destination)?;
     }
-    run_to_completion(Command::new("cp").arg("-a").arg(source).arg(destination)).map(drop)
+    run_to_completion(Command::new("cp").arg("-a").arg(source).arg(destination))?;
+    run_to_completion(Command::new("sync").arg("--file-system").arg(destination)).map(drop)
 }
 
 /// The complete shard files in a data directory, sorted. Each is named by its content hash.

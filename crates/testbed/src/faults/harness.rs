@@ -152,9 +152,10 @@ impl Harness {
     }
 
     /// Sends a short request, and succeeds if it completes.
-    pub async fn probe_node(&mut self, node_index: usize) -> Result<RequestRecord> {
+    pub async fn probe_node(&self, node_index: usize) -> Result<RequestRecord> {
         let client = ChatClient::new(&self.cluster.nodes[node_index].endpoint, HANG_TIMEOUT);
-        let record = client.record_request(self.create_request(8, 2)).await;
+        let seed = self.recorder.lock().requests.len() + node_index;
+        let record = client.record_request(create_single_turn_request(8, 2, seed as u32)).await;
         self.recorder.lock().requests.push(record.clone());
         ensure!(record.outcome == Outcome::Completed, "a request to {} ended with {:?}", record.node, record.outcome);
         Ok(record)
@@ -271,7 +272,7 @@ impl Harness {
         Ok(checkpoint.status)
     }
 
-    async fn check_recovered(&mut self) -> Result<Checkpoint> {
+    async fn check_recovered(&self) -> Result<Checkpoint> {
         let (time, indices) = (get_unix_time(), self.list_started_nodes());
         let first = self.cluster.nodes[indices[0]].endpoint.fetch_status().await?;
         for &index in &indices {
@@ -287,9 +288,8 @@ impl Harness {
                 && status.pending_chains.is_empty();
             ensure!(is_recovered, "{} reports {}", self.get_host_name(index), status.describe_state());
         }
-        for &index in &indices {
-            self.probe_node(index).await?;
-        }
+        let probes = futures::future::join_all(indices.iter().map(|&index| self.probe_node(index))).await;
+        probes.into_iter().try_for_each(|result| result.map(drop))?;
         let budgets = self.cluster.nodes.iter().map(|node| (node.endpoint.name.clone(), node.budget_bytes)).collect();
         Ok(Checkpoint { time, status: first, budgets })
     }

@@ -100,7 +100,7 @@ impl RunningLoad {
                 event_timeout: Duration::from_secs(options.event_timeout_seconds),
                 cancellation: cancellation.clone(),
             };
-            let user = ChatUser::new(seed, user_index, context_tokens);
+            let user = ChatUser::new(seed, user_index, options.user_count, context_tokens);
             let think_random = ChaCha8Rng::seed_from_u64(seed.wrapping_add((user_index as u64) << 32));
             users.spawn(run_user(user, client, think_random, shared.clone()));
         }
@@ -173,7 +173,7 @@ pub async fn run_warm_load(
     seed: u64,
 ) -> Result<Vec<RequestRecord>> {
     let client = ChatClient::new(&endpoints[0], Duration::from_secs(options.event_timeout_seconds));
-    for request in ChatUser::new(seed, 0, context_tokens).list_warm_up_requests() {
+    for request in ChatUser::new(seed, 0, 1, context_tokens).list_warm_up_requests() {
         let outcome = client.record_request(request).await.outcome;
         ensure!(outcome == Outcome::Completed, "a warm-up request ended with {outcome:?}");
     }

@@ -2,12 +2,14 @@
 //!
 //! Lengths are in bytes, which are tokens for the synthetic models and an upper bound for real ones. Every request
 //! sets `ignore_eos`, so that all servers produce the same number of tokens.
+//!
+//! Turn kinds and lengths come from a low-discrepancy sequence with seeded offsets, so that a run of a few dozen
+//! requests already has the intended mix. Independent draws made the prompt volume of such runs vary threefold.
 
 use super::TurnKind;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rand_distr::LogNormal;
 use serde_json::{Value, json};
 
 /// Lengths are stated for this context, and shrink in proportion for a smaller one.
@@ -15,10 +17,14 @@ const FULL_LENGTH_CONTEXT_TOKENS: f64 = 4096.0;
 /// An upper bound on what a chat template adds to one message.
 const MESSAGE_OVERHEAD_TOKENS: usize = 32;
 
-/// Log-normal distributions: (median, sigma, maximum).
-const USER_MESSAGE_LENGTH: (f64, f64, f64) = (65.0, 0.9, 800.0);
-const DOCUMENT_LENGTH: (f64, f64, f64) = (900.0, 0.5, 2000.0);
-const OUTPUT_LENGTH: (f64, f64, f64) = (60.0, 0.8, 500.0);
+/// Log-logistic distributions: (median, tail exponent, maximum).
+const USER_MESSAGE_LENGTH: (f64, f64, f64) = (128.0, 0.42, 600.0);
+const DOCUMENT_LENGTH: (f64, f64, f64) = (900.0, 0.12, 1600.0);
+const OUTPUT_LENGTH: (f64, f64, f64) = (62.0, 0.45, 400.0);
+
+/// The steps of the sequence, for the turn kind, the message length and the output length: the fractional parts of
+/// the golden ratio, of the square root of 2 and of the square root of 3.
+const QUANTILE_STEPS: [f64; 3] = [0.618_033_988_749_895, 0.414_213_562_373_095, 0.732_050_807_568_877];
 
 /// (length, weight) of the system prompts that all users share.
 const SYSTEM_PROMPTS: [(f64, u32); 3] = [(320.0, 6), (140.0, 3), (600.0, 1)];
@@ -40,22 +46,39 @@ pub struct ChatUser {
     random: ChaCha8Rng,
     traffic_seed: u64,
     user_index: usize,
+    user_count: usize,
+    /// Of the next request in the sequence that all users share.
+    sequence_index: usize,
     context_tokens: usize,
     messages: Vec<Value>,
 }
 
 impl ChatUser {
-    pub fn new(traffic_seed: u64, user_index: usize, context_tokens: u32) -> Self {
+    pub fn new(traffic_seed: u64, user_index: usize, user_count: usize, context_tokens: u32) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(traffic_seed);
         random.set_stream((SYSTEM_PROMPTS.len() + user_index) as u64);
-        Self { random, traffic_seed, user_index, context_tokens: context_tokens as usize, messages: Vec::new() }
+        let context_tokens = context_tokens as usize;
+        Self {
+            random,
+            traffic_seed,
+            user_index,
+            user_count,
+            sequence_index: user_index,
+            context_tokens,
+            messages: Vec::new(),
+        }
     }
 
     /// Returns the next request. If the last one got no reply, it is edited or regenerated.
     pub fn create_request(&mut self) -> (TurnKind, Value) {
-        let mut kind = TURN_WEIGHTS.choose_weighted(&mut self.random, |entry| entry.1).expect("weights are positive").0;
-        let max_tokens = self.sample_length(OUTPUT_LENGTH);
-        let length = self.sample_length(if kind == TurnKind::Document { DOCUMENT_LENGTH } else { USER_MESSAGE_LENGTH });
+        let mut offsets = ChaCha8Rng::seed_from_u64(self.traffic_seed);
+        let [kind_quantile, message_quantile, output_quantile] =
+            QUANTILE_STEPS.map(|step| (offsets.random::<f64>() + step * self.sequence_index as f64).fract());
+        self.sequence_index += self.user_count;
+        let mut kind = TURN_WEIGHTS[select_weighted_index(&TURN_WEIGHTS, kind_quantile)].0;
+        let max_tokens = self.compute_length(OUTPUT_LENGTH, output_quantile);
+        let distribution = if kind == TurnKind::Document { DOCUMENT_LENGTH } else { USER_MESSAGE_LENGTH };
+        let length = self.compute_length(distribution, message_quantile);
         let message = create_message("user", &generate_text(&mut self.random, length));
         if matches!(kind, TurnKind::FollowUp | TurnKind::Document) && self.ends_with_role("user") {
             kind = TurnKind::Regeneration;
@@ -73,9 +96,7 @@ impl ChatUser {
         if kind == TurnKind::FirstTurn || !has_history || self.count_prompt_tokens() + max_tokens > self.context_tokens
         {
             kind = TurnKind::FirstTurn;
-            let weighted_indices: Vec<_> = SYSTEM_PROMPTS.iter().map(|entry| entry.1).enumerate().collect();
-            let index =
-                weighted_indices.choose_weighted(&mut self.random, |entry| entry.1).expect("weights are positive").0;
+            let index = select_weighted_index(&SYSTEM_PROMPTS, self.random.random());
             self.messages = vec![self.create_system_message(index), message];
         }
         let mut request = create_chat_request(&self.messages, max_tokens, self.random.random::<u32>() >> 1);
@@ -110,14 +131,23 @@ impl ChatUser {
         text_bytes + (self.messages.len() + 1) * MESSAGE_OVERHEAD_TOKENS
     }
 
-    fn sample_length(&mut self, (median, sigma, maximum): (f64, f64, f64)) -> usize {
-        let length = self.random.sample(LogNormal::new(median.ln(), sigma).expect("sigma is positive"));
-        self.scale_length(length.min(maximum))
+    fn compute_length(&self, (median, exponent, maximum): (f64, f64, f64), quantile: f64) -> usize {
+        self.scale_length((median * (quantile / (1.0 - quantile)).powf(exponent)).min(maximum))
     }
 
     fn scale_length(&self, length: f64) -> usize {
         ((length * (self.context_tokens as f64 / FULL_LENGTH_CONTEXT_TOKENS).min(1.0)) as usize).max(2)
     }
+}
+
+/// The entry into whose share of the total weight `quantile` falls.
+fn select_weighted_index<T>(entries: &[(T, u32)], quantile: f64) -> usize {
+    let mut remaining = quantile * f64::from(entries.iter().map(|entry| entry.1).sum::<u32>());
+    let exhausts_remainder = |entry: &(T, u32)| {
+        remaining -= f64::from(entry.1);
+        remaining < 0.0
+    };
+    entries.iter().position(exhausts_remainder).unwrap_or(0)
 }
 
 pub fn create_message(role: &str, content: &str) -> Value {
@@ -156,17 +186,23 @@ pub fn generate_text(random: &mut impl Rng, byte_count: usize) -> String {
 mod tests {
     use super::*;
 
-    /// Returns (uncached prompt tokens per output token, the largest total length) under an unlimited prefix cache.
-    fn simulate_user(context_tokens: u32) -> (f64, usize) {
-        let mut user = ChatUser::new(7, 0, context_tokens);
+    /// What the synthetic models' template adds to a turn.
+    const TURN_OVERHEAD_TOKENS: usize = 12;
+
+    /// Six users under an unlimited prefix cache. Returns (uncached prompt tokens per output token, the largest total
+    /// length of a request).
+    fn simulate_users(seed: u64, context_tokens: u32, token_limit: usize) -> (f64, usize) {
+        let mut users: Vec<_> = (0..6).map(|index| (0, ChatUser::new(seed, index, 6, context_tokens))).collect();
         let (mut uncached_tokens, mut output_tokens, mut longest) = (0, 0, 0);
-        for _ in 0..5000 {
+        while output_tokens < token_limit {
+            let (own_tokens, user) = users.iter_mut().min_by_key(|entry| entry.0).unwrap();
             let (kind, request) = user.create_request();
             let max_tokens = request["max_tokens"].as_u64().unwrap() as usize;
             if kind != TurnKind::Regeneration {
-                uncached_tokens += user.messages.last().unwrap()["content"].as_str().unwrap().len();
-                uncached_tokens += 2 * MESSAGE_OVERHEAD_TOKENS;
+                uncached_tokens +=
+                    user.messages.last().unwrap()["content"].as_str().unwrap().len() + TURN_OVERHEAD_TOKENS;
             }
+            *own_tokens += max_tokens;
             output_tokens += max_tokens;
             longest = longest.max(user.count_prompt_tokens() + max_tokens);
             user.add_reply(&"x".repeat(max_tokens));
@@ -175,15 +211,16 @@ mod tests {
     }
 
     #[test]
-    fn has_two_to_three_uncached_prompt_tokens_per_output_token() {
-        let (ratio, _) = simulate_user(4096);
-        assert!((2.0..3.0).contains(&ratio), "{ratio}");
+    fn short_runs_have_two_to_three_uncached_prompt_tokens_per_output_token() {
+        let ratios: crate::load::Distribution = (0..200).map(|seed| simulate_users(seed, 4096, 3000).0).collect();
+        assert!(ratios.min > 1.7 && (2.3..2.7).contains(&ratios.p50) && ratios.p95 < 3.0, "{ratios:?}");
+        eprintln!("{ratios:?}");
     }
 
     #[test]
     fn requests_fit_the_context() {
         for context_tokens in [512, 4096] {
-            assert!(simulate_user(context_tokens).1 <= context_tokens as usize);
+            assert!(simulate_users(7, context_tokens, 100_000).1 <= context_tokens as usize);
         }
     }
 }

@@ -83,8 +83,10 @@ pub async fn time_spare_takeover(harness: &mut Harness) -> Result<String> {
 
 /// Stale KV would show as a difference from the reference in the follow-up turns.
 pub async fn restart_each_stage(harness: &mut Harness) -> Result<String> {
+    // Three such disks can hold a repaired chain, but not a copy of each other's layers beforehand.
+    let disk_bytes = std::fs::metadata(&harness.cluster.options.model)?.len() * 3 / 8;
+    harness.cluster.nodes.iter_mut().for_each(|node| node.extra_arguments = vec![format!("--disk={disk_bytes}")]);
     let status = harness.form_settled_cluster().await?;
-    harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
     harness.start_load(&harness.list_started_nodes());
     let mut longest_seconds = 0.0f64;
     let stage_nodes = harness.list_stage_nodes(&status.chains)?;
