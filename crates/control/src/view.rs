@@ -167,6 +167,7 @@ fn describe_activity(view: &ControlView, state: &State) -> (ClusterCondition, St
         (_, Some(epoch)) => (ClusterCondition::Loading, format!("Loading plan {epoch}")),
         _ if has_served && view.shortfall_bytes == 0 => (ClusterCondition::Repairing, "No chain is complete".into()),
         _ if has_served => (ClusterCondition::Waiting, "No chain is complete".into()),
+        _ if view.placement_problem.is_some() => (ClusterCondition::Waiting, "Waiting for more machines".into()),
         _ => (ClusterCondition::Waiting, "Measuring the machines for a plan".into()),
     }
 }
