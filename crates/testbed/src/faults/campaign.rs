@@ -1,6 +1,6 @@
 //! Random faults, each aimed at a role and a phase, with a required recovery after each.
 
-use super::harness::{CONTEXT_TOKENS, Harness, SESSION_COUNT};
+use super::harness::{CONTEXT_TOKENS, Harness};
 use super::injection::{ActiveFault, FaultKind};
 use crate::status::{ChainStatus, ClusterStatus};
 use crate::{Node, wait_until};
@@ -116,7 +116,7 @@ async fn run_fault(
     }
     harness.add_note(format!("aiming at {role:?} during {phase:?}"));
     if harness.random.random_bool(BURST_SHARE) {
-        for &index in started_nodes.iter().cycle().take(2 * SESSION_COUNT as usize) {
+        for &index in started_nodes.iter().cycle().take(2 * harness.get_session_count() as usize) {
             let (prompt_bytes, max_tokens) = (harness.random.random_range(8..300), harness.random.random_range(1..40));
             harness.send_request(index, prompt_bytes, max_tokens);
         }

@@ -30,6 +30,8 @@ pub enum Topology {
     Spacious,
     /// Six wired nodes and two on Wi-Fi; a chain needs at least three
     Mixed,
+    /// Eight nodes for twelve sessions, which gives several chains
+    Replicas,
     /// Five nodes on Wi-Fi, four needed for six slots
     Wireless,
     /// The 14 machines of the studio
@@ -37,6 +39,10 @@ pub enum Topology {
 }
 
 impl Topology {
+    pub fn get_session_count(self) -> u32 {
+        if self == Self::Replicas { 12 } else { 6 }
+    }
+
     /// The last machine is an extra one that runs no node at first.
     pub fn build_fleet(self, options: &ClusterOptions) -> Result<Fleet> {
         let cache_bytes = KV_BYTES_PER_TOKEN_AND_LAYER * u64::from(options.session_count * options.context_tokens);
@@ -48,6 +54,7 @@ impl Topology {
             Self::Tight => build_uniform_fleet(4, 0, 27 * layer_bytes)?,
             Self::Spacious => build_uniform_fleet(5, 0, 52 * layer_bytes)?,
             Self::Mixed => build_uniform_fleet(6, 2, 27 * layer_bytes)?,
+            Self::Replicas => build_uniform_fleet(8, 0, 23 * layer_bytes)?,
             Self::Wireless => build_uniform_fleet(0, 5, 27 * layer_bytes)?,
             Self::Studio => Fleet::load_studio(),
         };

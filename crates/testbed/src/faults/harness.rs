@@ -20,7 +20,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 
-pub const SESSION_COUNT: u32 = 6;
 pub const CONTEXT_TOKENS: u32 = 1024;
 /// From the end of a fault until every session has a slot and every node answers a request.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -75,7 +74,8 @@ impl Harness {
         std::fs::create_dir_all(&options.testbed.work_directory)?;
         let staging_directory = tempfile::tempdir_in(&options.testbed.work_directory)?;
         let staged_model = synthesize_model(&options.binary, MODEL_PRESET, staging_directory.path())?;
-        let mut cluster_options = ClusterOptions::new(&options.binary, &staged_model, SESSION_COUNT, CONTEXT_TOKENS);
+        let session_count = topology.get_session_count();
+        let mut cluster_options = ClusterOptions::new(&options.binary, &staged_model, session_count, CONTEXT_TOKENS);
         let testbed = Testbed::create(topology.build_fleet(&cluster_options)?, &options.testbed)?;
         cluster_options.model = testbed.get_directory().join("model.gguf").display().to_string();
         cluster_options.node_arguments.push(format!("--disk={DISK_BUDGET_BYTES}"));
@@ -88,7 +88,7 @@ impl Harness {
         Ok(Self {
             disks: disks.collect::<Result<_>>()?,
             cluster: Cluster::prepare(&testbed, &cluster_options, 0..machines.len() - 1)?,
-            recorder: Arc::new(History { session_count: SESSION_COUNT, budgets, ..Default::default() }.into()),
+            recorder: Arc::new(History { session_count, budgets, ..Default::default() }.into()),
             join_code: String::new(),
             random: ChaCha8Rng::seed_from_u64(testbed.seed),
             loads: Vec::new(),
@@ -98,15 +98,20 @@ impl Harness {
         })
     }
 
-    /// Starts all nodes and waits until they serve. The creator's snapshot predates every other node.
+    /// Starts all nodes and waits until they serve.
     pub async fn form_cluster(&mut self) -> Result<ClusterStatus> {
+        self.start_creator().await?;
+        self.cluster.start_remaining_nodes()?;
+        self.wait_until_recovered().await
+    }
+
+    /// Starts the recording and the first node, whose snapshot predates every other node.
+    pub async fn start_creator(&mut self) -> Result<()> {
         for node in &self.cluster.nodes {
             self.observers.spawn(observe_node(node.endpoint.clone(), self.recorder.clone()));
         }
         self.join_code = self.cluster.start_creator().await?;
-        self.take_snapshot(0)?;
-        self.cluster.start_remaining_nodes()?;
-        self.wait_until_recovered().await
+        self.take_snapshot(0)
     }
 
     /// Starts one user for each session, spread over the nodes at `node_indices`.
@@ -114,7 +119,7 @@ impl Harness {
         let endpoints: Vec<_> = node_indices.iter().map(|&index| self.cluster.nodes[index].endpoint.clone()).collect();
         let options = LoadOptions {
             event_timeout_seconds: HANG_TIMEOUT.as_secs(),
-            ..LoadOptions::new(SESSION_COUNT as usize, MAX_LOAD_SECONDS)
+            ..LoadOptions::new(self.get_session_count() as usize, MAX_LOAD_SECONDS)
         };
         self.loads.push(RunningLoad::start(&endpoints, &options, CONTEXT_TOKENS, self.random.random()));
     }
@@ -159,6 +164,10 @@ impl Harness {
         self.recorder.lock().requests.push(record.clone());
         ensure!(record.outcome == Outcome::Completed, "a request to {} ended with {:?}", record.node, record.outcome);
         Ok(record)
+    }
+
+    pub fn get_session_count(&self) -> u32 {
+        self.cluster.options.session_count
     }
 
     pub fn add_note(&self, text: impl Into<String>) {
@@ -280,7 +289,7 @@ impl Harness {
             // A node that keeps failing is left out on purpose, even if that costs slots.
             let is_penalized =
                 |member: &MemberStatus| member.state == "alive" && member.reason.contains("failed recently");
-            let required_slots = if status.members.iter().any(is_penalized) { 1 } else { SESSION_COUNT };
+            let required_slots = if status.members.iter().any(is_penalized) { 1 } else { self.get_session_count() };
             let is_recovered = status.leader.is_some()
                 && (&status.leader, status.epoch) == (&first.leader, first.epoch)
                 && status.count_alive_members() == indices.len()

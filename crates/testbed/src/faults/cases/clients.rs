@@ -1,7 +1,7 @@
 //! Cases in which clients misbehave.
 
 use crate::faults::Harness;
-use crate::faults::harness::{CONTEXT_TOKENS, HANG_TIMEOUT, SESSION_COUNT};
+use crate::faults::harness::{CONTEXT_TOKENS, HANG_TIMEOUT};
 use crate::load::{ChatClient, Distribution, get_unix_time};
 use crate::wait_until;
 use anyhow::{Result, ensure};
@@ -25,7 +25,7 @@ pub async fn disconnect_clients(harness: &mut Harness) -> Result<String> {
         let (cancellation, request) = (client.cancellation.clone(), harness.create_request(20, LONGEST_OUTPUT_TOKENS));
         let mut leaving = JoinSet::new();
         leaving.spawn(async move { client.record_request(request).await });
-        for _ in 1..SESSION_COUNT {
+        for _ in 1..harness.get_session_count() {
             harness.send_request(node_index, 20, LONGEST_OUTPUT_TOKENS).changed().await?;
         }
         let mut waiting = harness.send_request(node_index, 20, LONGEST_OUTPUT_TOKENS);
@@ -61,7 +61,7 @@ pub async fn stall_client(harness: &mut Harness) -> Result<String> {
     let start_time = get_unix_time();
     let run_full_set = async || {
         let set_time = get_unix_time();
-        for _ in 0..SESSION_COUNT {
+        for _ in 0..harness.get_session_count() {
             harness.send_request(0, 20, LONGEST_OUTPUT_TOKENS / 4);
         }
         let records = harness.collect_requests(set_time).await;

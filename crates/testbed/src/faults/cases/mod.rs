@@ -52,7 +52,7 @@ pub enum Case {
 impl Case {
     pub fn get_topology(self) -> Topology {
         match self {
-            Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Mixed,
+            Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
             Self::CreatorLoss | Self::TwoClusters => Topology::Mixed,
             Self::SpareTakeover => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,

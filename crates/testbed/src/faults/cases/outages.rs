@@ -2,7 +2,7 @@
 
 use super::check_same_plan;
 use super::stage_failures::sum_received_bytes;
-use crate::faults::harness::{RECOVERY_TIMEOUT, SESSION_COUNT};
+use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::get_unix_time;
 use crate::status::ClusterStatus;
@@ -66,21 +66,35 @@ pub async fn serve_without_quorum(harness: &mut Harness) -> Result<String> {
     let format_stage = |index| format!("[[stage]]\nnode = '{}'\nlayer_count = 48\n", harness.get_host_name(index));
     std::fs::write(&placement_path, format_stage(3) + &format_stage(4))?;
     harness.cluster.nodes[0].role_arguments.push(format!("--placement={}", placement_path.display()));
-    let status = harness.form_settled_cluster().await?;
+    harness.start_creator().await?;
+    harness.start_nodes(&[1, 2]).await?;
+    harness
+        .cluster
+        .wait_for_status("the first three nodes vote", RECOVERY_TIMEOUT, |status| status.voters.len() == 3)
+        .await?;
+    harness.start_nodes(&[3, 4]).await?;
+    let status = harness.wait_until_settled().await?;
     let stage_nodes = harness.list_stage_nodes(&status.chains)?;
     let leader = harness.find_leader(&status)?;
     ensure!(!stage_nodes.contains(&leader), "the case needs a leader outside the chain");
     let start_time = get_unix_time();
     harness.start_load(&stage_nodes);
-    let mut victims = harness.list_other_nodes(&stage_nodes);
-    victims.sort_by_key(|&index| index != leader);
-    for victim in victims {
-        harness.monitor_for(Duration::from_secs(4)).await?;
-        harness.inject_fault(FaultKind::Kill, victim, victim).await?;
-    }
+    harness.monitor_for(Duration::from_secs(3)).await?;
+    let fault = harness.inject_fault(FaultKind::Kill, leader, leader).await?;
+    harness.monitor_for(Duration::from_secs(3)).await?;
+    harness.undo_fault(fault).await?;
+    harness.wait_until_recovered().await?;
+    // All at once, or the cluster would replace them as voters one by one.
+    harness.add_note("every node outside the chain is killed");
+    harness.list_other_nodes(&stage_nodes).into_iter().for_each(|index| harness.kill_node(index));
     harness.monitor_for(Duration::from_secs(20)).await?;
     let leaderless = harness.fetch_status(stage_nodes[0]).await?;
-    ensure!(leaderless.leader.is_none(), "{:?} leads without a majority of {:?}", leaderless.leader, leaderless.voters);
+    ensure!(
+        leaderless.leader.is_none(),
+        "the case needs a lost quorum, but {:?} leads the voters {:?}",
+        leaderless.leader,
+        leaderless.voters
+    );
     let request_count = harness.check_no_request_failed(start_time).await?;
     harness.inject_fault(FaultKind::Blackout, stage_nodes[0], stage_nodes[0]).await?;
     start_one_by_one(harness, &stage_nodes).await?;
@@ -160,7 +174,7 @@ pub async fn lose_desktop_without_laptops(harness: &mut Harness) -> Result<Strin
     harness.probe_node(0).await?;
     let repair_seconds = start.elapsed().as_secs_f64();
     ensure!(
-        slot_count < SESSION_COUNT,
+        slot_count < harness.get_session_count(),
         "the case needs a fleet that cannot keep {slot_count} slots without the desktop"
     );
     let start = Instant::now();

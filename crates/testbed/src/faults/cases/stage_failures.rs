@@ -1,7 +1,7 @@
 //! Cases in which one stage fails.
 
 use super::check_same_plan;
-use crate::faults::harness::{RECOVERY_TIMEOUT, SESSION_COUNT};
+use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::{Outcome, get_unix_time};
 use crate::wait_until;
@@ -24,13 +24,19 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
             |chain: &&_| harness.list_stage_nodes([*chain]).is_ok_and(|nodes| nodes.contains(&victim));
         let affected_slots: u32 = status.chains.iter().filter(contains_victim).map(|chain| chain.slot_count).sum();
         // One at a time, so that each finds a free slot and none waits in a queue.
-        for client_index in harness.list_other_nodes(&[victim]).into_iter().cycle().take(SESSION_COUNT as usize) {
+        for client_index in
+            harness.list_other_nodes(&[victim]).into_iter().cycle().take(harness.get_session_count() as usize)
+        {
             harness.send_request(client_index, 20, 900).changed().await.context("a request ended without a token")?;
         }
         let fault_time = get_unix_time();
         let fault = harness.inject_fault(kind, victim, victim).await?;
         let records = harness.collect_requests(fault_time).await;
-        ensure!(records.len() == SESSION_COUNT as usize, "only {} streams were open at the fault", records.len());
+        ensure!(
+            records.len() == harness.get_session_count() as usize,
+            "only {} streams were open at the fault",
+            records.len()
+        );
         let (failed, untouched): (Vec<_>, Vec<_>) = records.iter().partition(|record| record.has_failed());
         ensure!(failed.len() == affected_slots as usize, "{} streams failed, expected {affected_slots}", failed.len());
         for record in &failed {
@@ -45,6 +51,7 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
         (failed_count, untouched_count) = (failed_count + failed.len(), untouched_count + untouched.len());
         harness.undo_fault(fault).await?;
     }
+    ensure!(untouched_count > 0, "the case needs a plan with several chains");
     Ok(format!(
         "{failed_count} streams got their error within {longest_seconds:.3} s; {untouched_count} on other chains completed"
     ))
