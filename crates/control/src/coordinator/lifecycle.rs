@@ -17,7 +17,6 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(300);
 const PLAN_HISTORY_LENGTH: usize = 64;
 const RECORDED_CHAIN_COUNT: usize = 8;
-const ABORT_NOTE: &str = " (a chain was aborted: ";
 
 /// New chains, and the committed ones whose place they take.
 pub(super) struct Replacement {
@@ -111,7 +110,8 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
     }
     for (id, chain, diagnosis) in list_phase(ChainPhase::Pending) {
         if let Some(reason) = find_abort_reason(state, id, chain, diagnosis) {
-            abort_chain(state, id, reason);
+            tracing::info!("aborting a chain of plan {}: {reason}", id.epoch);
+            remove_pending_chain(state, id, &[]);
         } else if diagnosis.is_linked && diagnosis.is_fetched {
             tracing::info!("activating a chain of plan {}", id.epoch);
             state.statuses.update(id, |status| status.phase = ChainPhase::Active);
@@ -136,16 +136,6 @@ fn find_abort_reason(state: &State, id: ChainId, chain: &Chain, diagnosis: &Diag
         let has_recovered = is_repair && predecessors.all(|(_, status)| !status.is_broken);
         (has_recovered && !diagnosis.is_linked).then_some("the broken chain recovered")
     }
-}
-
-fn abort_chain(state: &mut State, id: ChainId, reason: &str) {
-    tracing::info!("aborting a chain of plan {}: {reason}", id.epoch);
-    remove_pending_chain(state, id, &[]);
-    state.plans.update(id.epoch, |plan| {
-        if !plan.reason.contains(ABORT_NOTE) {
-            plan.reason += &format!("{ABORT_NOTE}{reason})");
-        }
-    });
 }
 
 /// Removes the chain `id`, and gives its predecessors `successors` in its place.

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Checker {
     /// By generation and index.
     checksums: BTreeMap<(u64, u64), ContentHash>,
-    /// The chains that each epoch created.
+    /// The record of each epoch.
     plans: BTreeMap<u64, ContentHash>,
     known_chains: BTreeSet<ChainId>,
     loaded_stages: BTreeSet<(ChainId, NodeId)>,
@@ -50,7 +50,7 @@ impl Checker {
 
     fn check_new_state(&mut self, state: &State) -> Result<(), String> {
         for (epoch, plan) in state.plans.iter().rev().take(2) {
-            let hash = ContentHash::hash_value(&plan.chains);
+            let hash = ContentHash::hash_value(plan);
             if *self.plans.entry(epoch).or_insert(hash) != hash {
                 return Err(format!("epoch {epoch} names two plans"));
             }
