@@ -110,7 +110,13 @@ pub fn decode_block<const TYPE: u32>(bytes: &[u8]) -> DecodedBlock {
         Q4_0 | Q4_1 | IQ4_NL => merge_fields::<16, 4>(&bytes[bytes.len() - 16..], 0, &mut values),
         Q5_0 | Q5_1 => {
             merge_fields::<16, 4>(&bytes[bytes.len() - 16..], 0, &mut values);
-            merge_fields::<1, 1>(&bytes[bytes.len() - 20..][..4], 4, &mut values);
+            let (high_bits, words) = (&bytes[bytes.len() - 20..], values.as_chunks_mut::<4>().0);
+            for index in 0..8 {
+                // The product moves bit `i` of the nibble to bit 4 of byte `i`.
+                let nibble = u32::from(high_bits[index / 2] >> (4 * (index % 2))) & 15;
+                words[index] =
+                    (u32::from_le_bytes(words[index]) | ((nibble * 0x0204_0810) & 0x1010_1010)).to_le_bytes();
+            }
         }
         Q2_K => {
             merge_fields::<16, 4>(&bytes[..16], 0, &mut subscales);
@@ -157,10 +163,20 @@ pub fn decode_block<const TYPE: u32>(bytes: &[u8]) -> DecodedBlock {
 /// lowest bits. Merges the fields into `values` at bit `shift`.
 #[inline(always)]
 fn merge_fields<const RUN: usize, const BITS: usize>(source: &[u8], shift: usize, values: &mut [u8]) {
+    // Up to eight bytes are shifted and masked as one word.
+    let (word_bytes, mask) = (RUN.min(8), u64::from_le_bytes([(1 << BITS) - 1; 8]));
+    let load_word = |bytes: &[u8]| {
+        let mut word = [0; 8];
+        word[..word_bytes].copy_from_slice(&bytes[..word_bytes]);
+        u64::from_le_bytes(word)
+    };
     for (source, values) in source.as_chunks::<RUN>().0.iter().zip(values.chunks_exact_mut(RUN * 8 / BITS)) {
         for field in 0..8 / BITS {
-            for index in 0..RUN {
-                values[field * RUN + index] |= ((source[index] >> (field * BITS)) & ((1 << BITS) - 1)) << shift;
+            for word in 0..RUN / word_bytes {
+                let fields = (load_word(&source[word * word_bytes..]) >> (field * BITS)) & mask;
+                let values = &mut values[field * RUN + word * word_bytes..][..word_bytes];
+                let merged = load_word(values) | (fields << shift);
+                values.copy_from_slice(&merged.to_le_bytes()[..word_bytes]);
             }
         }
     }

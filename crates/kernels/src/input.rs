@@ -7,6 +7,9 @@ use crate::simd::dispatch;
 pub const INPUT_BLOCK_COLUMNS: usize = 32;
 
 /// 32 input values as 8-bit codes with one scale. Every quantized tensor type reads this one format.
+///
+/// The scale keeps each code within 127 in magnitude, and also the sum of codes `2i` and `2i + 1` within 128. AVX2 then
+/// multiplies them with unsigned 8-bit weights without saturation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
 pub struct InputBlock {
@@ -72,8 +75,12 @@ pub fn quantize_input(isa: Isa, values: &[f32], blocks: &mut [InputBlock]) {
 
 #[inline(always)]
 fn quantize_block(values: &[f32; INPUT_BLOCK_COLUMNS]) -> InputBlock {
+    let mut pair_sums = [0.0; INPUT_BLOCK_COLUMNS / 2];
+    for (sum, [first, second]) in pair_sums.iter_mut().zip(values.as_chunks().0) {
+        *sum = first + second;
+    }
     // The lower bound keeps the reciprocal finite.
-    let largest = find_largest_magnitude(values).clamp(1e-30, f32::INFINITY);
+    let largest = find_largest_magnitude(&[find_largest_magnitude(values), find_largest_magnitude(&pair_sums), 1e-30]);
     let (scale, factor) = (largest / 127.0, 127.0 / largest);
     let mut codes = [0; INPUT_BLOCK_COLUMNS];
     for index in 0..INPUT_BLOCK_COLUMNS {

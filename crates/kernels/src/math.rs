@@ -11,13 +11,24 @@ const EXPONENT_BIAS: f32 = ROUNDING_BIAS + 127.0;
 
 /// Evaluates the polynomial with `coefficients` (highest degree first) at `x`, and multiplies by the power of two in
 /// `biased_exponent`. The power `2^-127` is zero, and `2^128` is infinite.
+/// The `N` vectors advance together, which hides the latency of each step.
 #[inline(always)]
-fn evaluate_scaled<S: Simd>(simd: S, coefficients: &[f32], x: S::Floats, biased_exponent: S::Floats) -> S::Floats {
-    let mut value = simd.splat(coefficients[0]);
+fn evaluate_scaled<S: Simd, const N: usize>(
+    simd: S,
+    coefficients: &[f32],
+    x: [S::Floats; N],
+    biased_exponents: [S::Floats; N],
+) -> [S::Floats; N] {
+    let mut values = [simd.splat(coefficients[0]); N];
     for &coefficient in &coefficients[1..] {
-        value = simd.multiply_add(value, x, simd.splat(coefficient));
+        for index in 0..N {
+            values[index] = simd.multiply_add(values[index], x[index], simd.splat(coefficient));
+        }
     }
-    simd.multiply(value, cast(simd.shift_left(cast(biased_exponent), 23)))
+    for index in 0..N {
+        values[index] = simd.multiply(values[index], cast(simd.shift_left(cast(biased_exponents[index]), 23)));
+    }
+    values
 }
 
 /// `e^x` with a relative error below 3e-7 in `-87..=88`. Zero below -87.7, and infinite above 88.4.
@@ -31,17 +42,20 @@ pub fn compute_exp<S: Simd>(simd: S, x: S::Floats) -> S::Floats {
     for part in LN_2_PARTS {
         x = simd.multiply_add(exponent, simd.splat(-part), x);
     }
-    evaluate_scaled(simd, &TAYLOR_SERIES, x, biased_exponent)
+    evaluate_scaled(simd, &TAYLOR_SERIES, [x], [biased_exponent])[0]
 }
 
-/// `2^x` for `x <= 0`, with a relative error below 4e-6. Exactly 1 at 0, and exactly 0 below -126.5.
+/// `2^x` for each `x <= 0` of `exponents`, with a relative error below 4e-6. Exactly 1 at 0, and exactly 0 below -126.5.
 #[inline(always)]
-pub fn approximate_exp2<S: Simd>(simd: S, x: S::Floats) -> S::Floats {
+pub fn approximate_exp2<S: Simd, const N: usize>(simd: S, exponents: [S::Floats; N]) -> [S::Floats; N] {
     const CHEBYSHEV_FIT: [f32; 5] = [0.009_666_368, 0.055_921_976, 0.240_223_5, 0.693_121, 1.0];
-    let x = simd.select_maximum(simd.splat(-127.0), x);
-    let biased_exponent = simd.add(x, simd.splat(EXPONENT_BIAS));
-    let fraction = simd.subtract(x, simd.subtract(biased_exponent, simd.splat(EXPONENT_BIAS)));
-    evaluate_scaled(simd, &CHEBYSHEV_FIT, fraction, biased_exponent)
+    let (mut fractions, mut biased_exponents) = (exponents, exponents);
+    for index in 0..N {
+        let x = simd.select_maximum(simd.splat(-127.0), exponents[index]);
+        biased_exponents[index] = simd.add(x, simd.splat(EXPONENT_BIAS));
+        fractions[index] = simd.subtract(x, simd.subtract(biased_exponents[index], simd.splat(EXPONENT_BIAS)));
+    }
+    evaluate_scaled(simd, &CHEBYSHEV_FIT, fractions, biased_exponents)
 }
 
 /// A sum or a maximum whose order of operations does not depend on the lane count: element `i` goes to partial
@@ -59,18 +73,23 @@ pub type Maximum<S> = Reduction<S, false>;
 impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
     const IDENTITY: f32 = if IS_SUM { 0.0 } else { f32::NEG_INFINITY };
     /// Vectors in `MAX_LANES` elements.
-    pub const VECTOR_COUNT: usize = MAX_LANES / S::LANES;
+    const VECTOR_COUNT: usize = MAX_LANES / S::LANES;
 
     #[inline(always)]
     pub fn new(simd: S) -> Self {
         Reduction { simd, partials: [simd.splat(Self::IDENTITY); MAX_LANES] }
     }
 
-    /// Includes the elements from `vector_index * S::LANES`.
+    /// Includes `values` in the partial results from `vector * S::LANES`.
     #[inline(always)]
-    pub fn include(&mut self, vector_index: usize, values: S::Floats) {
-        let index = vector_index % Self::VECTOR_COUNT;
-        self.partials[index] = self.combine(values, self.partials[index]);
+    fn include(&mut self, vector: usize, values: S::Floats) {
+        self.partials[vector] = self.combine(values, self.partials[vector]);
+    }
+
+    /// Combines four vectors as a tree, and includes the result.
+    #[inline(always)]
+    pub fn include_four(&mut self, vector: usize, [a, b, c, d]: [S::Floats; 4]) {
+        self.include(vector, self.combine(self.combine(a, b), self.combine(c, d)));
     }
 
     #[inline(always)]

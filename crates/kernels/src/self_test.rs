@@ -8,20 +8,20 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0x415a2120c166e6c8,
     0x1c3cd8e480e2ccfc,
     0x0cecf57d2d3f35a4,
-    0x4c93259d7a1d17ae,
-    0xebeb5647c1a8331f,
-    0x0a91baf23dfe0295,
-    0x0f523f12926fddc0,
-    0xe595889646fed6dd,
-    0x23777a0c47111c2b,
-    0x88a63f02860ba756,
-    0x78cdebb5f72816fc,
-    0x614ab4e4e1738c00,
-    0xbcb0192e64d9dfb7,
-    0x239ffed616ad8986,
-    0x20218bd8a48a8274,
+    0xa79190c9cd7b0493,
+    0x8ead87b4339d1ef7,
+    0x0a8cdb3893b42273,
+    0x4ab423e095d848bb,
+    0xdaeafd6cfe48b3df,
+    0x706fadd7faa48e45,
+    0x84343f0bd837f203,
+    0x9a8ce24a310ea966,
+    0xff238dacee052c47,
+    0xcb4e761f9b15c251,
+    0x01941f7320ae5d12,
+    0xfacffbd84128fe15,
 ];
-const ATTENTION_HASH: u64 = 0xb81986e9158ff3c2;
+const ATTENTION_HASH: u64 = 0x80758f2510fe94d8;
 const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -39,18 +39,18 @@ struct Options {
     memory_mib: usize,
 }
 
-/// Work per second: the median of five timed intervals.
+/// Work per second: the 90th percentile of 21 intervals, which discounts those that other programs disturbed.
 fn measure_rate(work_per_call: f64, mut run: impl FnMut()) -> f64 {
-    let mut rates = [0.0; 5].map(|_| {
+    let mut rates = [0.0; 21].map(|_| {
         let (start, mut call_count) = (Instant::now(), 0);
-        while start.elapsed() < Duration::from_millis(30) {
-            (0..4).for_each(|_| run());
-            call_count += 4;
+        while start.elapsed() < Duration::from_millis(5) {
+            run();
+            call_count += 1;
         }
         work_per_call * f64::from(call_count) / start.elapsed().as_secs_f64()
     });
     rates.sort_by(f64::total_cmp);
-    rates[2]
+    rates[18]
 }
 
 struct Benchmark {
@@ -120,8 +120,11 @@ impl Benchmark {
         for (call_rate, batch) in call_rates.into_iter().zip(&options.batches) {
             self.print_cell(call_rate, shape.get_packed_bytes(), 2 * batch * row_count * column_count, peak_rate);
         }
-        let pack_rate =
-            measure_rate(source_rows.len() as f64, || drop(black_box(pack_matrix(isa, &shape, &source_rows))));
+        let (source, mut group) =
+            (source_rows.chunks(GROUP_ROWS * shape.get_source_row_bytes()), vec![0; shape.get_group_bytes()]);
+        let pack_rate = measure_rate(source_rows.len() as f64, || {
+            source.clone().for_each(|rows| shape.pack_group(isa, rows, black_box(&mut group)));
+        });
         println!(" {:4.1} GB/s |", pack_rate / 1e9);
     }
 

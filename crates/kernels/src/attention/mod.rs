@@ -3,13 +3,15 @@
 mod chunk;
 mod page;
 mod products;
+mod softmax;
 
 use std::f32::consts::LOG2_E;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use self::chunk::{Chunk, Softmax};
+use self::chunk::Chunk;
 pub use self::page::store_position;
+use self::softmax::Softmax;
 use crate::math::{approximate_exp2, get_first_lane};
 use crate::simd::{MAX_LANES, Simd, dispatch};
 use crate::tiling::{REGISTER_TILE_ROWS, split_evenly, zero_prefix};
@@ -248,7 +250,7 @@ fn merge_chunk<S: Simd>(
         total_sums.fill(0.0);
     }
     let difference = softmax.maximum - total.maximum;
-    let ratio = get_first_lane::<S>(approximate_exp2(simd, simd.splat(-difference.abs())));
+    let ratio = get_first_lane::<S>(approximate_exp2(simd, [simd.splat(-difference.abs())])[0]);
     let (maximum, mut total_factor, factor) =
         if difference > 0.0 { (softmax.maximum, ratio, 1.0) } else { (total.maximum, 1.0, ratio) };
     total.maximum = maximum;

@@ -20,7 +20,7 @@ const CODE_NORM: f32 = 32_700.0;
 pub const MAX_VALUE_CODE: i32 = 8191;
 
 /// Keeps the reciprocal of a scale finite, and products of scales normal.
-const MIN_SCALE: f32 = 1e-15;
+pub const MIN_SCALE: f32 = 1e-15;
 
 pub const PANEL_WIDTH: usize = 64;
 
@@ -96,10 +96,10 @@ fn choose_norm_scale<S: Simd>(simd: S, values: &[f32]) -> f32 {
     round_scale_up(sum_squares(simd, values).sqrt() / CODE_NORM)
 }
 
-/// The smallest BF16 value that is at least `scale` and `MIN_SCALE`, or NaN if `scale` is not finite.
+/// The smallest BF16 value that is at least `scale` and `MIN_SCALE`.
 #[inline(always)]
 fn round_scale_up(scale: f32) -> f32 {
-    if scale.is_finite() { f32::from_bits((scale.max(MIN_SCALE).to_bits() + 0xFFFF) & 0xFFFF_0000) } else { f32::NAN }
+    f32::from_bits((scale.max(MIN_SCALE).to_bits() + 0xFFFF) & 0xFFFF_0000)
 }
 
 #[inline(always)]

@@ -3,9 +3,11 @@
 //! The first fields take the low bits of one byte each, so a mask unpacks them. The other fields follow one another
 //! through the remaining high bits. Every operation works on the four bytes of a word in parallel.
 
-use bytemuck::Zeroable;
+use super::GROUP_ROWS;
+use crate::simd::{Simd, read_prefix, unroll_eight, write_prefix};
 
-use crate::simd::{Simd, unroll_eight};
+/// A line has one 32-bit word for each row of a group, so a vector loaded from it has one row in each lane.
+pub const LINE_BYTES: usize = 4 * GROUP_ROWS;
 
 #[derive(Clone, Copy)]
 pub struct BitFields {
@@ -27,29 +29,33 @@ impl BitFields {
         self.field_count * self.bits / 8
     }
 
+    /// Packs one line of `fields` for each field into `count_words` lines of `packed`.
     #[inline(always)]
-    pub fn pack_fields(self, fields: &[u32; 8]) -> [u32; 8] {
-        let mut words = [0; 8];
-        unroll_eight!(|field| {
-            for (index, word) in words.iter_mut().enumerate() {
-                if let Some(piece) = self.find_piece(field, index) {
-                    *word |= (fields[field] & piece.mask).rotate_left(piece.shift as u32);
+    pub fn pack_lines<S: Simd>(self, simd: S, fields: &[u8], packed: &mut [u8]) {
+        for vector in 0..GROUP_ROWS / S::LANES {
+            let offset = 4 * vector * S::LANES;
+            unroll_eight!(|word| {
+                if word < self.count_words() {
+                    let mut value = simd.splat_word(0);
+                    for field in 0..self.field_count {
+                        if let Some(Piece { mask, shift }) = self.find_piece(field, word) {
+                            let piece = simd.mask_words(read_prefix(&fields[field * LINE_BYTES + offset..]), mask);
+                            value = simd.or_words(value, shift_signed(simd, piece, shift));
+                        }
+                    }
+                    write_prefix(value, &mut packed[word * LINE_BYTES + offset..]);
                 }
-            }
-        });
-        words
+            });
+        }
     }
 
-    /// Unpacks `field`, a constant after inlining. Word `i` is loaded from `bytes[i * word_stride..]`.
+    /// Unpacks `field`, a constant after inlining, from the first vector of each of `lines`.
     #[inline(always)]
-    pub fn unpack_field<S: Simd>(self, simd: S, bytes: &[u8], word_stride: usize, field: usize) -> S::Words {
-        let mut value = S::Words::zeroed();
-        for index in 0..self.count_words() {
-            if let Some(Piece { mask, shift }) = self.find_piece(field, index) {
-                let word = crate::simd::read_prefix(&bytes[index * word_stride..]);
-                let distance = shift.unsigned_abs();
-                let aligned =
-                    if shift < 0 { simd.shift_left(word, distance) } else { simd.shift_right(word, distance) };
+    pub fn unpack_field<S: Simd>(self, simd: S, lines: &[u8], field: usize) -> S::Words {
+        let mut value = simd.splat_word(0);
+        for word in 0..self.count_words() {
+            if let Some(Piece { mask, shift }) = self.find_piece(field, word) {
+                let aligned = shift_signed(simd, read_prefix(&lines[word * LINE_BYTES..]), -shift);
                 value = simd.or_words(value, simd.mask_words(aligned, mask));
             }
         }
@@ -66,10 +72,17 @@ impl BitFields {
         // Offsets in the concatenation of the spare bits of all words.
         let (field_start, word_start) = ((field - word_count) * bits, word * spare_bits);
         let (start, end) = (field_start.max(word_start), (field_start + bits).min(word_start + spare_bits));
-        if field >= self.field_count || start >= end {
+        if start >= end {
             return None;
         }
         let shift = (bits + field_start) as isize - word_start as isize;
         Some(Piece { mask: create_mask(start - field_start, end - field_start), shift })
     }
+}
+
+/// Shifts left by `bit_count`, or right if it is negative.
+#[inline(always)]
+fn shift_signed<S: Simd>(simd: S, words: S::Words, bit_count: isize) -> S::Words {
+    let distance = bit_count.unsigned_abs();
+    if bit_count < 0 { simd.shift_right(words, distance) } else { simd.shift_left(words, distance) }
 }

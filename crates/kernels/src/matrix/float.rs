@@ -83,12 +83,15 @@ fn multiply_tile<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usi
                         if slice == 0 {
                             prefetcher.prefetch_lines(column_bytes / CACHE_LINE_BYTES);
                         }
+                        let mut weights = [simd.splat(0.0); VECTORS];
                         for vector in 0..VECTORS {
                             let offset = (first_lane + vector * S::LANES) * value_bytes;
-                            let weights = load_floats::<S, TYPE>(simd, &bytes[offset..]);
-                            for row in 0..ROWS {
-                                let input = simd.splat(inputs[row][column]);
-                                sums[row][vector] = simd.multiply_add(weights, input, sums[row][vector]);
+                            weights[vector] = load_floats::<S, TYPE>(simd, &bytes[offset..]);
+                        }
+                        for row in 0..ROWS {
+                            let input = simd.splat(inputs[row][column]);
+                            for vector in 0..VECTORS {
+                                sums[row][vector] = simd.multiply_add(weights[vector], input, sums[row][vector]);
                             }
                         }
                     }

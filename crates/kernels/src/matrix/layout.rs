@@ -8,16 +8,13 @@
 //! | minimums | the same, if the type has them |
 //! | subscales | lines of [`BitFields`] words; field `f` holds subscales `4f..4f + 4`, each as one byte for each row |
 //! | codes | for every 32 columns, lines of [`BitFields`] words; field `f` holds columns `4f..4f + 4` of each row |
-//!
-//! A line has one 32-bit word for each row, so a vector loaded from it has one row in each lane.
 
 use super::GROUP_ROWS;
-use super::bit_fields::BitFields;
-use crate::block_format::{BlockFormat, decode_block};
-use crate::simd::{read_prefix, write_prefix};
+use super::bit_fields::{BitFields, LINE_BYTES};
+use crate::block_format::{BlockFormat, MAX_BLOCK_COLUMNS, MAX_SUBSCALES, decode_block};
+use crate::simd::{Simd, write_prefix};
 use crate::{INPUT_BLOCK_COLUMNS, TensorType};
 
-pub const LINE_BYTES: usize = 4 * GROUP_ROWS;
 pub const SCALE_SECTION_BYTES: usize = 2 * GROUP_ROWS;
 
 impl BlockFormat {
@@ -48,32 +45,29 @@ impl BlockFormat {
 }
 
 #[inline(always)]
-pub fn pack_rows<const TYPE: u32>(source_rows: &[u8], row_bytes: usize, group: &mut [u8]) {
+pub fn pack_rows<S: Simd, const TYPE: u32>(simd: S, source_rows: &[u8], row_bytes: usize, group: &mut [u8]) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     let block_bytes = const { TensorType::from_ggml_id(TYPE).unwrap().get_block_bytes() };
+    // One line for each field, before packing.
+    let (mut subscales, mut codes) = ([0; MAX_SUBSCALES * GROUP_ROWS], [0; MAX_BLOCK_COLUMNS * GROUP_ROWS]);
     for (block_index, packed) in group.chunks_exact_mut(format.get_packed_bytes()).enumerate() {
-        for row in 0..GROUP_ROWS.min(source_rows.len() / row_bytes) {
-            let block = decode_block::<TYPE>(&source_rows[row * row_bytes + block_index * block_bytes..]);
+        for (row, source) in (0..GROUP_ROWS).zip(source_rows.chunks_exact(row_bytes)) {
+            let block = decode_block::<TYPE>(&source[block_index * block_bytes..]);
             write_prefix(block.scale, &mut packed[2 * row..]);
             if format.has_minimum {
                 write_prefix(block.minimum, &mut packed[SCALE_SECTION_BYTES + 2 * row..]);
             }
-
-            let subscale_fields = format.get_subscale_fields();
-            let subscale_bytes: [u8; 32] =
-                bytemuck::cast(subscale_fields.pack_fields(&bytemuck::cast(block.subscales)));
-            for index in 0..4 * subscale_fields.count_words() {
-                packed[format.get_subscale_section_start() + index * GROUP_ROWS + row] = subscale_bytes[index];
+            for index in 0..4 * format.get_subscale_fields().field_count {
+                subscales[index * GROUP_ROWS + row] = block.subscales[index];
             }
-
-            let code_section = &mut packed[format.get_code_section_start()..];
-            for (index, lines) in code_section.chunks_exact_mut(format.stored_bits * LINE_BYTES).enumerate() {
-                let fields = read_prefix(&block.stored_values[index * INPUT_BLOCK_COLUMNS..]);
-                let words = format.get_code_fields().pack_fields(&fields);
-                for line in 0..format.stored_bits {
-                    write_prefix(words[line], &mut lines[line * LINE_BYTES + 4 * row..]);
-                }
+            for (line, word) in block.stored_values[..format.column_count].as_chunks::<4>().0.iter().enumerate() {
+                write_prefix(*word, &mut codes[line * LINE_BYTES + 4 * row..]);
             }
+        }
+        format.get_subscale_fields().pack_lines(simd, &subscales, &mut packed[format.get_subscale_section_start()..]);
+        let segments = packed[format.get_code_section_start()..].chunks_exact_mut(format.stored_bits * LINE_BYTES);
+        for (segment, fields) in segments.zip(codes.chunks_exact(INPUT_BLOCK_COLUMNS * GROUP_ROWS)) {
+            format.get_code_fields().pack_lines(simd, fields, segment);
         }
     }
 }

@@ -90,7 +90,7 @@ impl MatrixShape {
         }
         with_constant_type!(self.tensor_type, |TYPE|
             float: float::pack_rows::<TYPE>(source_rows, row_bytes, group),
-            quantized: dispatch!(isa, |_simd| layout::pack_rows::<TYPE>(source_rows, row_bytes, group))
+            quantized: dispatch!(isa, |simd| layout::pack_rows::<_, TYPE>(simd, source_rows, row_bytes, group))
         )
     }
 }

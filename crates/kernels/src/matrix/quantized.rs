@@ -13,7 +13,8 @@
 
 use bytemuck::Zeroable;
 
-use super::layout::{LINE_BYTES, SCALE_SECTION_BYTES};
+use super::bit_fields::LINE_BYTES;
+use super::layout::SCALE_SECTION_BYTES;
 use super::{GROUP_ROWS, Group};
 use crate::block_format::{BlockFormat, IQ4_CODES, MAX_SUBSCALES};
 use crate::input::InputRows;
@@ -53,9 +54,9 @@ pub fn multiply_group<S: Simd, const TYPE: u32>(simd: S, group: &mut Group, inpu
         }
         let mut sums = [RowSums([0.0; GROUP_ROWS]); TILE_ROWS];
         let (rows, tile_sums) = (&rows[..tile.len()], &mut sums[..tile.len()]);
-        // Two vectors of weights take 16 registers and more, of which AVX2 has only 16.
-        if const { S::LANES == 8 } {
-            multiply_tile::<S, TYPE, 1>(simd, group.bytes, rows, tile_sums, &mut prefetcher);
+        // Two vectors of weights exceed the 16 registers of AVX2, and one row does not repay spilling them.
+        if const { S::LANES == 8 } && rows.len() == 1 {
+            multiply_tile::<S, TYPE, 1>(simd, group.bytes, &rows[..1], &mut tile_sums[..1], &mut prefetcher);
         } else {
             multiply_tile::<S, TYPE, 2>(simd, group.bytes, rows, tile_sums, &mut prefetcher);
         }
@@ -89,13 +90,12 @@ fn multiply_tile<S: Simd, const TYPE: u32, const VECTORS: usize>(
                     let lane = first_lane + vector * S::LANES;
                     weights[vector] = unpack_weights::<S, TYPE>(simd, block, &subscales, segment, lane);
                 }
-                let ((row_pairs, last_row), (sum_pairs, last_sums)) = (rows.as_chunks(), sums.as_chunks_mut());
-                for (rows, sums) in row_pairs.iter().zip(sum_pairs) {
-                    add_products::<S, TYPE, VECTORS, 2>(simd, &weights, rows, input_index, sums, first_lane);
+                let mut remaining = (rows, &mut *sums);
+                if const { S::LANES > 1 } {
+                    remaining = add_row_sets::<S, TYPE, VECTORS, 4>(simd, &weights, remaining, input_index, first_lane);
+                    remaining = add_row_sets::<S, TYPE, VECTORS, 2>(simd, &weights, remaining, input_index, first_lane);
                 }
-                if let (Ok(rows), Ok(sums)) = (last_row.try_into(), last_sums.try_into()) {
-                    add_products::<S, TYPE, VECTORS, 1>(simd, &weights, rows, input_index, sums, first_lane);
-                }
+                add_row_sets::<S, TYPE, VECTORS, 1>(simd, &weights, remaining, input_index, first_lane);
             }
         }
     }
@@ -110,7 +110,7 @@ fn unpack_subscales<S: Simd, const TYPE: u32>(simd: S, block: &[u8], subscales: 
         let lines = &block[format.get_subscale_section_start() + offset..];
         unroll_eight!(|field| {
             if field < fields.field_count {
-                let bytes = fields.unpack_field(simd, lines, LINE_BYTES, field);
+                let bytes = fields.unpack_field(simd, lines, field);
                 write_prefix(bytes, &mut subscales.0[field * LINE_BYTES + offset..]);
             }
         });
@@ -132,7 +132,7 @@ fn unpack_weights<S: Simd, const TYPE: u32>(
     let segment_bytes = format.stored_bits * LINE_BYTES;
     let lines = &block[format.get_code_section_start() + segment * segment_bytes..][..segment_bytes][4 * lane..];
     unroll_eight!(|step| {
-        let stored = format.get_code_fields().unpack_field(simd, lines, LINE_BYTES, step);
+        let stored = format.get_code_fields().unpack_field(simd, lines, step);
         let codes = if format.has_lookup() { simd.look_up_bytes(IQ4_CODES, stored) } else { stored };
         weights.codes[step] = simd.prepare_codes(format.codes, codes);
     });
@@ -167,6 +167,25 @@ fn load_scale<S: Simd, const TYPE: u32>(
     simd.multiply(scale, simd.convert_integers(subscale))
 }
 
+/// Input rows and their running sums.
+type TileRows<'a> = (&'a [&'a [InputBlock]], &'a mut [RowSums]);
+
+/// Calls [`add_products`] for each whole set of `ROWS` rows, and returns the other rows.
+#[inline(always)]
+fn add_row_sets<'a, S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usize>(
+    simd: S,
+    weights: &[Weights<S>; VECTORS],
+    (rows, sums): TileRows<'a>,
+    input_index: usize,
+    first_lane: usize,
+) -> TileRows<'a> {
+    let ((row_sets, other_rows), (sum_sets, other_sums)) = (rows.as_chunks(), sums.as_chunks_mut());
+    for (rows, sums) in row_sets.iter().zip(sum_sets) {
+        add_products::<S, TYPE, VECTORS, ROWS>(simd, weights, rows, input_index, sums, first_lane);
+    }
+    (other_rows, other_sums)
+}
+
 /// Advances the recurrences of `ROWS` input rows by block `input_index`.
 #[inline(always)]
 fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usize>(
@@ -183,7 +202,7 @@ fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usiz
     for row in 1..ROWS {
         inputs[row] = &rows[row][input_index];
     }
-    let mut dots = [[simd.start_code_sum(range, Zeroable::zeroed()); VECTORS]; ROWS];
+    let mut dots = [[simd.splat_word(0); VECTORS]; ROWS];
     let mut terms = [[simd.splat(0.0); VECTORS]; ROWS];
     unroll_eight!(|step| {
         let part = step / steps_per_part;
@@ -195,9 +214,10 @@ fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usiz
                 if step.is_multiple_of(steps_per_part) {
                     *dot = simd.start_code_sum(range, negated_sum);
                 }
-                *dot = simd.add_code_products(range, step, *dot, weights.codes[step], input_codes);
+                *dot = simd.add_code_products(range, *dot, weights.codes[step], input_codes);
                 if (step + 1).is_multiple_of(steps_per_part) {
-                    let (dot, scale) = (simd.convert_integers(simd.finish_code_sum(*dot)), weights.scales[part]);
+                    let (dot, scale) =
+                        (simd.convert_integers(simd.finish_code_sum(range, *dot, negated_sum)), weights.scales[part]);
                     *term = if part == 0 { simd.multiply(dot, scale) } else { simd.multiply_add(dot, scale, *term) };
                     if format.has_minimum && format.part_columns < INPUT_BLOCK_COLUMNS {
                         let input_sum = simd.convert_integers(simd.subtract_words(Zeroable::zeroed(), negated_sum));
@@ -223,7 +243,8 @@ fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usiz
 /// Minus the sum of the input codes in `part`.
 #[inline(always)]
 fn load_negated_sum<S: Simd>(simd: S, input: &InputBlock, part_columns: usize, part: usize) -> S::Words {
-    let (whole, half) = (simd.splat_word(input.negated_sum as u32), simd.splat_word(input.negated_half_sum as u32));
+    let (whole, half) =
+        (simd.load_splat_word(input.negated_sum as u32), simd.load_splat_word(input.negated_half_sum as u32));
     match (part_columns, part) {
         (INPUT_BLOCK_COLUMNS, _) => whole,
         (_, 0) => half,

@@ -8,18 +8,10 @@ use super::{CodeRange, Simd, read_prefix};
 
 define_instruction_set!(Avx2, "avx2,fma,f16c");
 
-/// AVX2 multiplies bytes into 16-bit lanes, which are widened only as often as overflow requires.
-#[derive(Clone, Copy)]
-pub struct CodeSum {
-    wide: __m256i,
-    narrow: __m256i,
-}
-
 impl Simd for Avx2 {
     const LANES: usize = 8;
     type Floats = __m256;
     type Words = __m256i;
-    type CodeSum = CodeSum;
     type PairSum = __m256i;
 
     define_operations! {
@@ -41,6 +33,7 @@ impl Simd for Avx2 {
         fn convert_integers(integers: __m256i) -> __m256 { _mm256_cvtepi32_ps(integers) }
 
         fn splat_word(word: u32) -> __m256i { _mm256_set1_epi32(word as i32) }
+        fn load_splat_word(word: u32) -> __m256i { hide_value(_mm256_set1_epi32(word as i32)) }
         fn subtract_words(a: __m256i, b: __m256i) -> __m256i { _mm256_sub_epi32(a, b) }
         fn mask_words(words: __m256i, mask: u32) -> __m256i { _mm256_and_si256(words, _mm256_set1_epi32(mask as i32)) }
         fn or_words(a: __m256i, b: __m256i) -> __m256i { _mm256_or_si256(a, b) }
@@ -58,37 +51,21 @@ impl Simd for Avx2 {
         fn load_u16(bytes: &[u8]) -> __m256i { _mm256_cvtepu16_epi32(read_prefix(bytes)) }
         fn load_i8(bytes: &[u8]) -> __m256i { _mm256_cvtepi8_epi32(_mm_cvtsi64_si128(read_prefix(bytes))) }
 
-        // Unsigned 8-bit codes would saturate `vpmaddubsw`. They are made signed, and the sign moves to the input.
-        fn prepare_codes(range: CodeRange, codes: __m256i) -> __m256i {
-            if range.bits == 8 { _mm256_xor_si256(codes, _mm256_set1_epi8(i8::MIN)) } else { codes }
-        }
-        fn start_code_sum(range: CodeRange, negated_input_sum: __m256i) -> CodeSum {
-            let offset = if range.bits == 8 { 0 } else { range.offset.into() };
-            CodeSum {
-                wide: _mm256_mullo_epi32(negated_input_sum, _mm256_set1_epi32(offset)),
-                narrow: _mm256_setzero_si256(),
+        // `vpmaddubsw` adds two products into 16 bits. The bound on adjacent codes of an `InputBlock` keeps that below
+        // 2^(bits + 7), so codes of fewer than 8 bits are summed in 16-bit lanes and widened once.
+        fn add_code_products(range: CodeRange, sum: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
+            if range.bits == 8 {
+                add_products_wide(sum, codes, inputs, _mm256_set1_epi16(1))
+            } else {
+                add_products_narrow(sum, codes, inputs)
             }
         }
-        fn add_code_products(range: CodeRange, step: usize, sum: CodeSum, codes: __m256i, inputs: __m256i) -> CodeSum {
-            let products = if range.bits == 8 {
-                _mm256_maddubs_epi16(_mm256_abs_epi8(codes), _mm256_sign_epi8(inputs, codes))
-            } else {
-                _mm256_maddubs_epi16(codes, inputs)
-            };
-            let sum = CodeSum { wide: sum.wide, narrow: _mm256_add_epi16(sum.narrow, products) };
-            // One step adds less than 2^(bits + 8) to a 16-bit lane.
-            let steps_before_overflow = (128 >> range.bits).max(1);
-            if (step + 1).is_multiple_of(steps_before_overflow) {
-                CodeSum { wide: widen_code_sum(sum), narrow: _mm256_setzero_si256() }
-            } else {
-                sum
-            }
+        fn finish_code_sum(range: CodeRange, sum: __m256i, negated_input_sum: __m256i) -> __m256i {
+            let wide = if range.bits == 8 { sum } else { _mm256_madd_epi16(sum, _mm256_set1_epi16(1)) };
+            _mm256_add_epi32(wide, _mm256_mullo_epi32(negated_input_sum, _mm256_set1_epi32(range.offset.into())))
         }
-        fn finish_code_sum(sum: CodeSum) -> __m256i { widen_code_sum(sum) }
 
-        fn add_pair_products(sum: __m256i, a: __m256i, b: __m256i) -> __m256i {
-            _mm256_add_epi32(sum, _mm256_madd_epi16(a, b))
-        }
+        fn add_pair_products(sum: __m256i, a: __m256i, b: __m256i) -> __m256i { add_pairs(sum, a, b) }
     }
 
     #[inline(always)]
@@ -97,8 +74,21 @@ impl Simd for Avx2 {
     }
 }
 
-#[target_feature(enable = "avx2")]
-#[inline]
-fn widen_code_sum(sum: CodeSum) -> __m256i {
-    _mm256_add_epi32(sum.wide, _mm256_madd_epi16(sum.narrow, _mm256_set1_epi16(1)))
+define_assembly! {
+    fn add_products_narrow(sum, codes, inputs): __m256i, ymm_reg, "avx2",
+    "vpmaddubsw {product}, {codes}, {inputs}; vpaddw {sum}, {sum}, {product}", product
+}
+
+define_assembly! {
+    fn add_products_wide(sum, codes, inputs, ones): __m256i, ymm_reg, "avx2",
+    "vpmaddubsw {product}, {codes}, {inputs}; vpmaddwd {product}, {product}, {ones}; vpaddd {sum}, {sum}, {product}",
+    product
+}
+
+define_assembly! {
+    fn add_pairs(sum, a, b): __m256i, ymm_reg, "avx2", "vpmaddwd {product}, {a}, {b}; vpaddd {sum}, {sum}, {product}", product
+}
+
+define_assembly! {
+    fn hide_value(value): __m256i, ymm_reg, "avx2", "/* {value} */"
 }

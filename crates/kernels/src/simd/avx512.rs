@@ -1,6 +1,5 @@
 //! AVX-512 with VNNI: 16 lanes.
 
-use std::arch::asm;
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
@@ -13,7 +12,6 @@ impl Simd for Avx512 {
     const LANES: usize = 16;
     type Floats = __m512;
     type Words = __m512i;
-    type CodeSum = __m512i;
     type PairSum = __m512i;
 
     define_operations! {
@@ -36,6 +34,7 @@ impl Simd for Avx512 {
         fn convert_integers(integers: __m512i) -> __m512 { _mm512_cvtepi32_ps(integers) }
 
         fn splat_word(word: u32) -> __m512i { _mm512_set1_epi32(word as i32) }
+        fn load_splat_word(word: u32) -> __m512i { hide_value(_mm512_set1_epi32(word as i32)) }
         fn subtract_words(a: __m512i, b: __m512i) -> __m512i { _mm512_sub_epi32(a, b) }
         fn mask_words(words: __m512i, mask: u32) -> __m512i { _mm512_and_si512(words, _mm512_set1_epi32(mask as i32)) }
         fn or_words(a: __m512i, b: __m512i) -> __m512i { _mm512_or_si512(a, b) }
@@ -56,20 +55,10 @@ impl Simd for Avx512 {
         fn start_code_sum(range: CodeRange, negated_input_sum: __m512i) -> __m512i {
             _mm512_mullo_epi32(negated_input_sum, _mm512_set1_epi32(range.offset.into()))
         }
-        fn add_code_products(_range: CodeRange, _step: usize, sum: __m512i, codes: __m512i, inputs: __m512i) -> __m512i {
+        fn add_code_products(_range: CodeRange, sum: __m512i, codes: __m512i, inputs: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sum, codes, inputs)
         }
         fn add_pair_products(sum: __m512i, a: __m512i, b: __m512i) -> __m512i { add_pair_products_fused(sum, a, b) }
-    }
-
-    #[inline(always)]
-    fn prepare_codes(self, _range: CodeRange, codes: __m512i) -> __m512i {
-        codes
-    }
-
-    #[inline(always)]
-    fn finish_code_sum(self, sum: __m512i) -> __m512i {
-        sum
     }
 
     #[inline(always)]
@@ -78,17 +67,11 @@ impl Simd for Avx512 {
     }
 }
 
-/// `vpdpwssd` as assembly, because LLVM splits the intrinsic into a multiplication and an addition.
-#[target_feature(enable = "avx512f,avx512vnni")]
-#[inline]
-fn add_pair_products_fused(mut sum: __m512i, a: __m512i, b: __m512i) -> __m512i {
-    // SAFETY: the instruction reads and writes only these registers, and this function requires its target feature.
-    unsafe {
-        asm!(
-            "vpdpwssd {}, {}, {}",
-            inout(zmm_reg) sum, in(zmm_reg) a, in(zmm_reg) b,
-            options(pure, nomem, nostack, preserves_flags)
-        );
-    }
-    sum
+define_assembly! {
+    /// LLVM splits the intrinsic into a multiplication and an addition.
+    fn add_pair_products_fused(sum, a, b): __m512i, zmm_reg, "avx512f,avx512vnni", "vpdpwssd {sum}, {a}, {b}"
+}
+
+define_assembly! {
+    fn hide_value(value): __m512i, zmm_reg, "avx512f", "/* {value} */"
 }

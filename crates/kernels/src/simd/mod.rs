@@ -44,6 +44,27 @@ macro_rules! define_instruction_set {
     };
 }
 
+/// Defines a function of vectors as assembly that updates the first, so that LLVM neither rewrites nor
+/// reorders it. Reordering raises the register pressure.
+macro_rules! define_assembly {
+    ($(#[$attribute:meta])* fn $name:ident($sum:ident $(, $operand:ident)*): $type:ty, $class:ident, $features:literal,
+        $template:literal $(, $temporary:ident)?) => {
+        $(#[$attribute])*
+        #[target_feature(enable = $features)]
+        #[inline]
+        fn $name(mut $sum: $type $(, $operand: $type)*) -> $type {
+            // SAFETY: the instructions use only these registers, and this function requires their target features.
+            unsafe {
+                std::arch::asm!(
+                    $template, $sum = inout($class) $sum, $($operand = in($class) $operand,)*
+                    $($temporary = out($class) _,)? options(nomem, nostack, preserves_flags)
+                );
+            }
+            $sum
+        }
+    };
+}
+
 #[cfg(target_arch = "x86_64")]
 pub mod avx2;
 #[cfg(target_arch = "x86_64")]
@@ -90,7 +111,7 @@ pub const MAX_LANES: usize = 16;
 /// Adding this to a value below 2^22 in magnitude rounds it to an integer, held in the low bits of the sum.
 pub const ROUNDING_BIAS: f32 = 12_582_912.0;
 
-/// Unsigned weight codes of `bits` bits that stand for `code - offset`. The offset of 8-bit codes is 128.
+/// Unsigned weight codes of `bits` bits that stand for `code - offset`.
 #[derive(Clone, Copy)]
 pub struct CodeRange {
     pub bits: usize,
@@ -107,8 +128,6 @@ pub trait Simd: Compile {
     type Floats: Pod;
     /// 32-bit lanes, which some operations read as four bytes or two 16-bit integers.
     type Words: Pod;
-    /// A running sum of products of weight codes and input codes.
-    type CodeSum: Copy;
     /// A running sum of products of 16-bit integers.
     type PairSum: Pod;
 
@@ -143,21 +162,40 @@ pub trait Simd: Compile {
     /// Sign-extends one byte into each lane.
     fn load_i8(self, bytes: &[u8]) -> Self::Words;
 
+    /// `splat_word` for a word in memory, as one broadcast load that the compiler does not move past later operations.
+    #[inline(always)]
+    fn load_splat_word(self, word: u32) -> Self::Words {
+        self.splat_word(word)
+    }
+
     /// Converts four codes in each lane to the form that `add_code_products` takes.
-    fn prepare_codes(self, range: CodeRange, codes: Self::Words) -> Self::Words;
-    /// Starts a sum. `negated_input_sum` is minus the sum of all input codes that will be added to it.
-    fn start_code_sum(self, range: CodeRange, negated_input_sum: Self::Words) -> Self::CodeSum;
-    /// Adds the four products `(code - offset) * input` of each lane. Inputs are in `-127..=127`. `step` numbers the
-    /// calls on one sum consecutively: `0..8`, `0..4` or `4..8`.
+    #[inline(always)]
+    fn prepare_codes(self, _range: CodeRange, codes: Self::Words) -> Self::Words {
+        codes
+    }
+
+    /// Starts a sum in a form of this instruction set's choice. `negated_input_sum` is minus the sum of all input codes
+    /// that will be added to it.
+    #[inline(always)]
+    fn start_code_sum(self, _range: CodeRange, _negated_input_sum: Self::Words) -> Self::Words {
+        self.splat_word(0)
+    }
+
+    /// Adds the four products `(code - offset) * input` of each lane, where `inputs` come from an `InputBlock`. One
+    /// sum takes at most 8 calls, and at most 4 for 6-bit codes.
     fn add_code_products(
         self,
         range: CodeRange,
-        step: usize,
-        sum: Self::CodeSum,
+        sum: Self::Words,
         codes: Self::Words,
         inputs: Self::Words,
-    ) -> Self::CodeSum;
-    fn finish_code_sum(self, sum: Self::CodeSum) -> Self::Words;
+    ) -> Self::Words;
+
+    /// Converts a sum to signed 32-bit integers.
+    #[inline(always)]
+    fn finish_code_sum(self, _range: CodeRange, sum: Self::Words, _negated_input_sum: Self::Words) -> Self::Words {
+        sum
+    }
 
     /// Adds the two products of signed 16-bit integers in each lane, wrapping on overflow.
     fn add_pair_products(self, sum: Self::PairSum, a: Self::Words, b: Self::Words) -> Self::PairSum;

@@ -1,7 +1,6 @@
 //! NEON with the dot-product extension: 4 lanes.
 
 use std::arch::aarch64::*;
-use std::arch::asm;
 
 use bytemuck::cast;
 
@@ -13,7 +12,6 @@ impl Simd for Neon {
     const LANES: usize = 4;
     type Floats = float32x4_t;
     type Words = uint32x4_t;
-    type CodeSum = int32x4_t;
     /// One sum for each of the eight 16-bit lanes.
     type PairSum = [int32x4_t; 2];
 
@@ -46,7 +44,7 @@ impl Simd for Neon {
             cast(vqtbl1q_u8(cast(table), cast(indices)))
         }
 
-        fn load_f16(bytes: &[u8]) -> float32x4_t { convert_f16(read_prefix(bytes)) }
+        fn load_f16(bytes: &[u8]) -> float32x4_t { cast(convert_f16(cast(vdupq_n_u64(read_prefix(bytes))))) }
         fn load_u16(bytes: &[u8]) -> uint32x4_t { vmovl_u16(read_prefix(bytes)) }
         fn load_i8(bytes: &[u8]) -> uint32x4_t {
             cast(vmovl_s16(vget_low_s16(vmovl_s8(cast(vdup_n_u32(read_prefix(bytes)))))))
@@ -56,13 +54,9 @@ impl Simd for Neon {
         fn prepare_codes(range: CodeRange, codes: uint32x4_t) -> uint32x4_t {
             cast(vsubq_u8(cast(codes), vdupq_n_u8(range.offset)))
         }
-        fn start_code_sum(_range: CodeRange, _negated_input_sum: uint32x4_t) -> int32x4_t { vdupq_n_s32(0) }
-        fn add_code_products(
-            _range: CodeRange, _step: usize, sum: int32x4_t, codes: uint32x4_t, inputs: uint32x4_t
-        ) -> int32x4_t {
+        fn add_code_products(_range: CodeRange, sum: uint32x4_t, codes: uint32x4_t, inputs: uint32x4_t) -> uint32x4_t {
             add_byte_products(sum, codes, inputs)
         }
-        fn finish_code_sum(sum: int32x4_t) -> uint32x4_t { vreinterpretq_u32_s32(sum) }
 
         fn add_pair_products(sum: [int32x4_t; 2], a: uint32x4_t, b: uint32x4_t) -> [int32x4_t; 2] {
             let (a, b) = (vreinterpretq_s16_u32(a), vreinterpretq_s16_u32(b));
@@ -72,28 +66,11 @@ impl Simd for Neon {
     }
 }
 
-/// `sdot`, whose intrinsic is not stable.
-#[target_feature(enable = "neon,dotprod")]
-#[inline]
-fn add_byte_products(mut sum: int32x4_t, a: uint32x4_t, b: uint32x4_t) -> int32x4_t {
-    // SAFETY: the instruction reads and writes only these registers, and this function requires its target feature.
-    unsafe {
-        asm!(
-            "sdot {:v}.4s, {:v}.16b, {:v}.16b",
-            inout(vreg) sum, in(vreg) a, in(vreg) b,
-            options(pure, nomem, nostack, preserves_flags)
-        );
-    }
-    sum
+// The intrinsics of these two instructions are not stable.
+define_assembly! {
+    fn add_byte_products(sum, a, b): uint32x4_t, vreg, "neon,dotprod", "sdot {sum:v}.4s, {a:v}.16b, {b:v}.16b"
 }
 
-/// `fcvtl`, whose intrinsic is not stable.
-#[inline(always)]
-fn convert_f16(halves: uint16x4_t) -> float32x4_t {
-    let floats;
-    // SAFETY: the instruction is part of every AArch64 CPU, and reads and writes only these registers.
-    unsafe {
-        asm!("fcvtl {:v}.4s, {:v}.4h", lateout(vreg) floats, in(vreg) halves, options(pure, nomem, nostack));
-    }
-    floats
+define_assembly! {
+    fn convert_f16(value): uint32x4_t, vreg, "neon", "fcvtl {value:v}.4s, {value:v}.4h"
 }

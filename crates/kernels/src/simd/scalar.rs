@@ -18,7 +18,6 @@ impl Simd for Scalar {
     const LANES: usize = 1;
     type Floats = f32;
     type Words = u32;
-    type CodeSum = i32;
     type PairSum = i32;
 
     fn splat(self, value: f32) -> f32 {
@@ -101,22 +100,11 @@ impl Simd for Scalar {
         bytes[0] as i8 as u32
     }
 
-    fn prepare_codes(self, _range: CodeRange, codes: u32) -> u32 {
-        codes
-    }
-
-    fn start_code_sum(self, _range: CodeRange, _negated_input_sum: u32) -> i32 {
-        0
-    }
-
     #[inline]
-    fn add_code_products(self, range: CodeRange, _step: usize, sum: i32, codes: u32, inputs: u32) -> i32 {
+    fn add_code_products(self, range: CodeRange, sum: u32, codes: u32, inputs: u32) -> u32 {
         let (codes, inputs): ([u8; 4], [i8; 4]) = (cast(codes), cast(inputs));
-        (0..4).fold(sum, |sum, i| sum + (i32::from(codes[i]) - i32::from(range.offset)) * i32::from(inputs[i]))
-    }
-
-    fn finish_code_sum(self, sum: i32) -> u32 {
-        sum as u32
+        let multiply = |index: usize| (i32::from(codes[index]) - i32::from(range.offset)) * i32::from(inputs[index]);
+        sum.wrapping_add_signed((0..4).map(multiply).sum())
     }
 
     #[inline]

@@ -53,11 +53,12 @@ impl Product {
 fn products_match_dequantized_weights() {
     for tensor_type in TensorType::ALL {
         let mut product = Product::generate(tensor_type, 37, 768, 3);
-        product.assert_accurate(Isa::Scalar, 1e-3);
-        // Integers up to 127 quantize exactly, which leaves only the rounding of the sums.
+        // Six standard deviations of the rounding noise of these inputs.
+        product.assert_accurate(Isa::Scalar, 1.5e-3);
+        // These integers quantize exactly, which leaves only the rounding of the sums.
         for block in product.values.chunks_mut(INPUT_BLOCK_COLUMNS) {
-            block.iter_mut().for_each(|value| *value = (*value * 63.0).round());
-            block[5] = 127.0;
+            block.iter_mut().for_each(|value| *value = (*value * 31.0).round());
+            (block[4], block[5]) = (-1.0, 127.0);
         }
         product.assert_accurate(Isa::Scalar, 1e-6);
     }
@@ -78,8 +79,12 @@ fn extreme_codes_do_not_overflow() {
                     product.source_rows[index] = previous;
                 }
             }
+            // Adjacent inputs quantize to 64 each, which is the bound of their sum, and so 1/127 too large.
             product.values.fill(input_value);
-            Isa::list_supported().for_each(|isa| product.assert_accurate(isa, 1e-5));
+            product.assert_accurate(Isa::Scalar, 0.008);
+            for isa in Isa::list_supported() {
+                assert_eq!(product.multiply(isa, 0..1, None), product.multiply(Isa::Scalar, 0..1, None), "{isa}");
+            }
         }
     }
 }

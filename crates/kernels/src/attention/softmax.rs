@@ -1,0 +1,115 @@
+//! Converts one chunk's integer dot products to softmax weights, and those to 16-bit codes.
+
+use bytemuck::cast;
+
+use super::page::{MAX_VALUE_CODE, SPAN_POSITIONS};
+use super::{CHUNK_POSITIONS, PAGE_POSITIONS};
+use crate::math::{Maximum, Sum, approximate_exp2};
+use crate::simd::{MAX_LANES, ROUNDING_BIAS, Simd, write_prefix};
+
+/// The weight codes of a chunk sum to at most this before rounding, so a weighted sum of value codes fits 31 bits.
+const MAX_WEIGHT_CODE_SUM: f32 = (i32::MAX / MAX_VALUE_CODE - CHUNK_POSITIONS as i32) as f32;
+
+/// Vectors that are computed together to hide latency: the same lanes of every `MAX_LANES` positions of a page.
+const INTERLEAVED: usize = PAGE_POSITIONS / MAX_LANES;
+
+/// One value for each position of a page.
+pub type PageValues = [f32; PAGE_POSITIONS];
+
+/// The softmax state of one query over some positions. It accompanies the sum of values weighted by
+/// `2^(score - maximum)`, where scores are in units of `ln 2`.
+#[derive(Clone, Copy, Default)]
+pub struct Softmax {
+    pub maximum: f32,
+    pub weight_sum: f32,
+    /// The factor that the accompanying sum of values still needs.
+    pub value_scale: f32,
+}
+
+/// Multiplies `scores` by `key_scales` and returns the largest.
+#[inline(always)]
+pub fn scale_scores<S: Simd>(simd: S, scores: &mut [PageValues], key_scales: &[PageValues]) -> f32 {
+    let mut maximum = Maximum::new(simd);
+    for (scores, scales) in scores.iter_mut().zip(key_scales) {
+        for vector in 0..MAX_LANES / S::LANES {
+            let scaled = multiply_vectors(simd, load_vectors(simd, scores, vector), scales, vector);
+            maximum.include_four(vector, scaled);
+            store_vectors(simd, scaled, scores, vector);
+        }
+    }
+    maximum.finish()
+}
+
+/// Replaces `scores` with their weights times `value_scales`. A score of negative infinity changes no bit of the result.
+#[inline(always)]
+pub fn compute_weights<S: Simd>(
+    simd: S,
+    scores: &mut [PageValues],
+    value_scales: &[PageValues],
+    maximum: f32,
+    query_scale: f32,
+) -> Softmax {
+    let (mut weight_sum, mut scaled_sum, mut scaled_maximum) = (Sum::new(simd), Sum::new(simd), Maximum::new(simd));
+    for (scores, scales) in scores.iter_mut().zip(value_scales) {
+        for vector in 0..MAX_LANES / S::LANES {
+            let mut exponents = load_vectors(simd, scores, vector);
+            for exponent in &mut exponents {
+                *exponent = simd.multiply(simd.subtract(*exponent, simd.splat(maximum)), simd.splat(query_scale));
+            }
+            let weights = approximate_exp2(simd, exponents);
+            weight_sum.include_four(vector, weights);
+            let scaled = multiply_vectors(simd, weights, scales, vector);
+            scaled_sum.include_four(vector, scaled);
+            scaled_maximum.include_four(vector, scaled);
+            store_vectors(simd, scaled, scores, vector);
+        }
+    }
+    let scale_for_maximum = scaled_maximum.finish() * (1.0 / f32::from(i16::MAX));
+    let value_scale = scale_for_maximum.max(scaled_sum.finish() * (1.0 / MAX_WEIGHT_CODE_SUM));
+    Softmax { maximum: maximum * query_scale, weight_sum: weight_sum.finish(), value_scale }
+}
+
+/// Quantizes `weights` into words that pair the positions as the value section of a page does.
+#[inline(always)]
+pub fn quantize_weights<S: Simd>(simd: S, weights: &[PageValues], scale: f32, pairs: &mut [u32]) {
+    let (factor, bias) = (simd.splat(1.0 / scale), simd.splat(ROUNDING_BIAS));
+    let spans = weights.as_flattened().as_chunks::<SPAN_POSITIONS>().0;
+    for (span, pairs) in spans.iter().zip(pairs.as_chunks_mut::<MAX_LANES>().0) {
+        for vector in 0..MAX_LANES / S::LANES {
+            let offset = vector * S::LANES;
+            let low = cast(simd.multiply_add(simd.load(&span[offset..]), factor, bias));
+            let high = cast(simd.multiply_add(simd.load(&span[offset + MAX_LANES..]), factor, bias));
+            write_prefix(simd.or_words(simd.mask_words(low, 0xFFFF), simd.shift_left(high, 16)), &mut pairs[offset..]);
+        }
+    }
+}
+
+#[inline(always)]
+fn load_vectors<S: Simd>(simd: S, values: &PageValues, vector: usize) -> [S::Floats; INTERLEAVED] {
+    let mut vectors = [simd.splat(0.0); INTERLEAVED];
+    for index in 0..INTERLEAVED {
+        vectors[index] = simd.load(&values[index * MAX_LANES + vector * S::LANES..]);
+    }
+    vectors
+}
+
+#[inline(always)]
+fn store_vectors<S: Simd>(simd: S, vectors: [S::Floats; INTERLEAVED], values: &mut PageValues, vector: usize) {
+    for index in 0..INTERLEAVED {
+        simd.store(vectors[index], &mut values[index * MAX_LANES + vector * S::LANES..]);
+    }
+}
+
+#[inline(always)]
+fn multiply_vectors<S: Simd>(
+    simd: S,
+    mut vectors: [S::Floats; INTERLEAVED],
+    factors: &PageValues,
+    vector: usize,
+) -> [S::Floats; INTERLEAVED] {
+    let factors = load_vectors(simd, factors, vector);
+    for index in 0..INTERLEAVED {
+        vectors[index] = simd.multiply(vectors[index], factors[index]);
+    }
+    vectors
+}
