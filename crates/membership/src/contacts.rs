@@ -102,7 +102,10 @@ pub(crate) async fn contact_peers(
             Some((contact, result)) = attempts.next() => match result {
                 Ok(peer) if configured.contains(&contact) => drop(answers.insert(contact, peer)),
                 Ok(_) => {}
-                Err(error) => tracing::debug!(%error, "first contact failed"),
+                Err(error) => {
+                    tracing::debug!(%error, "first contact failed");
+                    *driver.contact_error.lock() = Some(io::Error::to_string(&error));
+                }
             },
             () = &mut retry_timer => {
                 // The cluster as a whole makes about one round a second.
@@ -130,7 +133,10 @@ pub(crate) async fn contact_peers(
 async fn attempt_contact(driver: &Driver, contact: &Contact) -> io::Result<NodeId> {
     let addresses = match contact {
         Contact::Address(address) => vec![*address],
-        Contact::HostAndPort(text) => tokio::net::lookup_host(text).await?.collect(),
+        Contact::HostAndPort(text) => match tokio::net::lookup_host(text).await {
+            Ok(addresses) => addresses.collect(),
+            Err(error) => return Err(io::Error::new(error.kind(), format!("cannot resolve {text}: {error}"))),
+        },
     };
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
     for address in addresses {

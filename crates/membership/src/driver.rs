@@ -24,6 +24,8 @@ pub(crate) struct Driver {
     pub members: watch::Sender<Arc<MemberMap>>,
     pub beacon: watch::Sender<Beacon>,
     pub is_duplicate: watch::Sender<bool>,
+    /// Why the latest attempt at a first contact failed.
+    pub contact_error: Mutex<Option<String>>,
     swim: Mutex<Swim>,
     start_time: Instant,
     deadline_changed: Notify,
@@ -55,6 +57,7 @@ impl Driver {
             members: watch::Sender::new(swim.build_member_map().into()),
             beacon: watch::Sender::default(),
             is_duplicate: watch::Sender::default(),
+            contact_error: Mutex::default(),
             swim: Mutex::new(swim),
             start_time: Instant::now(),
             deadline_changed: Notify::new(),

@@ -5,17 +5,19 @@ mod discovery;
 mod driver;
 mod interfaces;
 mod member;
+mod pairing;
 mod probe;
 pub mod swim;
 
-pub use discovery::{Announcement, browse_network};
+pub use discovery::list_clusters;
 pub use member::*;
-pub use probe::HopError;
+pub use pairing::{PairingError, wait_for_approval};
+pub use probe::{HopError, Reachability, Reception};
 
 use contacts::RememberedPeers;
-use discovery::{Discovery, DiscoverySocket};
+use discovery::{Discovery, DiscoverySocket, DiscoveryState};
 use driver::Driver;
-use layerpool_transport::{Service, Transport};
+use layerpool_transport::{PairingCode, Service, Transport};
 use layerpool_types::{LinkEstimate, NodeFacts, NodeId};
 use probe::{AccessProber, Prober};
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
@@ -53,6 +55,7 @@ pub struct DuplicateNodeError;
 pub struct Membership {
     driver: Arc<Driver>,
     prober: Arc<Prober>,
+    discovery: Arc<DiscoveryState>,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -70,19 +73,22 @@ impl Membership {
         tasks.spawn(interfaces::follow_interfaces(driver.clone(), interface_sender));
 
         let (discovered, discovered_receiver) = mpsc::channel(4);
-        if config.is_discovery_enabled && !transport.get_local_address().ip().is_loopback() {
+        let discovery = Arc::<DiscoveryState>::default();
+        let uses_discovery = config.is_discovery_enabled && !transport.get_local_address().ip().is_loopback();
+        if uses_discovery {
             let socket = DiscoverySocket::bind().map_err(|error| {
                 io::Error::new(error.kind(), format!("cannot open the mDNS port, which --no-discovery avoids: {error}"))
             })?;
             let known_cluster_size = remembered.cluster_size.max(config.is_founder.into());
-            tasks.spawn(Discovery { driver: driver.clone(), socket, interfaces, discovered, known_cluster_size }.run());
+            let (driver, state) = (driver.clone(), discovery.clone());
+            tasks.spawn(Discovery { state, driver, socket, interfaces, discovered, known_cluster_size }.run());
         }
         tasks.spawn(contacts::contact_peers(driver.clone(), config, remembered, discovered_receiver));
 
-        let prober = Arc::new(Prober::new(driver.clone()));
+        let prober = Arc::new(Prober::new(driver.clone(), uses_discovery.then(|| discovery.clone())));
         tasks.spawn(prober.clone().serve_requests());
         tasks.spawn(AccessProber::new(prober.clone(), ping_samples).run());
-        Ok(Self { driver, prober, _tasks: Arc::new(tasks) })
+        Ok(Self { driver, prober, discovery, _tasks: Arc::new(tasks) })
     }
 
     /// Edits this node's facts. Changes are merged and published at a bounded rate, so frequent calls are cheap.
@@ -107,6 +113,29 @@ impl Membership {
     /// 400 ms on Wi-Fi. The caller limits how often.
     pub async fn measure_hop(&self, from: NodeId, to: NodeId) -> Result<LinkEstimate, HopError> {
         self.prober.measure_hop(from, to).await
+    }
+
+    /// Tests TCP, UDP and multicast in both directions. Fails if this node cannot connect to `peer`.
+    pub async fn test_reachability(&self, peer: NodeId) -> io::Result<Reachability> {
+        self.prober.test_reachability(peer).await
+    }
+
+    /// While this node has never met another member, why its latest attempt failed.
+    pub fn get_contact_error(&self) -> Option<String> {
+        self.driver.contact_error.lock().clone().filter(|_| self.driver.members.borrow().len() == 1)
+    }
+
+    /// The names, sorted and unauthenticated, of the machines on the LAN that wait for approval.
+    pub fn list_pairing_requests(&self) -> Vec<String> {
+        let observations = self.discovery.observations.borrow();
+        let names = observations.list_candidates().map(|candidate| candidate.name.clone());
+        names.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Admits the waiting machine that shows `code`, and returns its name.
+    pub async fn approve_pairing(&self, code: PairingCode) -> Result<String, PairingError> {
+        let join_code = self.driver.transport.create_join_code();
+        pairing::approve_candidate(self.discovery.observations.subscribe(), code, &join_code).await
     }
 
     pub fn get_counters(&self) -> MembershipCounters {

@@ -6,6 +6,7 @@ mod memory;
 mod memory_pressure;
 mod power;
 mod service;
+mod swap;
 mod thread_priority;
 
 pub use huge_pages::HugePageBuffer;
@@ -13,4 +14,5 @@ pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memo
 pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
 pub use service::{install_service, uninstall_service};
+pub use swap::measure_swap_activity;
 pub use thread_priority::lower_thread_priority;

@@ -2,6 +2,7 @@
 
 use crate::admission::AccessControl;
 use crate::credentials::Token;
+use crate::handshake::Purpose;
 use crate::service::TrafficCounter;
 use layerpool_types::NodeId;
 use std::io::{self, IoSlice};
@@ -19,6 +20,7 @@ pub struct Connection {
     pub(crate) stream: Box<TlsStream>,
     pub(crate) peer: NodeId,
     pub(crate) peer_token: Token,
+    pub(crate) purpose: Purpose,
     pub(crate) local_address: SocketAddr,
     pub(crate) peer_address: SocketAddr,
     pub(crate) access: Arc<AccessControl>,
@@ -32,12 +34,9 @@ impl Connection {
         self.peer
     }
 
-    pub fn get_peer_address(&self) -> SocketAddr {
-        self.peer_address
-    }
-
-    pub fn get_local_address(&self) -> SocketAddr {
-        self.local_address
+    /// Whether [`crate::Transport::connect_better_path`] opened this connection.
+    pub fn is_replacement(&self) -> bool {
+        self.purpose.is_replacement
     }
 
     /// The underlying socket, for setting options.

@@ -3,7 +3,7 @@
 use crate::address_book::AddressBook;
 use crate::admission::AccessControl;
 use crate::datagram::DatagramCipher;
-use crate::handshake::Handshaker;
+use crate::handshake::{Handshaker, Purpose};
 use crate::service::{Inbox, SERVICE_COUNT};
 use crate::*;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one path is tried alone before the next is tried beside it.
 const NEXT_PATH_DELAY: Duration = Duration::from_millis(300);
+const PATH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_PENDING_HANDSHAKES: usize = 256;
 const LISTEN_BACKLOG: u32 = 1024;
 const MAX_HINT_COUNT: usize = 3;
@@ -173,10 +174,41 @@ impl Transport {
         expected: Option<NodeId>,
         service: Service,
     ) -> Result<Connection, ConnectError> {
+        self.dial_path(path, expected, Purpose { service, is_replacement: false }).await
+    }
+
+    /// Waits until a better path than that of `connection` leads to its peer, such as a cable that was plugged in, and
+    /// returns a connection over it. The caller moves its traffic; the acceptor sees [`Connection::is_replacement`].
+    pub fn connect_better_path(&self, connection: &Connection) -> impl Future<Output = Connection> + use<> {
+        let (transport, peer) = (self.clone(), connection.peer);
+        let (source, destination) = (connection.local_address.ip(), connection.peer_address);
+        let purpose = Purpose { is_replacement: true, ..connection.purpose };
+        let is_current = move |path: &Path| {
+            path.destination == destination
+                && path.interface.as_ref().is_none_or(|interface| interface.address == source)
+        };
+        async move {
+            loop {
+                sleep(PATH_CHECK_INTERVAL).await;
+                for path in transport.list_paths(peer).into_iter().take_while(|path| !is_current(path)) {
+                    if let Ok(connection) = transport.dial_path(path, Some(peer), purpose).await {
+                        return connection;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn dial_path(
+        &self,
+        path: Path,
+        expected: Option<NodeId>,
+        purpose: Purpose,
+    ) -> Result<Connection, ConnectError> {
         let address = path.destination;
         let attempt = async {
             let socket = self.open_socket(&path).await.map_err(|error| ConnectError::Io { address, error })?;
-            self.state.handshaker.initiate(socket, address, expected, service).await
+            self.state.handshaker.initiate(socket, address, expected, purpose).await
         };
         let result = timeout(CONNECT_TIMEOUT, Box::pin(attempt)).await;
         let result =
@@ -315,7 +347,7 @@ async fn accept_connection(state: Arc<State>, socket: TcpStream, address: Socket
         bind_to_interface(SockRef::from(&socket), interface);
     }
     match timeout(CONNECT_TIMEOUT, state.handshaker.respond(socket)).await.unwrap_or_else(|error| Err(error.into())) {
-        Ok(Ok((service, connection))) => state.connections[service as usize].push(connection),
+        Ok(Ok(connection)) => state.connections[connection.purpose.service as usize].push(connection),
         Ok(Err(reason)) => state.record_incompatible_peer(address.ip(), reason),
         Err(error) => tracing::debug!(%address, %error, "handshake failed"),
     }

@@ -26,8 +26,14 @@ struct Hello {
     wire_version: u8,
     cluster_id: ClusterId,
     token: Token,
-    /// The dialer's encoded [`Service`], or the acceptor's encoded [`Verdict`].
+    /// The dialer's encoded [`Purpose`], or the acceptor's encoded [`Verdict`].
     body: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Purpose {
+    pub service: Service,
+    pub is_replacement: bool,
 }
 
 type Verdict = Result<(), Incompatibility>;
@@ -58,7 +64,7 @@ impl Handshaker {
         socket: TcpStream,
         address: SocketAddr,
         expected: Option<NodeId>,
-        service: Service,
+        purpose: Purpose,
     ) -> Result<Connection, ConnectError> {
         let handshake = async {
             let mut stream =
@@ -67,12 +73,12 @@ impl Handshaker {
             if let Some(expected) = expected.filter(|expected| *expected != peer) {
                 return Ok(Err(ConnectError::WrongNode { address, expected, actual: peer }));
             }
-            self.send_hello(&mut stream, &service).await?;
+            self.send_hello(&mut stream, &purpose).await?;
             let hello: Hello = read_message(&mut stream, MAX_HELLO_BYTES).await?;
             let reason = match self.check_hello(peer, &hello) {
                 Err(reason) => reason,
                 Ok(()) => match postcard::from_bytes::<Verdict>(&hello.body).map_err(io::Error::other)? {
-                    Ok(()) => return self.build_connection(stream, peer, hello.token, service).map(Ok),
+                    Ok(()) => return self.build_connection(stream, peer, hello.token, purpose).map(Ok),
                     Err(Incompatibility::PeerRevoked) => Incompatibility::LocalRevoked,
                     Err(reason) => reason,
                 },
@@ -83,7 +89,7 @@ impl Handshaker {
     }
 
     /// The acceptor's side.
-    pub async fn respond(&self, socket: TcpStream) -> io::Result<Result<(Service, Connection), Incompatibility>> {
+    pub async fn respond(&self, socket: TcpStream) -> io::Result<Result<Connection, Incompatibility>> {
         let mut stream = TlsStream::from(self.acceptor.accept(prepare_socket(socket)?).await?);
         let peer = get_peer_id(stream.get_ref().1)?;
         let hello: Hello = read_message(&mut stream, MAX_HELLO_BYTES).await?;
@@ -92,8 +98,8 @@ impl Handshaker {
         if let Err(reason) = verdict {
             return Ok(Err(reason));
         }
-        let service = postcard::from_bytes(&hello.body).map_err(io::Error::other)?;
-        Ok(Ok((service, self.build_connection(stream, peer, hello.token, service)?)))
+        let purpose = postcard::from_bytes(&hello.body).map_err(io::Error::other)?;
+        self.build_connection(stream, peer, hello.token, purpose).map(Ok)
     }
 
     async fn send_hello(&self, stream: &mut TlsStream, body: &impl Serialize) -> io::Result<()> {
@@ -122,7 +128,7 @@ impl Handshaker {
         stream: TlsStream,
         peer: NodeId,
         peer_token: Token,
-        service: Service,
+        purpose: Purpose,
     ) -> io::Result<Connection> {
         let socket = stream.get_ref().0.get_ref();
         Ok(Connection {
@@ -131,10 +137,11 @@ impl Handshaker {
             stream: Box::new(stream),
             peer,
             peer_token,
+            purpose,
             access: self.access.clone(),
             // No revision is 0, so the first read or write sees a change that raced with the handshake.
             checked_revision: 0,
-            counter: self.counters[service as usize].clone(),
+            counter: self.counters[purpose.service as usize].clone(),
         })
     }
 }

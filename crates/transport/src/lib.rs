@@ -16,6 +16,7 @@ mod identity;
 mod interfaces;
 mod join_code;
 mod message;
+mod pairing;
 mod service;
 mod storage;
 pub mod testing;
@@ -32,6 +33,7 @@ pub use identity::Identity;
 pub use interfaces::{Interface, list_interfaces};
 pub use join_code::{JoinCode, JoinCodeError};
 pub use message::{read_message, write_message};
+pub use pairing::{PairingCode, PairingCodeError};
 pub use service::{Service, TrafficCounts};
 pub use storage::{read_state_file, write_file_durably, write_state_file};
 

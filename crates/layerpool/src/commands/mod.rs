@@ -8,6 +8,7 @@ pub mod foreground;
 mod model;
 pub mod options;
 mod plan;
+mod pairing;
 pub mod progress;
 mod reference;
 mod service;

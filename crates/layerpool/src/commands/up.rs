@@ -3,13 +3,14 @@
 use super::{
     foreground::attend_node,
     options::{ComputeOptions, DEFAULT_API_ADDRESS, DataDirectoryOption},
+    pairing::{confirm_new_cluster, pair_machine},
 };
 use crate::node::{
     Node, NodeBackend,
     data_directory::{DataDirectory, ModelRequest, Settings},
     source::{DEFAULT_SESSION_COUNT, format_absolute_source},
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use clap::value_parser;
 use layerpool_engine::Isa;
 use layerpool_model::ModelSource;
@@ -120,7 +121,12 @@ async fn establish_cluster(
     request: &Option<ModelRequest>,
 ) -> anyhow::Result<ClusterCredentials> {
     let path = directory.get_path();
-    let credentials = match (ClusterCredentials::load(path)?, join_code) {
+    let stored = ClusterCredentials::load(path)?;
+    let join_code = match (stored, join_code) {
+        (None, None) if !options.new && request.is_none() => Some(pair_machine(&directory.get_settings()).await?),
+        (_, join_code) => join_code,
+    };
+    let credentials = match (stored, join_code) {
         (Some(stored), None) => return Ok(stored),
         (stored, Some(JoinCode { credentials, hints })) => {
             if let Some(stored) = stored {
@@ -141,11 +147,13 @@ async fn establish_cluster(
             }
             credentials
         }
-        (None, None) if options.new || request.is_some() => {
+        (None, None) => {
+            if !options.new {
+                confirm_new_cluster(&directory.get_settings()).await?;
+            }
             directory.update_settings(|settings| (settings.is_creator, settings.model) = (true, request.clone()))?;
             ClusterCredentials::generate()
         }
-        (None, None) => bail!("this machine is in no cluster: pass --model SOURCE to create one, or --join CODE"),
     };
     credentials.save(path)?;
     Ok(credentials)

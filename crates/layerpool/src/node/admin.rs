@@ -24,14 +24,17 @@ impl Node {
             AdminCommand::Leave => self.leave_cluster().await,
             AdminCommand::Remove { node } => self.remove_member(&node).await,
             AdminCommand::Recover => self.recover_quorum().await,
-            AdminCommand::Approve { .. } | AdminCommand::Doctor => {
-                Err(anyhow::anyhow!("this release does not support the command"))
-            }
+            AdminCommand::Approve { code } => self.approve_machine(&code).await,
+            AdminCommand::Doctor => Ok(self.run_doctor().await),
         };
         result.map_err(|error| match error.downcast_ref() {
             Some(ControlError::Unavailable(_)) => AdminError::Unavailable(format!("{error:#}")),
             _ => AdminError::Refused(format!("{error:#}")),
         })
+    }
+
+    async fn approve_machine(&self, code: &str) -> anyhow::Result<String> {
+        Ok(format!("Admitted {}.", self.membership.approve_pairing(code.parse()?).await?))
     }
 
     async fn remove_member(&self, query: &str) -> anyhow::Result<String> {

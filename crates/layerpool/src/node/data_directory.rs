@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
     io,
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
@@ -37,6 +37,20 @@ pub struct Settings {
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,
     pub has_left: bool,
+}
+
+impl Settings {
+    pub fn get_name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into_owned())
+    }
+
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, layerpool_transport::DEFAULT_PORT).into())
+    }
+
+    pub fn uses_discovery(&self) -> bool {
+        !self.is_discovery_disabled && !self.get_listen_address().ip().is_loopback()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ mod backend;
 mod chain_worker;
 pub mod data_directory;
 mod download_check;
+mod doctor;
 mod ledger;
 mod metadata;
 mod owner;
@@ -28,11 +29,11 @@ use layerpool_membership::{Membership, MembershipConfig};
 use layerpool_pipeline::{ComputeThread, Route, Router, RoutingTable, StageHost};
 use layerpool_planner::get_usable_bytes;
 use layerpool_store::{Priority, ShardExchange, Store};
-use layerpool_transport::{ClusterCredentials, DEFAULT_PORT, Identity, Transport};
+use layerpool_transport::{ClusterCredentials, Identity, Transport};
 use layerpool_types::{Availability, Chain, ChainPhase, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
 use ledger::MemoryLedger;
 use parking_lot::Mutex;
-use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::{Notify, watch};
 
 /// The delay after a background task has failed for a local reason, such as a full disk.
@@ -79,7 +80,7 @@ impl Node {
         let (path, settings) = (data_directory.get_path().to_owned(), data_directory.get_settings());
         let budget_bytes = settings.memory_bytes.unwrap_or_else(layerpool_platform::get_default_memory_budget);
         let thread_count = settings.thread_count.unwrap_or_else(get_default_thread_count);
-        let listen = settings.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into());
+        let listen = settings.get_listen_address();
         let transport = Transport::bind(Identity::load_or_create(&path)?, credentials, listen).await;
         let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
 
@@ -90,7 +91,7 @@ impl Node {
         let disk_budget_bytes = settings.disk_bytes.map_or_else(get_default_disk, Ok)?;
         store.set_disk_budget(disk_budget_bytes);
         let facts = NodeFacts {
-            name: settings.name.unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into_owned()),
+            name: settings.get_name(),
             version: env!("CARGO_PKG_VERSION").into(),
             budget_bytes,
             disk_budget_bytes,
@@ -99,7 +100,7 @@ impl Node {
             holdings: store.watch_holdings().borrow().clone(),
         };
         let config = MembershipConfig {
-            is_discovery_enabled: !settings.is_discovery_disabled,
+            is_discovery_enabled: settings.uses_discovery(),
             is_founder: settings.is_creator,
             peers: settings.peers,
             hints: settings.hints,

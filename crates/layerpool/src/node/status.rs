@@ -84,12 +84,8 @@ impl Node {
                 .collect::<BTreeSet<_>>()
                 .into_iter()
                 .collect(),
-            pairing_requests: Vec::new(),
-            warnings: incompatible_peers
-                .iter()
-                .filter(|peer| get_cluster(peer).is_none())
-                .map(|(address, reason)| format!("cannot use the node at {address}: {reason}"))
-                .collect(),
+            pairing_requests: self.membership.list_pairing_requests(),
+            warnings: self.list_network_warnings(&members, &names),
             local: api::LocalStatus {
                 name: names.get_name(&self.get_id()),
                 probe_count: counters.probe_count,

@@ -3,18 +3,21 @@
 //! Every query and response waits for a random delay whose range is proportional to the cluster size, and is cancelled
 //! when another node's is heard first. So about one node asks, and about one node of each cluster answers.
 
+mod observations;
 mod packet;
 mod socket;
 
-pub use packet::Announcement;
-pub(crate) use packet::DiscoveryPacket;
+pub(crate) use observations::Observations;
+pub(crate) use packet::{Announcement, DiscoveryPacket};
 pub(crate) use socket::DiscoverySocket;
 
 use crate::driver::Driver;
 use layerpool_transport::{Incompatibility, Interface, list_interfaces};
+use layerpool_types::ClusterId;
+use observations::Candidate;
 use std::net::{IpAddr, SocketAddr};
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 /// Between queries on the LAN while some node has no peer, and otherwise.
@@ -26,8 +29,19 @@ const DELAY_PER_MEMBER: Duration = Duration::from_millis(100);
 /// This many members, on average, dial a responder that they do not know.
 const CONTACTING_MEMBER_COUNT: usize = 3;
 const MAX_BROWSE_RESULT_COUNT: usize = 256;
+/// Covers two queries, and the slowest answer of a cluster.
+const BROWSE_TIME: Duration = Duration::from_millis(2500);
+
+/// What the discovery task shares with the rest of the node.
+#[derive(Default)]
+pub(crate) struct DiscoveryState {
+    pub observations: watch::Sender<Observations>,
+    /// Makes this node send a response at once.
+    pub announcement_requests: Notify,
+}
 
 pub(crate) struct Discovery {
+    pub state: Arc<DiscoveryState>,
     pub driver: Arc<Driver>,
     pub socket: DiscoverySocket,
     pub interfaces: watch::Receiver<Vec<Interface>>,
@@ -69,6 +83,7 @@ impl Discovery {
                     self.send_response(live_count).await;
                     (response_time, last_response_time) = (None, Some(Instant::now()));
                 }
+                () = self.state.announcement_requests.notified() => self.send_response(live_count).await,
                 (packet, source) = self.socket.receive_packet() => match packet {
                     DiscoveryPacket::Query => {
                         let now = Instant::now();
@@ -101,11 +116,18 @@ impl Discovery {
 
     /// Returns whether the announcement is from this cluster.
     fn handle_announcement(&self, announcement: Announcement, address: SocketAddr) -> bool {
-        let Announcement::Member { cluster_id, node, .. } = announcement else { return false };
+        let (cluster_id, node) = match announcement {
+            Announcement::Member { cluster_id, node, .. } => (cluster_id, node),
+            Announcement::Candidate { slot, name } => {
+                self.state.observations.send_modify(|each| each.record_candidate(Candidate { address, slot, name }));
+                return false;
+            }
+        };
         if cluster_id != self.driver.transport.get_cluster_id() {
             self.driver.transport.record_incompatible_peer(address.ip(), Incompatibility::Cluster(cluster_id));
             return false;
         }
+        self.state.observations.send_modify(|observations| observations.record_member(node));
         if !self.driver.is_live(node) && rand::random_range(0..self.driver.count_live()) < CONTACTING_MEMBER_COUNT {
             let _ = self.discovered.try_send(address);
         }
@@ -113,31 +135,26 @@ impl Discovery {
     }
 }
 
-/// Queries the LAN on the interfaces of `listen_address` and returns the answers heard within `duration`, by the
-/// address to dial. Two seconds suffice. With a loopback `listen_address` it sends nothing and returns nothing.
-pub async fn browse_network(
-    listen_address: IpAddr,
-    duration: Duration,
-) -> io::Result<BTreeMap<SocketAddr, Announcement>> {
-    let mut announcements = BTreeMap::new();
-    if listen_address.is_loopback() {
-        return Ok(announcements);
-    }
+/// Queries the LAN on the interfaces of `listen_address`, and returns the clusters that answer with their sizes.
+pub async fn list_clusters(listen_address: IpAddr) -> io::Result<BTreeMap<ClusterId, usize>> {
     let mut socket = DiscoverySocket::bind()?;
     socket.set_interfaces(&list_interfaces(listen_address)?);
+    let mut clusters = BTreeMap::new();
     let browse = async {
         let mut queries = tokio::time::interval(ALONE_QUERY_INTERVAL);
-        while announcements.len() < MAX_BROWSE_RESULT_COUNT {
+        while clusters.len() < MAX_BROWSE_RESULT_COUNT {
             tokio::select! {
                 _ = queries.tick() => socket.send_packet(&DiscoveryPacket::Query).await,
-                (packet, source) = socket.receive_packet() => {
-                    if let DiscoveryPacket::Response { announcement, port } = packet {
-                        announcements.insert(SocketAddr::new(source, port), announcement);
+                (packet, _) = socket.receive_packet() => {
+                    if let DiscoveryPacket::Response { announcement, .. } = packet
+                        && let Announcement::Member { cluster_id, member_count, .. } = announcement
+                    {
+                        clusters.insert(cluster_id, member_count);
                     }
                 }
             }
         }
     };
-    let _ = timeout(duration, browse).await;
-    Ok(announcements)
+    let _ = timeout(BROWSE_TIME, browse).await;
+    Ok(clusters)
 }

@@ -9,8 +9,8 @@ const SERVICE_NAME: &str = "_layerpool._tcp.local";
 const TIME_TO_LIVE_SECONDS: u32 = 120;
 
 /// What a node says about itself in an mDNS response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Announcement {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Announcement {
     Member {
         cluster_id: ClusterId,
         node: NodeId,
@@ -19,6 +19,7 @@ pub enum Announcement {
     /// A machine that waits for approval. `slot` is the public part of its pairing code.
     Candidate {
         slot: u8,
+        name: String,
     },
 }
 
@@ -32,7 +33,7 @@ impl DiscoveryPacket {
     /// `address` is that of the sending interface.
     pub fn encode(&self, address: Ipv4Addr) -> simple_dns::Result<Vec<u8>> {
         let service = Name::new(SERVICE_NAME)?;
-        let Self::Response { announcement, port } = *self else {
+        let Self::Response { announcement, port } = self else {
             let mut packet = Packet::new_query(0);
             packet.questions.push(Question::new(service, TYPE::PTR.into(), CLASS::IN.into(), false));
             return packet.build_bytes_vec_compressed();
@@ -41,7 +42,7 @@ impl DiscoveryPacket {
             Announcement::Member { cluster_id, node, member_count } => {
                 vec![format!("cluster={cluster_id}"), format!("node={node}"), format!("members={member_count}")]
             }
-            Announcement::Candidate { slot } => vec![format!("pairing={slot}")],
+            Announcement::Candidate { slot, name } => vec![format!("pairing={slot}"), format!("name={name}")],
         };
         let text = attributes.iter().try_fold(TXT::new(), |text, attribute| text.with_string(attribute))?;
         let label = format!("layerpool-{:08x}-{port}", address.to_bits());
@@ -52,7 +53,10 @@ impl DiscoveryPacket {
         packet.set_flags(PacketFlag::AUTHORITATIVE_ANSWER);
         packet.answers.push(build_record(service, RData::PTR(PTR(instance.clone()))));
         packet.additional_records = vec![
-            build_record(instance.clone(), RData::SRV(SRV { priority: 0, weight: 0, port, target: host.clone() })),
+            build_record(
+                instance.clone(),
+                RData::SRV(SRV { priority: 0, weight: 0, port: *port, target: host.clone() }),
+            ),
             build_record(instance, RData::TXT(text)),
             build_record(host, RData::A(A::from(address))),
         ];
@@ -76,7 +80,7 @@ impl DiscoveryPacket {
         let attributes = attributes?;
         let get_attribute = |key: &str| attributes.get(key)?.as_deref();
         let announcement = match get_attribute("pairing") {
-            Some(slot) => Announcement::Candidate { slot: slot.parse().ok()? },
+            Some(slot) => Announcement::Candidate { slot: slot.parse().ok()?, name: get_attribute("name")?.to_owned() },
             None => Announcement::Member {
                 cluster_id: get_attribute("cluster")?.parse().ok()?,
                 node: get_attribute("node")?.parse().ok()?,
@@ -96,7 +100,8 @@ mod tests {
         let member = any::<([u8; 16], [u8; 32], usize)>().prop_map(|(cluster, node, member_count)| {
             Announcement::Member { cluster_id: ClusterId(cluster), node: NodeId(node), member_count }
         });
-        let announcement = prop_oneof![member, any::<u8>().prop_map(|slot| Announcement::Candidate { slot })];
+        let candidate = (any::<u8>(), "\\PC{1,15}").prop_map(|(slot, name)| Announcement::Candidate { slot, name });
+        let announcement = prop_oneof![member, candidate];
         prop::option::of((announcement, any::<u16>())).prop_map(|response| match response {
             Some((announcement, port)) => DiscoveryPacket::Response { announcement, port },
             None => DiscoveryPacket::Query,

@@ -28,10 +28,10 @@ impl DiscoverySocket {
         Ok(Self { socket: UdpSocket::from_std(socket.into())?, addresses: Vec::new() })
     }
 
-    /// Listens and sends on the IPv4 `interfaces` from now on. Returns whether one of them is new.
+    /// Listens and sends on the IPv4 `interfaces`, loopback excluded, from now on. Returns whether one of them is new.
     pub fn set_interfaces(&mut self, interfaces: &[Interface]) -> bool {
         let previous = std::mem::take(&mut self.addresses);
-        for interface in interfaces {
+        for interface in interfaces.iter().filter(|interface| !interface.address.is_loopback()) {
             let IpAddr::V4(address) = interface.address else { continue };
             // An interface that changed its address is still in the group.
             if !previous.contains(&address)

@@ -3,17 +3,20 @@
 mod access;
 mod estimate;
 mod meter;
+mod reachability;
 mod transfer;
 
 pub(crate) use access::AccessProber;
+pub use reachability::{Reachability, Reception};
 
+use crate::discovery::DiscoveryState;
 use crate::driver::Driver;
 use layerpool_transport::{Connection, Path, Service, read_message, write_message};
 use layerpool_types::{LinkEstimate, NodeId};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, sync::Arc, time::Duration};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, broadcast};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use transfer::{Measurement, receive_filler, send_filler};
@@ -52,6 +55,8 @@ enum Request {
     DialBack,
     /// The connection that `DialBack` opens.
     Nothing,
+    /// Both nodes send datagrams and multicast for a second. Answered with the acceptor's [`Reception`].
+    ExchangePackets,
 }
 
 pub(crate) struct Prober {
@@ -59,11 +64,14 @@ pub(crate) struct Prober {
     /// Held during a transfer. Two at once would each see half of the link.
     link_lock: Mutex<()>,
     probe_count: AtomicU64,
+    discovery: Option<Arc<DiscoveryState>>,
+    datagram_senders: broadcast::Sender<NodeId>,
 }
 
 impl Prober {
-    pub fn new(driver: Arc<Driver>) -> Self {
-        Self { driver, link_lock: Mutex::new(()), probe_count: AtomicU64::new(0) }
+    pub fn new(driver: Arc<Driver>, discovery: Option<Arc<DiscoveryState>>) -> Self {
+        let datagram_senders = broadcast::Sender::new(128);
+        Self { driver, link_lock: Mutex::new(()), probe_count: AtomicU64::new(0), discovery, datagram_senders }
     }
 
     /// The transfers that this node started.
@@ -73,10 +81,12 @@ impl Prober {
 
     pub async fn serve_requests(self: Arc<Self>) {
         let mut connections = self.driver.transport.listen(Service::Probe);
+        let mut datagrams = self.driver.transport.listen_datagrams(Service::Probe);
         let mut requests = JoinSet::new();
         loop {
             tokio::select! {
                 Some(_) = requests.join_next() => {}
+                Some(datagram) = datagrams.recv() => drop(self.datagram_senders.send(datagram.sender)),
                 Some(connection) = connections.recv(), if requests.len() < MAX_REQUEST_COUNT => {
                     let prober = self.clone();
                     requests.spawn(async move { timeout(REQUEST_TIMEOUT, prober.serve_request(connection)).await });
@@ -102,6 +112,10 @@ impl Prober {
                 write_message(&mut connection, &result.is_ok()).await
             }
             Request::Nothing => Ok(()),
+            Request::ExchangePackets => {
+                let reception = self.exchange_packets(connection.get_peer()).await;
+                write_message(&mut connection, &reception).await
+            }
         }
     }
 

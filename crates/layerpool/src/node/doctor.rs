@@ -1,0 +1,139 @@
+//! `layerpool doctor`, and the network warnings of the status.
+
+use super::{Node, status::DisplayNames};
+use layerpool_membership::{Member, MemberMap, MemberState, Reachability};
+use layerpool_transport::Incompatibility;
+use layerpool_types::{LinkEstimate, NodeId, format_bit_rate, format_size};
+use std::{collections::BTreeMap, time::Duration};
+
+/// A larger cluster is sampled.
+const MAX_TESTED_PEER_COUNT: usize = 16;
+const MAX_LISTED_NAME_COUNT: usize = 8;
+/// Moving a layer of a large model takes minutes below this rate.
+const SLOW_BITS_PER_SECOND: u64 = 200_000_000;
+const SLOW_ROUND_TRIP_MICROSECONDS: u32 = 10_000;
+const HIGH_LOSS_PER_MILLION: u32 = 10_000;
+const SWAP_SAMPLE_TIME: Duration = Duration::from_secs(2);
+
+fn format_names(names: &[String]) -> String {
+    match names.split_at_checked(MAX_LISTED_NAME_COUNT) {
+        Some((listed, others @ [_, ..])) => format!("{} and {} more", listed.join(", "), others.len()),
+        _ => names.join(", "),
+    }
+}
+
+fn is_slow(link: &LinkEstimate) -> bool {
+    link.bits_per_second < SLOW_BITS_PER_SECOND
+        || link.round_trip_microseconds > SLOW_ROUND_TRIP_MICROSECONDS
+        || link.loss_per_million > HIGH_LOSS_PER_MILLION
+}
+
+fn describe_link(member: &Member) -> Option<String> {
+    let (uplink, downlink) = member.link.uplink.zip(member.link.downlink)?;
+    Some(format!(
+        "{} up, {} down, round trip {:.1} ms, loss {:.1}%",
+        format_bit_rate(uplink.bits_per_second),
+        format_bit_rate(downlink.bits_per_second),
+        f64::from(uplink.round_trip_microseconds) / 1e3,
+        f64::from(uplink.loss_per_million) / 1e4,
+    ))
+}
+
+/// Each failed part of a test, as the start of a sentence that the names of the peers complete.
+fn list_failures(result: &std::io::Result<Reachability>) -> Vec<&'static str> {
+    let Ok(Reachability { can_peer_connect, local_reception: local, peer_reception: peer }) = result else {
+        return vec!["Blocked port, or the machine is off: no TCP connection from this machine to"];
+    };
+    let checks = [
+        (*can_peer_connect, "Blocked port, inbound only: no TCP connection to this machine from"),
+        (local.has_datagram, "Blocked port: no UDP to this machine from"),
+        (peer.has_datagram, "Blocked port: no UDP from this machine to"),
+        (local.has_multicast != Some(false), "Blocked multicast: no mDNS to this machine from"),
+        (peer.has_multicast != Some(false), "Blocked multicast: no mDNS from this machine to"),
+    ];
+    checks.into_iter().filter(|(has_passed, _)| !has_passed).map(|(_, failure)| failure).collect()
+}
+
+impl Node {
+    /// Problems that gossip already shows.
+    pub(super) fn list_network_warnings(&self, members: &MemberMap, names: &DisplayNames) -> Vec<String> {
+        let peers = self.transport.list_incompatible_peers().into_iter();
+        let mut warnings: Vec<_> = peers
+            .filter(|(_, reason)| !matches!(reason, Incompatibility::Cluster(_)))
+            .map(|(address, reason)| format!("cannot use the node at {address}: {reason}"))
+            .collect();
+        let is_blocked = |member: &Member| member.link.is_inbound_blocked && member.state != MemberState::Dead;
+        let blocked: Vec<_> =
+            members.iter().filter(|(_, member)| is_blocked(member)).map(|(id, _)| names.get_name(id)).collect();
+        if !blocked.is_empty() {
+            let names = format_names(&blocked);
+            warnings.push(format!(
+                "inbound connections to {names} are blocked, and outbound ones work; check the firewall there"
+            ));
+        }
+        warnings.extend(
+            self.membership.get_contact_error().map(|error| format!("no other member has been reached: {error}")),
+        );
+        warnings
+    }
+
+    pub(super) async fn run_doctor(&self) -> String {
+        let members = self.membership.watch_members().borrow().clone();
+        let names = DisplayNames::new(&self.get_view(), &members);
+        let mut peers: Vec<NodeId> = members.keys().copied().filter(|id| *id != self.get_id()).collect();
+        peers.sort_by_key(|id| members[id].state);
+        peers.truncate(MAX_TESTED_PEER_COUNT);
+        let tests = futures::future::join_all(peers.iter().map(|peer| self.membership.test_reachability(*peer)));
+        let swap = tokio::task::spawn_blocking(|| layerpool_platform::measure_swap_activity(SWAP_SAMPLE_TIME));
+        let (results, swap) = tokio::join!(tests, swap);
+
+        let mut failures = BTreeMap::<_, Vec<_>>::new();
+        for (peer, result) in peers.iter().zip(&results) {
+            list_failures(result)
+                .into_iter()
+                .for_each(|failure| failures.entry(failure).or_default().push(names.get_name(peer)));
+        }
+        let mut problems: Vec<_> =
+            failures.iter().map(|(failure, names)| format!("{failure} {}", format_names(names))).collect();
+        problems.extend(
+            self.list_network_warnings(&members, &names).into_iter().map(|warning| format!("Network: {warning}")),
+        );
+        let slow_members = members.iter().filter(|(_, member)| {
+            member.state != MemberState::Dead
+                && [member.link.uplink, member.link.downlink].iter().flatten().any(is_slow)
+        });
+        let slow_links = slow_members
+            .filter_map(|(id, member)| Some(format!("{} ({})", names.get_name(id), describe_link(member)?)));
+        let slow_links: Vec<_> = slow_links.collect();
+        if !slow_links.is_empty() {
+            problems.push(format!("Slow link: {}", format_names(&slow_links)));
+        }
+        if let Ok(byte_count @ 1..) = swap {
+            problems.push(format!(
+                "Swapping: {} in {SWAP_SAMPLE_TIME:?}; close programs or lower `layerpool memory`",
+                format_size(byte_count)
+            ));
+        }
+        for (address, reason) in self.transport.list_incompatible_peers() {
+            if let Incompatibility::Cluster(id) = reason {
+                problems.push(format!("Another cluster is on the LAN, and stays apart: {id:.8}, at {address}"));
+            }
+        }
+
+        let addresses: Vec<_> = self.transport.list_local_addresses().iter().map(ToString::to_string).collect();
+        let mut lines = vec![
+            format!("Addresses (TCP and UDP): {}", addresses.join(", ")),
+            format!("Link: {}", members.get(&self.get_id()).and_then(describe_link).unwrap_or("not measured".into())),
+            format!(
+                "Tested TCP, UDP and multicast in both directions with {} of {} other members.",
+                peers.len(),
+                members.len() - 1
+            ),
+        ];
+        if problems.is_empty() {
+            lines.push("No problem found.".into());
+        }
+        lines.extend(problems.into_iter().map(|problem| format!("! {problem}")));
+        lines.join("\n")
+    }
+}

@@ -1,0 +1,314 @@
+//! Networks that break similar tools, in namespaces. Times are printed, and the timeouts are far above them.
+
+use anyhow::{Context, Result, ensure};
+use layerpool_testbed::load::{ChatClient, LoadOptions, Outcome, RunningLoad, create_single_turn_request};
+use layerpool_testbed::status::ClusterStatus;
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Network, Testbed, TestbedOptions, skip_unless_root, wait_until,
+};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const CABLE: &str = "{ to = 'core', rate = '1 Gbit/s' }";
+const WIFI: &str = "{ to = 'cell', rate = '50 Mbit/s', delay_ms = 2 }";
+
+/// One host for each entry of `links`. Two hosts hold the model, and one does not.
+fn create_testbed(links: &[&str]) -> Result<Arc<Testbed>> {
+    let mut fleet = "switch = [{ name = 'core' }]
+        wifi_cell = [{ name = 'cell', rate = '200 Mbit/s', uplink = { to = 'core', rate = '1 Gbit/s' } }]\n"
+        .to_owned();
+    for (index, links) in links.iter().enumerate() {
+        fleet += &format!("[[machine]]\nname = 'host-{index}'\nbudget = '14 MB'\ncores = 1\nlinks = [{links}]\n");
+    }
+    Testbed::create(fleet.parse()?, &TestbedOptions::new(Isolation::Namespaces))
+}
+
+fn prepare_cluster(testbed: &Arc<Testbed>, host_indices: std::ops::Range<usize>) -> Result<Cluster> {
+    Cluster::prepare(
+        testbed,
+        &ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512),
+        host_indices,
+    )
+}
+
+async fn start_cluster(testbed: &Arc<Testbed>, host_indices: std::ops::Range<usize>) -> Result<Cluster> {
+    let mut cluster = prepare_cluster(testbed, host_indices)?;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    wait_for_answer(&mut cluster).await?;
+    Ok(cluster)
+}
+
+/// Waits until the last started node completes a request.
+async fn wait_for_answer(cluster: &mut Cluster) -> Result<ClusterStatus> {
+    let status = cluster.wait_until_serving(TIMEOUT).await?;
+    let client = ChatClient::new(cluster.list_endpoints().last().context("no node is started")?, TIMEOUT);
+    wait_until("a request completes", TIMEOUT, async || {
+        let outcome = client.record_request(create_single_turn_request(40, 4, 1)).await.outcome;
+        ensure!(outcome == Outcome::Completed, "it ended with {outcome:?}");
+        Ok(())
+    })
+    .await?;
+    Ok(status)
+}
+
+async fn wait_for_alive_count(cluster: &mut Cluster, count: usize, event: &str) -> Result<()> {
+    let start = Instant::now();
+    let is_expected = |status: &ClusterStatus| {
+        status.count_alive_members() == count && status.members.iter().all(|member| member.state != "suspect")
+    };
+    cluster.wait_for_status(event, TIMEOUT, is_expected).await?;
+    println!("{event} after {:.1} s", start.elapsed().as_secs_f64());
+    Ok(())
+}
+
+fn add_input_rules(testbed: &Testbed, host_index: usize, rules: &str) -> Result<()> {
+    let script =
+        format!("table inet filter {{\n chain input {{\n type filter hook input priority 0\n {rules}\n }}\n }}");
+    testbed.get_network()?.get_namespace(host_index).run_nft(&script)
+}
+
+fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+}
+
+#[tokio::test]
+async fn cluster_forms_despite_a_shared_bridge_address_and_a_vpn_default_route() -> Result<()> {
+    if skip_unless_root("cluster_forms_despite_a_shared_bridge_address_and_a_vpn_default_route") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 3])?;
+    let network = testbed.get_network()?;
+    for index in 0..3 {
+        network.get_namespace(index).run_ip(&format!(
+            "link add docker0 type veth peer name container\nlink set container up\nlink set docker0 up
+             address add 172.17.0.1/16 dev docker0
+             link add vpn0 type veth peer name tunnel\nlink set tunnel up\nlink set vpn0 up
+             address add 10.8.0.{}/24 dev vpn0\nroute add default dev vpn0 metric 1",
+            index + 2
+        ))?;
+    }
+    let mut cluster = prepare_cluster(&testbed, 0..3)?;
+    cluster.start_creator().await?;
+    network.change_address(0, Network::get_spare_address(0))?;
+    cluster.start_remaining_nodes()?;
+    assert_eq!(wait_for_answer(&mut cluster).await?.warnings, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn join_code_and_remembered_peers_suffice_without_multicast_or_ipv6() -> Result<()> {
+    if skip_unless_root("join_code_and_remembered_peers_suffice_without_multicast_or_ipv6") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 3])?;
+    for index in 0..3 {
+        add_input_rules(&testbed, index, "meta pkttype { broadcast, multicast } drop")?;
+        testbed.get_network()?.get_namespace(index).set_sysctl("ipv6/conf/all/disable_ipv6", "1")?;
+    }
+    let mut cluster = start_cluster(&testbed, 0..3).await?;
+    assert_contains(&cluster.nodes[1].run_cli(&["doctor"])?, "Blocked multicast: no mDNS to this machine from host-");
+
+    // The hint in the join code is stale from here on.
+    for node in &mut cluster.nodes {
+        node.kill_process();
+        node.role_arguments.clear();
+    }
+    testbed.get_network()?.change_address(0, Network::get_spare_address(0))?;
+    cluster.start_remaining_nodes()?;
+    wait_for_answer(&mut cluster).await.map(drop)
+}
+
+#[tokio::test]
+async fn node_returns_after_a_late_link_and_after_sleep_with_a_new_address() -> Result<()> {
+    if skip_unless_root("node_returns_after_a_late_link_and_after_sleep_with_a_new_address") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 3])?;
+    let network = testbed.get_network()?;
+    network.get_namespace(2).run_ip("address flush dev eth0\nlink set eth0 down")?;
+    let mut cluster = prepare_cluster(&testbed, 0..3)?;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    wait_until("the node without a link says so", TIMEOUT, async || {
+        let warnings = cluster.nodes[2].endpoint.fetch_status().await?.warnings;
+        ensure!(warnings.concat().contains("no other member has been reached"), "its warnings are {warnings:?}");
+        Ok(())
+    })
+    .await?;
+    network.get_namespace(2).run_ip("link set eth0 up")?;
+    network.change_address(2, Network::get_address(2, 0))?;
+    wait_for_alive_count(&mut cluster, 3, "the node with a late link is alive").await?;
+
+    cluster.nodes[2].pause_process()?;
+    wait_for_alive_count(&mut cluster, 2, "the sleeping node is dead").await?;
+    network.change_address(2, Network::get_spare_address(2))?;
+    cluster.nodes[2].resume_process()?;
+    wait_for_alive_count(&mut cluster, 3, "the woken node is alive").await?;
+    wait_for_answer(&mut cluster).await.map(drop)
+}
+
+#[tokio::test]
+async fn traffic_returns_to_a_replugged_cable_with_no_failed_stream() -> Result<()> {
+    if skip_unless_root("traffic_returns_to_a_replugged_cable_with_no_failed_stream") {
+        return Ok(());
+    }
+    // Wi-Fi has the better route, so only measurement can select the cable.
+    let testbed = create_testbed(&[CABLE, &format!("{WIFI}, {CABLE}")])?;
+    let network = testbed.get_network()?;
+    let mut cluster = start_cluster(&testbed, 0..2).await?;
+    let start_load =
+        |cluster: &Cluster| RunningLoad::start(&cluster.list_endpoints()[..1], &LoadOptions::new(1, 300), 512, 1);
+    let wait_for_device = async |load: &RunningLoad, device: &str| {
+        let start = Instant::now();
+        wait_until(&format!("{device} carries the chain"), TIMEOUT, async || {
+            let (before, token_count) = (network.get_namespace(1).read_device_byte_counts()?, load.get_token_count());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let after = network.get_namespace(1).read_device_byte_counts()?;
+            ensure!(load.get_token_count() > token_count + 10, "too few tokens arrived");
+            let changes = before.iter().zip(&after).map(|((name, old), (_, new))| (name, new.0 - old.0, new.1 - old.1));
+            let (used, other): (Vec<_>, Vec<_>) =
+                changes.filter(|each| each.0.starts_with("eth")).partition(|each| each.0 == device);
+            ensure!(used[0].1 > 10 * other[0].1 && used[0].2 > 10 * other[0].2, "the bytes are {used:?} and {other:?}");
+            Ok(())
+        })
+        .await?;
+        println!("{device} carries the chain after {:.1} s", start.elapsed().as_secs_f64());
+        anyhow::Ok(())
+    };
+    let load = start_load(&cluster);
+    wait_for_device(&load, "eth1").await?;
+    network.set_link_connected(1, 1, false)?;
+    wait_for_device(&load, "eth0").await?;
+    drop(load);
+    wait_for_answer(&mut cluster).await?;
+
+    let load = start_load(&cluster);
+    network.set_link_connected(1, 1, true)?;
+    wait_for_device(&load, "eth1").await?;
+    assert_eq!(load.drain_requests().await.iter().find(|record| record.has_failed()), None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_that_can_only_dial_out_is_named_and_the_rest_serve() -> Result<()> {
+    if skip_unless_root("node_that_can_only_dial_out_is_named_and_the_rest_serve") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 4])?;
+    add_input_rules(&testbed, 3, "iifname eth0 ct state new drop")?;
+    let mut cluster = start_cluster(&testbed, 0..4).await?;
+    let is_named = |status: &ClusterStatus| {
+        status.warnings.concat().contains("inbound connections to host-3 are blocked")
+            && !status.voters.contains(&"host-3".into())
+    };
+    let status = cluster.wait_for_status("the blocked direction is named", TIMEOUT, is_named).await?;
+    assert!(status.chains.iter().flat_map(|chain| &chain.stages).all(|stage| stage.node != "host-3"));
+    assert_contains(&cluster.nodes[3].run_cli(&["doctor"])?, "no TCP connection to this machine from host-");
+    assert_contains(&cluster.nodes[0].run_cli(&["doctor"])?, "no TCP connection from this machine to host-3");
+    Ok(())
+}
+
+#[tokio::test]
+async fn doctor_names_a_one_way_udp_filter_and_a_slow_link() -> Result<()> {
+    if skip_unless_root("doctor_names_a_one_way_udp_filter_and_a_slow_link") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE, CABLE, "{ to = 'core', rate = '20 Mbit/s' }"])?;
+    let cluster = start_cluster(&testbed, 0..3).await?;
+    assert!(!cluster.nodes[0].run_cli(&["doctor"])?.contains("Blocked"));
+    add_input_rules(&testbed, 1, &format!("ip saddr {} udp dport 7181 drop", Network::get_address(0, 0)))?;
+    let report = cluster.nodes[0].run_cli(&["doctor"])?;
+    assert_contains(&report, "no UDP from this machine to host-1");
+    assert_eq!(report.matches("Blocked").count(), 1, "{report}");
+    assert_contains(report.lines().find(|line| line.contains("Slow link")).unwrap_or_default(), "host-2");
+    Ok(())
+}
+
+#[tokio::test]
+async fn restarts_leave_no_ghosts_and_equal_names_are_told_apart() -> Result<()> {
+    if skip_unless_root("restarts_leave_no_ghosts_and_equal_names_are_told_apart") {
+        return Ok(());
+    }
+    let mut cluster = start_cluster(&create_testbed(&[CABLE; 3])?, 0..3).await?;
+    cluster.nodes[2].name = "host-1".into();
+    for _ in 0..20 {
+        cluster.nodes[2].kill_process();
+        cluster.nodes[2].start_process()?;
+        wait_until("the restarted node knows its peers", TIMEOUT, async || {
+            ensure!(cluster.nodes[2].endpoint.fetch_status().await?.count_alive_members() == 3, "it does not");
+            Ok(())
+        })
+        .await?;
+    }
+    let status = wait_for_answer(&mut cluster).await?;
+    let names: Vec<_> = status.members.iter().map(|member| &member.name).collect();
+    assert!(matches!(names[..], [_, first, second] if first != second && first.starts_with("host-1-")), "{names:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_clusters_with_equal_names_crossed_peers_and_swapped_addresses_stay_apart() -> Result<()> {
+    if skip_unless_root("two_clusters_with_equal_names_crossed_peers_and_swapped_addresses_stay_apart") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 6])?;
+    let mut clusters = [prepare_cluster(&testbed, 0..3)?, prepare_cluster(&testbed, 3..6)?];
+    let get_twin_address = |host_index: usize| Network::get_address((host_index + 3) % 6, 0);
+    for cluster in &mut clusters {
+        for node in &mut cluster.nodes {
+            node.name = format!("twin-{}", node.host_index % 3);
+            node.extra_arguments.push(format!("--peer={}:7181", get_twin_address(node.host_index)));
+        }
+        cluster.start_creator().await?;
+        cluster.start_remaining_nodes()?;
+    }
+    let before = [wait_for_answer(&mut clusters[0]).await?, wait_for_answer(&mut clusters[1]).await?];
+    for host_index in [1, 4] {
+        testbed.get_network()?.change_address(host_index, get_twin_address(host_index))?;
+    }
+    (0..6).try_for_each(|host_index| testbed.get_network()?.get_namespace(host_index).run_ip("neighbour flush all"))?;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+
+    let list_ids = |status: &ClusterStatus| status.members.iter().map(|member| member.id.clone()).collect::<Vec<_>>();
+    for (index, cluster) in clusters.iter_mut().enumerate() {
+        wait_for_answer(cluster).await?;
+        for endpoint in cluster.list_endpoints() {
+            let status = endpoint.fetch_status().await?;
+            assert_eq!((list_ids(&status), status.members.len()), (list_ids(&before[index]), 3));
+            assert_eq!(status.foreign_clusters, [before[1 - index].cluster_id.clone()]);
+        }
+        assert_contains(&cluster.nodes[0].run_cli(&["doctor"])?, &before[1 - index].cluster_id[..8]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn new_machine_joins_only_after_approval_with_its_code() -> Result<()> {
+    if skip_unless_root("new_machine_joins_only_after_approval_with_its_code") {
+        return Ok(());
+    }
+    let mut cluster = prepare_cluster(&create_testbed(&[CABLE; 3])?, 0..3)?;
+    cluster.start_creator().await?;
+    cluster.nodes[1].start_process()?;
+    let error = cluster.nodes[2].run_cli(&["up", "--model=synthetic:micro"]).unwrap_err();
+    assert_contains(&format!("{error:#}"), "add --new");
+
+    cluster.nodes[2].role_arguments.clear();
+    cluster.nodes[2].start_process()?;
+    let code = wait_until("the new machine lists the cluster", TIMEOUT, async || {
+        let log = cluster.nodes[2].read_log()?;
+        ensure!(log.contains("Heard cluster"), "its output is {log:?}");
+        Ok(log.split_once("layerpool approve ").context("it shows no code")?.1[..10].to_owned())
+    })
+    .await?;
+    let wrong_code = format!("{}{}", &code[..9], if code.ends_with('0') { 1 } else { 0 });
+    let error = cluster.nodes[1].run_cli(&["approve", &wrong_code]).unwrap_err();
+    assert_contains(&format!("{error:#}"), "host-2 shows another code");
+    let status: serde_json::Value = cluster.nodes[1].endpoint.fetch_json("/cluster/status").await?;
+    assert_eq!((status["pairing_requests"][0].as_str(), status["members"][2].is_null()), (Some("host-2"), true));
+
+    assert_contains(&cluster.nodes[1].run_cli(&["approve", &code.replace('-', " ")])?, "Admitted host-2");
+    wait_for_answer(&mut cluster).await.map(drop)
+}
