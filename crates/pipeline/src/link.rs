@@ -37,6 +37,8 @@ enum LinkMessage<'a> {
     Fragment(Cow<'a, Bytes>),
     /// A frame with the activations that no fragment has carried.
     Frame(Frame, Cow<'a, Bytes>),
+    /// The link continues on the replacement connection that the receiver has accepted.
+    Handover,
 }
 
 /// Queues frames for the next stage. The scheduler's window bounds the queues.
@@ -92,11 +94,7 @@ impl OutboundLink {
             let answer = limit_time(SILENCE_TIMEOUT, self.open_connection()).await;
             _ = self.events.send(if answer.is_ok() { OutboundEvent::Reachable } else { OutboundEvent::Unreachable });
             if let Ok(Some(connection)) = answer {
-                let (mut reader, mut writer) = tokio::io::split(connection);
-                let Err(error) = tokio::select! {
-                    result = read_frames(&mut reader, 0, |_| {}) => result,
-                    result = write_frames(&mut writer, &mut self.queues, &self.compute) => result,
-                };
+                let Err(error) = self.send_frames(connection).await;
                 if error.kind() == io::ErrorKind::TimedOut {
                     _ = self.events.send(OutboundEvent::Unreachable);
                 }
@@ -109,38 +107,79 @@ impl OutboundLink {
     }
 
     async fn open_connection(&self) -> io::Result<Option<Connection>> {
-        let mut connection = self.transport.connect(self.node, Service::ChainLink).await?;
-        connection.limit_unsent_bytes(FRAGMENT_BYTES as u32)?;
-        write_message(&mut connection, &self.address).await?;
-        Ok(read_within::<bool>(&mut connection, SILENCE_TIMEOUT).await?.then_some(connection))
+        request_link(self.transport.connect(self.node, Service::ChainLink).await?, self.address).await
     }
+
+    /// Moves to a better path when one appears, between two frames, so that no stream fails.
+    async fn send_frames(&mut self, mut connection: Connection) -> io::Result<Infallible> {
+        loop {
+            let (better_path, address) = (self.transport.connect_better_path(&connection), self.address);
+            let replacement = async {
+                match request_link(better_path.await, address).await {
+                    Ok(Some(connection)) => connection,
+                    _ => std::future::pending().await,
+                }
+            };
+            let (mut reader, mut writer) = tokio::io::split(connection);
+            connection = tokio::select! {
+                result = read_frames(&mut reader, 0, |_| {}) => return Err(result.err().unwrap_or(io::ErrorKind::InvalidData.into())),
+                result = write_frames(&mut writer, &mut self.queues, &self.compute, replacement) => result?,
+            };
+            limit_time(SILENCE_TIMEOUT, write_message(&mut writer, &LinkMessage::Handover)).await?;
+            // Closing before the receiver does could reset the connection, and discard its last frames.
+            tokio::spawn(async move {
+                timeout(SILENCE_TIMEOUT, tokio::io::copy(&mut reader, &mut tokio::io::sink())).await
+            });
+        }
+    }
+}
+
+async fn request_link(mut connection: Connection, address: StageAddress) -> io::Result<Option<Connection>> {
+    connection.limit_unsent_bytes(FRAGMENT_BYTES as u32)?;
+    write_message(&mut connection, &address).await?;
+    Ok(read_within::<bool>(&mut connection, SILENCE_TIMEOUT).await?.then_some(connection))
 }
 
 /// Runs the receiving end of a hop until it fails.
 pub async fn run_inbound_link(
-    connection: Connection,
+    mut connection: Connection,
+    mut replacements: mpsc::Receiver<Connection>,
     compute: &ComputeThread,
     max_activation_bytes: usize,
-    handle_frame: impl FnMut(Frame),
+    mut handle_frame: impl FnMut(Frame),
 ) -> io::Result<Infallible> {
-    let (mut reader, mut writer) = tokio::io::split(connection);
-    write_message(&mut writer, &true).await?;
+    write_message(&mut connection, &true).await?;
     let (_sender, mut empty_queues) = create_frame_queues();
-    tokio::select! {
-        result = read_frames(&mut reader, max_activation_bytes, handle_frame) => result,
-        result = write_frames(&mut writer, &mut empty_queues, compute) => result,
+    loop {
+        let (mut reader, mut writer) = tokio::io::split(connection);
+        let mut replacement = None;
+        let accept_replacements = async {
+            while let Some(mut connection) = replacements.recv().await {
+                if write_message(&mut connection, &true).await.is_ok() {
+                    replacement = Some(connection);
+                }
+            }
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            result = read_frames(&mut reader, max_activation_bytes, &mut handle_frame) => result?,
+            result = write_frames(&mut writer, &mut empty_queues, compute, accept_replacements) => match result? {},
+        }
+        connection = replacement.ok_or_else(|| io::Error::other("a handover has no replacement connection"))?;
     }
 }
 
+/// Returns at a `Handover`.
 async fn read_frames(
     reader: &mut (impl AsyncRead + Unpin),
     max_activation_bytes: usize,
     mut handle_frame: impl FnMut(Frame),
-) -> io::Result<Infallible> {
+) -> io::Result<()> {
     let mut bulk_activations = Vec::new();
     loop {
         match read_within(reader, SILENCE_TIMEOUT).await? {
             LinkMessage::Heartbeat => {}
+            LinkMessage::Handover => return Ok(()),
             LinkMessage::Fragment(bytes) => append_activations(&mut bulk_activations, &bytes, max_activation_bytes)?,
             LinkMessage::Frame(mut frame, bytes) => {
                 let is_bulk = frame.is_bulk();
@@ -166,11 +205,14 @@ fn append_activations(activations: &mut Vec<f32>, bytes: &[u8], max_activation_b
     Ok(())
 }
 
-async fn write_frames(
+/// Returns the output of `stop` once it is ready, between two frames.
+async fn write_frames<T>(
     writer: &mut (impl AsyncWrite + Unpin),
     queues: &mut FrameQueues,
     compute: &ComputeThread,
-) -> io::Result<Infallible> {
+    stop: impl Future<Output = T>,
+) -> io::Result<T> {
+    let mut stop = std::pin::pin!(stop);
     while !compute.is_stalled() {
         let next_frame = async {
             tokio::select! {
@@ -180,7 +222,12 @@ async fn write_frames(
                 else => std::future::pending().await,
             }
         };
-        let Ok(mut frame) = timeout(HEARTBEAT_INTERVAL, next_frame).await else {
+        let next_frame = tokio::select! {
+            biased;
+            output = &mut stop => return Ok(output),
+            result = timeout(HEARTBEAT_INTERVAL, next_frame) => result,
+        };
+        let Ok(mut frame) = next_frame else {
             write_message(writer, &LinkMessage::Heartbeat).await?;
             continue;
         };

@@ -59,6 +59,7 @@ pub struct StageDriver {
 /// Each link has its own channel, so that no frame of a replaced link is read later.
 struct InboundLink {
     frames: mpsc::UnboundedReceiver<(Frame, Instant)>,
+    replacements: mpsc::Sender<Connection>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -72,6 +73,9 @@ impl StageDriver {
                     self.handle_frame(frame, received_at);
                 }
                 Some(command) = channels.commands.recv() => match command {
+                    StageCommand::AcceptLink(connection) if connection.is_replacement() => {
+                        _ = inbound.as_ref().map(|link| link.replacements.try_send(connection).is_ok());
+                    }
                     StageCommand::AcceptLink(connection) => {
                         inbound = Some(self.start_inbound_link(connection));
                         self.break_chain(format!("the link into stage {} was reopened", self.address.stage_index));
@@ -109,14 +113,16 @@ impl StageDriver {
 
     fn start_inbound_link(&self, connection: Connection) -> InboundLink {
         let (sender, frames) = mpsc::unbounded_channel();
+        let (replacements, replacement_receiver) = mpsc::channel(1);
         let (compute, max_bytes, stage_index) =
             (self.compute.clone(), self.max_activation_bytes, self.address.stage_index);
         let task = tokio::spawn(async move {
             let forward_frame = |frame| _ = sender.send((frame, Instant::now()));
-            let Err(error) = run_inbound_link(connection, &compute, max_bytes, forward_frame).await;
+            let Err(error) =
+                run_inbound_link(connection, replacement_receiver, &compute, max_bytes, forward_frame).await;
             forward_frame(Frame::Broken { reason: format!("the link into stage {stage_index} failed: {error}") });
         });
-        InboundLink { frames, _task: AbortOnDropHandle::new(task) }
+        InboundLink { frames, replacements, _task: AbortOnDropHandle::new(task) }
     }
 
     fn handle_frame(&mut self, frame: Frame, received_at: Instant) {
