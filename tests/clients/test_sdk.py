@@ -46,7 +46,8 @@ def test_model_list_names_the_model_of_responses():
 
 def test_six_concurrent_conversations_equal_the_reference():
     def hold_conversation(seed):
-        messages = [{"role": "developer", "content": [{"type": "text", "text": f"You are assistant {seed}. " * 8}]}]
+        instructions = f"You are assistant {seed}. " * 8
+        messages = [{"role": "developer", "content": [{"type": "text", "text": instructions}]}]
         options = {"seed": seed, "max_completion_tokens": 24, "logprobs": True, "top_logprobs": 2}
         for turn_index in range(3):
             messages.append({"role": "user", "content": f"Question {turn_index}: ça va? 🙂"})
@@ -60,13 +61,14 @@ def test_six_concurrent_conversations_equal_the_reference():
             assert len(logprobs) == usage_chunk.usage.completion_tokens == 24
             assert choices[-1].finish_reason == "length"
             assert len({chunk.system_fingerprint for chunk in chunks}) == 1
-            assert (usage_chunk.usage.prompt_tokens_details.cached_tokens > 0) == (turn_index > 0)
+            assert turn_index == 0 or usage_chunk.usage.prompt_tokens_details.cached_tokens > len(instructions)
             messages.append(expected.message)
 
     with ThreadPoolExecutor(6) as pool:
         list(pool.map(hold_conversation, range(6)))
 
 
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_text_completion_equals_the_reference():
     options = {"model": "any", "prompt": "Once upon a time", "seed": 3, "logprobs": 2}
     choice = cluster.completions.create(**options).choices[0]

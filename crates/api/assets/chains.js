@@ -1,13 +1,15 @@
 // The picture of the chains: which machine holds which layers, and the measured hops between them.
 
 import { createButton, createElement, updateChildren } from "./dom.js";
-import { createBadge, createProgress, formatNumber, formatQuantity } from "./status.js";
+import { createBadge, createProgress, formatDuration, formatQuantity } from "./status.js";
 
 /** @import {Chain, Stage, Status} from "./status.js" */
 
 /** With more chains than this, one is drawn in full and a list selects it. */
 const MAX_FULL_CHAIN_COUNT = 3;
-const STAGE_HUES = [275, 245, 205, 170, 130, 70, 30, 335];
+/** A smaller part of the layer bar has no room for its label. */
+const MIN_LABELLED_FRACTION = 0.06;
+const STAGE_HUES = [275, 245, 210, 175, 305, 345];
 
 let selectedIndex = 0;
 /** @type {Chain[]} */
@@ -65,8 +67,10 @@ function createChain(chain) {
  * @returns {HTMLElement}
  */
 function createLayerBar(chain) {
+  const layerCount = chain.stages.reduce((sum, stage) => sum + stage.layer_count, 0);
   const segments = chain.stages.map((stage, index) => {
-    const segment = setHue(createElement("span", "", String(stage.layer_count)), index);
+    const label = stage.layer_count >= MIN_LABELLED_FRACTION * layerCount && `${stage.layer_count} layers`;
+    const segment = setHue(createElement("span", "", label), index);
     segment.style.flexGrow = String(stage.layer_count);
     segment.title = `${stage.node}: ${stage.layer_count} layers`;
     return segment;
@@ -91,9 +95,9 @@ function createStage(stage, index, stages) {
   const hop = createElement(
     "div",
     "hop",
-    stage.link && formatQuantity(stage.link.bits_per_second, "bit/s"),
+    stage.link ? formatQuantity(stage.link.bits_per_second, "bit/s") : "not",
     createElement("i"),
-    stage.link && `${formatNumber(stage.link.round_trip_microseconds / 1000)} ms`,
+    stage.link ? formatDuration(stage.link.round_trip_microseconds / 1e6) : "measured",
   );
   hop.title = `To ${stages[(index + 1) % stages.length].node}`;
   return createElement("li", "", setHue(card, index), stages.length > 1 && hop);

@@ -1,7 +1,7 @@
 // Plots of /cluster/activity: the requests that entered through this machine.
 
 import { createElement, updateChildren } from "./dom.js";
-import { formatNumber } from "./status.js";
+import { formatDuration, formatNumber } from "./status.js";
 
 /** @typedef {{token_count: number, first_token_seconds: ?number, waiting_count: number}} Sample */
 
@@ -19,20 +19,20 @@ export function showPlots(samples) {
     return recentSamples.reduce((sum, sample) => sum + sample.token_count, 0) / recentSamples.length;
   });
   updateChildren("plots", [
-    createPlot("Tokens per second", "", tokenRates, drawArea),
-    createPlot("Time to first token", " s", samples.map((sample) => sample.first_token_seconds), drawStems),
-    createPlot("Waiting requests", "", samples.map((sample) => sample.waiting_count), drawArea),
+    createPlot("Tokens per second", formatNumber, tokenRates, drawArea),
+    createPlot("Time to first token", formatDuration, samples.map((sample) => sample.first_token_seconds), drawStems),
+    createPlot("Waiting requests", formatNumber, samples.map((sample) => sample.waiting_count), drawArea),
   ]);
 }
 
 /**
  * @param {string} title
- * @param {string} unit
+ * @param {(value: number) => string} formatValue
  * @param {(?number)[]} values
  * @param {(points: number[][]) => string} drawPath
  * @returns {HTMLElement}
  */
-function createPlot(title, unit, values, drawPath) {
+function createPlot(title, formatValue, values, drawPath) {
   const presentValues = values.filter((value) => value !== null);
   const peak = Math.max(0, ...presentValues);
   const points = values.flatMap((value, index) =>
@@ -44,8 +44,8 @@ function createPlot(title, unit, values, drawPath) {
   svg.ariaHidden = "true";
   svg.appendChild(document.createElementNS(SVG_NAMESPACE, "path")).setAttribute("d", peak ? drawPath(points) : "");
   const latest = presentValues.at(-1);
-  const latestText = latest === undefined ? "–" : formatNumber(latest) + unit;
-  const notes = ["Last 5 minutes, through this machine", `peak ${formatNumber(peak)}${unit}`];
+  const latestText = latest === undefined ? "–" : formatValue(latest);
+  const notes = ["Last 5 minutes, through this machine", `peak ${formatValue(peak)}`];
   return createElement(
     "div",
     "card plot",

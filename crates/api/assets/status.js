@@ -47,6 +47,14 @@ export function formatNumber(value) {
 }
 
 /**
+ * @param {number} seconds
+ * @returns {string}
+ */
+export function formatDuration(seconds) {
+  return seconds < 1 ? `${formatNumber(seconds * 1000)} ms` : `${formatNumber(seconds)} s`;
+}
+
+/**
  * @param {number} value
  * @param {string} unit Takes a decimal prefix.
  * @returns {string}

@@ -61,7 +61,7 @@ async fn check_answer(node: &Node) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn pause_frees_memory_outlasts_a_restart_and_moves_no_shard() -> Result<()> {
+async fn pause_frees_memory_outlasts_a_restart_and_keeps_the_placement() -> Result<()> {
     let (mut cluster, before) = start_cluster(2).await?;
     let node = &mut cluster.nodes[1];
     let weight_bytes: u64 = (before.chains.iter().flat_map(|chain| &chain.stages))

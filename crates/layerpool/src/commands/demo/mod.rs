@@ -13,13 +13,16 @@ use anyhow::{Context, bail};
 use layerpool_api::{AdminCommand, ClusterState, ClusterStatus};
 use layerpool_fleet::{Fleet, Machine};
 use layerpool_model::{ModelCache, ModelSource, open_model};
+use layerpool_planner::{compute_stage_memory, sum_model_disk_bytes};
 use layerpool_types::{ModelProfile, format_size};
 use processes::ProcessGroup;
 use std::time::{Duration, Instant};
 
-/// The studio's 32,768 tokens, scaled like its weights: the cache then takes the same share of memory.
+/// The studio's 32,768 tokens, scaled like the weights of the default model.
 const CONTEXT_TOKENS: u32 = 512;
-const FORMATION_TIMEOUT: Duration = Duration::from_secs(600);
+/// The studio's budgets are for 420 GB of weights and 77 GB of cache.
+const STUDIO_WORKLOAD_BYTES: u64 = 497_000_000_000;
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args)]
 pub struct DemoOptions {
@@ -67,22 +70,21 @@ use tokio::signal::ctrl_c as wait_for_signal;
 
 /// Returns a client of the first machine.
 async fn run_scenario(options: &DemoOptions, group: &mut ProcessGroup) -> anyhow::Result<ApiClient> {
-    // A download is worth keeping; a synthetic file is not.
-    if !matches!(options.model, ModelSource::Synthetic(_)) {
+    // A download is worth keeping.
+    if matches!(options.model, ModelSource::Hub { .. }) {
         group.cache_directory = resolve_cache_directory()?;
     }
-    let (weight_bytes, profile) = prepare_model(options.model.clone(), ModelCache::new(&group.cache_directory)).await?;
-    let mut fleet = Fleet::load_studio();
-    layerpool_planner::scale_fleet(&mut fleet, &profile);
+    let profile = prepare_model(options.model.clone(), ModelCache::new(&group.cache_directory)).await?;
+    let context_tokens = CONTEXT_TOKENS.min(profile.context_limit);
+    let fleet = build_fleet(&profile, context_tokens);
     write_output(&format!(
         "Starting {} nodes on loopback for a model of {}. The largest memory budget is {}.\n",
         fleet.machines.len(),
-        format_size(weight_bytes),
+        format_size(sum_model_disk_bytes(&profile)),
         format_size(fleet.machines.iter().map(|machine| machine.budget_bytes).max().unwrap_or(0)),
     ));
 
     let start_time = Instant::now();
-    let context_tokens = CONTEXT_TOKENS.min(profile.context_limit);
     let model_arguments = [format!("--model={}", options.model), format!("--context={context_tokens}")];
     let mut clients = start_cluster(group, &fleet, &model_arguments).await?;
     let status = tokio::time::timeout(FORMATION_TIMEOUT, wait_until_serving(group, &clients))
@@ -98,13 +100,22 @@ async fn run_scenario(options: &DemoOptions, group: &mut ProcessGroup) -> anyhow
     Ok(clients.swap_remove(0))
 }
 
-/// Downloads or synthesizes the model once, for all processes. Returns the size of its weights, and its profile.
-async fn prepare_model(source: ModelSource, cache: ModelCache) -> anyhow::Result<(u64, ModelProfile)> {
+/// Downloads the model once, for all processes.
+async fn prepare_model(source: ModelSource, cache: ModelCache) -> anyhow::Result<ModelProfile> {
     let task = tokio::task::spawn_blocking(move || {
         let model = run_with_progress_bar(|progress| open_model(&source, &cache, progress))?;
-        Ok((model.get_header().count_weight_bytes(), layerpool_engine::build_profile(model.get_header())?))
+        Ok(layerpool_engine::build_profile(model.get_header())?)
     });
     task.await?
+}
+
+/// Budgets scale with weights plus cache, since the cache's share differs from model to model.
+fn build_fleet(profile: &ModelProfile, context_tokens: u32) -> Fleet {
+    let layers = 0..profile.layers.len() as u32;
+    let memory = compute_stage_memory(profile, layers, chats::QUESTIONS.len() as u32, context_tokens);
+    let mut fleet = Fleet { model_bytes: Some(STUDIO_WORKLOAD_BYTES), ..Fleet::load_studio() };
+    fleet.scale_budgets(memory.weight_bytes + memory.cache_bytes, memory.scratch_bytes);
+    fleet
 }
 
 async fn start_cluster(
