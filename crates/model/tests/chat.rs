@@ -120,6 +120,7 @@ fn every_family_yields_reasoning_text_and_calls() {
         (QWEN, "<think>unfinished".to_owned(), vec![Reasoning("unfinished".into())]),
         (GRANITE, format!("<|tool_call|>[{json_call}, {json_call}]"), vec![call(), call()]),
         (LLAMA, r#" {"name": "find", "parameters": {"days": 2}}"#.to_owned(), vec![call()]),
+        (GRANITE, format!("<tool_call>[{json_call}]"), vec![call()]),
         (LLAMA, format!("<|python_tag|>{json_call}"), vec![call()]),
         (DEEPSEEK, format!("Hm.\n</think>\n\n{deepseek_calls}"), vec![Reasoning("Hm.".into()), call(), call()]),
     ];

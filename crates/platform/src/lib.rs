@@ -1,6 +1,7 @@
 //! Operating system calls, with one version for each of Linux, macOS and Windows.
 
 mod cgroup;
+mod heap;
 mod huge_pages;
 mod memory;
 mod memory_pressure;
@@ -9,6 +10,7 @@ mod service;
 mod swap;
 mod thread_priority;
 
+pub use heap::release_free_heap;
 pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget};
 pub use memory_pressure::MemoryPressureMonitor;

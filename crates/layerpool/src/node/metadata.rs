@@ -33,6 +33,7 @@ pub async fn follow_served_model(node: Arc<Node>) {
         let metadata = fetch_metadata(&node, hash).await?;
         let model = tokio::task::spawn_blocking(move || ServedModel::new(hash, &metadata, context_tokens)).await??;
         *node.served_model.lock() = Ok(Arc::new(model));
+        layerpool_platform::release_free_heap();
         Ok(())
     })
     .await;

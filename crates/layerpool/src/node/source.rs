@@ -107,6 +107,7 @@ impl Node {
         };
         let result = tokio::task::spawn_blocking(open_blocking).await?;
         *self.source_progress.lock() = None;
+        layerpool_platform::release_free_heap();
         result
     }
 

@@ -107,9 +107,10 @@ impl OutputParser {
             }
             State::BeforeReasoning => (is_final || !THINK_START.starts_with(visible)).then_some(State::BeforeText),
             State::Reasoning => {
-                let (text, is_found) = self.take_until_marker(THINK_END, is_final);
+                let (text, marker) = self.take_until_marker(&[THINK_END], is_final);
                 events.extend(text.map(OutputEvent::Reasoning));
-                is_found.then(|| self.consume_marker(THINK_END)).map(|()| State::BeforeText)
+                self.consume_marker(marker?);
+                Some(State::BeforeText)
             }
             State::BeforeText if self.tool_format == Some(ToolFormat::Llama) => visible
                 .chars()
@@ -118,13 +119,13 @@ impl OutputParser {
                 .or(is_final.then_some(State::Text)),
             State::BeforeText => Some(State::Text),
             State::Text => {
-                let Some((start, _)) = self.tool_format.map(ToolFormat::get_delimiters) else {
+                let Some(markers) = self.tool_format.map(ToolFormat::list_start_markers) else {
                     events.extend(self.take_prefix(self.buffer.len()).map(OutputEvent::Text));
                     return None;
                 };
-                let (text, is_found) = self.take_until_marker(start, is_final);
+                let (text, marker) = self.take_until_marker(&markers, is_final);
                 events.extend(text.map(OutputEvent::Text));
-                is_found.then(|| State::ToolBlock(self.count_marker_bytes(start)))
+                Some(State::ToolBlock(self.count_marker_bytes(marker?)))
             }
             State::ToolBlock(calls_start) => {
                 let format = self.tool_format?;
@@ -147,16 +148,20 @@ impl OutputParser {
         }
     }
 
-    /// Takes the text that is certainly not part of `marker` or of the whitespace before it.
-    /// Also returns whether the marker has been found, and so now leads the buffer.
-    fn take_until_marker(&mut self, marker: &str, is_final: bool) -> (Option<String>, bool) {
-        let found = self.buffer.find(marker);
-        if found.is_none() && is_final {
-            return (self.take_prefix(self.buffer.len()), false);
-        }
-        let mut prefixes = marker.char_indices().rev().map(|(index, _)| &marker[..index]);
-        let end = found.or_else(|| prefixes.find_map(|prefix| self.buffer.strip_suffix(prefix).map(str::len)));
-        (self.take_prefix(self.buffer[..end.unwrap_or_default()].trim_end().len()), found.is_some())
+    /// Takes the text that is certainly not part of one of `markers` or of the whitespace before it.
+    /// Also returns the marker that has been found, and so now leads the buffer.
+    fn take_until_marker<'a>(&mut self, markers: &[&'a str], is_final: bool) -> (Option<String>, Option<&'a str>) {
+        let found = markers.iter().filter_map(|&marker| Some((self.buffer.find(marker)?, marker))).min();
+        let end = match found {
+            Some((start, _)) => start,
+            None if is_final => return (self.take_prefix(self.buffer.len()), None),
+            None => {
+                let prefixes =
+                    markers.iter().flat_map(|marker| marker.char_indices().map(|(index, _)| &marker[..index]));
+                prefixes.filter_map(|prefix| self.buffer.strip_suffix(prefix).map(str::len)).min().unwrap_or_default()
+            }
+        };
+        (self.take_prefix(self.buffer[..end].trim_end().len()), found.map(|(_, marker)| marker))
     }
 
     fn take_prefix(&mut self, byte_count: usize) -> Option<String> {

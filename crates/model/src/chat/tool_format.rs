@@ -45,6 +45,12 @@ impl ToolFormat {
         }
     }
 
+    /// The markers that open a block in generated text. Granite 3.1 also writes one that its template does not name.
+    pub fn list_start_markers(self) -> Vec<&'static str> {
+        let alternative = (self == Self::Granite).then_some(Self::Qwen);
+        [self].into_iter().chain(alternative).map(|format| format.get_delimiters().0).collect()
+    }
+
     /// Parses the text between the delimiters. `None` if any of it is malformed.
     pub fn parse_block(self, block: &str, tools: &[Value]) -> Option<Vec<Call>> {
         let block = block.trim();

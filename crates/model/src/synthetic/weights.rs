@@ -1,8 +1,8 @@
 //! Seeded weights that behave like a stable network.
 //!
 //! - The embedding has unit variance, and all layers together add about twice that, whatever their number.
-//! - Attention is sharp, so its output neither vanishes in a long context nor becomes the same for all tokens.
-//!   That keeps expert routing near uniform.
+//!   The current token therefore stays prominent in every router's input, which keeps expert routing near uniform.
+//! - Attention is sharp, so its output does not average out in a long context.
 //! - Residual channel 0 is constant: no layer writes it, and the layers' norms hide it. The output head uses it to
 //!   suppress every token that is not printable ASCII. Zero rows and F32 norms survive requantization exactly.
 //!
