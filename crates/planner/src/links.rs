@@ -83,11 +83,7 @@ impl<'a> Links<'a> {
 
     fn predict_from_access_links(&self, (from, to): Hop) -> Option<LinkEstimate> {
         let (uplink, downlink) = (self.pool.nodes.get(&from)?.get_uplink(), self.pool.nodes.get(&to)?.get_downlink());
-        Some(LinkEstimate {
-            bits_per_second: uplink.bits_per_second.min(downlink.bits_per_second),
-            round_trip_microseconds: uplink.round_trip_microseconds.saturating_add(downlink.round_trip_microseconds),
-            loss_per_million: uplink.loss_per_million.saturating_add(downlink.loss_per_million),
-        })
+        Some(uplink.join_in_series(downlink))
     }
 }
 

@@ -66,3 +66,14 @@ pub struct LinkEstimate {
     pub round_trip_microseconds: u32,
     pub loss_per_million: u32,
 }
+
+impl LinkEstimate {
+    /// The path that crosses this link and then `next`.
+    pub fn join_in_series(self, next: Self) -> Self {
+        Self {
+            bits_per_second: self.bits_per_second.min(next.bits_per_second),
+            round_trip_microseconds: self.round_trip_microseconds.saturating_add(next.round_trip_microseconds),
+            loss_per_million: self.loss_per_million.saturating_add(next.loss_per_million),
+        }
+    }
+}
