@@ -1,7 +1,7 @@
 //! Runs one stage's work, one layer at a time, so that decode rows never wait for a whole prompt chunk.
 
 use crate::{
-    frame::{Completion, Fence, Frame, Work},
+    frame::{Completion, Fence, Frame, Work, WorkKind},
     link::FrameSender,
     statistics::Statistics,
 };
@@ -16,7 +16,7 @@ use std::{
 use tokio::sync::mpsc;
 
 /// The time that prompt rows may add to a batch of decode rows, as a multiple of that batch's own time.
-const PROMPT_TIME_SHARE: f64 = 1.0;
+const PROMPT_TIME_SHARE: f32 = 1.0;
 
 /// A stage's memory, which the compute thread frees when the stage stops.
 pub struct StageResources {
@@ -78,10 +78,10 @@ pub struct Executor {
     outbound: FrameSender,
     violations: mpsc::UnboundedSender<(Fence, String)>,
     statistics: Arc<Statistics>,
-    /// A moving average over batches without prompt rows.
-    decode_layer_seconds: f64,
+    /// A moving average of one layer's time for one decode row.
+    solo_layer_seconds: f32,
     /// The time that prompt rows may still take from waiting decode rows.
-    prompt_credit_seconds: f64,
+    prompt_credit_seconds: f32,
 }
 
 /// The most rows of each kind in one batch.
@@ -111,7 +111,7 @@ impl Executor {
             outbound,
             violations,
             statistics,
-            decode_layer_seconds: 0.0,
+            solo_layer_seconds: 0.0,
             prompt_credit_seconds: 0.0,
         }
     }
@@ -188,19 +188,21 @@ impl Executor {
     fn run_batch(&mut self, pool: &mut ComputePool, layer: u32, batch: &[usize]) -> Result<(), Violation> {
         let started_at = Instant::now();
         let mut segments: Vec<Segment> = Vec::with_capacity(batch.len());
-        let (mut has_decode_rows, mut has_prompt_rows) = (false, false);
+        let (mut decode_policy, mut decode_row_count) = (None, 0);
         for (_, slot) in self.slots.iter_mut().enumerate().filter(|(index, _)| batch.contains(index)) {
             let Job { work, activations, .. } = &mut slot.jobs[0];
-            has_decode_rows |= work.is_decode();
-            has_prompt_rows |= !work.is_decode();
+            if let WorkKind::Decode { policy, .. } = work.kind {
+                (decode_policy, decode_row_count) = (Some(policy), decode_row_count + 1);
+            }
             work.next_layer += 1;
             segments.push(Segment { activations, start_position: work.start_position, page_table: &slot.page_table });
         }
         self.resources.model.run_layers(pool, layer..layer + 1, &mut segments)?;
         let elapsed = started_at.elapsed();
         batch.iter().for_each(|&index| self.slots[index].jobs[0].compute_time += elapsed);
-        if has_decode_rows {
-            self.update_prompt_credit(elapsed.as_secs_f64(), has_prompt_rows);
+        if let Some(policy) = decode_policy {
+            let has_prompt_rows = batch.len() > decode_row_count as usize;
+            self.update_prompt_credit(elapsed.as_secs_f32(), policy.get_time_factor(decode_row_count), has_prompt_rows);
         }
         if layer + 1 < self.layers.end {
             return Ok(());
@@ -211,7 +213,7 @@ impl Executor {
             return self.complete_jobs(pool, fence, jobs);
         }
         for mut job in jobs {
-            job.record_timing();
+            job.record_timing(self.estimate_solo_time());
             self.outbound.send_frame(Frame::Work(fence, job.work, job.activations));
         }
         Ok(())
@@ -225,8 +227,11 @@ impl Executor {
         candidates.sort_by_key(|(_, job)| (!job.work.is_decode(), job.work.count_remaining_rows(), job.received_at));
         let leader = &candidates.first()?.1.work;
         let mut free_rows = self.batch_limits;
-        if leader.is_decode() && self.prompt_credit_seconds <= 0.0 {
-            free_rows.prompt_rows = 0;
+        if let WorkKind::Decode { policy, .. } = leader.kind {
+            free_rows.decode_rows = policy.row_limit.clamp(1, free_rows.decode_rows);
+            if self.prompt_credit_seconds <= 0.0 {
+                free_rows.prompt_rows = 0;
+            }
         }
         candidates.retain(|(_, Job { work, .. })| {
             let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
@@ -239,15 +244,21 @@ impl Executor {
         Some((leader.next_layer, candidates.iter().map(|&(index, _)| index).collect()))
     }
 
-    fn update_prompt_credit(&mut self, batch_seconds: f64, has_prompt_rows: bool) {
+    /// Measures the decode rows' own time on batches without prompt rows, and charges prompt rows for the rest.
+    fn update_prompt_credit(&mut self, batch_seconds: f32, time_factor: f32, has_prompt_rows: bool) {
+        let decode_seconds = self.solo_layer_seconds * time_factor;
         if has_prompt_rows {
-            self.prompt_credit_seconds -= batch_seconds - self.decode_layer_seconds;
+            self.prompt_credit_seconds -= batch_seconds - decode_seconds;
         } else {
-            self.decode_layer_seconds += 0.05 * (batch_seconds - self.decode_layer_seconds);
+            self.solo_layer_seconds += 0.05 * (batch_seconds / time_factor - self.solo_layer_seconds);
         }
-        let earned_seconds = PROMPT_TIME_SHARE * self.decode_layer_seconds;
-        let credit_limit = earned_seconds * self.layers.len() as f64 / 2.0;
+        let earned_seconds = PROMPT_TIME_SHARE * decode_seconds;
+        let credit_limit = earned_seconds * self.layers.len() as f32 / 2.0;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
+    }
+
+    fn estimate_solo_time(&self) -> Duration {
+        Duration::from_secs_f32(self.solo_layer_seconds * self.layers.len() as f32)
     }
 
     fn complete_jobs(&mut self, pool: &mut ComputePool, fence: Fence, mut jobs: Vec<Job>) -> Result<(), Violation> {
@@ -266,9 +277,15 @@ impl Executor {
         })?;
         for (mut job, token) in jobs.into_iter().zip(tokens) {
             job.compute_time += started_at.elapsed();
-            job.record_timing();
+            job.record_timing(self.estimate_solo_time() + started_at.elapsed());
             let Work { slot, timing, .. } = job.work;
-            let completion = Completion { slot, end_position: job.work.get_end_position(), token, timing };
+            let completion = Completion {
+                slot,
+                end_position: job.work.get_end_position(),
+                decode_serial: job.work.get_decode_serial(),
+                token,
+                timing,
+            };
             self.outbound.send_frame(Frame::Completion(fence, completion));
         }
         Ok(())
@@ -276,10 +293,13 @@ impl Executor {
 }
 
 impl Job {
-    fn record_timing(&mut self) {
+    fn record_timing(&mut self, solo_time: Duration) {
         let queue_time = self.received_at.elapsed().saturating_sub(self.compute_time + self.wake_time);
         self.work.timing.compute_nanoseconds += self.compute_time.as_nanos() as u64;
         self.work.timing.wake_nanoseconds += self.wake_time.as_nanos() as u64;
         self.work.timing.queue_nanoseconds += queue_time.as_nanos() as u64;
+        self.work.timing.solo_nanoseconds += solo_time.as_nanos() as u64;
+        self.work.timing.slowest_solo_nanoseconds =
+            self.work.timing.slowest_solo_nanoseconds.max(solo_time.as_nanos() as u64);
     }
 }

@@ -10,7 +10,7 @@ pub struct Fence {
     pub incarnation: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// Makes each stage forget its sessions and adopt the fence. The chain is linked when this frame returns.
     Begin(Fence),
@@ -29,10 +29,19 @@ impl Frame {
         matches!(self, Self::Work(_, work, _) if !work.is_decode())
     }
 
-    pub fn take_activations(&mut self) -> Vec<f32> {
+    /// The slot and serial number of a decode step. Such a frame may arrive twice.
+    pub fn get_decode_serial(&self) -> Option<(u32, u64)> {
         match self {
-            Self::Work(_, _, activations) => std::mem::take(activations),
-            _ => Vec::new(),
+            Self::Work(_, work, _) => Some((work.slot, work.get_decode_serial()?)),
+            Self::Completion(_, completion) => Some((completion.slot, completion.decode_serial?)),
+            Self::Begin(_) | Self::Broken { .. } => None,
+        }
+    }
+
+    pub fn get_activations(&self) -> &[f32] {
+        match self {
+            Self::Work(_, _, activations) => activations,
+            _ => &[],
         }
     }
 }
@@ -55,14 +64,21 @@ pub struct Work {
 
 impl Work {
     pub fn is_decode(&self) -> bool {
-        self.kind == WorkKind::Decode
+        self.get_decode_serial().is_some()
+    }
+
+    pub fn get_decode_serial(&self) -> Option<u64> {
+        match self.kind {
+            WorkKind::Prompt { .. } => None,
+            WorkKind::Decode { serial, .. } => Some(serial),
+        }
     }
 
     /// Prompt rows that follow this work. The last stage samples when there are none.
     pub fn count_remaining_rows(&self) -> u32 {
         match self.kind {
             WorkKind::Prompt { remaining_rows } => remaining_rows,
-            WorkKind::Decode => 0,
+            WorkKind::Decode { .. } => 0,
         }
     }
 
@@ -71,10 +87,31 @@ impl Work {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WorkKind {
-    Prompt { remaining_rows: u32 },
-    Decode,
+    Prompt {
+        remaining_rows: u32,
+    },
+    /// `serial` increases with every work of the incarnation.
+    Decode {
+        serial: u64,
+        policy: BatchPolicy,
+    },
+}
+
+/// How stages batch a decode row with others.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchPolicy {
+    pub row_limit: u32,
+    /// The time that each further row adds, as a fraction of one row's time alone.
+    pub marginal_cost: f32,
+}
+
+impl BatchPolicy {
+    /// The time of a batch of `row_count` rows, as a multiple of one row's.
+    pub fn get_time_factor(&self, row_count: u32) -> f32 {
+        1.0 + self.marginal_cost * (row_count - 1) as f32
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +132,7 @@ pub struct PageCopy {
 pub struct Completion {
     pub slot: u32,
     pub end_position: u32,
+    pub decode_serial: Option<u64>,
     pub token: Option<SampledToken>,
     pub timing: Timing,
 }
@@ -108,4 +146,8 @@ pub struct Timing {
     pub queue_nanoseconds: u64,
     /// Between its arrival at an idle stage and the start of the compute thread.
     pub wake_nanoseconds: u64,
+    /// What a decode row would have taken in batches of its own.
+    pub solo_nanoseconds: u64,
+    /// The largest share of one stage in `solo_nanoseconds`.
+    pub slowest_solo_nanoseconds: u64,
 }

@@ -1,11 +1,13 @@
 //! The stages that run on this node, and the listeners through which peers reach them.
 
 use crate::{
+    batch_sizing::DecodeCost,
     compute::{Command, ComputeThread, ExecutorId},
     coordinator::{Coordinator, CoordinatorCommand},
+    datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
     executor::{BatchLimits, Executor, StageResources},
     heartbeat::{SILENCE_TIMEOUT, read_within},
-    link::{OutboundLink, StageAddress, create_frame_queues},
+    link::{FrameSender, OutboundLink, StageAddress},
     request_server::serve_request,
     scheduler::SchedulerConfig,
     stage::{StageChannels, StageCommand, StageDriver, StageStatus},
@@ -21,6 +23,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Instant,
 };
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -37,6 +40,7 @@ struct Registration {
 pub struct StageHost {
     transport: Transport,
     compute: ComputeThread,
+    relay: RelaySender,
     statistics: Arc<Statistics>,
     stages: Mutex<HashMap<StageAddress, Registration>>,
     next_id: AtomicU64,
@@ -54,15 +58,23 @@ pub struct RunningStage {
 
 impl StageHost {
     /// Starts to accept chain links and requests.
-    pub fn start(transport: Transport, compute: ComputeThread) -> Arc<Self> {
+    pub fn start(transport: Transport, compute: ComputeThread, estimate_hop: HopEstimator) -> Arc<Self> {
+        let (datagram_relay, relay) = DatagramRelay::create(transport.clone(), estimate_hop);
         let (mut links, mut requests) = (transport.listen(Service::ChainLink), transport.listen(Service::Requests));
         let host = Arc::new(Self {
             transport,
             compute,
+            relay,
             statistics: Arc::default(),
             stages: Mutex::default(),
             next_id: AtomicU64::new(0),
         });
+        let receiver = host.clone();
+        tokio::spawn(datagram_relay.relay_frames(move |sender, address, frame| {
+            if let Some(stage) = receiver.find_next_stage(sender, address) {
+                _ = stage.send(StageCommand::AcceptFrame(frame, Instant::now()));
+            }
+        }));
         let listener = host.clone();
         tokio::spawn(async move {
             loop {
@@ -104,10 +116,12 @@ impl StageHost {
                     .saturating_sub(chain.slot_count)
                     .max(limits.prompt_rows),
                 session_chunk_count: stage_count + 1,
+                decode_cost: DecodeCost::from_profile(profile),
             })
         });
 
-        let (outbound, queues) = create_frame_queues();
+        let next_node = chain.stages[next_address.stage_index].node;
+        let (outbound, queues) = FrameSender::create(next_node, next_address, self.relay.clone());
         let (event_sender, outbound_events) = mpsc::unbounded_channel();
         let (violation_sender, violations) = mpsc::unbounded_channel();
         let (command_sender, commands) = mpsc::unbounded_channel();
@@ -129,7 +143,7 @@ impl StageHost {
         let link = OutboundLink {
             transport: self.transport.clone(),
             compute: self.compute.clone(),
-            node: chain.stages[next_address.stage_index].node,
+            node: next_node,
             address: next_address,
             queues,
             events: event_sender,
@@ -145,6 +159,7 @@ impl StageHost {
             statistics,
             status: status_sender,
             fence: None,
+            decode_serials: Vec::new(),
         };
         let channels = StageChannels { commands, outbound_events, violations };
         let tasks = [tokio::spawn(link.maintain_connection()), tokio::spawn(driver.run_protocol(channels))];
@@ -160,15 +175,18 @@ impl StageHost {
         self.stages.lock().get(&address).map(|stage| stage.commands.clone())
     }
 
+    /// The stage at `address`, if `node` runs the stage before it.
+    fn find_next_stage(&self, node: NodeId, address: StageAddress) -> Option<mpsc::UnboundedSender<StageCommand>> {
+        self.stages.lock().get(&address).filter(|stage| stage.previous_node == node).map(|stage| stage.commands.clone())
+    }
+
     async fn accept_link(&self, mut connection: Connection) -> io::Result<()> {
         let address: StageAddress = read_within(&mut connection, SILENCE_TIMEOUT).await?;
         if self.compute.is_stalled() {
             return Ok(());
         }
-        if let Some(stage) =
-            self.stages.lock().get(&address).filter(|stage| stage.previous_node == connection.get_peer())
-        {
-            _ = stage.commands.send(StageCommand::AcceptLink(connection));
+        if let Some(stage) = self.find_next_stage(connection.get_peer(), address) {
+            _ = stage.send(StageCommand::AcceptLink(connection));
             return Ok(());
         }
         write_message(&mut connection, &false).await

@@ -3,9 +3,12 @@
 //! A [`Router`] sends a request to the first stage of one chain. That stage schedules all of the chain's work, which
 //! travels around a ring of stages, each run by a [`StageHost`] on its node's [`ComputeThread`].
 
+mod batch_sizing;
 mod chain_selection;
 mod compute;
 mod coordinator;
+mod datagram_relay;
+mod erasure;
 mod executor;
 mod fair_queue;
 mod frame;
@@ -20,6 +23,7 @@ mod stage;
 mod statistics;
 
 pub use compute::ComputeThread;
+pub use datagram_relay::HopEstimator;
 pub use executor::StageResources;
 pub use host::{RunningStage, StageHost};
 pub use router::{Route, Router, RoutingTable};

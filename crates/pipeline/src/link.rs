@@ -3,6 +3,7 @@
 
 use crate::{
     compute::ComputeThread,
+    datagram_relay::RelaySender,
     frame::Frame,
     heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
 };
@@ -36,14 +37,17 @@ enum LinkMessage<'a> {
     /// Activations of the next bulk frame.
     Fragment(Cow<'a, Bytes>),
     /// A frame with the activations that no fragment has carried.
-    Frame(Frame, Cow<'a, Bytes>),
+    Frame(Cow<'a, Frame>, Cow<'a, Bytes>),
     /// The link continues on the replacement connection that the receiver has accepted.
     Handover,
 }
 
-/// Queues frames for the next stage. The scheduler's window bounds the queues.
+/// Queues frames for the stage at `address` on `node`. The scheduler's window bounds the queues.
 #[derive(Clone)]
 pub struct FrameSender {
+    node: NodeId,
+    address: StageAddress,
+    relay: RelaySender,
     interactive: mpsc::UnboundedSender<Frame>,
     bulk: mpsc::UnboundedSender<Frame>,
 }
@@ -53,15 +57,19 @@ pub struct FrameQueues {
     bulk: mpsc::UnboundedReceiver<Frame>,
 }
 
-pub fn create_frame_queues() -> (FrameSender, FrameQueues) {
-    let (interactive, interactive_receiver) = mpsc::unbounded_channel();
-    let (bulk, bulk_receiver) = mpsc::unbounded_channel();
-    (FrameSender { interactive, bulk }, FrameQueues { interactive: interactive_receiver, bulk: bulk_receiver })
-}
-
 impl FrameSender {
+    pub fn create(node: NodeId, address: StageAddress, relay: RelaySender) -> (Self, FrameQueues) {
+        let (interactive, interactive_receiver) = mpsc::unbounded_channel();
+        let (bulk, bulk_receiver) = mpsc::unbounded_channel();
+        let queues = FrameQueues { interactive: interactive_receiver, bulk: bulk_receiver };
+        (Self { node, address, relay, interactive, bulk }, queues)
+    }
+
     /// A frame sent while the link is down is lost. The next stage reports `Broken` when the link returns.
     pub fn send_frame(&self, frame: Frame) {
+        if frame.get_decode_serial().is_some() {
+            return self.relay.send_frame(self.node, self.address, frame, &self.interactive);
+        }
         let queue = if frame.is_bulk() { &self.bulk } else { &self.interactive };
         _ = queue.send(frame);
     }
@@ -149,7 +157,7 @@ pub async fn run_inbound_link(
     mut handle_frame: impl FnMut(Frame),
 ) -> io::Result<Infallible> {
     write_message(&mut connection, &true).await?;
-    let (_sender, mut empty_queues) = create_frame_queues();
+    let mut empty_queues = FrameQueues { interactive: mpsc::unbounded_channel().1, bulk: mpsc::unbounded_channel().1 };
     loop {
         let (mut reader, mut writer) = tokio::io::split(connection);
         let mut replacement = None;
@@ -180,14 +188,15 @@ async fn read_frames(
         match read_within(reader, SILENCE_TIMEOUT).await? {
             LinkMessage::Heartbeat => {}
             LinkMessage::Handover => return Ok(()),
-            LinkMessage::Fragment(bytes) => append_activations(&mut bulk_activations, &bytes, max_activation_bytes)?,
-            LinkMessage::Frame(mut frame, bytes) => {
+            LinkMessage::Fragment(bytes) => decode_activations(&mut bulk_activations, &bytes, max_activation_bytes)?,
+            LinkMessage::Frame(frame, bytes) => {
+                let mut frame = frame.into_owned();
                 let is_bulk = frame.is_bulk();
                 if let Frame::Work(_, _, activations) = &mut frame {
                     if is_bulk {
                         *activations = std::mem::take(&mut bulk_activations);
                     }
-                    append_activations(activations, &bytes, max_activation_bytes)?;
+                    decode_activations(activations, &bytes, max_activation_bytes)?;
                     activations.shrink_to_fit();
                 }
                 handle_frame(frame);
@@ -196,7 +205,8 @@ async fn read_frames(
     }
 }
 
-fn append_activations(activations: &mut Vec<f32>, bytes: &[u8], max_activation_bytes: usize) -> io::Result<()> {
+/// Appends to `activations`.
+pub fn decode_activations(activations: &mut Vec<f32>, bytes: &[u8], max_activation_bytes: usize) -> io::Result<()> {
     let (values, remainder) = bytes.as_chunks();
     if !remainder.is_empty() || size_of_val(&activations[..]) + bytes.len() > max_activation_bytes {
         return Err(io::Error::other(format!("activations are misaligned or exceed {max_activation_bytes} bytes")));
@@ -227,26 +237,29 @@ async fn write_frames<T>(
             output = &mut stop => return Ok(output),
             result = timeout(HEARTBEAT_INTERVAL, next_frame) => result,
         };
-        let Ok(mut frame) = next_frame else {
+        let Ok(frame) = next_frame else {
             write_message(writer, &LinkMessage::Heartbeat).await?;
             continue;
         };
-        if frame.is_bulk() {
-            for fragment in bytemuck::cast_slice::<f32, u8>(&frame.take_activations()).chunks(FRAGMENT_BYTES) {
-                write_message(writer, &LinkMessage::Fragment(Cow::Borrowed(Bytes::new(fragment)))).await?;
-                while let Ok(frame) = queues.interactive.try_recv() {
-                    write_frame(writer, frame).await?;
-                }
+        let fragments = if frame.is_bulk() { encode_activations(frame.get_activations()) } else { Bytes::new(&[]) };
+        for fragment in fragments.chunks(FRAGMENT_BYTES) {
+            write_message(writer, &LinkMessage::Fragment(Cow::Borrowed(Bytes::new(fragment)))).await?;
+            while let Ok(frame) = queues.interactive.try_recv() {
+                write_frame(writer, &frame).await?;
             }
         }
-        write_frame(writer, frame).await?;
+        write_frame(writer, &frame).await?;
     }
     Err(io::Error::other("the compute thread has stalled"))
 }
 
-async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), mut frame: Frame) -> io::Result<()> {
+async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {
+    let activations = if frame.is_bulk() { &[] } else { frame.get_activations() };
+    write_message(writer, &LinkMessage::Frame(Cow::Borrowed(frame), Cow::Borrowed(encode_activations(activations))))
+        .await
+}
+
+pub fn encode_activations(activations: &[f32]) -> &Bytes {
     const { assert!(cfg!(target_endian = "little"), "activations are sent in memory order") };
-    let activations = frame.take_activations();
-    let bytes = Cow::Borrowed(Bytes::new(bytemuck::cast_slice(&activations)));
-    write_message(writer, &LinkMessage::Frame(frame, bytes)).await
+    Bytes::new(bytemuck::cast_slice(activations))
 }

@@ -3,8 +3,9 @@
 //! Inputs are the `handle_*` methods. After each, call `poll_output` until it returns `None`.
 
 use crate::{
+    batch_sizing::{DecodeCost, RingTimes},
     fair_queue::FairQueue,
-    frame::{Completion, Opening, Timing, Work, WorkKind},
+    frame::{BatchPolicy, Completion, Opening, Timing, Work, WorkKind},
     prefix_cache::{PageTable, PrefixCache},
 };
 use layerpool_types::{
@@ -30,6 +31,7 @@ pub struct SchedulerConfig {
     pub window_rows: u32,
     /// The most chunks of one session in flight: enough to occupy every stage.
     pub session_chunk_count: usize,
+    pub decode_cost: DecodeCost,
 }
 
 #[derive(Debug)]
@@ -96,7 +98,8 @@ pub struct Scheduler {
     queue: FairQueue<WaitingRequest>,
     slots: Vec<Option<Session>>,
     prompt_rows_in_flight: u32,
-    token_seconds: f32,
+    work_count: u64,
+    ring_times: RingTimes,
     outputs: VecDeque<Output>,
 }
 
@@ -108,7 +111,8 @@ impl Scheduler {
             queue: FairQueue::default(),
             slots: (0..config.slot_count).map(|_| None).collect(),
             prompt_rows_in_flight: 0,
-            token_seconds: 0.0,
+            work_count: 0,
+            ring_times: RingTimes::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -130,7 +134,7 @@ impl Scheduler {
             cached_tokens: self.cache.count_cached_tokens(prompt) as u32,
             slot_count: self.config.slot_count,
             request_count: (self.count_running() + self.count_queued()) as u32,
-            token_seconds: self.token_seconds,
+            token_seconds: self.ring_times.round_trip,
         }
     }
 
@@ -158,7 +162,7 @@ impl Scheduler {
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Instant) -> Result<(), UnexpectedCompletion> {
-        let Completion { slot, end_position, token, timing } = completion;
+        let Completion { slot, end_position, token, timing, .. } = completion;
         let error = || UnexpectedCompletion { slot, end_position };
         let session = self.slots.get_mut(slot as usize).and_then(Option::as_mut).ok_or_else(error)?;
         let work = session.in_flight.pop_front().ok_or_else(error)?;
@@ -170,10 +174,8 @@ impl Scheduler {
         if work.end_position <= session.prompt_length {
             self.prompt_rows_in_flight -= work.row_count;
         } else {
-            let round_trip = now - work.issued_at;
-            let weight = if self.token_seconds == 0.0 { 1.0 } else { 0.02 };
-            self.token_seconds += weight * (round_trip.as_secs_f32() - self.token_seconds);
-            let round_trip_nanoseconds = round_trip.as_nanos() as u64;
+            let round_trip_nanoseconds = (now - work.issued_at).as_nanos() as u64;
+            self.ring_times.record_step(round_trip_nanoseconds, timing);
             self.outputs.push_back(Output::DecodeTiming { round_trip_nanoseconds, timing });
         }
         if let Some(token) = token.filter(|_| !session.has_ended) {
@@ -267,7 +269,17 @@ impl Scheduler {
         (self.prompt_rows_in_flight + row_count <= self.config.window_rows).then_some((slot, row_count))
     }
 
+    fn select_batch_policy(&self) -> BatchPolicy {
+        let decoding =
+            self.slots.iter().flatten().filter(|session| session.request.prompt.len() > session.prompt_length);
+        let (count, position_sum) =
+            decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));
+        self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count.max(1) as f32)
+    }
+
     fn issue_work(&mut self, slot: usize, row_count: u32, now: Instant) {
+        let policy = self.select_batch_policy();
+        self.work_count += 1;
         let session = self.slots[slot].as_mut().expect("work is issued for occupied slots only");
         let start_position = session.issued_count;
         let end_position = start_position + row_count as usize;
@@ -281,7 +293,7 @@ impl Scheduler {
             row_count,
             kind: match session.prompt_length.checked_sub(end_position) {
                 Some(remaining_rows) => WorkKind::Prompt { remaining_rows: remaining_rows as u32 },
-                None => WorkKind::Decode,
+                None => WorkKind::Decode { serial: self.work_count, policy },
             },
             opening,
             new_pages: session.table.pages[session.announced_page_count..].to_vec(),

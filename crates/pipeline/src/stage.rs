@@ -33,6 +33,8 @@ pub struct StageStatus {
 
 pub enum StageCommand {
     AcceptLink(Connection),
+    /// A decode frame that arrived as datagrams.
+    AcceptFrame(Frame, Instant),
     Coordinate(CoordinatorCommand),
 }
 
@@ -54,6 +56,8 @@ pub struct StageDriver {
     pub statistics: Arc<Statistics>,
     pub status: watch::Sender<StageStatus>,
     pub fence: Option<Fence>,
+    /// By slot, the newest decode step of this incarnation that has arrived.
+    pub decode_serials: Vec<u64>,
 }
 
 /// Each link has its own channel, so that no frame of a replaced link is read later.
@@ -80,6 +84,7 @@ impl StageDriver {
                         inbound = Some(self.start_inbound_link(connection));
                         self.break_chain(format!("the link into stage {} was reopened", self.address.stage_index));
                     }
+                    StageCommand::AcceptFrame(frame, received_at) => self.handle_frame(frame, received_at),
                     StageCommand::Coordinate(command) => {
                         if let Some(coordinator) = &mut self.coordinator {
                             coordinator.handle_command(command);
@@ -126,27 +131,40 @@ impl StageDriver {
     }
 
     fn handle_frame(&mut self, frame: Frame, received_at: Instant) {
+        if let Frame::Work(fence, ..) | Frame::Completion(fence, _) = frame {
+            // Frames of an earlier incarnation are still on their way after every reset.
+            if self.fence != Some(fence) || !self.record_decode_serial(&frame) {
+                return;
+            }
+        }
         match (frame, &mut self.coordinator) {
             (Frame::Broken { reason }, _) => self.break_chain(reason),
             (Frame::Begin(fence), None) if fence.chain == self.address.chain => self.begin_incarnation(fence),
             (Frame::Begin(fence), Some(coordinator)) if self.fence == Some(fence) => coordinator.handle_linked(),
-            (Frame::Work(fence, work, activations), None) if self.fence == Some(fence) => {
+            (Frame::Work(_, work, activations), None) => {
                 let submission = Submission { work, input: WorkInput::Activations(activations), received_at };
                 self.compute.send_command(Command::Submit(self.executor_id, submission));
             }
-            (Frame::Completion(fence, completion), Some(coordinator)) if self.fence == Some(fence) => {
+            (Frame::Completion(fence, completion), Some(coordinator)) => {
                 if let Err(error) = coordinator.handle_completion(completion) {
                     tracing::error!(?fence, %error, "the first stage refused a completion");
                     self.break_chain(error.to_string());
                 }
             }
-            // Frames of an earlier incarnation are still on their way after every reset.
             _ => {}
         }
     }
 
+    /// Returns `false` for a duplicate.
+    fn record_decode_serial(&mut self, frame: &Frame) -> bool {
+        let Some((slot, serial)) = frame.get_decode_serial() else { return true };
+        let newest = self.decode_serials.get_mut(slot as usize).filter(|newest| **newest < serial);
+        newest.map(|newest| *newest = serial).is_some()
+    }
+
     fn begin_incarnation(&mut self, fence: Fence) {
         self.fence = Some(fence);
+        self.decode_serials = vec![0; self.chain.slot_count as usize];
         self.compute.send_command(Command::Reset(self.executor_id, self.fence));
         self.outbound.send_frame(Frame::Begin(fence));
     }

@@ -37,7 +37,11 @@ impl Cluster {
         let transports = create_loopback_cluster(HOST_COUNT).await;
         let start_host = |transport: &Transport| {
             let isa = *Isa::list_supported().collect::<Vec<_>>().choose(random).unwrap();
-            StageHost::start(transport.clone(), ComputeThread::start(random.random_range(1..=3), isa).unwrap())
+            // Half of the nodes send datagrams. With so short a round trip, some frames also follow on the connection.
+            let lossy_link = LinkEstimate { bits_per_second: 1 << 30, round_trip_microseconds: 1, loss_per_million: 1 };
+            let link = random.random_bool(0.5).then_some(lossy_link);
+            let compute = ComputeThread::start(random.random_range(1..=3), isa).unwrap();
+            StageHost::start(transport.clone(), compute, Arc::new(move |_| link))
         };
         let hosts = transports.iter().map(start_host).collect();
         Self { model, shards, reference, transports, hosts, table: watch::Sender::default() }

@@ -4,8 +4,8 @@ mod admin;
 mod backend;
 mod chain_worker;
 pub mod data_directory;
-mod download_check;
 mod doctor;
+mod download_check;
 mod ledger;
 mod metadata;
 mod owner;
@@ -113,10 +113,11 @@ impl Node {
         let control = Control::start(transport.clone(), membership.clone(), options)?;
         let directory =
             peers::GossipDirectory { node_id: transport.get_node_id(), members: membership.watch_members() };
+        let directory = Arc::new(directory);
         let routing_table = watch::Sender::default();
         let node = Arc::new(Self {
-            exchange: ShardExchange::start(store.clone(), transport.clone(), Arc::new(directory)),
-            host: StageHost::start(transport.clone(), compute),
+            exchange: ShardExchange::start(store.clone(), transport.clone(), directory.clone()),
+            host: StageHost::start(transport.clone(), compute, Arc::new(move |peer| directory.estimate_hop(peer))),
             router: Router::new(transport.clone(), routing_table.subscribe()),
             data_directory,
             transport,

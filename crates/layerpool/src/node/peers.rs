@@ -1,8 +1,8 @@
-//! Tells the store what gossip knows about other nodes' shards.
+//! Tells the store and the pipeline what gossip knows about other nodes.
 
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_store::PeerDirectory;
-use layerpool_types::{ContentHash, NodeId, ShardKey};
+use layerpool_types::{ContentHash, LinkEstimate, NodeId, ShardKey};
 use std::sync::Arc;
 use tokio::sync::watch;
 
@@ -32,5 +32,14 @@ impl PeerDirectory for GossipDirectory {
             .map(|link| link.map_or(DEFAULT_BITS_PER_SECOND, |link| link.bits_per_second))
             .into_iter()
             .min()
+    }
+}
+
+impl GossipDirectory {
+    /// The path to `peer`, as the two access links in series.
+    pub fn estimate_hop(&self, peer: NodeId) -> Option<LinkEstimate> {
+        let members = self.members.borrow();
+        let links = [members.get(&self.node_id)?.link.uplink, members.get(&peer)?.link.downlink];
+        links.into_iter().flatten().filter(|_| peer != self.node_id).reduce(LinkEstimate::join_in_series)
     }
 }

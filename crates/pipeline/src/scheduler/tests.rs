@@ -16,6 +16,7 @@ const CONFIG: SchedulerConfig = SchedulerConfig {
     chunk_rows: 40,
     window_rows: 160,
     session_chunk_count: 3,
+    decode_cost: DecodeCost { per_batch: 1.0, per_row: 1.0, per_row_and_position: 0.0 },
 };
 
 fn extend_hash(hash: u64, token: u32) -> u64 {
@@ -98,8 +99,13 @@ impl MockChain {
         }
         let token = SampledToken { id: select_token(hash), logprob: None, top_logprobs: Vec::new() };
         let token = (work.count_remaining_rows() == 0).then_some(token);
-        let completion =
-            Completion { slot: work.slot, end_position: work.get_end_position(), token, timing: work.timing };
+        let completion = Completion {
+            slot: work.slot,
+            end_position: work.get_end_position(),
+            decode_serial: None,
+            token,
+            timing: work.timing,
+        };
         self.scheduler.handle_completion(completion, Instant::now()).unwrap();
         true
     }
