@@ -21,7 +21,9 @@ use std::{
 /// A proposal whose hops are measured, and a search that found nothing, are repeated after this time.
 const CACHE_LIFETIME_MS: u64 = 10_000;
 /// A proposed chain is searched again when measurements leave less than this of its predicted speed.
-const MIN_CONFIRMED_FRACTION: f64 = 0.97;
+const MIN_CONFIRMED_FRACTION: f64 = 0.99;
+/// The same for one of several chains, where every further round costs many probes.
+const MIN_CONFIRMED_REPLICA_FRACTION: f64 = 0.9;
 /// In a large pool some node is always changing, so proposals stand until one node in this many has.
 const CHANGED_NODE_RATIO: usize = 20;
 
@@ -163,10 +165,12 @@ impl Cache {
     /// Reacts to hops that measured worse than expected. Of several chains only the affected ones are searched again;
     /// otherwise the result is `None`, for a new search.
     fn confirm_speeds(mut self, context: &Context, inputs: Inputs) -> Option<Self> {
+        let min_fraction =
+            if self.list_layouts().count() > 1 { MIN_CONFIRMED_REPLICA_FRACTION } else { MIN_CONFIRMED_FRACTION };
         for index in 0..self.proposals.len() {
             let (proposal, expected) = &self.proposals[index];
             let throughputs = list_throughputs(context, &proposal.added);
-            let is_slower = |&index: &usize| throughputs[index] < expected[index] * MIN_CONFIRMED_FRACTION;
+            let is_slower = |&index: &usize| throughputs[index] < expected[index] * min_fraction;
             let slower: Vec<usize> = (0..throughputs.len()).filter(is_slower).collect();
             if slower.is_empty() {
                 continue;

@@ -6,16 +6,21 @@ use crate::{
     context::Host,
     cuts::{Problem, Solution},
 };
-use layerpool_types::{ContentHash, ShardKey};
+use layerpool_types::ShardKey;
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use std::cmp::Reverse;
 
 /// The best ranked hosts that are always considered.
 const SHORTLIST_HOST_COUNT: usize = 16;
 /// Up to this many hosts, feasibility is decided exactly, in `2^n * n` steps.
 const EXACT_FEASIBILITY_HOST_COUNT: usize = 14;
+/// Random orders from which the local search starts even though they are worse than the best one.
 const RESTART_COUNT: usize = 6;
-/// Where memory is tight and layers differ in size, few orders hold the model.
-const MAX_SHUFFLE_COUNT: usize = 400;
+/// Where memory is tight and layers differ in size, few orders hold the model, and no move leads from one to another.
+/// One random order is drawn for this many steps of the budget, until so many have held the model.
+const STEPS_PER_SHUFFLE: usize = 3_000;
+const MAX_SAMPLED_ORDER_COUNT: usize = 1200;
 const MAX_RATE_ITERATION_COUNT: usize = 8;
 /// Smaller relative gains do not count as progress.
 const MIN_GAIN: f64 = 1e-4;
@@ -77,15 +82,19 @@ pub(crate) fn search_chain<'a>(
         starts.iter_mut().for_each(|(order, solution)| search.improve_order(order, solution));
     }
     let (mut order, mut best) = starts.into_iter().min_by(|a, b| a.1.objective.total_cmp(&b.1.objective))?;
-    // What is left of the budget goes to shuffled orders, which matter where hops failed or memory is tight.
-    let mut restart_count = if hosts.len() > 3 { RESTART_COUNT } else { 0 };
-    for shuffle_index in 0..MAX_SHUFFLE_COUNT {
-        if search.solve_count == 0 || restart_count == 0 {
+    // What is left of the budget goes to random orders, which matter where hops failed or memory is tight.
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut sampled_count = 0;
+    let order_count = (2..=hosts.len()).fold(1usize, usize::saturating_mul);
+    for _ in 0..order_count.saturating_mul(4).min(options.step_budget / STEPS_PER_SHUFFLE) {
+        if search.solve_count == 0 || sampled_count == MAX_SAMPLED_ORDER_COUNT {
             break;
         }
-        order.sort_by_cached_key(|&host| ContentHash::hash_value(&(shuffle_index, host)));
-        if let Some((mut order, mut solution)) = search.start_from(order.clone()) {
-            restart_count -= 1;
+        order.shuffle(&mut random);
+        let Some(mut solution) = problem.solve_order(&order, Some(&best), true) else { continue };
+        search.solve_count -= 1;
+        sampled_count += 1;
+        if sampled_count <= RESTART_COUNT || solution.objective < best.objective * (1.0 - MIN_GAIN) {
             search.improve_order(&mut order, &mut solution);
             if solution.objective < best.objective * (1.0 - MIN_GAIN) {
                 best = solution;

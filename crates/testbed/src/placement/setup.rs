@@ -129,7 +129,7 @@ impl PlacementOptions {
     }
 }
 
-/// Besides the switch `core` there is a switch `annex` behind 20 Mbit/s and a Wi-Fi `cell`.
+/// Besides the switch `core` there is a switch `annex` behind 3 Mbit/s and a Wi-Fi `cell`.
 pub fn format_fleet(groups: &[Group], unit_bytes: u64) -> String {
     let format_group = |&(name, count, fraction, core_count, links): &Group| {
         let budget_bytes = (fraction * unit_bytes as f64) as u64;
@@ -138,7 +138,7 @@ pub fn format_fleet(groups: &[Group], unit_bytes: u64) -> String {
         )
     };
     let segments = r#"
-        switch = [{ name = "core" }, { name = "annex", uplink = { to = "core", rate = "20 Mbit/s" } }]
+        switch = [{ name = "core" }, { name = "annex", uplink = { to = "core", rate = "3 Mbit/s" } }]
         wifi_cell = [{ name = "cell", rate = "600 Mbit/s", uplink = { to = "core", rate = "1 Gbit/s" } }]
     "#;
     segments.to_owned() + &groups.iter().map(format_group).collect::<String>()
