@@ -5,9 +5,11 @@
 use anyhow::Result;
 use clap::Parser;
 use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards, measure_speed};
+use layerpool_kernels::{CACHE_LINE_BYTES, Prefetcher};
 use layerpool_model::{ModelCache, ModelSource, open_model};
 use layerpool_platform::HugePageBuffer;
 use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters};
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::hint::black_box;
@@ -119,16 +121,21 @@ fn measure_median(seconds: f64, mut function: impl FnMut() -> Result<Duration>) 
     Ok(durations[durations.len() / 2].as_secs_f64())
 }
 
-/// Bytes per second when each thread reads its own part of `memory`, with no other work and no synchronization.
+/// Bytes per second when threads read `memory` in parts of 8 MiB, with no other work.
 fn measure_bandwidth(memory: &[u8], thread_count: usize) -> Result<f64> {
-    let read_part = |part: &[u8]| black_box(part.as_chunks::<64>().0.iter().fold(0, |sum, line| sum ^ line[0]));
+    let read_part = |part: &[u8]| {
+        let mut prefetcher = Prefetcher::new(part.as_ptr().wrapping_add(4096), 1);
+        let read_line = |sum: u8, line: &[u8; CACHE_LINE_BYTES]| {
+            prefetcher.prefetch_lines(1);
+            sum ^ line[0]
+        };
+        black_box(part.as_chunks().0.iter().fold(0, read_line))
+    };
     let seconds = measure_median(0.3, || {
         let start_time = Instant::now();
-        std::thread::scope(|scope| {
-            memory
-                .chunks(memory.len().div_ceil(thread_count))
-                .for_each(|part| _ = scope.spawn(move || read_part(part)));
-        });
+        let parts = Mutex::new(memory.chunks(8 << 20));
+        let read_parts = || std::iter::from_fn(|| parts.lock().next()).for_each(|part| _ = read_part(part));
+        std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(read_parts)));
         Ok(start_time.elapsed())
     })?;
     Ok(memory.len() as f64 / seconds)
@@ -179,7 +186,7 @@ fn main() -> Result<()> {
     let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0 };
     first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, random)?;
     (1..page_count).try_for_each(|page| stage.copy_page(0, page))?;
-    let mut memory = HugePageBuffer::allocate(1 << 30)?;
+    let mut memory = HugePageBuffer::allocate(2 << 30)?;
     memory.fill(1);
 
     for &thread_count in &options.threads {

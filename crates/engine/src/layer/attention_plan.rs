@@ -21,6 +21,9 @@ const MAX_TASK_QUERIES: usize = 192;
 /// Below this many pairs of a query and a position, a task takes less time than handing it to another thread.
 const MIN_TASK_PAIRS: usize = 1024;
 
+/// A call of the kernels has a fixed cost and starts with a cold chunk, so extra tasks get at least this many.
+const MIN_TASK_CHUNKS: usize = 4;
+
 /// A row whose partial results exceed this has enough heads to be divided by heads alone.
 const MAX_PARTIAL_BYTES: usize = 4 << 20;
 
@@ -95,15 +98,17 @@ impl<'a> AttentionPlan<'a> {
             let required_count = span.count_pairs().div_ceil((thread_pairs + 1).max(min_pairs));
             let preferred_count = span.count_pairs().div_ceil((thread_pairs / TASKS_PER_THREAD + 1).max(min_pairs));
             let partial_length = kv_head_count * span.count_chunks() * self.geometry.get_partial_length();
+            let round_count = (span.count_chunks() / MIN_TASK_CHUNKS).min(preferred_count) / required_count;
+            let chunk_task_count = (round_count.max(1) * required_count).min(span.count_chunks());
             let divides_chunks = span.row_count == 1
                 && thread_count > 1
-                && preferred_count.min(span.count_chunks()) > 1
+                && chunk_task_count > 1
                 && (heads_per_kv_head < MIN_TASK_QUERIES || span.count_chunks() >= preferred_count)
                 && self.partial_length + partial_length <= max_partial_length;
             let (division, tasks_per_kv_head) = if divides_chunks {
                 let division = Division::Chunks { partial_offset: self.partial_length };
                 self.partial_length += partial_length;
-                (division, preferred_count.min(span.count_chunks()))
+                (division, chunk_task_count)
             } else {
                 let [min_rows, max_rows] = [MIN_TASK_QUERIES, MAX_TASK_QUERIES].map(|count| count / heads_per_kv_head);
                 let preferred_rows = (span.row_count / preferred_count).clamp(min_rows, max_rows);

@@ -7,6 +7,7 @@ use crate::pool::Share;
 use crate::product::{InputRows, StackProduct, TaskSplit, multiply_stack};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
+use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable};
 use layerpool_kernels::{
     GROUP_ROWS, INPUT_BLOCK_COLUMNS, MatrixInput, MatrixShape, OutputRows, apply_silu_gate, multiply_matrix,
@@ -19,9 +20,6 @@ const _: () = assert!(GROUP_ROWS == INPUT_BLOCK_COLUMNS);
 
 /// Gate and up outputs stay on the stack, in tiles of this many input rows.
 const TILE_ROWS: usize = 48;
-
-#[repr(align(64))]
-struct Tile([f32; TILE_ROWS * GROUP_ROWS]);
 
 pub(super) struct FeedForward {
     gate: Matrix,
@@ -150,14 +148,16 @@ impl FeedForward {
             let columns = group * GROUP_ROWS..self.gate.shape.get_row_count().min((group + 1) * GROUP_ROWS);
             let offsets =
                 [&self.gate, &self.up].map(|matrix| matrix.get_group_offset(run.expert as usize * group_count + group));
-            let mut tiles = [const { Tile([0.0; TILE_ROWS * GROUP_ROWS]) }; 2];
+            // Zeroing whole tiles for one row would cost 2% of a decode step.
+            let mut buffer = ArrayVec::<[f32; GROUP_ROWS], { 2 * TILE_ROWS }>::new();
+            buffer.extend(std::iter::repeat_n([0.0; GROUP_ROWS], 2 * TILE_ROWS.min(run.get_assignments().len())));
             for tile_start in run.get_assignments().step_by(TILE_ROWS) {
                 let tile = tile_start..run.get_assignments().end.min(tile_start + TILE_ROWS);
                 let tile_input = match input_rows {
                     Some(rows) => MatrixInput { row_indices: Some(&rows[tile.clone()]), ..input.select_all() },
                     None => input.select_range(tile.clone()),
                 };
-                let [gate, up] = tiles.each_mut().map(|buffer| &mut buffer.0[..tile.len() * GROUP_ROWS]);
+                let (gate, up) = buffer[..2 * tile.len()].as_flattened_mut().split_at_mut(tile.len() * GROUP_ROWS);
                 for ((shape, offset), output) in self.group_shapes.iter().zip(offsets).zip([&mut *gate, &mut *up]) {
                     multiply_matrix(
                         isa,
