@@ -18,7 +18,7 @@ use crate::{INPUT_BLOCK_COLUMNS, Isa, MatrixInput, OutputRows, ShapeError, Tenso
 pub const GROUP_ROWS: usize = 32;
 
 /// How far ahead of a single pass over the weights they are prefetched.
-const PREFETCH_DISTANCE_BYTES: usize = 4096;
+const PREFETCH_DISTANCE_BYTES: usize = 8192;
 
 /// The type and size of a matrix with one row per output. The caller owns the packed bytes: the groups in order,
 /// with any alignment (64 bytes is fastest). The packed layout is the same for every instruction set.

@@ -90,5 +90,5 @@ define_assembly! {
 }
 
 define_assembly! {
-    fn hide_value(value): __m256i, ymm_reg, "avx2", "/* {value} */"
+    fn hide_value(value): __m256i, ymm_reg, "avx2", "/* {value} */"; pure
 }

@@ -73,5 +73,5 @@ define_assembly! {
 }
 
 define_assembly! {
-    fn hide_value(value): __m512i, zmm_reg, "avx512f", "/* {value} */"
+    fn hide_value(value): __m512i, zmm_reg, "avx512f", "/* {value} */"; pure
 }

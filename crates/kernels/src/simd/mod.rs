@@ -45,10 +45,10 @@ macro_rules! define_instruction_set {
 }
 
 /// Defines a function of vectors as assembly that updates the first, so that LLVM neither rewrites nor
-/// reorders it. Reordering raises the register pressure.
+/// reorders it. Reordering raises the register pressure. The option `pure` allows it, and the removal of unused calls.
 macro_rules! define_assembly {
     ($(#[$attribute:meta])* fn $name:ident($sum:ident $(, $operand:ident)*): $type:ty, $class:ident, $features:literal,
-        $template:literal $(, $temporary:ident)?) => {
+        $template:literal $(, $temporary:ident)? $(; $option:ident)?) => {
         $(#[$attribute])*
         #[target_feature(enable = $features)]
         #[inline]
@@ -57,7 +57,7 @@ macro_rules! define_assembly {
             unsafe {
                 std::arch::asm!(
                     $template, $sum = inout($class) $sum, $($operand = in($class) $operand,)*
-                    $($temporary = out($class) _,)? options(nomem, nostack, preserves_flags)
+                    $($temporary = out($class) _,)? options($($option,)? nomem, nostack, preserves_flags)
                 );
             }
             $sum

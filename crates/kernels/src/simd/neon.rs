@@ -72,5 +72,5 @@ define_assembly! {
 }
 
 define_assembly! {
-    fn convert_f16(value): uint32x4_t, vreg, "neon", "fcvtl {value:v}.4s, {value:v}.4h"
+    fn convert_f16(value): uint32x4_t, vreg, "neon", "fcvtl {value:v}.4s, {value:v}.4h"; pure
 }
