@@ -277,3 +277,41 @@ impl std::ops::Deref for Entry {
         &self.state
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    fn add_node(entry: &Entry, index: u8) -> Entry {
+        let mut draft = State::clone(entry);
+        draft.nodes.insert(NodeId([index; 32]), NodeRecord { name: format!("node-{index}"), ..NodeRecord::default() });
+        entry.build_successor(draft, 1)
+    }
+
+    #[test]
+    fn delta_is_refused_by_an_older_or_forked_state() {
+        let first = add_node(&Entry::default(), 1);
+        let (second, fork) = (add_node(&first, 2), add_node(&first, 9));
+        let third = add_node(&second, 3);
+        let apply_to = |entry: &Entry| entry.apply_delta(*third.compute_delta(second.version)).map(|new| new.checksum);
+        assert_eq!(apply_to(&second), Ok(third.checksum));
+        assert_eq!(apply_to(&first), Err(DeltaError::BaseTooNew));
+        assert_eq!(apply_to(&fork), Err(DeltaError::Diverged));
+    }
+
+    proptest! {
+        #[test]
+        fn damaged_delta_never_yields_another_state(changes: Vec<(prop::sample::Index, u8)>) {
+            let base = add_node(&Entry::default(), 1);
+            let expected = add_node(&base, 2);
+            let mut bytes = postcard::to_stdvec(&expected.compute_delta(base.version)).unwrap();
+            for (index, byte) in changes.into_iter().take(2) {
+                *index.get_mut(&mut bytes) = byte;
+            }
+            if let Some(entry) = postcard::from_bytes(&bytes).ok().and_then(|delta| base.apply_delta(delta).ok()) {
+                prop_assert_eq!(entry.checksum, expected.checksum);
+            }
+        }
+    }
+}
