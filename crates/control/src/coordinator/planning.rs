@@ -30,10 +30,11 @@ const MEASUREMENT_PERIOD: Duration = Duration::from_secs(6);
 /// Arrivals delay a change by at most the first of these, and unmeasured hops by at most the second.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
 const HOP_MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(8);
-/// A repair that transfers shards waits for the lost node for a tenth of its transfer time, within these bounds.
+/// A costly repair, which transfers shards or loses slots, first waits for the lost node: for a tenth of its transfer
+/// time, within these bounds.
 const MIN_GRACE_SECONDS: f64 = 10.0;
 const MAX_GRACE_SECONDS: f64 = 60.0;
-/// After a cold start, a repair waits this long for a node that has not yet appeared: with and without transfers.
+/// After a cold start, a costly repair and any other wait this long for a node that has not yet appeared.
 const COLD_GRACE_PERIOD: Duration = Duration::from_secs(120);
 const COLD_TAKEOVER_PERIOD: Duration = Duration::from_secs(20);
 
@@ -225,8 +226,16 @@ impl Planning {
         for change in decision.changes {
             let replaced: Vec<ChainId> = change.replaced.iter().map(|index| chain_ids[*index]).collect();
             let replaced_diagnoses = replaced.iter().filter_map(|id| diagnoses.get(id));
-            let grace_end =
-                replaced_diagnoses.clone().filter_map(|chain| self.get_grace_end(health, chain, &change)).max();
+            let old_slot_count: u32 =
+                replaced.iter().filter_map(|id| step.draft.chains.get(id)).map(|chain| chain.slot_count).sum();
+            let loses_slots = change.added.iter().map(|layout| layout.slot_count).sum::<u32>() < old_slot_count;
+            let get_grace_end = |chain| self.get_grace_end(health, chain, &change, loses_slots);
+            let grace_end = replaced_diagnoses.clone().filter_map(get_grace_end).max();
+            // More slots can wait until the repair has brought service back.
+            let mut statuses = replaced.iter().filter_map(|id| step.draft.statuses.get(id));
+            if change.kind == ChangeKind::Restoration && statuses.any(|status| status.phase == ChainPhase::Pending) {
+                continue;
+            }
             if grace_end.is_some_and(|end_time| step.now < end_time) {
                 awaited_nodes.extend(replaced_diagnoses.flat_map(|chain| &chain.silent_nodes));
                 self.hops.queue.extend(change.unmeasured_hops);
@@ -254,13 +263,19 @@ impl Planning {
     }
 
     /// The time until which `change` must leave the chain that it replaces a chance to recover.
-    fn get_grace_end(&self, health: &Health, diagnosis: &Diagnosis, change: &Change) -> Option<Duration> {
+    fn get_grace_end(
+        &self,
+        health: &Health,
+        diagnosis: &Diagnosis,
+        change: &Change,
+        loses_slots: bool,
+    ) -> Option<Duration> {
         let trouble_time = diagnosis.trouble_time.filter(|_| diagnosis.is_faulty() && !diagnosis.is_refused)?;
-        let has_transfers = change.transfer_bytes > 0;
+        let is_costly = change.transfer_bytes > 0 || loses_slots;
         let seconds = (change.transfer_seconds / 10.0).clamp(MIN_GRACE_SECONDS, MAX_GRACE_SECONDS);
-        let grace_end = has_transfers.then(|| trouble_time + Duration::try_from_secs_f64(seconds).unwrap_or_default());
+        let grace_end = is_costly.then(|| trouble_time + Duration::try_from_secs_f64(seconds).unwrap_or_default());
         let is_cold = self.is_cold_start && diagnosis.silent_nodes.iter().any(|node| !health.has_reported(node));
-        let cold_period = if has_transfers { COLD_GRACE_PERIOD } else { COLD_TAKEOVER_PERIOD };
+        let cold_period = if is_costly { COLD_GRACE_PERIOD } else { COLD_TAKEOVER_PERIOD };
         grace_end.max(is_cold.then_some(self.start_time + cold_period))
     }
 }

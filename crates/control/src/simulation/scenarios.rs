@@ -129,6 +129,17 @@ fn restart_within_the_grace_period_keeps_the_plan() {
 }
 
 #[test]
+fn repair_with_fewer_slots_waits_for_a_restart_even_if_it_needs_no_transfer() {
+    let mut world = World::start_serving(8, &[(5, WIRED_LINK), (5, WIRED_LINK), (2, WIRED_LINK)], true);
+    (0..3).for_each(|index| world.install_model_files(index));
+    world.kill_processes([2]);
+    world.run_seconds(5);
+    world.start_process(2);
+    world.wait_until(3, World::is_fully_serving);
+    assert_eq!(world.get_epoch(), 1);
+}
+
+#[test]
 fn staggered_restart_of_all_machines_keeps_the_plan() {
     let mut world = World::start_serving(3, &WIRED_FLEET, true);
     let (chain_ids, transfer_count) = (world.list_chain_ids(), world.transfer_count);
