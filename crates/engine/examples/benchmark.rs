@@ -83,7 +83,7 @@ impl Case {
         let read_rate = speed.read_bytes_per_second as f64;
         let matrix_seconds = self.count_matrix_operations(profile) / speed.matrix_operations_per_second as f64;
         let attention_seconds = self.count_attention_operations(profile) / speed.attention_operations_per_second as f64;
-        matrix_seconds.max(self.count_weight_bytes(profile) / read_rate)
+        matrix_seconds.hypot(self.count_weight_bytes(profile) / read_rate)
             + attention_seconds.max(self.count_cache_bytes(profile) / read_rate)
             + profile.layers.len() as f64 * speed.layer_overhead_nanoseconds as f64 * 1e-9
     }
