@@ -14,49 +14,60 @@ RUN_TIMEOUT_SECONDS = 1800
 
 
 @dataclass
-class Defect:
+class Edit:
     path: str
     original: str
     replacement: str
+
+
+@dataclass
+class Defect:
+    edits: list[Edit]
     fault_kind: str
     expected_promise: str
 
 
 DEFECTS = {
-    # A stream whose chain fails goes on with the frames of the next epoch's chain.
+    # A stream whose chain fails accepts the frames of the next epoch's chain. The router and the API both prevent it.
     "foreign-epoch": Defect(
-        "crates/pipeline/src/router.rs",
-        "is_final || relay.has_started ||",
-        "is_final ||",
+        [
+            Edit("crates/pipeline/src/router.rs", "is_final || relay.has_started ||", "is_final ||"),
+            Edit("crates/api/src/openai/completion.rs", "{ position } if !is_started", "{ position }"),
+            Edit("crates/api/src/openai/completion.rs", "cached_tokens } if !is_started", "cached_tokens }"),
+        ],
         "empty-disk",
         "SingleEpoch",
     ),
     "skipped-layer": Defect(
-        "crates/pipeline/src/executor.rs",
-        "run_layers(pool, layer..layer + 1,",
-        "run_layers(pool, layer..layer + u32::from(layer != 50),",
+        [
+            Edit(
+                "crates/pipeline/src/executor.rs",
+                "pool, layer..layer + 1,",
+                "pool, layer..layer + u32::from(layer != 50),",
+            )
+        ],
         "kill",
         "ExactOutput",
     ),
     "dropped-final-event": Defect(
-        "crates/api/src/openai/response.rs",
-        "Err(error) => (encode_event(error.build_body()), true),",
-        "Err(_) => (keep_alive(), true),",
+        [Edit("crates/api/src/openai/response.rs", "(encode_event(error.build_body()), true)", "(keep_alive(), true)")],
         "kill",
         "ExplicitEnd",
     ),
     # The definition replaces the C library's, so the plan is written and never synced.
     "unsynced-plan": Defect(
-        "crates/control/src/storage.rs",
-        "pub struct Storage {",
-        '#[unsafe(no_mangle)]\nextern "C" fn fdatasync(_: i32) -> i32 { 0 }\npub struct Storage {',
+        [
+            Edit(
+                "crates/control/src/storage.rs",
+                "pub struct Storage {",
+                '#[unsafe(no_mangle)]\nextern "C" fn fdatasync(_: i32) -> i32 { 0 }\npub struct Storage {',
+            )
+        ],
         "blackout",
         "DurablePlan",
     ),
     "uncounted-cache": Defect(
-        "crates/planner/src/memory.rs",
-        "sum::<u64>() * cached_tokens",
-        "sum::<u64>() * cached_tokens.min(1)",
+        [Edit("crates/planner/src/memory.rs", "sum::<u64>() * cached_tokens", "sum::<u64>() * cached_tokens.min(1)")],
         "kill",
         "MemoryBudget",
     ),
@@ -74,13 +85,14 @@ def run_campaign(copy_directory: Path, fault_kind: str) -> str:
 
 
 def is_defect_caught(copy_directory: Path, defect: Defect) -> bool:
-    path = copy_directory / defect.path
-    source = path.read_text()
-    if source.count(defect.original) != 1:
-        raise SystemExit(f"{defect.path} contains {defect.original!r} {source.count(defect.original)} times, not once")
-    path.write_text(source.replace(defect.original, defect.replacement))
+    for edit in defect.edits:
+        path = copy_directory / edit.path
+        source = path.read_text()
+        if source.count(edit.original) != 1:
+            raise SystemExit(f"{edit.path} contains {edit.original!r} {source.count(edit.original)} times, not once")
+        path.write_text(source.replace(edit.original, edit.replacement))
     output = run_campaign(copy_directory, defect.fault_kind)
-    path.write_text(source)
+    subprocess.run(["git", "restore", "."], cwd=copy_directory, check=True)
     print(output, flush=True)
     return f"VIOLATION {defect.expected_promise}" in output
 

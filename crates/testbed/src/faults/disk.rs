@@ -64,7 +64,8 @@ impl Disk {
     }
 
     pub fn free_space(&self) -> Result<()> {
-        Ok(std::fs::remove_file(self.get_filler_path())?)
+        std::fs::remove_file(self.get_filler_path())?;
+        Ok(File::open(&self.mount_point)?.sync_all()?)
     }
 
     /// `noauto_da_alloc` turns off ext4's leniency toward programs that rename a file without syncing it.

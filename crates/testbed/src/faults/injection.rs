@@ -37,7 +37,7 @@ pub enum FaultKind {
     OldDisk,
     /// The running node's address changes
     AddressChange,
-    /// The disk fills up while the node runs
+    /// The disk fills up while the node runs, and half of the time the node restarts on it
     FullDisk,
     /// A restart with damaged shard files
     CorruptShard,
@@ -119,7 +119,13 @@ impl Harness {
                 let note_count = self.recorder.lock().notes.len();
                 network.change_address(host_index, Network::get_spare_address(note_count))?;
             }
-            FaultKind::FullDisk => self.get_disk(node_index).fill_up()?,
+            FaultKind::FullDisk => {
+                self.get_disk(node_index).fill_up()?;
+                if self.random.random() {
+                    self.kill_node(node_index);
+                    self.start_nodes(&[node_index]).await?;
+                }
+            }
             FaultKind::CorruptShard => {
                 self.kill_node(node_index);
                 self.corrupt_shards(node_index)?;

@@ -83,7 +83,7 @@ pub async fn serve_without_quorum(harness: &mut Harness) -> Result<String> {
     let fault = harness.inject_fault(FaultKind::Kill, leader, leader).await?;
     harness.monitor_for(Duration::from_secs(3)).await?;
     harness.undo_fault(fault).await?;
-    harness.wait_until_recovered().await?;
+    harness.monitor_for(Duration::from_secs(5)).await?;
     // All at once, or the cluster would replace them as voters one by one.
     harness.add_note("every node outside the chain is killed");
     harness.list_other_nodes(&stage_nodes).into_iter().for_each(|index| harness.kill_node(index));
@@ -201,7 +201,7 @@ async fn start_one_by_one(harness: &mut Harness, node_indices: &[usize]) -> Resu
 }
 
 /// Starts a new node on the spare host, and returns its index.
-async fn add_extra_node(harness: &mut Harness) -> Result<usize> {
+pub async fn add_extra_node(harness: &mut Harness) -> Result<usize> {
     let node_index = harness.cluster.nodes.len();
     let node = Node::create(&harness.testbed, node_index, &harness.cluster.options)?;
     harness.cluster.nodes.push(node);

@@ -1,11 +1,13 @@
 //! Cases in which one stage fails.
 
 use super::check_same_plan;
+use super::outages::add_extra_node;
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::{Outcome, get_unix_time};
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
+use layerpool_fleet::Link;
 use std::time::{Duration, Instant};
 
 /// The limit on detecting a killed stage.
@@ -90,10 +92,15 @@ pub async fn time_spare_takeover(harness: &mut Harness) -> Result<String> {
 
 /// Stale KV would show as a difference from the reference in the follow-up turns.
 pub async fn restart_each_stage(harness: &mut Harness) -> Result<String> {
-    // Three such disks can hold a repaired chain, but not a copy of each other's layers beforehand.
-    let disk_bytes = std::fs::metadata(&harness.cluster.options.model)?.len() * 3 / 8;
+    // These disks hold little more than their own layers, and the spare's link delivers its copies only slowly.
+    let disk_bytes = std::fs::metadata(&harness.cluster.options.model)?.len() * 28 / 96;
     harness.cluster.nodes.iter_mut().for_each(|node| node.extra_arguments = vec![format!("--disk={disk_bytes}")]);
     let status = harness.form_settled_cluster().await?;
+    let spare_index = harness.cluster.nodes.len();
+    let link = Link { download_bits_per_second: 2_000_000, ..harness.testbed.fleet.machines[spare_index].links[0] };
+    harness.testbed.get_network()?.set_link_conditions(spare_index, 0, &link)?;
+    add_extra_node(harness).await?;
+    harness.wait_until_recovered().await?;
     harness.start_load(&harness.list_started_nodes());
     let mut longest_seconds = 0.0f64;
     let stage_nodes = harness.list_stage_nodes(&status.chains)?;
