@@ -27,6 +27,16 @@ class Defect:
     expected_promise: str
 
 
+# Replaces the C library's function. The database is created durably, and the plans that follow are never synced.
+SKIPPED_SYNC = """
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: i32) -> i32 {
+    unsafe extern "C" { safe fn fsync(descriptor: i32) -> i32; }
+    static START: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
+    if START.elapsed().as_secs() < 3 { fsync(descriptor) } else { 0 }
+}
+"""
+
 DEFECTS = {
     # A stream whose chain fails accepts the frames of the next epoch's chain. The router and the API both prevent it.
     "foreign-epoch": Defect(
@@ -54,15 +64,8 @@ DEFECTS = {
         "kill",
         "ExplicitEnd",
     ),
-    # The definition replaces the C library's, so the plan is written and never synced.
     "unsynced-plan": Defect(
-        [
-            Edit(
-                "crates/control/src/storage.rs",
-                "pub struct Storage {",
-                '#[unsafe(no_mangle)]\nextern "C" fn fdatasync(_: i32) -> i32 { 0 }\npub struct Storage {',
-            )
-        ],
+        [Edit("crates/control/src/storage.rs", "pub struct Storage {", SKIPPED_SYNC + "pub struct Storage {")],
         "blackout",
         "DurablePlan",
     ),
