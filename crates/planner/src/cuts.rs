@@ -13,8 +13,8 @@ use std::ops::Range;
 const STAGE_SURCHARGE: f64 = 0.0005;
 const NODE_PENALTY_SURCHARGE: f64 = 0.1;
 const HOP_PENALTY_SURCHARGE: f64 = 0.5;
-/// Finite, so that the search can still prefer an order with fewer unusable hops.
-const UNUSABLE_HOP_SURCHARGE: f64 = 1e4;
+/// Exceeds the cost of any overloaded server, but is finite, so that an order with fewer unusable hops is better.
+const UNUSABLE_HOP_SURCHARGE: f64 = 1e9;
 
 /// Layers on the host with this index.
 pub(crate) type Span = (usize, Range<usize>);

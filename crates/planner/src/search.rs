@@ -7,19 +7,18 @@ use crate::{
     cuts::{Problem, Solution},
 };
 use layerpool_types::ShardKey;
-use rand::{SeedableRng, seq::SliceRandom};
-use rand_chacha::ChaCha8Rng;
+
 use std::cmp::Reverse;
 
 /// The best ranked hosts that are always considered.
 const SHORTLIST_HOST_COUNT: usize = 16;
 /// Up to this many hosts, feasibility is decided exactly, in `2^n * n` steps.
 const EXACT_FEASIBILITY_HOST_COUNT: usize = 14;
-/// Random orders from which the local search starts even though they are worse than the best one.
+/// Scattered orders from which the local search starts even though they are worse than the best one.
 const RESTART_COUNT: usize = 6;
 /// Where memory is tight and layers differ in size, few orders hold the model, and no move leads from one to another.
-/// One random order is drawn for this many steps of the budget, until so many have held the model.
-const STEPS_PER_SHUFFLE: usize = 3_000;
+/// One scattered order is drawn for this many steps of the budget, until so many have held the model.
+const STEPS_PER_SAMPLE: usize = 1_400;
 const MAX_SAMPLED_ORDER_COUNT: usize = 1200;
 const MAX_RATE_ITERATION_COUNT: usize = 8;
 /// Smaller relative gains do not count as progress.
@@ -81,16 +80,16 @@ pub(crate) fn search_chain<'a>(
         search.is_first_fixed = is_first_fixed;
         starts.iter_mut().for_each(|(order, solution)| search.improve_order(order, solution));
     }
-    let (mut order, mut best) = starts.into_iter().min_by(|a, b| a.1.objective.total_cmp(&b.1.objective))?;
-    // What is left of the budget goes to random orders, which matter where hops failed or memory is tight.
-    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (_, mut best) = starts.into_iter().min_by(|a, b| a.1.objective.total_cmp(&b.1.objective))?;
+    // What is left of the budget goes to scattered orders, which matter where hops failed or memory is tight.
+
     let mut sampled_count = 0;
     let order_count = (2..=hosts.len()).fold(1usize, usize::saturating_mul);
-    for _ in 0..order_count.saturating_mul(4).min(options.step_budget / STEPS_PER_SHUFFLE) {
+    for index in 0..order_count.min(options.step_budget / STEPS_PER_SAMPLE) {
         if search.solve_count == 0 || sampled_count == MAX_SAMPLED_ORDER_COUNT {
             break;
         }
-        order.shuffle(&mut random);
+        let mut order = build_scattered_order(hosts.len(), index);
         let Some(mut solution) = problem.solve_order(&order, Some(&best), true) else { continue };
         search.solve_count -= 1;
         sampled_count += 1;
@@ -185,6 +184,18 @@ const MOVES: [Move; 4] = [
         from == to && from > 1
     },
 ];
+
+/// Enumerates the permutations in a scattered sequence that repeats none, since a prime is coprime to their count.
+fn build_scattered_order(host_count: usize, index: usize) -> Vec<usize> {
+    const STRIDE: u128 = (1 << 107) - 1;
+    let (mut order, mut code): (Vec<usize>, u128) = ((0..host_count).collect(), index as u128 * STRIDE);
+    for position in 0..host_count {
+        let choice_count = (host_count - position) as u128;
+        order.swap(position, position + (code % choice_count) as usize);
+        code /= choice_count;
+    }
+    order
+}
 
 /// Keeps hosts at their current layers, and fills each gap with the hosts that already have its shards or else rank
 /// best. The remaining hosts follow those of the first gap, where the dynamic program may prefer them.
