@@ -79,6 +79,6 @@ fn find_successors(
     pool.nodes.entry(member).and_modify(|node| node.is_present = false);
     let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs });
     let stages =
-        repair_chain(&context, layout, &context.list_hosts(is_spare)).map_or(Vec::new(), |layout| layout.stages);
+        repair_chain(&context, layout, &context.list_hosts(is_spare), false).map_or(Vec::new(), |layout| layout.stages);
     stages.iter().flat_map(|stage| stage.list_shards(context.layer_count as u32).map(|key| (key, stage.node))).collect()
 }

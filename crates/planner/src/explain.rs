@@ -41,11 +41,11 @@ impl PoolNode {
     /// Completes a sentence that starts with the node's name.
     pub(crate) fn describe_unavailability(&self) -> Option<&'static str> {
         match self.availability {
-            _ if !self.is_present => Some("is absent"),
-            Availability::Available | Availability::OnBattery => None,
-            Availability::Draining => Some("is draining"),
             Availability::Paused => Some("is paused by its owner"),
             Availability::MemoryPressure => Some("is short of memory"),
+            _ if !self.is_present => Some("is absent"),
+            Availability::Draining => Some("is draining"),
+            Availability::Available | Availability::OnBattery => None,
         }
     }
 }

@@ -134,7 +134,8 @@ impl ImprovementSearch {
         let is_pending = inputs.chains.iter().all(|current| current.phase == ChainPhase::Pending);
         let payback_gain = context.compute_payback_gain(&added);
         let min_gain = payback_gain.max(if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN });
-        if added_throughput >= current_throughput * min_gain {
+        // Shard transfers saturate links, so the measurements taken during a load are no reason to abandon it.
+        if added_throughput >= current_throughput * min_gain && (has_new_node || !is_pending) {
             self.trial = Some(Trial {
                 replaced,
                 added,

@@ -310,8 +310,9 @@ fn propose_repairs(context: &Context, inputs: Inputs, healths: &[Health]) -> Vec
 
 fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spares: &[Host<'a>]) -> Option<Proposal> {
     let layout = ChainLayout::from(&inputs.chains[index].chain);
-    let repaired = repair_chain(context, &layout, spares)?;
+
     let is_draining = get_health(inputs, &inputs.chains[index]) == Health::Draining;
+    let repaired = repair_chain(context, &layout, spares, is_draining)?;
     let mut reason = describe_damage(context, &layout);
     if repaired.slot_count < layout.slot_count {
         reason += &format!("; continuing with {} of {} slots", repaired.slot_count, layout.slot_count);

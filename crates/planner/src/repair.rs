@@ -53,7 +53,7 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
         layouts.into_iter().partition(|layout| layout.stages.iter().any(|stage| stage.node == node));
     let spares = context.list_hosts(|id| !used.contains(&id));
     let repairable = broken.first().filter(|_| check_sources(&context).is_ok());
-    let repaired = Vec::from_iter(repairable.and_then(|layout| repair_chain(&context, layout, &spares)));
+    let repaired = Vec::from_iter(repairable.and_then(|layout| repair_chain(&context, layout, &spares, false)));
     remaining.extend(repaired.iter().cloned());
     FailureOutcome {
         slot_count: count_slots(&remaining),
@@ -63,11 +63,13 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
     }
 }
 
-/// Replaces `broken` with a chain on its surviving nodes and `spares`, with fewer slots where that is better.
+/// Replaces `broken` with a chain on its surviving nodes and `spares`, with fewer slots where that is better. While
+/// `broken` `is_serving`, transfers delay nobody, and it gets as many slots as fit.
 pub(crate) fn repair_chain<'a>(
     context: &Context<'a>,
     broken: &ChainLayout,
     spares: &[Host<'a>],
+    is_serving: bool,
 ) -> Option<ChainLayout> {
     let damage = Damage::new(context, broken);
     let former_throughput = context.sum_throughput(from_ref(broken));
@@ -96,6 +98,7 @@ pub(crate) fn repair_chain<'a>(
         let select_better = |a: Repair, b: Repair| if (b.is_small, b.score) > (a.is_small, a.score) { b } else { a };
         let Some(repair) = repairs.into_iter().reduce(select_better) else { continue };
         match &best {
+            _ if is_serving => return Some(repair.layout),
             Some(best) if repair.score < best.score * MIN_EXPLORED_SCORE_FRACTION => break,
             Some(best) if repair.score <= best.score => {}
             _ => best = Some(repair),
@@ -106,7 +109,7 @@ pub(crate) fn repair_chain<'a>(
 
 struct Repair {
     layout: ChainLayout,
-    /// Whether it moves at most `MAX_MOVEMENT_RATIO` times the lost bytes.
+    /// Whether it needs no transfer, or reassigns at most `MAX_MOVEMENT_RATIO` times the lost bytes.
     is_small: bool,
     transfer_seconds: f64,
     score: f64,
@@ -156,7 +159,13 @@ impl<'a> Damage<'a> {
             false => 0.0,
         };
         let score = context.score_layouts(from_ref(&layout), self.slot_count) / (1.0 + surcharge);
-        Some(Repair { layout, is_small: movement_ratio <= MAX_MOVEMENT_RATIO, transfer_seconds, score })
+        let sum_reassigned_bytes = |stage: &Stage| -> u64 {
+            let is_assigned = |key| context.is_assigned(stage.node, key);
+            stage.get_layers().map(|layer| context.sum_layer_disk_bytes(layer as usize, is_assigned)).sum()
+        };
+        let reassigned_bytes: u64 = layout.stages.iter().map(sum_reassigned_bytes).sum();
+        let is_small = movement_ratio == 0.0 || reassigned_bytes as f64 <= MAX_MOVEMENT_RATIO * self.lost_bytes;
+        Some(Repair { layout, is_small, transfer_seconds, score })
     }
 }
 

@@ -24,6 +24,12 @@ const SLOW_TARGET_RATIO: u64 = 4;
 const MIN_REFUSED_DELAY_SECONDS: f64 = 2.0;
 /// A redirect's target that stays busy for this long is given up.
 const MAX_BUSY_DURATION: Duration = Duration::from_secs(60);
+/// A link can collapse long before its estimate follows. A peer is left for another holder if it delivers less than
+/// its estimate divided by this ratio for `RATE_WINDOW`, and as much time would be needed again.
+const SLOW_TRANSFER_RATIO: f64 = 8.0 * MAX_DOWNLOAD_COUNT as f64;
+const RATE_WINDOW: Duration = Duration::from_secs(2);
+/// Too little is left for a change of peer to pay.
+const MIN_SWITCH_BYTES: u64 = 1 << 20;
 /// How often a download checks that its peer is still a live member.
 const LIVENESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -34,6 +40,8 @@ pub(crate) struct Downloader<'a> {
     pub priority: Priority,
     pub add_progress: &'a (dyn Fn(u64) + Sync),
     pub connections: ConnectionCache,
+    /// Peers that were too slow for an earlier shard. They are tried last.
+    pub slow_peers: Vec<NodeId>,
 }
 
 /// The state of the search for a peer that sends one shard.
@@ -68,6 +76,7 @@ impl Downloader<'_> {
 
     async fn fetch_shard(&mut self, shard: &Shard) -> Result<(), StoreError> {
         let (exchange, mut route) = (self.exchange, Route::default());
+        self.slow_peers.iter().for_each(|&peer| route.reject_peer(peer));
         while !exchange.store.lock_index().has_shard(shard) {
             if self.priority == Priority::Background
                 && exchange.download_permits.available_permits() < MAX_DOWNLOAD_COUNT
@@ -126,7 +135,7 @@ impl Downloader<'_> {
             match run_while_alive(self.exchange, peer, answer).await {
                 Ok((Response::Bytes, connection)) => {
                     let result;
-                    (partial, result) = self.receive_bytes(connection, partial, route).await?;
+                    (partial, result) = self.receive_bytes(shard, connection, partial, route).await?;
                     if let Err(error) = result {
                         self.handle_transfer_error(shard, peer, &error, route).await;
                     }
@@ -172,12 +181,14 @@ impl Downloader<'_> {
     /// The inner error is the peer's. Stops early, without an error, when a background download has to yield.
     async fn receive_bytes(
         &mut self,
+        shard: &Shard,
         mut connection: Connection,
         mut partial: PartialShard,
         route: &mut Route,
     ) -> Result<(PartialShard, io::Result<()>), StoreError> {
         let (exchange, peer) = (self.exchange, connection.get_peer());
         let mut paced_until = Instant::now();
+        let mut window = (Instant::now(), partial.get_offset());
         while partial.get_missing_bytes() > 0 {
             if self.must_yield() {
                 return Ok((partial, Ok(())));
@@ -195,12 +206,26 @@ impl Downloader<'_> {
             }
             (self.add_progress)(partial.get_offset().saturating_sub(route.reported_bytes));
             route.reported_bytes = route.reported_bytes.max(partial.get_offset());
-            if self.priority == Priority::Background
-                && let Some(rate) = exchange.peers.estimate_download_rate(peer)
-            {
-                let seconds = byte_count as f64 * 8.0 / (rate.max(1) as f64 * BACKGROUND_RATE_FRACTION);
+            let expected_bytes_per_second =
+                exchange.peers.estimate_download_rate(peer).unwrap_or(u64::MAX) as f64 / 8.0;
+            if self.priority == Priority::Background {
+                let seconds = byte_count as f64 / (expected_bytes_per_second * BACKGROUND_RATE_FRACTION).max(1.0);
                 paced_until += Duration::from_secs_f64(seconds).min(IO_TIMEOUT / 8);
                 tokio::time::sleep_until(paced_until).await;
+            }
+            if window.0.elapsed() >= RATE_WINDOW {
+                let window_bytes = partial.get_offset() - window.1;
+                let expected_bytes = expected_bytes_per_second * window.0.elapsed().as_secs_f64();
+                let excluded = [&route.rejected[..], &[peer]].concat();
+                if (window_bytes as f64) < expected_bytes / SLOW_TRANSFER_RATIO
+                    && partial.get_missing_bytes() > window_bytes.max(MIN_SWITCH_BYTES)
+                    && exchange.select_holder(shard.model.hash, shard.get_key(), &excluded).is_some()
+                {
+                    self.slow_peers.retain(|&other| other != peer);
+                    self.slow_peers.push(peer);
+                    return Ok((partial, Err(io::Error::other("the peer is much slower than estimated"))));
+                }
+                window = (Instant::now(), partial.get_offset());
             }
         }
         self.connections.keep_connection(connection);

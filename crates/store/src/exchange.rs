@@ -101,8 +101,15 @@ impl ShardExchange {
         let mut first_connections = Some(first_connections);
         let downloads = (0..downloader_count).map(|_| {
             let connections = first_connections.take().unwrap_or_default();
-            Downloader { exchange: self, requested: &shards, priority, add_progress: &add_progress, connections }
-                .fetch_queue(&queue)
+            Downloader {
+                exchange: self,
+                requested: &shards,
+                priority,
+                add_progress: &add_progress,
+                connections,
+                slow_peers: Vec::new(),
+            }
+            .fetch_queue(&queue)
         });
         try_join_all(downloads).await.map(drop)
     }

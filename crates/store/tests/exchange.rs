@@ -25,18 +25,23 @@ struct TestModel {
     shards: BTreeMap<ShardKey, Vec<u8>>,
     /// Reads beyond this offset fail.
     readable_bytes: Mutex<u64>,
+    read_delay: Mutex<Duration>,
 }
 
 impl TestModel {
     fn generate(seed: u64, layer_count: u32) -> Arc<Self> {
+        Self::generate_sized(seed, layer_count, LAYER_BYTES)
+    }
+
+    fn generate_sized(seed: u64, layer_count: u32, layer_bytes: u64) -> Arc<Self> {
         let mut rng = StdRng::seed_from_u64(seed);
         let generate_shard = |key| {
-            let mut bytes = vec![0; if key == ShardKey::Metadata { 10 } else { LAYER_BYTES as usize }];
+            let mut bytes = vec![0; if key == ShardKey::Metadata { 10 } else { layer_bytes as usize }];
             rng.fill_bytes(&mut bytes);
             (key, bytes)
         };
         let shards = (0..layer_count).map(ShardKey::Layer).chain([ShardKey::Metadata]).map(generate_shard).collect();
-        Arc::new(Self { shards, readable_bytes: Mutex::new(u64::MAX) })
+        Arc::new(Self { shards, readable_bytes: Mutex::new(u64::MAX), read_delay: Mutex::default() })
     }
 
     fn build_manifest(&self) -> Manifest {
@@ -59,6 +64,7 @@ impl ShardSource for TestModel {
         if offset >= *self.readable_bytes.lock() {
             return Err(io::ErrorKind::TimedOut.into());
         }
+        std::thread::sleep(*self.read_delay.lock());
         buffer.copy_from_slice(&self.shards[&key][offset as usize..][..buffer.len()]);
         Ok(())
     }
@@ -254,6 +260,22 @@ async fn a_redirect_to_dead_nodes_returns_to_the_source() {
     }
     nodes[1].fetch_layers(&model, &[0]).await.unwrap();
     assert_eq!(nodes[1].store.get_received_bytes(), LAYER_BYTES);
+}
+
+#[tokio::test]
+async fn a_download_leaves_a_peer_that_is_far_slower_than_estimated() {
+    let [slow, fast] = [(); 2].map(|()| TestModel::generate_sized(10, 1, 4_000_000));
+    *slow.read_delay.lock() = Duration::from_millis(500);
+    let nodes = start_nodes(3, &slow).await;
+    nodes[1].add_source(&fast);
+    let announce_during_download = async {
+        while nodes[2].store.get_received_bytes() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        nodes[1].announce();
+    };
+    tokio::join!(nodes[2].fetch_layers(&slow, &[0]), announce_during_download).0.unwrap();
+    assert_eq!(nodes[2].store.get_received_bytes(), 4_000_000);
 }
 
 #[tokio::test]

@@ -56,7 +56,7 @@ fn print_memory(cluster: &mut Cluster) -> Result<()> {
     Ok(())
 }
 
-/// Four nodes have the smallest equal budgets that fit. With their caches full, a fifth node with a larger budget joins
+/// Four nodes have the smallest equal budgets that fit. With their caches full, a fifth node joins
 /// and one node lowers its budget, so that the layers shift; then the caches fill again.
 pub async fn check_memory_limits(options: &PlacementOptions) -> Result<()> {
     let options = &limit_memory(options);
@@ -81,10 +81,10 @@ pub async fn check_memory_limits(options: &PlacementOptions) -> Result<()> {
     cluster.start_remaining_nodes()?;
     cluster.wait_until_serving(START_TIMEOUT).await?;
     cluster.nodes[2].run_cli(&["memory", &(budget_bytes / 2).to_string()])?;
-    let new_chain = wait_for_new_chain(&mut cluster, chain.epoch, START_TIMEOUT).await?;
-    cluster.wait_until_serving(START_TIMEOUT).await?;
+    wait_for_new_chain(&mut cluster, chain.epoch, START_TIMEOUT).await?;
+    let new_chain = get_chain(cluster.wait_until_serving(START_TIMEOUT).await?)?;
     fill_contexts(&cluster, 100).await?;
-    println!("  the same on epoch {}", new_chain.epoch);
+    println!("  the same on {}", new_chain.describe_placement());
     print_memory(&mut cluster)?;
     cluster.check_processes()
 }

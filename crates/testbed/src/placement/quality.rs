@@ -124,10 +124,8 @@ pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
         let ChainStatus { stages, .. } = start_nodes(&mut cluster, usize::MAX).await?;
         let names: Vec<&str> = stages.iter().filter_map(|stage| stage.node.split('-').next()).collect();
         let members = cluster.nodes[0].endpoint.fetch_status().await?.members;
-        members
-            .iter()
-            .filter(|member| member.name == "trap-0")
-            .for_each(|member| println!("  trap-0: {}", member.reason));
+        let spares = members.iter().filter(|member| member.assigned_bytes == 0);
+        spares.for_each(|member| println!("  {}: {}", member.name, member.reason));
         missed.extend((!is_expected(&names)).then_some(description));
     }
     ensure!(missed.is_empty(), "wrong placement with {missed:?}");
