@@ -18,11 +18,12 @@ use crate::error::ApiError;
 use crate::routes::convert_failure;
 use crate::server::ApiState;
 use axum::Json;
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::{ConnectInfo, Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use completion::Completion;
+use futures::TryStreamExt;
 use layerpool_types::GenerationError;
 use request::{Endpoint, ValidRequest};
 use serde_json::{Value, json};
@@ -33,6 +34,7 @@ use std::time::Duration;
 /// A body may have this many bytes for each token of the context, and at least `MIN_BODY_LIMIT_BYTES`.
 const BODY_BYTES_PER_TOKEN: usize = 64;
 const MIN_BODY_LIMIT_BYTES: usize = 2 << 20;
+const MAX_DISCARDED_BYTES: usize = 256 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn create_chat_completion(
@@ -74,7 +76,7 @@ async fn read_request(
 ) -> Result<ValidRequest, ApiError> {
     let model = state.backend.get_model();
     let context_tokens = model.as_ref().map_or(0, |model| model.context_tokens as usize);
-    // The body is read even without a model: a client that is still sending would see a reset instead of the 503.
+    // The body is read even without a model, since a client that is still sending would miss the 503.
     let body = read_body(body, MIN_BODY_LIMIT_BYTES.max(context_tokens * BODY_BYTES_PER_TOKEN)).await?;
     let model = model.map_err(GenerationError::Unavailable)?;
     let permit = state.tokenizer_permits.clone().acquire_owned().await.map_err(convert_failure)?;
@@ -85,17 +87,30 @@ async fn read_request(
     task.await.map_err(convert_failure)?
 }
 
-async fn read_body(body: Body, limit_bytes: usize) -> Result<Bytes, ApiError> {
-    match tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(body, limit_bytes)).await {
-        Ok(result) => result.map_err(|error| {
-            let message = format!("cannot read a request body of at most {limit_bytes} bytes: {error}");
-            ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message)
-        }),
-        Err(_) => {
-            let message = format!("the request body did not arrive within {BODY_TIMEOUT:?}");
-            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "body_timeout", message))
+/// The excess of an oversized body is read and discarded: a client that writes all before it reads would otherwise see
+/// a broken pipe instead of the 413.
+async fn read_body(body: Body, limit_bytes: usize) -> Result<Vec<u8>, ApiError> {
+    let (mut chunks, mut bytes, mut byte_count) = (body.into_data_stream(), Vec::new(), 0);
+    let read_chunks = async {
+        while byte_count <= limit_bytes + MAX_DISCARDED_BYTES
+            && let Some(chunk) = chunks.try_next().await?
+        {
+            byte_count += chunk.len();
+            if byte_count <= limit_bytes {
+                bytes.extend_from_slice(&chunk);
+            }
         }
-    }
+        Ok::<_, axum::Error>(())
+    };
+    let (status, code, reason) = match tokio::time::timeout(BODY_TIMEOUT, read_chunks).await {
+        _ if byte_count > limit_bytes => {
+            (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", format!("is larger than {limit_bytes} bytes"))
+        }
+        Ok(Ok(())) => return Ok(bytes),
+        Ok(Err(error)) => (StatusCode::BAD_REQUEST, "invalid_request", format!("cannot be read: {error}")),
+        Err(_) => (StatusCode::REQUEST_TIMEOUT, "body_timeout", format!("did not arrive within {BODY_TIMEOUT:?}")),
+    };
+    Err(ApiError::new(status, code, format!("the request body {reason}")))
 }
 
 pub async fn list_models(State(state): State<Arc<ApiState>>) -> Json<Value> {

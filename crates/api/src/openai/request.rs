@@ -220,7 +220,8 @@ fn encode_chat_prompt(mut fields: Fields, model: &ServedModel) -> Result<Prompt,
     fields.refuse_remaining(IGNORED_PARAMETERS)?;
     let template = model.template.as_ref().map_err(|reason| fields.build_error("messages", reason))?;
     if !input.tools.is_empty() && !template.supports_tools() {
-        return Err(fields.build_error("tools", format!("the chat template of {} has no tool calls", model.name)));
+        let reason = format!("{} does not support tools; turn them off in the client", model.name);
+        return Err(fields.build_error("tools", reason));
     }
     let prompt =
         template.encode_chat(&model.tokenizer, &input).map_err(|error| fields.build_error("messages", error))?;

@@ -7,6 +7,7 @@ use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 #[tokio::test]
 async fn sampling_parameters_reach_the_backend() {
@@ -153,6 +154,18 @@ async fn malformed_nested_and_oversized_bodies_are_refused() {
         assert_eq!(response.status(), status);
         assert_eq!(read_json(response).await["error"]["code"], code);
     }
+}
+
+#[tokio::test]
+async fn client_that_writes_before_it_reads_gets_the_413() {
+    let fixture = Fixture::start(None).await;
+    let mut stream = tokio::net::TcpStream::connect(fixture.server.get_address()).await.unwrap();
+    let body = " ".repeat(20 << 20);
+    let head = format!("POST {CHAT_PATH} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
+    stream.write_all((head + &body).as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 413");
 }
 
 #[tokio::test]
