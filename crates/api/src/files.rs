@@ -25,9 +25,12 @@ impl ApiFiles {
         }
     }
 
-    /// Replaces the file atomically. Only its owner can read it.
+    /// Replaces the file atomically, unless it has that value already. Only its owner can read it.
     pub fn write_value(&self, file_name: &str, value: &str) -> io::Result<()> {
         let Some(directory) = &self.0 else { return Ok(()) };
+        if self.read_value(file_name)?.unwrap_or_default() == value {
+            return Ok(());
+        }
         let path = directory.join(file_name);
         let write_file = || {
             let mut file = tempfile::NamedTempFile::new_in(directory)?;

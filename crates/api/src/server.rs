@@ -47,7 +47,11 @@ pub async fn start_api(
     let exposure = if listen.ip().is_loopback() { Exposure::Loopback } else { Exposure::Network };
     let server = ApiServer { listener: Listener::bind(listen, exposure, &state)?, state };
     let state = &server.state;
-    state.files.write_value(ADDRESS_FILE_NAME, &server.get_address().to_string())?;
+    let address = server.get_address().to_string();
+    // A node whose disk is full must still restart and serve.
+    if let Err(error) = state.files.write_value(ADDRESS_FILE_NAME, &address) {
+        tracing::warn!("commands need --api {address}, since the address cannot be stored: {error}");
+    }
     if let Some(text) = state.files.read_value(SHARE_FILE_NAME)? {
         // The machine's address may have changed since; the node must start regardless.
         let listen = text.parse().map_err(io::Error::other);

@@ -4,10 +4,11 @@ use anyhow::{Context, Result, ensure};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Node, Reference, Testbed, TestbedOptions,
     load::{ChatClient, LoadOptions, Outcome, RunningLoad, create_single_turn_request},
+    skip_unless_root,
     status::ClusterStatus,
     wait_until,
 };
-use std::time::Duration;
+use std::{fs, io::Write, os::unix::fs::PermissionsExt, process::Stdio, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(180);
 const SESSION_COUNT: u32 = 2;
@@ -18,17 +19,17 @@ const BUDGET: &str = "110 MB";
 async fn start_cluster(node_count: usize) -> Result<(Cluster, ClusterStatus)> {
     let options =
         ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", SESSION_COUNT, CONTEXT_TOKENS);
-    let mut cluster = Cluster::start(&create_testbed(node_count)?, &options).await?;
+    let mut cluster = Cluster::start(&create_testbed(node_count, Isolation::Loopback)?, &options).await?;
     let status = cluster.wait_until_serving(TIMEOUT).await?;
     Ok((cluster, status))
 }
 
-fn create_testbed(node_count: usize) -> Result<std::sync::Arc<Testbed>> {
+fn create_testbed(node_count: usize, isolation: Isolation) -> Result<std::sync::Arc<Testbed>> {
     let fleet = format!(
         "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {node_count}\nbudget = '{BUDGET}'\ncores = 1\n\
          links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
     );
-    Testbed::create(fleet.parse()?, &TestbedOptions::new(Isolation::Loopback))
+    Testbed::create(fleet.parse()?, &TestbedOptions::new(isolation))
 }
 
 /// The index of a chain member other than the first node, which observes.
@@ -158,7 +159,7 @@ async fn model_change_takes_effect_or_leaves_the_old_model_serving() -> Result<(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
-    let mut cluster = Cluster::prepare(&create_testbed(4)?, &options, 0..4)?;
+    let mut cluster = Cluster::prepare(&create_testbed(4, Isolation::Loopback)?, &options, 0..4)?;
     let old_code = cluster.start_creator().await?;
     cluster.nodes[1..3].iter_mut().try_for_each(Node::start_process)?;
     cluster.wait_until_serving(TIMEOUT).await?;
@@ -189,8 +190,7 @@ async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn model_in_a_read_only_directory_with_spaces_and_accents_serves_a_terminal_chat() -> Result<()> {
-    use std::{fs, io::Write, os::unix::fs::PermissionsExt, process::Stdio};
-    let testbed = create_testbed(2)?;
+    let testbed = create_testbed(2, Isolation::Loopback)?;
     let directory = testbed.get_directory().join("Modèles de l'atelier");
     let path = directory.join("modèle 1.gguf").display().to_string();
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), &path, 1, CONTEXT_TOKENS);
@@ -217,4 +217,50 @@ async fn model_in_a_read_only_directory_with_spaces_and_accents_serves_a_termina
     assert_eq!(is_first_turn, [true, false, false, true], "{output}");
     assert_eq!(directory.metadata()?.modified()?, modification_time);
     Ok(fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn second_interrupt_exits_and_restarting_each_node_in_turn_keeps_the_plan() -> Result<()> {
+    let (mut cluster, before) = start_cluster(2).await?;
+    for index in 0..2 {
+        let node = &mut cluster.nodes[index];
+        node.interrupt_process()?;
+        let is_draining = async || node.read_log()?.contains("Ctrl-C again").then_some(()).context("not draining");
+        wait_until("the first interrupt starts a drain", TIMEOUT, is_draining).await?;
+        node.interrupt_process()?;
+        wait_for_clean_exit(node).await?;
+        assert!(!node.read_log()?.contains("cannot take"), "the drain ran to its end");
+
+        node.role_arguments.clear();
+        node.start_process()?;
+        let answers = async || check_answer(&cluster.nodes[index]).await;
+        wait_until("the restarted node answers", TIMEOUT, answers).await?;
+        let after = cluster.wait_until_serving(TIMEOUT).await?;
+        assert_eq!((after.members.len(), after.epoch, &after.chains), (2, before.epoch, &before.chains));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn chain_member_blocks_idle_sleep_until_it_is_paused() -> Result<()> {
+    if skip_unless_root("chain_member_blocks_idle_sleep_until_it_is_paused") {
+        return Ok(());
+    }
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
+    let mut cluster = Cluster::prepare(&create_testbed(1, Isolation::Namespaces)?, &options, 0..1)?;
+    let directory = cluster.nodes[0].host_directory.clone();
+    let (program_path, record_path) = (directory.join("systemd-inhibit"), directory.join("inhibitor"));
+    fs::write(&program_path, format!("#!/bin/sh\necho $$ \"$1\" >'{}'\nread -r line\n", record_path.display()))?;
+    fs::set_permissions(program_path, fs::Permissions::from_mode(0o755))?;
+    cluster.nodes[0].environment.push(("PATH".to_owned(), directory.display().to_string()));
+    cluster.start_creator().await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+
+    let read_id =
+        async || Ok(fs::read_to_string(&record_path)?.strip_suffix(" --what=idle\n").context("empty")?.to_owned());
+    let process_path = format!("/proc/{}", wait_until("the inhibitor starts", TIMEOUT, read_id).await?);
+    assert!(fs::exists(&process_path)?);
+    cluster.nodes[0].run_cli(&["pause"])?;
+    let has_ended = async || (!fs::exists(&process_path)?).then_some(()).context("it is running");
+    wait_until("the inhibitor ends", TIMEOUT, has_ended).await
 }
