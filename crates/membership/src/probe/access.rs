@@ -10,7 +10,7 @@ use crate::driver::PingSample;
 use crate::{AccessLink, Member, MemberState};
 use layerpool_transport::{Interface, Path, Service};
 use layerpool_types::NodeId;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -18,23 +18,27 @@ use tokio::time::{Instant, sleep};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(2);
 /// The first probes of all members are spread over this time per member, which limits their rate cluster-wide.
-const START_SPACING: Duration = Duration::from_millis(25);
+const START_SPACING: Duration = Duration::from_millis(16);
 const CHECK_BYTES: u64 = 64 * 1024;
 /// A check cannot tell faster rates apart.
 const CHECK_RESOLUTION_BITS_PER_SECOND: u64 = 400_000_000;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// What all members together may spend on checks, and again on routine full probes.
 const CLUSTER_BYTES_PER_SECOND: f64 = 200_000.0;
-/// The share of its own link that a node may spend on routine full probes.
-const LINK_SHARE: f64 = 0.002;
-/// The share of its own link that a node may spend on the full probes that failed checks cause.
-const URGENT_LINK_SHARE: f64 = 0.005;
+/// The share of its own link that a node may spend on full probes.
+const LINK_SHARE: f64 = 0.003;
+/// The full probes that failed checks cause may use this many times the routine budget of the cluster.
+const URGENT_BUDGET_FACTOR: f64 = 20.0;
 const MIN_FULL_INTERVAL: Duration = Duration::from_secs(60);
 /// Serving or shard traffic above this, within one tick, makes routine full probes wait.
 const BUSY_BYTES_PER_TICK: u64 = 64 * 1024;
-const PEER_COUNT: usize = 2;
+/// Up to this size each probe uses two peers, and the first probe is confirmed by a second. In a larger cluster one
+/// underestimated node costs little, and the bytes on shared links matter more.
+const SMALL_CLUSTER_SIZE: usize = 32;
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(3);
 /// Full probes that may be repeated early because a faster peer appeared.
 const MAX_EARLY_REPEAT_COUNT: u32 = 3;
+const EARLY_REPEAT_PERIOD: Duration = Duration::from_secs(600);
 const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(30);
 
 fn get_member_rate(member: &Member) -> u64 {
@@ -50,6 +54,7 @@ struct InterfaceState {
     next_full_time: Instant,
     earliest_urgent_time: Instant,
     early_repeat_count: u32,
+    early_repeat_deadline: Instant,
     failure_count: u32,
 }
 
@@ -63,6 +68,7 @@ impl InterfaceState {
             next_full_time: now,
             earliest_urgent_time: now,
             early_repeat_count: 0,
+            early_repeat_deadline: now + EARLY_REPEAT_PERIOD,
             failure_count: 0,
         }
     }
@@ -150,9 +156,13 @@ impl AccessProber {
         byte_count - std::mem::replace(&mut self.foreground_bytes, byte_count) > BUSY_BYTES_PER_TICK
     }
 
-    /// Random members of the fastest class, with their rates. The class has at least an eighth of the cluster, so that
+    fn is_small_cluster(&self) -> bool {
+        self.prober.driver.count_live() <= SMALL_CLUSTER_SIZE
+    }
+
+    /// The fastest members with their rates, fastest first. They are at least two and an eighth of the cluster, so that
     /// no member receives the probes of more than a few others.
-    fn select_peers(&self) -> Vec<(NodeId, u64)> {
+    fn list_fastest_members(&self) -> Vec<(NodeId, u64)> {
         let driver = &self.prober.driver;
         let members = driver.members.borrow().clone();
         let is_candidate = |(node, member): &(&NodeId, &Member)| {
@@ -162,46 +172,65 @@ impl AccessProber {
         };
         let mut peers: Vec<_> =
             members.iter().filter(is_candidate).map(|(node, member)| (*node, get_member_rate(member))).collect();
-        peers.shuffle(&mut rand::rng());
         peers.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
-        let min_class_size = (PEER_COUNT.max(peers.len() / 8)).min(peers.len());
-        let min_rate = peers[..min_class_size].last().map_or(0, |(_, rate)| rate * 3 / 4);
+        let min_rate = peers.iter().take((peers.len() / 8).max(2)).next_back().map_or(0, |(_, rate)| rate * 3 / 4);
         peers.retain(|(_, rate)| *rate >= min_rate);
-        let mut selected: Vec<_> = peers.choose_multiple(&mut rand::rng(), PEER_COUNT).copied().collect();
-        selected.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
-        selected
+        peers
+    }
+
+    /// Random ones of the fastest members, fastest first.
+    fn select_peers(&self, peer_count: usize) -> Vec<(NodeId, u64)> {
+        let mut peers: Vec<_> =
+            self.list_fastest_members().choose_multiple(&mut rand::rng(), peer_count).copied().collect();
+        peers.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
+        peers
+    }
+
+    fn select_probe_peers(&self) -> Vec<(NodeId, u64)> {
+        self.select_peers(if self.is_small_cluster() { 2 } else { 1 })
+    }
+
+    /// The first peers were chosen knowing little. Returns better ones if the first seem to have been the bottleneck.
+    fn find_faster_peers(&self, state: &InterfaceState, estimate: Rates) -> Option<Vec<(NodeId, u64)>> {
+        let is_first_interface =
+            self.published.uplink.is_some_and(|link| link.bits_per_second <= estimate.uplink * 3 / 2);
+        if is_first_interface
+            && let Some((rate, peer)) = self.prober.fastest_transfer.lock().take()
+            && rate > estimate.get_faster() * 3 / 2
+        {
+            return Some(vec![(peer, rate)]);
+        }
+        let members = self.prober.driver.members.borrow().clone();
+        let used_rate = state.peers.iter().filter_map(|peer| members.get(peer)).map(get_member_rate).max()?;
+        if used_rate >= 2 * estimate.get_slower() {
+            return None;
+        }
+        let available_rate = self.list_fastest_members().last()?.1;
+        (available_rate > used_rate.max(estimate.get_slower()) * 3 / 2).then(|| self.select_probe_peers())
     }
 
     async fn maintain_interface(&mut self, interface: &Interface, state: &mut InterfaceState, is_busy: bool) {
         let now = Instant::now();
         let Some(estimate) = state.history.compute_estimate() else {
             if now >= state.next_full_time {
-                self.run_full_probe(interface, state, self.select_peers(), false).await;
+                self.run_full_probe(interface, state, self.select_probe_peers(), false).await;
             }
             return;
         };
-        if state.early_repeat_count < MAX_EARLY_REPEAT_COUNT {
-            // The first peers were chosen knowing little, and may have been the bottleneck.
-            let peers = self.select_peers();
-            let members = self.prober.driver.members.borrow().clone();
-            let used_rate = state.peers.iter().filter_map(|peer| members.get(peer)).map(get_member_rate).max();
-            if let (Some(used_rate), Some(&(_, available_rate))) = (used_rate, peers.first())
-                && used_rate < 2 * estimate.get_slower()
-                && available_rate > used_rate.max(estimate.get_slower()) * 3 / 2
-            {
-                state.early_repeat_count += 1;
-                return self.run_full_probe(interface, state, peers, true).await;
-            }
+        if state.early_repeat_count < MAX_EARLY_REPEAT_COUNT
+            && now < state.early_repeat_deadline
+            && let Some(peers) = self.find_faster_peers(state, estimate)
+        {
+            state.early_repeat_count += 1;
+            return self.run_full_probe(interface, state, peers, true).await;
         }
-        if now >= state.next_check_time {
+        let mut is_due = now >= state.next_full_time && !is_busy;
+        if !is_due && now >= state.next_check_time.max(state.earliest_urgent_time) {
             state.next_check_time = now + self.compute_check_interval();
-            let peers = self.select_peers();
-            let is_routine_due = now >= state.next_full_time && !is_busy;
-            if is_routine_due
-                || (now >= state.earliest_urgent_time && self.detect_change(interface, &peers, estimate).await)
-            {
-                self.run_full_probe(interface, state, peers, false).await;
-            }
+            is_due = self.detect_change(interface, estimate).await && self.detect_change(interface, estimate).await;
+        }
+        if is_due {
+            self.run_full_probe(interface, state, self.select_probe_peers(), false).await;
         }
     }
 
@@ -210,9 +239,9 @@ impl AccessProber {
         MIN_CHECK_INTERVAL.max(Duration::from_secs_f64(seconds)).mul_f64(rand::random_range(0.5..1.5))
     }
 
-    /// Runs a check against the first of `peers`. Returns whether it contradicts `estimate`.
-    async fn detect_change(&self, interface: &Interface, peers: &[(NodeId, u64)], estimate: Rates) -> bool {
-        let Some(&(peer, peer_rate)) = peers.first() else { return false };
+    /// Runs a check against one peer. Returns whether it contradicts `estimate`.
+    async fn detect_change(&self, interface: &Interface, estimate: Rates) -> bool {
+        let Some(&(peer, peer_rate)) = self.select_peers(1).first() else { return false };
         let Ok((rates, ..)) = self.measure_peer(interface, peer, CHECK_BYTES).await else { return false };
         [(rates.uplink, estimate.uplink), (rates.downlink, estimate.downlink)].iter().any(|&(measured, expected)| {
             let ceiling = CHECK_RESOLUTION_BITS_PER_SECOND.min(peer_rate);
@@ -228,7 +257,7 @@ impl AccessProber {
         is_replacement: bool,
     ) {
         let mut best: Option<(Rates, Duration)> = None;
-        let mut byte_count = 0;
+        let (mut byte_count, mut is_limited_by_peers) = (0, true);
         for &(peer, peer_rate) in &peers {
             match self.measure_peer(interface, peer, FULL_PROBE_BYTES).await {
                 Ok((rates, round_trip, bytes)) => {
@@ -236,8 +265,9 @@ impl AccessProber {
                     best = Some(
                         best.map_or((rates, round_trip), |best| (best.0.combine_best(rates), best.1.min(round_trip))),
                     );
+                    is_limited_by_peers &= peer_rate < rates.get_slower() * 3 / 2;
                     // The peer is much faster, so it was not the limit and a second one would show the same.
-                    if peer_rate > 3 * rates.uplink.max(rates.downlink) && state.history.compute_estimate().is_some() {
+                    if peer_rate > 3 * rates.get_faster() {
                         break;
                     }
                 }
@@ -252,19 +282,27 @@ impl AccessProber {
         };
         if is_replacement {
             state.history.replace_samples(rates);
+        } else if is_limited_by_peers {
+            state.history.record_sample(state.history.compute_estimate().unwrap_or_default().combine_best(rates));
         } else {
             state.history.record_sample(rates);
         }
         state.peers = peers.iter().map(|(peer, _)| *peer).collect();
         state.next_check_time = state.next_check_time.max(now + self.compute_check_interval());
         self.pings.record_sample(Some(round_trip));
-        let link_bytes_per_second = rates.get_slower().max(1) as f64 / 8.0;
+        // Both directions of the link carry half of the bytes each.
+        let link_share = rates.get_slower().max(1) as f64 / 4.0 * LINK_SHARE;
         let cluster_share = CLUSTER_BYTES_PER_SECOND / self.prober.driver.count_live() as f64;
         let compute_interval =
-            |bytes_per_second: f64| Duration::from_secs_f64((byte_count as f64 / bytes_per_second).min(1e6));
-        state.next_full_time =
-            now + MIN_FULL_INTERVAL.max(compute_interval(cluster_share.min(link_bytes_per_second * LINK_SHARE)));
-        state.earliest_urgent_time = now + compute_interval(link_bytes_per_second * URGENT_LINK_SHARE);
+            |cluster_share: f64| Duration::from_secs_f64((byte_count as f64 / cluster_share.min(link_share)).min(1e6));
+        state.earliest_urgent_time = now + compute_interval(cluster_share * URGENT_BUDGET_FACTOR);
+        let needs_confirmation = state.history.count_samples() == 1 && !is_replacement && self.is_small_cluster();
+        state.next_full_time = now
+            + if needs_confirmation {
+                CONFIRMATION_DELAY
+            } else {
+                MIN_FULL_INTERVAL.max(compute_interval(cluster_share))
+            };
     }
 
     /// Returns both rates, the round trip and the bytes transferred.
@@ -292,7 +330,7 @@ impl AccessProber {
         if self.next_dial_back_time.is_none_or(|time| Instant::now() < time) || self.published.uplink.is_none() {
             return;
         }
-        let peers = self.select_peers();
+        let peers = self.select_peers(2);
         let calls = peers.iter().map(|(peer, _)| self.prober.call_peer::<bool>(*peer, Request::DialBack));
         let answers: Vec<_> = futures::future::join_all(calls).await.into_iter().flatten().collect();
         let is_reachable = answers.contains(&true);

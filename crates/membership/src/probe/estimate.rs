@@ -10,11 +10,11 @@ const PING_SAMPLE_COUNT: usize = 128;
 /// With fewer samples, one lost ping would read as a lossy link.
 const MIN_LOSS_SAMPLE_COUNT: usize = 32;
 
-/// The element of `values` that `percent` percent of them do not exceed, rounded down.
-fn compute_quantile<T: Ord + Copy>(values: impl Iterator<Item = T>, percent: usize) -> Option<T> {
+/// The element at `get_index(length)` of the sorted `values`.
+fn select_rank<T: Ord + Copy>(values: impl Iterator<Item = T>, get_index: fn(usize) -> usize) -> Option<T> {
     let mut values: Vec<_> = values.collect();
     values.sort_unstable();
-    values.get(values.len().checked_sub(1)? * percent / 100).copied()
+    values.get(get_index(values.len())).copied()
 }
 
 /// Rates in bits per second.
@@ -27,6 +27,10 @@ pub(super) struct Rates {
 impl Rates {
     pub fn get_slower(&self) -> u64 {
         self.uplink.min(self.downlink)
+    }
+
+    pub fn get_faster(&self) -> u64 {
+        self.uplink.max(self.downlink)
     }
 
     pub fn combine_best(self, other: Self) -> Self {
@@ -51,9 +55,14 @@ impl RateHistory {
         self.samples = [self.compute_estimate().unwrap_or_default().combine_best(rates)].into();
     }
 
-    /// The lower quartile. Two low samples move it, and one does not once there are five.
+    pub fn count_samples(&self) -> usize {
+        self.samples.len()
+    }
+
+    /// About the lower quartile, but never the lowest of several samples: a busy CPU can spoil any one.
     pub fn compute_estimate(&self) -> Option<Rates> {
-        let compute = |get_rate: fn(&Rates) -> u64| compute_quantile(self.samples.iter().map(get_rate), 25);
+        let compute =
+            |get_rate: fn(&Rates) -> u64| select_rank(self.samples.iter().map(get_rate), |length| (length + 2) / 4);
         Some(Rates { uplink: compute(|rates| rates.uplink)?, downlink: compute(|rates| rates.downlink)? })
     }
 }
@@ -69,7 +78,9 @@ impl PingHistory {
     }
 
     pub fn build_estimate(&self, bits_per_second: u64) -> LinkEstimate {
-        let round_trip = compute_quantile(self.0.iter().flatten(), 75).copied().unwrap_or_default();
+        let round_trip = select_rank(self.0.iter().flatten(), |length| length.saturating_sub(1) * 3 / 4)
+            .copied()
+            .unwrap_or_default();
         let lost_count = self.0.iter().filter(|sample| sample.is_none()).count();
         LinkEstimate {
             bits_per_second,
@@ -105,7 +116,7 @@ mod tests {
     fn one_low_sample_is_ignored_and_two_are_not() {
         let build_rates = |rate| Rates { uplink: rate, downlink: rate };
         let mut history = RateHistory::default();
-        (0..20).for_each(|_| history.record_sample(build_rates(1000)));
+        (0..3).for_each(|_| history.record_sample(build_rates(1000)));
         history.record_sample(build_rates(100));
         assert_eq!(history.compute_estimate(), Some(build_rates(1000)));
         history.record_sample(build_rates(100));

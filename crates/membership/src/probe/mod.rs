@@ -26,7 +26,7 @@ const FULL_PROBE_BYTES: u64 = 32 << 20;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Covers the attempts of a hop measurement.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
-const HOP_ATTEMPT_COUNT: u32 = 8;
+const BUSY_ATTEMPT_COUNT: u32 = 12;
 const MAX_REQUEST_COUNT: usize = 16;
 const MAX_MESSAGE_BYTES: usize = 1024;
 
@@ -64,6 +64,8 @@ pub(crate) struct Prober {
     /// Held during a transfer. Two at once would each see half of the link.
     link_lock: Mutex<()>,
     probe_count: AtomicU64,
+    /// The highest rate of any full transfer since the access prober last looked, and its peer.
+    fastest_transfer: parking_lot::Mutex<Option<(u64, NodeId)>>,
     discovery: Option<Arc<DiscoveryState>>,
     datagram_senders: broadcast::Sender<NodeId>,
 }
@@ -71,7 +73,14 @@ pub(crate) struct Prober {
 impl Prober {
     pub fn new(driver: Arc<Driver>, discovery: Option<Arc<DiscoveryState>>) -> Self {
         let datagram_senders = broadcast::Sender::new(128);
-        Self { driver, link_lock: Mutex::new(()), probe_count: AtomicU64::new(0), discovery, datagram_senders }
+        Self {
+            driver,
+            link_lock: Mutex::new(()),
+            probe_count: AtomicU64::new(0),
+            fastest_transfer: Default::default(),
+            discovery,
+            datagram_senders,
+        }
     }
 
     /// The transfers that this node started.
@@ -101,7 +110,7 @@ impl Prober {
                 let guard = self.link_lock.try_lock();
                 write_message(&mut connection, &guard.is_ok()).await?;
                 if guard.is_ok() {
-                    run_transfer(connection, direction == Direction::ToDialer, byte_limit.min(FULL_PROBE_BYTES))
+                    self.run_transfer(connection, direction == Direction::ToDialer, byte_limit.min(FULL_PROBE_BYTES))
                         .await?;
                 }
                 Ok(())
@@ -138,22 +147,19 @@ impl Prober {
     }
 
     async fn measure_outgoing_hop(&self, to: NodeId) -> Result<LinkEstimate, HopError> {
-        let mut reason = String::new();
-        for attempt in 1..=HOP_ATTEMPT_COUNT {
+        let result = retry_while_busy(|| async {
             if !self.driver.is_live(to) {
-                reason = format!("node {to:?} is not a live member");
-            } else {
-                let connection = self.driver.transport.connect(to, Service::Probe).await;
-                let connection = connection.map_err(|error| HopError::Blocked(error.to_string()))?;
-                match self.measure_connection(connection, Direction::FromDialer, FULL_PROBE_BYTES).await {
-                    Ok(measurement) => return Ok(self.build_hop_estimate(to, measurement)),
-                    Err(error) if error.kind() == io::ErrorKind::ResourceBusy => reason = error.to_string(),
-                    Err(error) => return Err(HopError::NotMeasured(error.to_string())),
-                }
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, format!("node {to:?} is not a live member")));
             }
-            sleep(Duration::from_millis(rand::random_range(20..100)) * attempt).await;
-        }
-        Err(HopError::NotMeasured(reason))
+            match self.driver.transport.connect(to, Service::Probe).await {
+                Ok(connection) => {
+                    self.measure_connection(connection, Direction::FromDialer, FULL_PROBE_BYTES).await.map(Ok)
+                }
+                Err(error) => Ok(Err(HopError::Blocked(error.to_string()))),
+            }
+        });
+        let measurement = result.await.map_err(|error| HopError::NotMeasured(error.to_string()))??;
+        Ok(self.build_hop_estimate(to, measurement))
     }
 
     /// One transfer is too short to show loss, which is taken from the two access links.
@@ -175,8 +181,11 @@ impl Prober {
         direction: Direction,
         byte_limit: u64,
     ) -> io::Result<Measurement> {
-        let connection = self.driver.transport.connect_path(path, Some(peer), Service::Probe).await?;
-        self.measure_connection(connection, direction, byte_limit).await
+        retry_while_busy(|| async {
+            let connection = self.driver.transport.connect_path(path.clone(), Some(peer), Service::Probe).await?;
+            self.measure_connection(connection, direction, byte_limit).await
+        })
+        .await
     }
 
     /// Fails with `ResourceBusy` while the peer is in another transfer.
@@ -192,19 +201,41 @@ impl Prober {
             return Err(io::Error::new(io::ErrorKind::ResourceBusy, "the peer is in another measurement"));
         }
         self.probe_count.fetch_add(1, Ordering::Relaxed);
+        self.run_transfer(connection, direction == Direction::FromDialer, byte_limit).await
+    }
+
+    async fn run_transfer(
+        &self,
+        mut connection: Connection,
+        is_sender: bool,
+        byte_limit: u64,
+    ) -> io::Result<Measurement> {
         let peer = connection.get_peer();
-        let measurement = run_transfer(connection, direction == Direction::FromDialer, byte_limit).await?;
-        tracing::debug!(?peer, ?direction, ?measurement, "measured a path");
+        let transfer = async {
+            match is_sender {
+                true => send_filler(&mut connection, byte_limit).await,
+                false => receive_filler(&mut connection, byte_limit).await,
+            }
+        };
+        let measurement = timeout(TRANSFER_TIMEOUT, transfer).await??;
+        tracing::debug!(?peer, is_sender, ?measurement, "measured a path");
+        if byte_limit == FULL_PROBE_BYTES {
+            let mut fastest = self.fastest_transfer.lock();
+            *fastest = (*fastest).max(Some((measurement.bits_per_second, peer)));
+        }
         Ok(measurement)
     }
 }
 
-async fn run_transfer(mut connection: Connection, is_sender: bool, byte_limit: u64) -> io::Result<Measurement> {
-    let transfer = async {
-        match is_sender {
-            true => send_filler(&mut connection, byte_limit).await,
-            false => receive_filler(&mut connection, byte_limit).await,
+/// Repeats `attempt` while it fails with `ResourceBusy`, for about four seconds.
+async fn retry_while_busy<T, F: Future<Output = io::Result<T>>>(attempt: impl Fn() -> F) -> io::Result<T> {
+    for attempt_index in 1..BUSY_ATTEMPT_COUNT {
+        match attempt().await {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                sleep(Duration::from_millis(rand::random_range(20..100)) * attempt_index).await;
+            }
+            result => return result,
         }
-    };
-    timeout(TRANSFER_TIMEOUT, transfer).await?
+    }
+    attempt().await
 }

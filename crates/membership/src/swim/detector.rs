@@ -59,7 +59,7 @@ pub(super) struct Detector {
     suspicions: BTreeMap<NodeId, Suspicion>,
     relays: VecDeque<Relay>,
     last_receive_time: Duration,
-    /// Evidence that the fault is local (Lifeguard's local health). It slows probes and lengthens the suspicion timeout.
+    /// Evidence that the fault is local (Lifeguard's local health). It lengthens the suspicion timeout.
     impairment: u32,
 }
 
@@ -161,7 +161,7 @@ impl Swim {
             self.retry_probe(now, target);
         }
         if now >= self.detector.next_probe_time {
-            self.detector.next_probe_time = now + PROBE_INTERVAL * (2 + self.detector.impairment) / 2;
+            self.detector.next_probe_time = now + PROBE_INTERVAL;
             self.refresh_neighbors();
             let unverified = self.detector.suspicions.iter().filter(|(_, suspicion)| now >= suspicion.verify_time);
             let unverified: Vec<_> = unverified.map(|(node, _)| *node).collect();
