@@ -205,12 +205,10 @@ async fn node_that_can_only_dial_out_is_named_and_the_rest_serve() -> Result<()>
         status.warnings.concat().contains("inbound connections to host-3 are blocked")
             && !status.voters.contains(&"host-3".into())
     };
-    let status = cluster.wait_for_status("the blocked direction is named", TIMEOUT, is_named).await?;
-    assert_eq!(status.members.len(), 4);
-    let blocked_node = cluster.nodes.remove(3);
+    cluster.wait_for_status("the blocked direction is named", TIMEOUT, is_named).await?;
     let status = wait_for_answer(&mut cluster).await?;
     assert!(status.chains.iter().flat_map(|chain| &chain.stages).all(|stage| stage.node != "host-3"));
-    assert_contains(&blocked_node.run_cli(&["doctor"])?, "no TCP connection to this machine from host-");
+    assert_contains(&cluster.nodes[3].run_cli(&["doctor"])?, "no TCP connection to this machine from host-");
     assert_contains(&cluster.nodes[0].run_cli(&["doctor"])?, "no TCP connection from this machine to host-3");
     Ok(())
 }

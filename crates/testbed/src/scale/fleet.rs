@@ -7,9 +7,9 @@ const CAMPUS_TOML: &str = include_str!("../../../../fleets/campus.toml");
 const CAMPUS_MACHINE_COUNT: usize = 1000;
 /// The budgets are scaled as for a model of this size. A desktop then holds ten layers of `synthetic:micro` with the
 /// KV of six sessions of 512 tokens.
-const CHAIN_BYTES: u64 = 70_000_000;
+const CHAIN_BYTES: u64 = 65_000_000;
 /// Scratch memory and buffers of one stage.
-const BUFFER_BYTES: u64 = 2_000_000;
+const BUFFER_BYTES: u64 = 1_400_000;
 
 /// `fleets/campus.toml` with every count scaled to `machine_count` machines in all.
 pub fn build_campus_fleet(machine_count: usize) -> Result<Fleet> {
