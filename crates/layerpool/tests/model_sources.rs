@@ -141,7 +141,6 @@ async fn read_only_directory_with_spaces_and_accents_is_served_unchanged() -> Re
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs 23 GB of memory and 45 GB under TESTBED_WORK_DIR"]
 async fn peak_memory_stays_within_budget_for_a_model_of_21_gigabytes() -> Result<()> {
-    const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
     let directory = tempfile::tempdir_in(TestbedOptions::new(Isolation::Loopback).work_directory)?;
     let path = directory.path().join("large.gguf");
     let moe = layerpool_model::Preset::Moe.get_spec();
@@ -162,7 +161,7 @@ async fn peak_memory_stays_within_budget_for_a_model_of_21_gigabytes() -> Result
     for node in &mut cluster.nodes {
         let peak_bytes = node.measure_resources()?.peak_resident_bytes;
         println!("{}: peak {peak_bytes} bytes, budget {}", node.name, node.budget_bytes);
-        assert!(peak_bytes <= node.budget_bytes + FIXED_OVERHEAD_BYTES);
+        assert!(peak_bytes <= node.budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES);
         node.kill_process();
     }
     verify_record(&testbed, &cluster, &record).await

@@ -17,9 +17,12 @@ pub use vocabulary::{Alphabet, MergeSource, SpacePrefix, TokenKind, TokenizerOpt
 use crate::Result;
 use crate::error::{invalid, require};
 use aho_corasick::{AhoCorasick, MatchKind};
+use hashbrown::HashTable;
 use merger::{MergeTable, Merger};
+use rustc_hash::FxBuildHasher;
 use splitter::Splitter;
 use std::borrow::Cow;
+use std::hash::BuildHasher;
 use std::ops::Range;
 use unicode_normalization::UnicodeNormalization;
 use vocabulary::{SPACE_MARKER, TokenTable};
@@ -29,8 +32,8 @@ pub struct Tokenizer {
     options: TokenizerOptions,
     merges: MergeTable,
     splitter: Splitter,
-    /// The normal tokens, sorted by their bytes. Empty unless the options need a lookup by text.
-    sorted_ids: Vec<u32>,
+    /// The normal tokens, hashed by their bytes. Empty unless the options need a lookup by text.
+    ids_by_text: HashTable<u32>,
     /// Some vocabularies lack bytes that their training text never had. Such bytes are dropped.
     byte_ids: [Option<u32>; 256],
     control_tokens: TokenMatcher,
@@ -47,17 +50,20 @@ impl Tokenizer {
                 byte_ids[usize::from(byte)] = Some(id);
             }
         }
-        let mut sorted_ids = Vec::new();
+        let mut ids_by_text = HashTable::new();
         if options.prefers_whole_words || !is_byte_level {
-            sorted_ids.extend(tokens.list_ids(TokenKind::Normal));
-            sorted_ids.sort_by_key(|&id| tokens.get_bytes(id));
+            let hash_token = |&id: &u32| FxBuildHasher.hash_one(tokens.get_bytes(id));
+            for id in tokens.list_ids(TokenKind::Normal) {
+                let is_equal = |&other: &u32| tokens.get_bytes(other) == tokens.get_bytes(id);
+                ids_by_text.entry(hash_token(&id), is_equal, hash_token).insert(id);
+            }
         }
         Ok(Self {
             tokens: tokens.clone(),
             options: options.clone(),
             merges: MergeTable::new(merges),
             splitter: Splitter::new(&options.split_patterns)?,
-            sorted_ids,
+            ids_by_text,
             byte_ids,
             control_tokens: TokenMatcher::new(tokens, TokenKind::Control)?,
             added_tokens: TokenMatcher::new(tokens, TokenKind::Added)?,
@@ -159,8 +165,8 @@ impl Tokenizer {
     }
 
     fn find_token(&self, text: &str) -> Option<u32> {
-        let index = self.sorted_ids.binary_search_by_key(&text.as_bytes(), |&id| self.tokens.get_bytes(id));
-        index.ok().map(|index| self.sorted_ids[index])
+        let is_equal = |&id: &u32| self.tokens.get_bytes(id) == text.as_bytes();
+        self.ids_by_text.find(FxBuildHasher.hash_one(text.as_bytes()), is_equal).copied()
     }
 }
 

@@ -1,0 +1,58 @@
+# One description for every model format
+
+## Problem
+
+Models arrive as GGUF (whole or split) or safetensors (whole or sharded), on disk or on a hub, in six architectures.
+Handled naively, every combination leaks into the engine and the shard store: Hugging Face stores each expert as its own
+tensor, Granite fuses the gate and up matrices, the GGUF converter permutes Llama's query rows, and DeepSeek has two
+layouts of its latent projection.
+
+## Decision
+
+- **Bytes are extents.** An extent is a range of a file, of a hub URL or of computed data, or a concatenation of extents.
+  A shard is an extent. Stacking 160 experts or separating Granite's matrices copies nothing, and a hub model is
+  validated by the same code as a local one, through range requests.
+- **`config.json` is translated to GGUF's keys,** so hyperparameters are interpreted once.
+- **The engine sees no architecture.** RoPE scaling is reduced to a list of frequencies, and all scale factors to
+  numbers. The frequencies travel in the metadata shard, so nodes cannot differ in them. An architecture is a table row.
+- **Unknown tensors are refused.** Ignoring a bias would compute a different model and still produce fluent text.
+- **Reads, not memory maps.** Mapped pages count as resident, and a file that is truncated under a map ends the process.
+  With reads, the source of a 21 GB model peaked at 40 MB while it hashed and sent it.
+
+Two conversions were avoided. Llama's safetensors rows are not permuted: the header names the other RoPE layout instead.
+The one conversion that remains is DeepSeek's combined `attn_kv_b`, whose key half is transposed to F16 when it is read.
+
+## Evidence
+
+Random models of eight `model_type`s, saved by Transformers in 1 MB shards, agreed at the first run. The figure is the
+median over 300 positions of the largest logit error, relative to the logits' deviation:
+
+| llama | mistral | qwen2 | qwen3 | qwen3_moe | granitemoe | deepseek_v2 | deepseek_v3 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.0009 | 0.0010 | 0.0016 | 0.0006 | 0.0058 | 0.0001 | 0.0019 | 0.0011 |
+
+A model split in four by `llama-gguf-split` has the same manifest hash as the whole file. One coverage-guided fuzz run
+over the GGUF, safetensors, tokenizer, metadata and output parsers (1.87 million inputs in 612 s, 11,961 edges, seeded
+with real headers) found no panic, timeout or oversized allocation.
+
+## The hub
+
+`up` is run on the first machine before any other has joined, so refusing a model that does not fit would refuse every
+large model. The download waits instead: each second the creator runs the planner on the members' budgets, and starts
+when a plan exists. `model set` has a formed pool, and refuses at once.
+
+The aim for a creator that cannot store the model was to read the hub once per cluster, each node taking its own part.
+It is not met. A plan names the model by its manifest, which needs the hash of every chunk before any layer is assigned,
+and the hub publishes only whole-file hashes. Reading once would need a manifest that is completed after placement, a
+second path through planning and verification. The creator therefore streams the model twice, to hash and to relay.
+
+Each request to the hub is redirected to signed storage. Reusing the signed URL until it fails keeps a relay at one hub
+request for each file, instead of one for each 4 MiB chunk.
+
+## Wrong guesses
+
+- Freed memory was assumed to return. After a 151,000-token vocabulary had been parsed on several threads, a node with
+  93 MB assigned held 226 MB (GGUF) or 323 MB (`tokenizer.json`): glibc kept the freed strings in each thread's arena.
+  One `malloc_trim` after the parse gave 133 MB and 138 MB. No test with a byte-level vocabulary could have shown this.
+- `positioned-io`'s `RandomAccessFile` looked like the portable way to read at offsets, but its constructor advises the
+  kernel that access is random, which disables readahead. Model files use the plain `File` implementation.
