@@ -28,6 +28,9 @@ These were decided by reasoning; no alternative was built.
 Times to first token read `0.00654 s`, the layer bar's bare numbers explained nothing, and a hop that a repair had
 committed without measuring was an arrow with no label. All passed the tests.
 
+`docs/images/dashboard.png` shows the status, plans and activity that the first node of the shaped studio reported after
+five minutes of eight users, on one 8-core machine. The JSON was saved there and drawn by the page on another machine.
+
 ## Weak points
 
 The plots cover only the requests that enter through the node that serves the page. Hops show the measurement from
