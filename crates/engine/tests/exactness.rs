@@ -210,6 +210,7 @@ fn the_reference_ends_at_the_length_or_a_stop_token() {
             sampling,
             user_key: 0,
             conversation_key: 0,
+            is_follow_up: false,
         };
         let mut events = Vec::new();
         reference.generate(&request, |event| {

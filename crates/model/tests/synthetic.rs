@@ -20,6 +20,7 @@ fn generate_tokens(reference: &mut Reference, prompt: &str, max_tokens: usize, t
         sampling,
         user_key: 0,
         conversation_key: 0,
+        is_follow_up: false,
     };
     let mut tokens = Vec::new();
     reference.generate(&request, |event| {

@@ -1,12 +1,16 @@
 //! Chooses among replica chains without the leader, and with no state shared between routers.
 
 use crate::{router::Route, scheduler::Offer};
-use layerpool_types::{ContentHash, PAGE_TOKENS};
+use layerpool_types::ContentHash;
 
 /// Chains that are asked for an offer at once.
 pub const ROUND_SIZE: usize = 4;
-/// Further rounds are asked while no chain has a free slot.
+/// Further rounds are asked until [`Offer::ends_search`].
 pub const MAX_ROUND_COUNT: usize = 3;
+/// The time of one prompt token, as a fraction of an output token's.
+const PROMPT_TOKEN_COST: f32 = 0.05;
+/// Assumed for other requests, and for one whose `max_tokens` is larger.
+const TYPICAL_OUTPUT_TOKENS: u32 = 200;
 
 /// Orders `routes` by rendezvous hash, so that every router asks the same chains about one conversation. The first
 /// stage's node is hashed, because it tends to outlast a repair of its chain.
@@ -15,52 +19,64 @@ pub fn rank_routes(routes: &mut [Route], conversation_key: u64) {
 }
 
 impl Offer {
-    pub fn has_free_slot(&self) -> bool {
-        self.request_count < self.slot_count
+    /// Whether further chains need not be asked.
+    pub fn ends_search(&self, is_follow_up: bool) -> bool {
+        if is_follow_up {
+            self.holds_conversation && !self.is_overloaded()
+        } else {
+            self.request_count < self.slot_count
+        }
     }
 
-    /// The time to finish, in units of the time that a request takes per token.
-    fn estimate_finish_time(&self, default_token_seconds: f32) -> f32 {
-        let waiting_count = (self.request_count + 1).saturating_sub(self.slot_count);
+    /// A request would wait for a whole round of others.
+    fn is_overloaded(&self) -> bool {
+        self.request_count >= 2 * self.slot_count
+    }
+
+    fn estimate_finish_seconds(&self, output_tokens: u32, default_token_seconds: f32) -> f32 {
         let token_seconds = if self.token_seconds > 0.0 { self.token_seconds } else { default_token_seconds };
+        let waiting_count = (self.request_count + 1).saturating_sub(self.slot_count) as f32;
         // Sessions that share a chain slow each other down, though less than waiting for them would.
-        token_seconds * (1.0 + (waiting_count as f32 + 0.5 * self.request_count as f32) / self.slot_count as f32)
+        let slowdown = 1.0 + 0.5 * self.request_count as f32 / self.slot_count as f32;
+        let own_tokens = PROMPT_TOKEN_COST * self.uncached_tokens as f32 + output_tokens as f32;
+        token_seconds * (own_tokens * slowdown + waiting_count * TYPICAL_OUTPUT_TOKENS as f32 / self.slot_count as f32)
     }
 }
 
-/// The index of the offer that holds the prompt's prefix, unless a full round of requests waits there; otherwise of the
-/// one that will finish soonest.
-pub fn select_offer(offers: &[Offer]) -> Option<usize> {
-    let is_overloaded = |offer: &Offer| offer.request_count >= 2 * offer.slot_count;
-    let longest_prefix = offers.iter().filter(|offer| !is_overloaded(offer)).map(|offer| offer.cached_tokens).max();
-    let holds_prefix =
-        |offer: &Offer| longest_prefix.is_none_or(|longest| offer.cached_tokens + PAGE_TOKENS / 4 > longest);
+/// The index of the offer that will finish soonest, among those that hold the conversation if any of them is not
+/// overloaded. A conversation that moves leaves its cache behind, which costs later requests too.
+pub fn select_offer(offers: &[Offer], max_tokens: u32) -> Option<usize> {
     let measured = offers.iter().map(|offer| offer.token_seconds).filter(|&seconds| seconds > 0.0);
     let default_token_seconds = measured.reduce(f32::min).unwrap_or(1.0);
-    let candidates = offers.iter().enumerate().filter(|(_, offer)| holds_prefix(offer));
-    let times = candidates.map(|(index, offer)| (index, offer.estimate_finish_time(default_token_seconds)));
-    times.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index)
+    let rank_offer = |offer: &Offer| {
+        let seconds = offer.estimate_finish_seconds(max_tokens.min(TYPICAL_OUTPUT_TOKENS), default_token_seconds);
+        // The bits of non-negative floats order like the floats.
+        (!offer.holds_conversation || offer.is_overloaded(), seconds.to_bits())
+    };
+    (0..offers.len()).min_by_key(|&index| rank_offer(&offers[index]))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn make_offer(cached_tokens: u32, request_count: u32, token_seconds: f32) -> Offer {
-        Offer { cached_tokens, slot_count: 6, request_count, token_seconds }
+    fn make_offer(uncached_tokens: u32, request_count: u32, token_seconds: f32) -> Offer {
+        Offer { uncached_tokens, holds_conversation: false, slot_count: 6, request_count, token_seconds }
     }
 
     #[test]
-    fn cached_prefix_wins_until_its_chain_is_overloaded() {
-        assert_eq!(select_offer(&[make_offer(100, 0, 0.01), make_offer(400, 11, 0.02)]), Some(1));
-        assert_eq!(select_offer(&[make_offer(100, 0, 0.01), make_offer(400, 12, 0.02)]), Some(0));
+    fn conversation_stays_on_its_chain_until_that_is_overloaded() {
+        let make_holder = |request_count| Offer { holds_conversation: true, ..make_offer(20, request_count, 0.02) };
+        assert_eq!(select_offer(&[make_offer(400, 0, 0.01), make_holder(11)], 100), Some(1));
+        assert_eq!(select_offer(&[make_offer(400, 0, 0.01), make_holder(12)], 100), Some(0));
     }
 
     #[test]
-    fn equal_prefixes_go_to_the_chain_that_finishes_soonest() {
-        assert_eq!(select_offer(&[make_offer(100, 5, 0.01), make_offer(102, 1, 0.01)]), Some(1));
-        assert_eq!(select_offer(&[make_offer(0, 5, 0.01), make_offer(0, 1, 0.05)]), Some(0));
-        assert_eq!(select_offer(&[make_offer(0, 20, 0.01), make_offer(0, 15, 0.01)]), Some(1));
-        assert_eq!(select_offer(&[]), None);
+    fn new_conversation_goes_to_the_chain_that_finishes_soonest() {
+        assert_eq!(select_offer(&[make_offer(20, 6, 0.01), make_offer(340, 5, 0.01)], 100), Some(1));
+        assert_eq!(select_offer(&[make_offer(20, 6, 0.01), make_offer(9000, 5, 0.01)], 100), Some(0));
+        assert_eq!(select_offer(&[make_offer(20, 5, 0.01), make_offer(20, 1, 0.05)], 100), Some(0));
+        assert_eq!(select_offer(&[make_offer(20, 20, 0.01), make_offer(20, 15, 0.01)], 100), Some(1));
+        assert_eq!(select_offer(&[], 100), None);
     }
 }

@@ -12,7 +12,11 @@ use tokio::sync::{mpsc, oneshot};
 pub enum CoordinatorCommand {
     SetPhase(ChainPhase),
     /// A chain that takes no requests drops the sender.
-    MakeOffer(Vec<u32>, oneshot::Sender<Offer>),
+    MakeOffer {
+        prompt: Vec<u32>,
+        conversation_key: u64,
+        reply: oneshot::Sender<Offer>,
+    },
     /// `max_tokens` bounds the events.
     Submit(RequestId, GenerationRequest, mpsc::UnboundedSender<GenerationEvent>),
     Cancel(RequestId),
@@ -61,8 +65,8 @@ impl Coordinator {
                 self.phase = phase;
                 scheduler.iter_mut().filter(|_| phase == ChainPhase::Draining).for_each(Scheduler::handle_drain);
             }
-            (CoordinatorCommand::MakeOffer(prompt, reply), Some(scheduler)) if is_active => {
-                _ = reply.send(scheduler.make_offer(&prompt));
+            (CoordinatorCommand::MakeOffer { prompt, conversation_key, reply }, Some(scheduler)) if is_active => {
+                _ = reply.send(scheduler.make_offer(&prompt, conversation_key));
             }
             (CoordinatorCommand::Submit(id, request, client), Some(scheduler)) if is_active => {
                 self.clients.insert(id, client);
@@ -76,7 +80,7 @@ impl Coordinator {
                 self.clients.remove(&id);
                 scheduler.handle_cancellation(id, Instant::now());
             }
-            (CoordinatorCommand::MakeOffer(..) | CoordinatorCommand::Cancel(_), _) => {}
+            (CoordinatorCommand::MakeOffer { .. } | CoordinatorCommand::Cancel(_), _) => {}
         }
     }
 

@@ -29,5 +29,9 @@ pub async fn read_within<T: DeserializeOwned>(
     reader: &mut (impl AsyncRead + Unpin),
     timeout: Duration,
 ) -> io::Result<T> {
-    limit_time(timeout, read_message(reader, MAX_MESSAGE_BYTES)).await
+    limit_time(timeout, read_message(reader, MAX_MESSAGE_BYTES)).await.map_err(|error| match error.kind() {
+        // Clients see this text, and the TLS library's own is about its protocol.
+        io::ErrorKind::UnexpectedEof => io::Error::new(error.kind(), "the peer closed the connection"),
+        _ => error,
+    })
 }

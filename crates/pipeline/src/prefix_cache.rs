@@ -10,6 +10,8 @@ const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 struct Page {
     /// The tokens whose KV every layer has confirmed.
     tokens: Vec<u32>,
+    /// Of the session that last wrote to the page.
+    conversation_key: u64,
     parent: Option<u32>,
     children: Vec<u32>,
     reference_count: u32,
@@ -52,8 +54,10 @@ impl PrefixCache {
         }
     }
 
-    pub fn count_cached_tokens(&self, tokens: &[u32]) -> usize {
-        self.find_longest_match(tokens).token_count
+    /// The length of the longest cached prefix of `tokens`, and the conversation that computed its end.
+    pub fn find_prefix(&self, tokens: &[u32]) -> (usize, Option<u64>) {
+        let Match { token_count, last_page } = self.find_longest_match(tokens);
+        (token_count, last_page.map(|index| self.pages[index as usize].conversation_key))
     }
 
     /// References the longest cached prefix of `tokens`. Without `may_copy`, a partly shared page that would have
@@ -98,11 +102,12 @@ impl PrefixCache {
     }
 
     /// Makes `tokens`, the session's tokens from position 0, available to other sessions.
-    pub fn confirm_tokens(&mut self, table: &mut PageTable, tokens: &[u32]) {
+    pub fn confirm_tokens(&mut self, table: &mut PageTable, tokens: &[u32], conversation_key: u64) {
         let first_page = table.confirmed_count / PAGE_LENGTH;
         for (page_tokens, &index) in tokens.chunks(PAGE_LENGTH).zip(&table.pages).skip(first_page) {
-            let confirmed = &mut self.pages[index as usize].tokens;
-            confirmed.extend_from_slice(&page_tokens[confirmed.len()..]);
+            let page = &mut self.pages[index as usize];
+            page.tokens.extend_from_slice(&page_tokens[page.tokens.len()..]);
+            page.conversation_key = conversation_key;
         }
         table.confirmed_count = tokens.len();
         if let Some(copy) = table.page_copy.take() {

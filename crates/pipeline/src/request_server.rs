@@ -28,6 +28,7 @@ pub enum RouterMessage<'a> {
     RequestOffer {
         chain: ChainId,
         prompt: Cow<'a, [u32]>,
+        conversation_key: u64,
     },
     /// Answered by `StreamMessage`s. Closing the connection cancels the request.
     Submit {
@@ -57,9 +58,12 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
     loop {
         match read_within(&mut reader, ROUTER_TIMEOUT).await? {
             RouterMessage::Heartbeat => {}
-            RouterMessage::RequestOffer { chain, prompt } => {
-                let (sender, offer) = oneshot::channel::<Offer>();
-                send_command(chain, CoordinatorCommand::MakeOffer(prompt.into_owned(), sender));
+            RouterMessage::RequestOffer { chain, prompt, conversation_key } => {
+                let (reply, offer) = oneshot::channel::<Offer>();
+                send_command(
+                    chain,
+                    CoordinatorCommand::MakeOffer { prompt: prompt.into_owned(), conversation_key, reply },
+                );
                 write_message(&mut writer, &offer.await.ok()).await?;
             }
             RouterMessage::Submit { chain, request } => {

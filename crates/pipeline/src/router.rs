@@ -162,11 +162,11 @@ impl Router {
                     deadline = deadline.min(Instant::now() + OFFER_GRACE_PERIOD);
                 }
             }
-            if offers.iter().any(Offer::has_free_slot) {
+            if offers.iter().any(|offer| offer.ends_search(request.is_follow_up)) {
                 break;
             }
         }
-        Some(connections.swap_remove(select_offer(&offers)?))
+        Some(connections.swap_remove(select_offer(&offers, request.max_tokens)?))
     }
 
     async fn connect_route(&self, route: Route) -> io::Result<Connection> {
@@ -179,7 +179,11 @@ impl Router {
         request: &GenerationRequest,
     ) -> io::Result<(ChainId, Connection, Option<Offer>)> {
         let mut connection = self.connect_route(route).await?;
-        let message = RouterMessage::RequestOffer { chain: route.chain, prompt: Cow::Borrowed(&request.prompt) };
+        let message = RouterMessage::RequestOffer {
+            chain: route.chain,
+            prompt: Cow::Borrowed(&request.prompt),
+            conversation_key: request.conversation_key,
+        };
         write_message(&mut connection, &message).await?;
         let offer = read_within(&mut connection, SILENCE_TIMEOUT).await?;
         Ok((route.chain, connection, offer))

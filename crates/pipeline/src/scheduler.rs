@@ -49,7 +49,9 @@ pub enum Output {
 /// What a chain can do for one prompt.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
-    pub cached_tokens: u32,
+    pub uncached_tokens: u32,
+    /// The cached prefix is an earlier turn of this conversation, not merely a system prompt that many share.
+    pub holds_conversation: bool,
     pub slot_count: u32,
     /// Running plus queued.
     pub request_count: u32,
@@ -129,9 +131,11 @@ impl Scheduler {
         self.queue.count_items()
     }
 
-    pub fn make_offer(&self, prompt: &[u32]) -> Offer {
+    pub fn make_offer(&self, prompt: &[u32], conversation_key: u64) -> Offer {
+        let (cached_tokens, cached_conversation) = self.cache.find_prefix(prompt);
         Offer {
-            cached_tokens: self.cache.count_cached_tokens(prompt) as u32,
+            uncached_tokens: (prompt.len() - cached_tokens) as u32,
+            holds_conversation: cached_conversation == Some(conversation_key),
             slot_count: self.config.slot_count,
             request_count: (self.count_running() + self.count_queued()) as u32,
             token_seconds: self.ring_times.round_trip,
@@ -170,7 +174,8 @@ impl Scheduler {
         if work.end_position != end_position as usize || is_sampled != token.is_some() {
             return Err(error());
         }
-        self.cache.confirm_tokens(&mut session.table, &session.request.prompt[..work.end_position]);
+        let GenerationRequest { prompt, conversation_key, .. } = &session.request;
+        self.cache.confirm_tokens(&mut session.table, &prompt[..work.end_position], *conversation_key);
         if work.end_position <= session.prompt_length {
             self.prompt_rows_in_flight -= work.row_count;
         } else {

@@ -139,7 +139,15 @@ fn make_request(random: &mut ChaCha8Rng, prefix: &[u32], added_count: usize, max
         top_logprob_count: Some(3),
         ..SamplingParameters::default()
     };
-    GenerationRequest { prompt, max_tokens, stop_tokens: Vec::new(), sampling, user_key: 0, conversation_key: 5 }
+    GenerationRequest {
+        prompt,
+        max_tokens,
+        stop_tokens: Vec::new(),
+        sampling,
+        user_key: 0,
+        conversation_key: 5,
+        is_follow_up: false,
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -48,6 +48,8 @@ pub struct GenerationRequest {
     pub user_key: u64,
     /// Equal for all turns of one conversation, so that routing can send them to the chain that caches their prefix.
     pub conversation_key: u64,
+    /// Whether the prompt shows an earlier turn, whose chain is then worth a longer search.
+    pub is_follow_up: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -48,6 +48,7 @@ pub struct ValidRequest {
 struct Prompt {
     tokens: Vec<u32>,
     conversation_key: u64,
+    is_follow_up: bool,
     output_parser: Option<OutputParser>,
 }
 
@@ -97,6 +98,7 @@ pub fn parse_request(
         sampling,
         user_key: compute_key(&(peer, user)),
         conversation_key: prompt.conversation_key,
+        is_follow_up: prompt.is_follow_up,
     };
     Ok(ValidRequest {
         endpoint,
@@ -229,6 +231,7 @@ fn encode_chat_prompt(mut fields: Fields, model: &ServedModel) -> Result<Prompt,
     Ok(Prompt {
         tokens: prompt.tokens,
         conversation_key: compute_key(&&input.messages[..=first_user_index]),
+        is_follow_up: input.messages.len() > first_user_index + 1,
         output_parser: Some(prompt.output_parser),
     })
 }
@@ -249,7 +252,7 @@ fn encode_text_prompt(mut fields: Fields, model: &ServedModel) -> Result<Prompt,
         .try_for_each(|&id| check_token_id(id, model))
         .map_err(|reason| fields.build_error("prompt", reason))?;
     let conversation_key = compute_key(&&tokens[..tokens.len().min(CONVERSATION_PREFIX_TOKENS)]);
-    Ok(Prompt { tokens, conversation_key, output_parser: None })
+    Ok(Prompt { tokens, conversation_key, is_follow_up: false, output_parser: None })
 }
 
 /// A hash that is equal on every node.

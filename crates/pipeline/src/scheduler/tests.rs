@@ -39,7 +39,15 @@ fn generate_expected(request: &GenerationRequest) -> Vec<u32> {
 
 fn make_request(prompt: Vec<u32>, max_tokens: u32) -> GenerationRequest {
     let sampling = SamplingParameters::default();
-    GenerationRequest { prompt, max_tokens, stop_tokens: Vec::new(), sampling, user_key: 0, conversation_key: 0 }
+    GenerationRequest {
+        prompt,
+        max_tokens,
+        stop_tokens: Vec::new(),
+        sampling,
+        user_key: 0,
+        conversation_key: 0,
+        is_follow_up: false,
+    }
 }
 
 struct MockChain {
