@@ -5,7 +5,7 @@ use std::convert::identity;
 use crate::Isa;
 use crate::math::{self, Maximum, Sum, pad_tile, sum_squares};
 use crate::simd::scalar::Scalar;
-use crate::simd::{Simd, dispatch};
+use crate::simd::{MAX_LANES, Simd, dispatch};
 
 /// `e^x` without the platform's math library. The relative error is below 3e-7 in `-87..=88`; the result is zero
 /// below -87.7 and infinite above 88.4.
@@ -17,11 +17,49 @@ pub fn compute_exp(x: f32) -> f32 {
 pub fn apply_rms_norm(isa: Isa, input: &[f32], weights: &[f32], epsilon: f32, output: &mut [f32]) {
     assert!(input.len() == weights.len() && input.len() == output.len(), "input, weights and output differ in length");
     dispatch!(isa, |simd| {
-        let factor = 1.0 / (sum_squares(simd, input) / input.len() as f32 + epsilon).sqrt();
+        let factor = compute_norm_factor(sum_squares(simd, input), input.len(), epsilon);
         for index in 0..input.len() {
             output[index] = input[index] * factor * weights[index];
         }
     })
+}
+
+/// `apply_rms_norm` in place, on every `weights.len()` elements of `heads`. That width is a multiple of 16.
+pub fn normalize_heads(isa: Isa, heads: &mut [f32], weights: &[f32], epsilon: f32) {
+    let width = weights.len();
+    assert!(width.is_multiple_of(MAX_LANES) && heads.len().is_multiple_of(width), "heads do not have width {width}");
+    dispatch!(isa, |simd| {
+        // The factors of several heads are computed together, which hides the latency of division and square root.
+        for heads in heads.chunks_mut(MAX_LANES * width) {
+            let mut factors = [0.0; MAX_LANES];
+            for (sum, head) in factors.iter_mut().zip(heads.chunks_exact(width)) {
+                *sum = sum_squares(simd, head);
+            }
+            for factor in &mut factors {
+                *factor = compute_norm_factor(*factor, width, epsilon);
+            }
+            for (head, factor) in heads.chunks_exact_mut(width).zip(factors) {
+                for (lanes, weights) in
+                    head.chunks_exact_mut(count_lanes(simd)).zip(weights.chunks_exact(count_lanes(simd)))
+                {
+                    simd.store(
+                        simd.multiply(simd.multiply(simd.load(lanes), simd.splat(factor)), simd.load(weights)),
+                        lanes,
+                    );
+                }
+            }
+        }
+    })
+}
+
+#[inline(always)]
+fn compute_norm_factor(square_sum: f32, count: usize, epsilon: f32) -> f32 {
+    1.0 / (square_sum / count as f32 + epsilon).sqrt()
+}
+
+#[inline(always)]
+fn count_lanes<S: Simd>(_simd: S) -> usize {
+    S::LANES
 }
 
 /// `gate = silu(gate) * up`.

@@ -30,7 +30,9 @@ pub use attention::{
     AttentionQueries, CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS, compute_attention, compute_attention_chunks,
     merge_attention_chunks, store_position,
 };
-pub use elementwise::{add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum};
+pub use elementwise::{
+    add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum, normalize_heads,
+};
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, quantize_input};
 pub use isa::{Isa, IsaError};
 pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};

@@ -3,7 +3,7 @@
 use std::f64::consts::{FRAC_2_PI, FRAC_PI_2};
 
 use crate::Isa;
-use crate::simd::dispatch;
+use crate::simd::{MAX_LANES, dispatch};
 
 /// Which two elements of a head form pair `i`, of `n` pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,24 +35,48 @@ pub fn apply_rope(isa: Isa, style: RopeStyle, table: &[f32], head_width: usize, 
     let pair_count = table.len() / 2;
     let (cosines, sines) = (&table[..pair_count], &table[pair_count..][..pair_count]);
     dispatch!(isa, |_simd| {
-        for head in heads.chunks_exact_mut(head_width) {
-            match style {
-                RopeStyle::Interleaved => {
-                    let pairs = &mut head.as_chunks_mut::<2>().0[..pair_count];
-                    for index in 0..pair_count {
-                        pairs[index] = rotate_pair(pairs[index], cosines[index], sines[index]);
-                    }
-                }
-                RopeStyle::Halves => {
-                    let (first, second) = head[..2 * pair_count].split_at_mut(pair_count);
-                    for index in 0..pair_count {
-                        [first[index], second[index]] =
-                            rotate_pair([first[index], second[index]], cosines[index], sines[index]);
-                    }
-                }
-            }
+        // The compiler vectorizes a constant count well, and a short loop of unknown length poorly.
+        let whole_count = pair_count - pair_count % MAX_LANES;
+        for first in (0..whole_count).step_by(MAX_LANES) {
+            rotate_pairs::<MAX_LANES>(style, (cosines, sines), first, head_width, heads);
+        }
+        for first in whole_count..pair_count {
+            rotate_pairs::<1>(style, (cosines, sines), first, head_width, heads);
         }
     })
+}
+
+/// Rotates `COUNT` pairs from pair `first` in every head.
+#[inline(always)]
+fn rotate_pairs<const COUNT: usize>(
+    style: RopeStyle,
+    table: (&[f32], &[f32]),
+    first: usize,
+    head_width: usize,
+    heads: &mut [f32],
+) {
+    let cosines: [f32; COUNT] = *table.0[first..].first_chunk().expect("the pairs are in the table");
+    let sines: [f32; COUNT] = *table.1[first..].first_chunk().expect("the pairs are in the table");
+    for head in heads.chunks_exact_mut(head_width) {
+        match style {
+            RopeStyle::Interleaved => {
+                let pairs = &mut head.as_chunks_mut::<2>().0[first..][..COUNT];
+                for index in 0..COUNT {
+                    pairs[index] = rotate_pair(pairs[index], cosines[index], sines[index]);
+                }
+            }
+            RopeStyle::Halves => {
+                let (low, high) = head[first..].split_at_mut(table.0.len());
+                let (low, high) = (&mut low[..COUNT], &mut high[..COUNT]);
+                let (mut xs, mut ys) = ([0.0; COUNT], [0.0; COUNT]);
+                for index in 0..COUNT {
+                    [xs[index], ys[index]] = rotate_pair([low[index], high[index]], cosines[index], sines[index]);
+                }
+                low.copy_from_slice(&xs);
+                high.copy_from_slice(&ys);
+            }
+        }
+    }
 }
 
 #[inline(always)]

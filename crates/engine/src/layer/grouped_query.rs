@@ -7,7 +7,7 @@ use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
 use crate::product::{locate_share, multiply_matrices};
 use crate::rows::Rows;
-use layerpool_kernels::{Isa, MatrixInput, add_scaled, apply_rms_norm};
+use layerpool_kernels::{Isa, MatrixInput, add_scaled, normalize_heads};
 
 pub(super) struct GroupedQueryAttention {
     query: Projection,
@@ -30,16 +30,13 @@ impl Projection {
         })
     }
 
-    /// Applies the bias and the norm to one row of the product. `temporary` is as wide as a head.
-    fn finish_row(&self, isa: Isa, weights: &[u8], epsilon: f32, row: &mut [f32], temporary: &mut [f32]) {
+    /// Applies the bias and the norm to one row of the product.
+    fn finish_row(&self, isa: Isa, weights: &[u8], epsilon: f32, row: &mut [f32]) {
         if let Some(bias) = self.bias {
             add_scaled(isa, row, bias.get_values(weights), 1.0);
         }
         if let Some(norm) = self.head_norm {
-            for head in row.chunks_exact_mut(norm.length) {
-                temporary.copy_from_slice(head);
-                apply_rms_norm(isa, temporary, norm.get_values(weights), epsilon, head);
-            }
+            normalize_heads(isa, row, norm.get_values(weights), epsilon);
         }
     }
 }
@@ -81,10 +78,9 @@ impl GroupedQueryAttention {
         });
         multiply_matrices(context.pool, weights, input, products);
         context.pool.map_rows(rows.len(), (&mut queries, &mut keys, &mut values), |row, (query, key, value)| {
-            let temporary = &mut [0.0; MAX_HEAD_WIDTH][..head_width];
-            self.query.finish_row(isa, weights, epsilon, query, temporary);
-            self.key.finish_row(isa, weights, epsilon, key, temporary);
-            self.value.finish_row(isa, weights, epsilon, value, temporary);
+            self.query.finish_row(isa, weights, epsilon, query);
+            self.key.finish_row(isa, weights, epsilon, key);
+            self.value.finish_row(isa, weights, epsilon, value);
             rope.rotate_heads(isa, row, head_width, query);
             rope.rotate_heads(isa, row, head_width, key);
         });
@@ -93,6 +89,3 @@ impl GroupedQueryAttention {
         attention::attend_rows(context, arena, &queries, output);
     }
 }
-
-/// The limit of `KvShape`.
-const MAX_HEAD_WIDTH: usize = 1024;

@@ -45,6 +45,21 @@ fn rms_norm_matches_double_precision() {
 }
 
 #[test]
+fn normalized_heads_equal_the_norm_of_each_head() {
+    let mut generator = SampleGenerator::new(4);
+    let (heads, weights) = (generator.generate_values(19 * 48, 3.0), generator.generate_values(48, 1.0));
+    let mut expected = heads.clone();
+    for (head, output) in heads.chunks(48).zip(expected.chunks_mut(48)) {
+        apply_rms_norm(Isa::Scalar, head, &weights, 0.5, output);
+    }
+    for isa in Isa::list_supported() {
+        let mut actual = heads.clone();
+        normalize_heads(isa, &mut actual, &weights, 0.5);
+        assert_eq!(actual, expected, "{isa}");
+    }
+}
+
+#[test]
 fn silu_gate_matches_double_precision() {
     check_kernel(apply_silu_gate, |a, b, index| {
         f64::from(a[index] * b[index]) / (1.0 + libm::exp(-f64::from(a[index])))
