@@ -33,10 +33,12 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> Result<(), String> {
     let least_layer_count = LAYER_COUNT.div_ceil(machine_count);
     let draw_machine = |_| {
         let link = if random.random_bool(wireless_probability) { WIRELESS_LINK } else { WIRED_LINK };
-        (random.random_range(least_layer_count..=LAYER_COUNT.min(2 * least_layer_count + 1)), link)
+        (random.random_range(least_layer_count..=LAYER_COUNT.min(3 * least_layer_count)), link)
     };
     let fleet: Vec<_> = (0..machine_count).map(draw_machine).collect();
-    let world = World::new(seed, &fleet, defect);
+    let mut world = World::new(seed, &fleet, defect);
+    // Spares that have every layer are used without a grace period.
+    (1..fleet.len()).filter(|_| random.random_bool(0.4)).for_each(|index| world.install_model_files(index));
     let budgets = world.machines.iter().map(|machine| machine.budget_bytes).collect();
     let mut run = Run { world, budgets, has_lost_identity: false, restored_machine: None, log: Vec::new() };
     run.inject_and_heal().map_err(|failure| format!("{failure}\n  faults: {}", run.log.join(", ")))
@@ -46,13 +48,20 @@ impl Run {
     fn inject_and_heal(&mut self) -> Result<(), String> {
         let formation_time = Duration::from_millis(self.world.random.random_range(0..8000));
         self.world.run_for(formation_time)?;
+        // Faults that accumulate test the voters, and faults that are repaired test the plans.
+        let repair_probability = self.world.random.random_range(0.0..1.0);
         for _ in 0..FAULT_COUNT {
             let index = self.choose_machine();
             let name = self.inject_fault(index)?;
             self.log.push(format!("{:?} {name} {index}", self.world.now));
-            let limit_ms = if self.world.random.random_bool(0.25) { 12_000 } else { 1500 };
+            let limit_ms = if self.world.random.random_bool(0.4) { 14_000 } else { 1500 };
             let pause = Duration::from_millis(self.world.random.random_range(0..limit_ms));
             self.world.run_for(pause)?;
+            if self.world.random.random_bool(repair_probability) {
+                self.log.push(format!("{:?} repair", self.world.now));
+                self.repair_machines();
+                self.world.run_until(pause, World::has_recovered)?;
+            }
             if self.world.has_converged()
                 && self.world.machines.iter().all(|machine| machine.get_running_process().is_some())
             {
@@ -79,7 +88,7 @@ impl Run {
     fn inject_fault(&mut self, index: usize) -> Result<&'static str, String> {
         let world = &mut self.world;
         let machine_count = world.machines.len();
-        let (kind, other) = (world.random.random_range(0..22), world.random.random_range(0..machine_count));
+        let (kind, other) = (world.random.random_range(0..20), world.random.random_range(0..machine_count));
         let machine = &mut world.machines[index];
         Ok(match kind {
             0..2 => {
