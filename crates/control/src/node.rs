@@ -11,9 +11,9 @@ use crate::{
     distribution::{Fetcher, list_tree_children},
     members::{Members, list_live_peers},
     message::Message,
-    reporter::Reporter,
+    reporter::{Reporter, STARTUP_PERIOD},
     state::{Entry, Version},
-    view::build_view,
+    view::{LocalStatus, build_view},
 };
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, get_usable_bytes};
@@ -54,8 +54,8 @@ pub struct ControlNode {
     /// The process started from a stored state, and has not met a running leader since.
     is_cold_start: bool,
     published_version: Option<Version>,
-    /// The leader and the confirmation flag of the last view; `None` if the view is outdated.
-    published_view: Option<(Option<NodeId>, bool)>,
+    /// The inputs of the last view; `None` if the view is outdated.
+    published_view: Option<LocalStatus>,
 }
 
 impl ControlNode {
@@ -82,7 +82,7 @@ impl ControlNode {
     pub fn set_members(&mut self, members: Arc<Members>) {
         self.members = members;
         // Only a view without a leader depends on gossip.
-        self.published_view.take_if(|(leader, _)| leader.is_none());
+        self.published_view.take_if(|status| status.leader.is_none());
     }
 
     pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
@@ -185,9 +185,10 @@ impl ControlNode {
         effects.write = self.consensus.poll_write(now);
         effects.results = self.commands.take_results();
         let (leader, is_confirmed) = (self.get_leader(now), self.reporter.is_confirmed());
+        let status = LocalStatus { leader, is_confirmed, is_starting: now < STARTUP_PERIOD };
         let committed = self.consensus.get_committed();
-        if self.published_view.replace((leader, is_confirmed)) != Some((leader, is_confirmed)) {
-            effects.view = Some(build_view(self.id, committed, &self.members, leader, is_confirmed));
+        if self.published_view.replace(status) != Some(status) {
+            effects.view = Some(build_view(self.id, committed, &self.members, status));
         }
         let deadlines = [
             self.consensus.get_deadline(),

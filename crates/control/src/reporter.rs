@@ -16,7 +16,7 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader that has not answered for this long is taken to be gone.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a restarted node waits for a leader before it confirms with the stages of a chain instead.
-const STAGE_CONFIRMATION_DELAY: Duration = Duration::from_secs(4);
+pub const STARTUP_PERIOD: Duration = Duration::from_secs(4);
 
 pub struct Reporter {
     id: NodeId,
@@ -112,7 +112,7 @@ impl Reporter {
         if let Some((leader, _)) = recipient {
             outbox.send(leader, self.build_report());
         }
-        if !self.is_confirmed && self.required_version.is_none() && now >= STAGE_CONFIRMATION_DELAY {
+        if !self.is_confirmed && self.required_version.is_none() && now >= STARTUP_PERIOD {
             self.confirm_with_stages(state, members, outbox);
         }
     }

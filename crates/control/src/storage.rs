@@ -6,7 +6,10 @@ use crate::{
 };
 use layerpool_types::NodeId;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
-use std::path::{Path, PathBuf};
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
 
 /// Increment this with every change to the encoding of `Record` or of anything that it contains.
 const FORMAT_VERSION: u32 = 1;
@@ -72,13 +75,23 @@ impl Storage {
         match self.database.take() {
             Some(database) => Ok(database),
             None => {
-                let database = Database::builder().set_cache_size(CACHE_BYTES).create(&self.path)?;
-                // A new file survives a power cut only once its directory is synced.
-                #[cfg(unix)]
-                std::fs::File::open(self.path.with_file_name("."))?.sync_all()?;
-                Ok(database)
+                if !self.path.try_exists()? {
+                    self.create_file()?;
+                }
+                Ok(Database::builder().set_cache_size(CACHE_BYTES).open(&self.path)?)
             }
         }
+    }
+
+    /// The file gets its name only once it is a valid database, since a power cut may interrupt this.
+    fn create_file(&self) -> Result<(), redb::Error> {
+        let temporary_path = self.path.with_extension("new");
+        File::create(&temporary_path)?;
+        drop(Database::create(&temporary_path)?);
+        std::fs::rename(&temporary_path, &self.path)?;
+        #[cfg(unix)]
+        File::open(self.path.with_file_name("."))?.sync_all()?;
+        Ok(())
     }
 
     fn read_row(&mut self) -> Result<Option<(u32, Vec<u8>)>, redb::Error> {

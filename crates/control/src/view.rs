@@ -96,13 +96,21 @@ pub struct PlanRecord {
     pub chains: Vec<Arc<Chain>>,
 }
 
-/// `leader` is the leader that currently answers the node `id`.
+/// What a view depends on besides the committed state and gossip.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct LocalStatus {
+    /// The leader that currently answers this node.
+    pub leader: Option<NodeId>,
+    pub is_confirmed: bool,
+    /// The process is too new to know which members are absent.
+    pub is_starting: bool,
+}
+
 pub(crate) fn build_view(
     id: NodeId,
     state: &State,
     members: &Members,
-    leader: Option<NodeId>,
-    is_confirmed: bool,
+    LocalStatus { leader, is_confirmed, is_starting }: LocalStatus,
 ) -> ControlView {
     let list_absent = |nodes: &mut dyn Iterator<Item = NodeId>| -> Vec<NodeId> {
         nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
@@ -136,7 +144,7 @@ pub(crate) fn build_view(
     let problem = match leader {
         Some(_) if summary.awaited_nodes.is_empty() => summary.problem.clone(),
         Some(_) => format!("waiting for {} to return", state.join_node_names(&summary.awaited_nodes)),
-        None if view.missing_voters.is_empty() => String::new(),
+        None if view.missing_voters.is_empty() || is_starting => String::new(),
         None => format!(
             "the voters have no quorum, so the plan cannot change: switch on {}, or run `layerpool recover` if they \
              are gone for good",

@@ -113,9 +113,11 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
             tracing::info!("aborting a chain of plan {}: {reason}", id.epoch);
             remove_pending_chain(state, id, &[]);
         } else if diagnosis.is_linked && diagnosis.is_fetched {
-            tracing::info!("activating a chain of plan {}", id.epoch);
             state.statuses.update(id, |status| status.phase = ChainPhase::Active);
-            state.header.active_epoch = state.header.active_epoch.max(id.epoch);
+            if id.epoch > state.header.active_epoch {
+                tracing::info!("activating plan {}", id.epoch);
+                state.header.active_epoch = id.epoch;
+            }
         }
     }
     update_served_workload(state);

@@ -169,7 +169,8 @@ impl Coordinator {
 
         self.apply_commands(&mut step);
         self.admit_members(&mut step);
-        self.voter_selector.update_voters(&mut step, consensus, |node| self.removals.contains_key(node));
+        let keeps_leader = self.planning.is_preparing_change();
+        self.voter_selector.update_voters(&mut step, consensus, keeps_leader, |node| self.removals.contains_key(node));
         self.health.update_nodes(&mut step);
         self.diagnoses.update_chains(&mut step, &mut self.health);
         lifecycle::advance_chains(&mut step, &self.diagnoses);

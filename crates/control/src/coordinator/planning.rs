@@ -27,9 +27,11 @@ const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 const SETTLE_PERIOD: Duration = Duration::from_secs(2);
 /// It waits this much longer for a new node's measurements.
 const MEASUREMENT_PERIOD: Duration = Duration::from_secs(6);
+/// One node in this many may arrive late or be unmeasured without delaying a change.
+const NODES_PER_STRAGGLER: usize = 20;
 /// Arrivals delay a change by at most the first of these, and unmeasured hops by at most the second.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
-const HOP_MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(8);
+const HOP_MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(6);
 /// A costly repair, which transfers shards or loses slots, first waits for the lost node: for a tenth of its transfer
 /// time, within these bounds.
 const MIN_GRACE_SECONDS: f64 = 10.0;
@@ -70,6 +72,8 @@ pub(super) struct Planning {
     is_survey_outdated: bool,
     /// When a node last arrived or finished its measurements.
     arrival_time: Duration,
+    /// Arrivals since then, which are too few to count.
+    arrival_count: usize,
     /// Since when a change has been waiting for arrivals to end, and for hops.
     settle_time: Option<Duration>,
     measurement_time: Option<Duration>,
@@ -92,10 +96,16 @@ impl Planning {
             survey_time: Some(now),
             is_survey_outdated: true,
             arrival_time: now,
+            arrival_count: 0,
             settle_time: None,
             measurement_time: None,
             hops: Hops::default(),
         }
+    }
+
+    /// Whether a change is waiting for arrivals or hops. A new leader would start that wait again.
+    pub fn is_preparing_change(&self) -> bool {
+        self.settle_time.is_some()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -176,9 +186,12 @@ impl Planning {
             });
             let declaration = declaration.unwrap_or_default();
             if self.situation.present_nodes.get(&id).is_none_or(|known| declaration.is_measured && !known.is_measured) {
-                self.arrival_time = step.now;
+                self.arrival_count += 1;
             }
             situation.present_nodes.insert(id, declaration);
+        }
+        if self.arrival_count > situation.present_nodes.len() / NODES_PER_STRAGGLER {
+            (self.arrival_time, self.arrival_count) = (step.now, 0);
         }
         if situation != self.situation {
             if situation.basis != self.situation.basis || situation.basis.chains.values().any(|is_faulty| *is_faulty) {
@@ -257,7 +270,8 @@ impl Planning {
 
     fn check_settled(&mut self, now: Duration, has_optional_change: bool) -> bool {
         self.settle_time = has_optional_change.then(|| self.settle_time.unwrap_or(now));
-        let is_measured = self.situation.present_nodes.values().all(|declaration| declaration.is_measured);
+        let nodes = &self.situation.present_nodes;
+        let is_measured = nodes.values().filter(|node| !node.is_measured).count() <= nodes.len() / NODES_PER_STRAGGLER;
         now >= self.arrival_time + SETTLE_PERIOD + if is_measured { Duration::ZERO } else { MEASUREMENT_PERIOD }
             || self.settle_time.is_some_and(|time| now >= time + SETTLE_TIMEOUT)
     }

@@ -48,7 +48,14 @@ pub(super) struct VoterSelector {
 }
 
 impl VoterSelector {
-    pub fn update_voters(&mut self, step: &mut Step, consensus: &mut Consensus, is_leaving: impl Fn(&NodeId) -> bool) {
+    /// With `keeps_leader`, a more suitable node does not displace the leader.
+    pub fn update_voters(
+        &mut self,
+        step: &mut Step,
+        consensus: &mut Consensus,
+        keeps_leader: bool,
+        is_leaving: impl Fn(&NodeId) -> bool,
+    ) {
         let now = step.now;
         if !step.draft.header.voters.outgoing.is_empty() {
             return step.draft.header.voters.outgoing.clear();
@@ -63,11 +70,17 @@ impl VoterSelector {
             (is_available || current.contains(node)) && !lagging.contains(node) && !is_leaving(node)
         };
         let admitted = step.draft.nodes.iter().filter(|(node, record)| !record.is_removed && is_candidate(node));
-        let candidates = admitted.map(|(node, _)| (rate_member(step.members.get(&node)), node)).collect();
+        let leader = step.draft.header.leader;
+        let rate_node = |node: NodeId| match step.members.get(&node) {
+            _ if keeps_leader && leader == Some(node) => Suitability::Wired,
+            Some(member) if member.link.uplink.is_some() || !current.contains(&node) => rate_member(member),
+            // A voter keeps its place until its link is measured.
+            _ => Suitability::Wired,
+        };
+        let candidates = admitted.map(|(node, _)| (rate_node(node), node)).collect();
         let node_count = step.draft.nodes.iter().len();
         let drawn_node_count = *self.drawn_node_count.get_or_insert(node_count);
         let is_redraw = node_count >= REDRAW_MIN_MEMBER_COUNT.max(REDRAW_GROWTH_FACTOR * drawn_node_count);
-        let leader = step.draft.header.leader;
         let chosen = choose_voters(candidates, |node| current.contains(node) && (!is_redraw || leader == Some(*node)));
 
         let learners: BTreeSet<NodeId> = chosen.difference(&current).copied().collect();
@@ -109,18 +122,15 @@ impl VoterSelector {
     }
 }
 
-/// A node that gossip has not yet described is a voter of a cluster that has just started, and keeps its place.
-fn rate_member(member: Option<&Member>) -> Suitability {
+fn rate_member(member: &Member) -> Suitability {
     let is_wired = |link: LinkEstimate| {
         link.bits_per_second >= WIRED_BITS_PER_SECOND
             || link.round_trip_microseconds <= WIRED_ROUND_TRIP_MICROSECONDS && link.loss_per_million == 0
     };
-    match member {
-        Some(member) if matches!(member.facts.availability, Availability::OnBattery | Availability::Draining) => {
-            Suitability::Departing
-        }
-        Some(member) if !member.link.uplink.is_some_and(is_wired) => Suitability::Wireless,
-        _ => Suitability::Wired,
+    match member.facts.availability {
+        Availability::OnBattery | Availability::Draining => Suitability::Departing,
+        _ if member.link.uplink.is_some_and(is_wired) => Suitability::Wired,
+        _ => Suitability::Wireless,
     }
 }
 

@@ -171,7 +171,7 @@ impl Run {
     }
 
     /// Stays within the documented limits: one old disk at a time, and a sole voter, past or present, must find a
-    /// member that is up to date.
+    /// member that is up to date and store what it learns.
     fn restore_old_disk(&mut self, index: usize) -> Result<&'static str, String> {
         let world = &mut self.world;
         let (id, disk_count) = (world.machines[index].id, world.machines[index].disks.len());
@@ -184,7 +184,8 @@ impl Run {
         let is_healthy = world.has_recovered()
             && world.disturbance == 0.0
             && (1..world.machines.len()).all(|other| world.can_connect(0, other))
-            && world.blocked_pairs.is_empty();
+            && world.blocked_pairs.is_empty()
+            && !world.machines[index].is_disk_full;
         if was_sole_voter && (!is_healthy || world.machines.len() == 1) {
             return Ok("skip the old disk of");
         }
@@ -224,15 +225,17 @@ impl Run {
         if self.has_lost_identity {
             // Outlasts a removal that is still being repeated.
             self.world.run_for(QUORUM_TIMEOUT)?;
-            for index in 0..self.world.machines.len() {
-                if self.world.checker.newest.is_removed(&self.world.machines[index].id) {
-                    self.erase_disk(index);
-                }
-            }
             let has_leader = |world: &World| world.list_views().any(|view| view.leader.is_some());
             if self.world.run_until(QUORUM_TIMEOUT, has_leader)?.is_none() {
                 self.log.push(format!("{:?} recover", self.world.now));
                 self.world.submit_request(0, Request::Recover);
+                // A recovery commits a removal that was only accepted.
+                self.world.run_until(QUORUM_TIMEOUT, has_leader)?;
+            }
+            for index in 0..self.world.machines.len() {
+                if self.world.checker.newest.is_removed(&self.world.machines[index].id) {
+                    self.erase_disk(index);
+                }
             }
         }
         self.world.run_until(QUORUM_TIMEOUT, World::has_converged)?;
