@@ -10,7 +10,7 @@ use crate::load::{
     ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request, get_unix_time,
 };
 use crate::status::{ClusterStatus, MemberStatus};
-use crate::{Cluster, ClusterOptions, Node, Reference, Testbed, TestbedOptions, synthesize_model, wait_until};
+use crate::{Cluster, ClusterOptions, Endpoint, Node, Reference, Testbed, TestbedOptions, synthesize_model, wait_until};
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -283,9 +283,10 @@ impl Harness {
 
     async fn check_recovered(&self) -> Result<Checkpoint> {
         let (time, indices) = (get_unix_time(), self.list_started_nodes());
-        let first = self.cluster.nodes[indices[0]].endpoint.fetch_status().await?;
-        for &index in &indices {
-            let status = self.cluster.nodes[index].endpoint.fetch_status().await?;
+        let endpoints = self.cluster.list_endpoints();
+        let statuses = futures::future::try_join_all(endpoints.iter().map(Endpoint::fetch_status)).await?;
+        let first = statuses.first().context("no node is started")?.clone();
+        for (&index, status) in indices.iter().zip(&statuses) {
             // A node that keeps failing is left out on purpose, even if that costs slots.
             let is_penalized =
                 |member: &MemberStatus| member.state == "alive" && member.reason.contains("failed recently");
