@@ -10,7 +10,9 @@ use crate::load::{
     ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request, get_unix_time,
 };
 use crate::status::{ClusterStatus, MemberStatus};
-use crate::{Cluster, ClusterOptions, Endpoint, Node, Reference, Testbed, TestbedOptions, synthesize_model, wait_until};
+use crate::{
+    Cluster, ClusterOptions, Endpoint, Node, Reference, Testbed, TestbedOptions, synthesize_model, wait_until,
+};
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -47,6 +47,8 @@ pub enum FaultKind {
     CopiedDirectory,
     /// A restart with 20-80% of the memory budget
     SmallerMemory,
+    /// `layerpool pause`, then `layerpool resume`
+    OwnerPause,
 }
 
 /// A fault that is in force.
@@ -135,6 +137,7 @@ impl Harness {
                 let offset_seconds = *CLOCK_OFFSETS_SECONDS.choose(&mut self.random).expect("not empty");
                 set_clock_offset(&self.cluster.nodes[node_index], offset_seconds)?;
             }
+            FaultKind::OwnerPause => drop(self.cluster.nodes[node_index].run_cli(&["pause"])?),
             FaultKind::CopiedDirectory => copy = Some(self.start_copy(node_index)?),
             FaultKind::SmallerMemory => {
                 let share = self.random.random_range(0.2..0.8);
@@ -158,6 +161,7 @@ impl Harness {
                 self.start_nodes(&stopped).await
             }
             FaultKind::Pause => self.resume_node(node_index),
+            FaultKind::OwnerPause => self.cluster.nodes[node_index].run_cli(&["resume"]).map(drop),
             FaultKind::Partition | FaultKind::OutboundLoss | FaultKind::InboundLoss | FaultKind::HopCut => {
                 self.testbed.get_network()?.heal_partitions()
             }

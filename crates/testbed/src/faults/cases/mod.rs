@@ -2,6 +2,7 @@
 
 mod clients;
 mod isolation;
+mod maintenance;
 mod outages;
 mod soak;
 mod stage_failures;
@@ -45,6 +46,8 @@ pub enum Case {
     ClientDisconnects,
     /// A client that stops reading frees its slot and disturbs nobody
     ClientStalls,
+    /// No stream fails through drain, memory, model set, Ctrl-C, leave and remove
+    PlannedChanges,
     /// Full CPU load with shaky Wi-Fi for --soak-minutes; not run unless named
     Soak,
 }
@@ -53,7 +56,7 @@ impl Case {
     pub fn get_topology(self) -> Topology {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
-            Self::CreatorLoss | Self::TwoClusters => Topology::Mixed,
+            Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
             Self::SpareTakeover => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
             Self::ClientDisconnects | Self::ClientStalls => Topology::Pair,
@@ -79,6 +82,7 @@ impl Case {
             Self::TwoClusters => isolation::run_two_clusters(harness).await,
             Self::ClientDisconnects => clients::disconnect_clients(harness).await,
             Self::ClientStalls => clients::stall_client(harness).await,
+            Self::PlannedChanges => maintenance::run_planned_changes(harness).await,
             Self::Soak => soak::run_soak(harness, soak_duration).await,
         }
     }
