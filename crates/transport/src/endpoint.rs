@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use socket2::SockRef;
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, sync::Arc};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
@@ -46,6 +47,7 @@ struct State {
     book: RwLock<AddressBook>,
     connections: [Inbox<Connection>; SERVICE_COUNT],
     datagrams: [Inbox<Datagram>; SERVICE_COUNT],
+    has_accepted_connection: AtomicBool,
     incompatible_peers: Mutex<VecDeque<(IpAddr, Incompatibility, Instant)>>,
 }
 
@@ -70,6 +72,7 @@ impl Transport {
             book: RwLock::new(book),
             connections: Default::default(),
             datagrams: Default::default(),
+            has_accepted_connection: AtomicBool::new(false),
             incompatible_peers: Mutex::default(),
         });
         let mut tasks = JoinSet::new();
@@ -263,6 +266,11 @@ impl Transport {
         }
     }
 
+    /// Whether another member has connected to this node since it started.
+    pub fn has_accepted_connection(&self) -> bool {
+        self.state.has_accepted_connection.load(Ordering::Relaxed)
+    }
+
     pub fn get_traffic(&self, service: Service) -> TrafficCounts {
         self.state.handshaker.counters[service as usize].get_counts()
     }
@@ -347,7 +355,10 @@ async fn accept_connection(state: Arc<State>, socket: TcpStream, address: Socket
         bind_to_interface(SockRef::from(&socket), interface);
     }
     match timeout(CONNECT_TIMEOUT, state.handshaker.respond(socket)).await.unwrap_or_else(|error| Err(error.into())) {
-        Ok(Ok(connection)) => state.connections[connection.purpose.service as usize].push(connection),
+        Ok(Ok(connection)) => {
+            state.has_accepted_connection.fetch_or(connection.peer != state.node_id, Ordering::Relaxed);
+            state.connections[connection.purpose.service as usize].push(connection);
+        }
         Ok(Err(reason)) => state.record_incompatible_peer(address.ip(), reason),
         Err(error) => tracing::debug!(%address, %error, "handshake failed"),
     }

@@ -19,8 +19,10 @@ pub(crate) fn build_tls(
     identity: &Identity,
 ) -> Result<(TlsConnector, TlsAcceptor), Box<dyn std::error::Error + Send + Sync>> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    // The default group, P-384, takes several times the CPU time of all the rest of a handshake.
+    let kx_groups = vec![ring::kx_group::X25519];
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but cross-compiles without CMake")]
-    let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+    let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
     let private_key = PrivatePkcs8KeyDer::from(identity.key.to_pkcs8_der()?.as_bytes().to_vec());
     let public_key = CertificateDer::from(identity.key.verifying_key().to_public_key_der()?.into_vec());
     let key = Arc::new(CertifiedKey::new(vec![public_key], ring::sign::any_eddsa_type(&private_key)?));

@@ -39,6 +39,8 @@ const CONFIRMATION_DELAY: Duration = Duration::from_secs(3);
 /// Full probes that may be repeated early because a faster peer appeared.
 const MAX_EARLY_REPEAT_COUNT: u32 = 3;
 const EARLY_REPEAT_PERIOD: Duration = Duration::from_secs(600);
+/// A busy machine has noisy round trips. This limits the whole cluster to one such update a second.
+const LATENCY_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(1);
 const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(30);
 
 fn get_member_rate(member: &Member) -> u64 {
@@ -80,9 +82,10 @@ pub(crate) struct AccessProber {
     states: BTreeMap<IpAddr, InterfaceState>,
     pings: PingHistory,
     published: AccessLink,
+    /// When the round trip and the loss may be published again without a change of rate.
+    next_latency_time: Instant,
     is_inbound_blocked: bool,
-    /// `None` once a peer has connected to this node.
-    next_dial_back_time: Option<Instant>,
+    next_dial_back_time: Instant,
     foreground_bytes: u64,
 }
 
@@ -95,7 +98,8 @@ impl AccessProber {
             pings: PingHistory::default(),
             published: AccessLink::default(),
             is_inbound_blocked: false,
-            next_dial_back_time: Some(Instant::now()),
+            next_latency_time: Instant::now(),
+            next_dial_back_time: Instant::now(),
             foreground_bytes: 0,
         }
     }
@@ -114,6 +118,7 @@ impl AccessProber {
                 self.publish_link();
             }
             self.check_inbound().await;
+            self.publish_link();
             let is_starting = self.published.uplink.is_none();
             let interval = if is_starting { TICK_INTERVAL / 8 } else { TICK_INTERVAL };
             sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
@@ -195,6 +200,7 @@ impl AccessProber {
         let is_first_interface =
             self.published.uplink.is_some_and(|link| link.bits_per_second <= estimate.uplink * 3 / 2);
         if is_first_interface
+            && self.is_small_cluster()
             && let Some((rate, peer)) = self.prober.fastest_transfer.lock().take()
             && rate > estimate.get_faster() * 3 / 2
         {
@@ -206,7 +212,9 @@ impl AccessProber {
             return None;
         }
         let available_rate = self.list_fastest_members().last()?.1;
-        (available_rate > used_rate.max(estimate.get_slower()) * 3 / 2).then(|| self.select_probe_peers())
+        let min_gain_percent = if self.is_small_cluster() { 150 } else { 400 };
+        (available_rate > used_rate.max(estimate.get_slower()) * min_gain_percent / 100)
+            .then(|| self.select_probe_peers())
     }
 
     async fn maintain_interface(&mut self, interface: &Interface, state: &mut InterfaceState, is_busy: bool) {
@@ -217,7 +225,7 @@ impl AccessProber {
             }
             return;
         };
-        if state.early_repeat_count < MAX_EARLY_REPEAT_COUNT
+        if state.early_repeat_count < if self.is_small_cluster() { MAX_EARLY_REPEAT_COUNT } else { 1 }
             && now < state.early_repeat_deadline
             && let Some(peers) = self.find_faster_peers(state, estimate)
         {
@@ -325,18 +333,19 @@ impl AccessProber {
         Ok((rates, up.round_trip.min(down.round_trip), up.byte_count + down.byte_count))
     }
 
-    /// Inbound connections count as blocked when no selected peer can dial this node although each answers.
+    /// Inbound connections count as blocked while none has ever arrived, although a peer has tried.
     async fn check_inbound(&mut self) {
-        if self.next_dial_back_time.is_none_or(|time| Instant::now() < time) || self.published.uplink.is_none() {
-            return;
+        let transport = &self.prober.driver.transport;
+        if !transport.has_accepted_connection()
+            && self.published.uplink.is_some()
+            && Instant::now() >= self.next_dial_back_time
+        {
+            let peers = self.select_peers(2);
+            let calls = peers.iter().map(|(peer, _)| self.prober.call_peer::<bool>(*peer, Request::DialBack));
+            self.is_inbound_blocked = futures::future::join_all(calls).await.iter().any(Result::is_ok);
+            self.next_dial_back_time = Instant::now() + DIAL_BACK_INTERVAL;
         }
-        let peers = self.select_peers(2);
-        let calls = peers.iter().map(|(peer, _)| self.prober.call_peer::<bool>(*peer, Request::DialBack));
-        let answers: Vec<_> = futures::future::join_all(calls).await.into_iter().flatten().collect();
-        let is_reachable = answers.contains(&true);
-        self.is_inbound_blocked = !is_reachable && !answers.is_empty();
-        self.next_dial_back_time = (!is_reachable).then(|| Instant::now() + DIAL_BACK_INTERVAL);
-        self.publish_link();
+        self.is_inbound_blocked &= !transport.has_accepted_connection();
     }
 
     /// Orders the interfaces by speed, and publishes the link of the fastest.
@@ -355,7 +364,8 @@ impl AccessProber {
             downlink: rates.map(|rates| self.pings.build_estimate(rates.downlink)).or(self.published.downlink),
             is_inbound_blocked: self.is_inbound_blocked,
         };
-        if is_significant_change(&self.published, &link) {
+        if is_significant_change(&self.published, &link, Instant::now() >= self.next_latency_time) {
+            self.next_latency_time = Instant::now() + LATENCY_INTERVAL_PER_MEMBER * driver.count_live() as u32;
             self.published = link;
             driver.update_local_member(|member| member.link = link);
         }

@@ -92,14 +92,15 @@ impl PingHistory {
 }
 
 /// Whether `new` differs enough from `old` to be sent to every member.
-pub(super) fn is_significant_change(old: &AccessLink, new: &AccessLink) -> bool {
+pub(super) fn is_significant_change(old: &AccessLink, new: &AccessLink, includes_latency: bool) -> bool {
     let differs = |old: Option<LinkEstimate>, new: Option<LinkEstimate>| match (old, new) {
         (Some(old), Some(new)) => {
             let exceeds =
                 |old: u64, new: u64, divisor: u64, floor: u64| old.abs_diff(new) > floor.max(old.min(new) / divisor);
-            exceeds(old.bits_per_second, new.bits_per_second, 6, 0)
-                || exceeds(old.round_trip_microseconds.into(), new.round_trip_microseconds.into(), 1, 2_000)
-                || exceeds(old.loss_per_million.into(), new.loss_per_million.into(), 1, 16_000)
+            let has_latency_changed =
+                exceeds(old.round_trip_microseconds.into(), new.round_trip_microseconds.into(), 1, 2_000)
+                    || exceeds(old.loss_per_million.into(), new.loss_per_million.into(), 1, 16_000);
+            exceeds(old.bits_per_second, new.bits_per_second, 6, 0) || includes_latency && has_latency_changed
         }
         _ => old != new,
     };
@@ -130,9 +131,9 @@ mod tests {
             pings.record_sample(Some(Duration::from_micros(round_trip_microseconds)));
             AccessLink { uplink: Some(pings.build_estimate(rate)), ..AccessLink::default() }
         };
-        assert!(!is_significant_change(&build_link(1000, 200), &build_link(900, 1500)));
-        assert!(is_significant_change(&build_link(1000, 200), &build_link(700, 200)));
-        assert!(is_significant_change(&build_link(1000, 200), &build_link(1000, 9000)));
-        assert!(is_significant_change(&AccessLink::default(), &build_link(1000, 200)));
+        assert!(!is_significant_change(&build_link(1000, 200), &build_link(900, 1500), true));
+        assert!(is_significant_change(&build_link(1000, 200), &build_link(700, 200), true));
+        assert!(is_significant_change(&build_link(1000, 200), &build_link(1000, 9000), true));
+        assert!(is_significant_change(&AccessLink::default(), &build_link(1000, 200), true));
     }
 }

@@ -83,6 +83,11 @@ impl RumorQueue {
         }
     }
 
+    /// Whether changes arrive faster than rumors can carry them.
+    pub fn is_congested(&self) -> bool {
+        self.0.len() > MAX_QUEUE_LENGTH / 2
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -26,6 +26,8 @@ use sync::SyncSchedule;
 use table::{Record, Stamp, Table};
 
 const GOSSIP_INTERVAL: Duration = Duration::from_millis(100);
+/// In a burst most rumors are dropped anyway, and state exchange does the work at a fraction of the cost.
+const CONGESTED_GOSSIP_INTERVAL: Duration = Duration::from_millis(800);
 const GOSSIP_FANOUT: usize = 4;
 /// Beyond this, dead members are forgotten.
 const MAX_DEAD_COUNT: usize = 1024;
@@ -190,7 +192,8 @@ impl Swim {
         self.run_detector(now);
         self.run_sync_schedule(now);
         if self.has_gossip() && now >= self.next_gossip_time {
-            self.next_gossip_time = now + GOSSIP_INTERVAL;
+            self.next_gossip_time =
+                now + if self.rumors.is_congested() { CONGESTED_GOSSIP_INTERVAL } else { GOSSIP_INTERVAL };
             for _ in 0..GOSSIP_FANOUT.min(self.neighbors.list_nodes().len()) {
                 if self.has_gossip()
                     && let Some(recipient) = self.neighbors.select_gossip_target()

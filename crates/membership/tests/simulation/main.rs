@@ -126,9 +126,9 @@ fn partition_heals_without_evicting_the_majority() {
 }
 
 #[test]
-#[ignore = "a measurement: set NODE_COUNT; 10,000 nodes take 12 GB"]
+#[ignore = "a measurement: set SIMULATED_NODES; 10,000 nodes take 12 GB"]
 fn measure_large_cluster() {
-    let node_count = std::env::var("NODE_COUNT").map_or(1000, |text| text.parse().unwrap());
+    let node_count = std::env::var("SIMULATED_NODES").map_or(1000, |text| text.parse().unwrap());
     let mut world = World::start(1, node_count, 10 * SECOND);
     let formation_time = world.run_until(World::is_converged);
     println!(
