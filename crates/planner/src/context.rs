@@ -13,8 +13,8 @@ const MISSING_SLOT_FACTOR: f64 = 0.85;
 
 /// Prefers shards that are already on disk where speed is nearly equal.
 const DEFAULT_MOVEMENT_SURCHARGE: f64 = 0.01;
-/// A gain in speed must repay its transfers within a working day.
-const PAYBACK_SECONDS: f64 = 8.0 * 3600.0;
+/// A gain in speed must repay its transfers within half a working day, which is how long a laptop may stay.
+const PAYBACK_SECONDS: f64 = 4.0 * 3600.0;
 
 pub(crate) struct Context<'a> {
     pub workload: &'a Workload,

@@ -6,17 +6,23 @@
 
 use crate::{Pool, Workload, links::Links};
 use layerpool_types::{ComputeSpeed, LinkEstimate, ModelProfile, NodeId, ShardProfile, Stage};
-use std::{iter::Sum, ops::Add};
+use std::{
+    iter::Sum,
+    ops::{Add, Sub},
+};
 
-/// Typical rows of a prefill chunk. Most prompts are follow-up turns, which are shorter than a full batch.
-const PREFILL_CHUNK_ROWS: u32 = 128;
+/// The pipeline cuts prompts into chunks that give each weight this many rows, and that have at least the minimum.
+const CHUNK_ROWS_PER_WEIGHT: u32 = 8;
+const MIN_CHUNK_ROWS: u32 = 32;
+/// The uncached tokens of a mean request.
+const MEAN_PROMPT_TOKENS: f64 = 180.0;
 /// The mean part of a running batch that an arriving row waits for.
 const BATCH_WAIT_FRACTION: f64 = 0.25;
 /// Encryption, system calls and thread wake-ups on both ends of a hop.
 const HOP_OVERHEAD_SECONDS: f64 = 100e-6;
 const PACKET_BYTES: f64 = 1400.0;
-/// The mean stall, beyond one round trip, for a lost packet of a short message.
-const LOSS_RECOVERY_SECONDS: f64 = 0.1;
+/// The mean stall for a lost packet, beyond one round trip. Forward error correction hides most losses of decode rows.
+const LOSS_RECOVERY_SECONDS: f64 = 0.03;
 /// The size of the frame that returns a token to the first stage.
 const TOKEN_FRAME_BYTES: f64 = 100.0;
 /// Keeps an overloaded server's residence time finite, so that the search can still compare such chains.
@@ -60,8 +66,12 @@ pub fn predict_for_traffic(
 pub(crate) struct Load {
     /// Paid once for all rows of a batch.
     pub batch_seconds: f64,
-    /// Paid for each output token.
+    /// Paid for each output token: for its decode row, and for its share of the prompts.
     pub token_seconds: f64,
+    /// The part of `token_seconds` for prompt chunks that other stages can work beside, when they are idle.
+    pub parallel_seconds: f64,
+    /// The server's share of the layers.
+    pub layer_fraction: f64,
 }
 
 impl Load {
@@ -70,7 +80,19 @@ impl Load {
     pub fn get_residence_seconds(self, arrival_rate: f64) -> f64 {
         let busy_fraction = (arrival_rate * (self.batch_seconds + self.token_seconds)).min(1.0);
         let idle_fraction = (1.0 - arrival_rate * self.token_seconds).max(MIN_IDLE_FRACTION);
-        (self.batch_seconds * (1.0 + BATCH_WAIT_FRACTION * busy_fraction) + self.token_seconds) / idle_fraction
+        let batch_seconds = self.batch_seconds * (1.0 + BATCH_WAIT_FRACTION * busy_fraction);
+        let hidden_seconds = self.parallel_seconds * (1.0 - self.layer_fraction);
+        (batch_seconds + self.token_seconds) / idle_fraction - hidden_seconds
+    }
+
+    #[inline]
+    fn combine(self, other: Self, operation: impl Fn(f64, f64) -> f64) -> Self {
+        Self {
+            batch_seconds: operation(self.batch_seconds, other.batch_seconds),
+            token_seconds: operation(self.token_seconds, other.token_seconds),
+            parallel_seconds: operation(self.parallel_seconds, other.parallel_seconds),
+            layer_fraction: operation(self.layer_fraction, other.layer_fraction),
+        }
     }
 }
 
@@ -78,10 +100,16 @@ impl Add for Load {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self {
-            batch_seconds: self.batch_seconds + other.batch_seconds,
-            token_seconds: self.token_seconds + other.token_seconds,
-        }
+        self.combine(other, f64::add)
+    }
+}
+
+impl Sub for Load {
+    type Output = Self;
+
+    #[inline]
+    fn sub(self, other: Self) -> Self {
+        self.combine(other, f64::sub)
     }
 }
 
@@ -131,7 +159,8 @@ impl Cycle {
                 + self.hops.iter().map(|hop| hop.get_seconds(arrival_rate)).sum::<f64>()
         };
         let mut low = sum_seconds(0.0);
-        let mut high = low * (f64::from(session_count) + BATCH_WAIT_FRACTION);
+        let serial_seconds = low + self.node_loads.iter().map(|(_, load)| load.parallel_seconds).sum::<f64>();
+        let mut high = serial_seconds * (f64::from(session_count) + BATCH_WAIT_FRACTION);
         while session_count > 1 && high > low * (1.0 + 1e-6) {
             let middle = (low * high).sqrt();
             *(if sum_seconds(f64::from(session_count - 1) / middle) > middle { &mut low } else { &mut high }) = middle;
@@ -155,6 +184,8 @@ pub(crate) struct CostModel<'a> {
     /// Decode time is linearized between `single` and this batch.
     decode: Batch,
     prefill: Batch,
+    /// The share of a mean prompt that follows its first chunk.
+    parallel_fraction: f64,
 }
 
 impl<'a> CostModel<'a> {
@@ -165,19 +196,25 @@ impl<'a> CostModel<'a> {
             expert_fraction: 1.0 - (1.0 - selected_fraction).powi(row_count as i32),
         };
         let max_rows = profile.max_batch_rows.max(2);
+        let sparsity = profile.expert_count.div_ceil(profile.active_expert_count.max(1));
+        let max_chunk_rows = (CHUNK_ROWS_PER_WEIGHT * sparsity).max(MIN_CHUNK_ROWS).min(max_rows);
+        // Rounding a prompt up to whole chunks adds half a chunk on average.
+        let chunk_count = MEAN_PROMPT_TOKENS / f64::from(max_chunk_rows) + 0.5;
         Self {
             profile,
             traffic,
             session_count,
             single: build_batch(1),
             decode: build_batch((session_count / 2).clamp(2, max_rows)),
-            prefill: build_batch(PREFILL_CHUNK_ROWS.min(max_rows)),
+            prefill: build_batch((MEAN_PROMPT_TOKENS / chunk_count).ceil() as u32),
+            parallel_fraction: (1.0 - 1.0 / chunk_count).max(0.0),
         }
     }
 
     /// The load of one layer. That of the last layer includes the output head, which prompts do not pass.
     pub fn compute_layer_load(&self, speed: &ComputeSpeed, layer: usize) -> Load {
         let load = self.compute_shard_load(speed, &self.profile.layers[layer], self.traffic.prompt_ratio);
+        let load = Load { layer_fraction: 1.0 / self.profile.layers.len() as f64, ..load };
         match layer + 1 == self.profile.layers.len() {
             true => load + self.compute_shard_load(speed, &self.profile.head, 0.0),
             false => load,
@@ -196,7 +233,7 @@ impl<'a> CostModel<'a> {
         let token_seconds = frames_per_token * frame_bytes * 8.0 / link.bits_per_second.max(1) as f64;
         HopCost {
             delay_seconds: HOP_OVERHEAD_SECONDS + round_trip_seconds / 2.0 + recovery_seconds,
-            load: Load { batch_seconds: 0.0, token_seconds },
+            load: Load { token_seconds, ..Load::default() },
         }
     }
 
@@ -239,6 +276,8 @@ impl<'a> CostModel<'a> {
         Load {
             batch_seconds: (single_seconds - row_seconds).max(0.0),
             token_seconds: row_seconds + attention_seconds.max(cache_read_seconds) + prompt_ratio * prompt_row_seconds,
+            parallel_seconds: self.parallel_fraction * prompt_ratio * prompt_row_seconds,
+            layer_fraction: 0.0,
         }
     }
 }

@@ -207,11 +207,7 @@ impl<'a, 'b> Problem<'a, 'b> {
 
     #[inline]
     fn get_load(&self, (host, layers): &Span) -> Load {
-        let (first, last) = (self.tables[*host].load_sums[layers.start], self.tables[*host].load_sums[layers.end]);
-        Load {
-            batch_seconds: last.batch_seconds - first.batch_seconds,
-            token_seconds: last.token_seconds - first.token_seconds,
-        }
+        self.tables[*host].load_sums[layers.end] - self.tables[*host].load_sums[layers.start]
     }
 
     fn get_hop(&self, from: usize, to: usize) -> &HopEntry {

@@ -205,7 +205,7 @@ impl Case {
         };
         let other_session_count = f64::from(self.workload.session_count - 1);
         let mut low = find_cheapest_seconds(0.0);
-        let mut high = low * (other_session_count + 2.0);
+        let mut high = low * (other_session_count + 2.0) * 8.0;
         while high > low * 1.001 {
             let middle = (low * high).sqrt();
             let seconds = find_cheapest_seconds(other_session_count / middle);

@@ -17,7 +17,7 @@ const SPARE_PERCENT: usize = 15;
 const MIN_REPLICA_GAIN: f64 = 1.05;
 /// Spares that are offered to each chain of a plan with several.
 const OFFERED_SPARE_COUNT: usize = 6;
-/// A load that takes under five minutes does not affect the choice of nodes.
+/// A load of up to two minutes or so does not affect the choice of nodes.
 const MIN_CONSIDERED_PAYBACK_GAIN: f64 = 1.01;
 /// The local search of a whole plan.
 const STEP_BUDGET: usize = 60_000_000;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 pub const PAIR: [Group; 1] = [("node", 2, 0.6, 4, FAST_CABLE)];
 pub const UNIFORM: [Group; 1] = [("node", 4, 0.28, 2, CABLE)];
 pub const MIXED: [Group; 2] = [("large", 2, 0.35, 2, FAST_CABLE), ("small", 4, 0.1, 1, CABLE)];
-pub const SLOW_LINKS: [Group; 1] = [("node", 3, 0.38, 2, SLOW_CABLE)];
+pub const SLOW_LINKS: [Group; 2] = [("large", 1, 0.72, 4, SLOW_CABLE), ("small", 2, 0.17, 2, SLOW_CABLE)];
 pub const WIFI_MEMBER: [Group; 2] = [("wired", 2, 0.48, 2, CABLE), ("laptop", 1, 0.15, 2, WIFI)];
 
 pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> Result<()> {
@@ -35,7 +35,11 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
         worst_error = worst_error.max(error.abs());
     }
     let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
-    std::fs::write(cluster.testbed.get_log_path("status"), status.to_string())?;
+    for member in status["members"].as_array().into_iter().flatten() {
+        let values = member["compute_speed"].as_object().into_iter().flat_map(|speed| speed.values());
+        let values: Vec<String> = values.filter_map(|value| Some(format!("{:.2e}", value.as_f64()?))).collect();
+        println!("  speed of {}: {}", member["name"], values.join(" "));
+    }
     ensure!(worst_error <= 0.2, "a prediction is off by {:.0}%", worst_error * 100.0);
     Ok(())
 }
