@@ -33,6 +33,9 @@ struct Options {
     /// Numbers of cached positions before the timed ones.
     #[arg(long, value_delimiter = ',', default_value = "64")]
     depth: Vec<usize>,
+    /// The number of logits on which the sampler is timed.
+    #[arg(long, default_value_t = 151_936)]
+    vocabulary: usize,
     /// Seconds for each case.
     #[arg(long, default_value_t = 1.0)]
     seconds: f64,
@@ -221,5 +224,5 @@ fn main() -> Result<()> {
             );
         }
     }
-    report_sampler(header.config.vocabulary_size, random)
+    report_sampler(options.vocabulary, random)
 }

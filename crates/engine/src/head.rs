@@ -44,7 +44,7 @@ impl Head {
             pool.map_rows(rows.len(), &mut input, |row_index, mut row| {
                 row.store_normalized(isa, rows[row_index], self.norm.get_values(weights), config.norm_epsilon);
             });
-            multiply_matrices(pool, weights, input.select_all(), [(&self.output, &mut logits)]);
+            multiply_matrices(pool, weights, &input, [(&self.output, &mut logits)]);
             if config.logit_scale != 1.0 {
                 logits.as_mut_slice().iter_mut().for_each(|logit| *logit *= config.logit_scale);
             }

@@ -2,13 +2,16 @@
 
 use crate::arena::reserve_buffer;
 use crate::batch::BatchRow;
-use crate::rows::{ROWS_PER_TASK, Rows};
+use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{KvPages, KvShape, PAGE_POSITIONS, store_position};
 use layerpool_model::ModelConfig;
 use layerpool_platform::HugePageBuffer;
 
 const _: () = assert!(PAGE_POSITIONS == layerpool_types::PAGE_TOKENS as usize);
+
+/// Up to this many pairs of a row and a KV head are stored by the caller alone.
+const MAX_SERIAL_STORES: usize = 8;
 
 /// What one layer caches for each position, and how many query heads read it.
 #[derive(Clone, Copy)]
@@ -102,7 +105,7 @@ impl LayerCache<'_> {
                 store_position(isa, shape, page, row.position as usize, key, value);
             }
         };
-        if rows.len() * kv_head_count <= ROWS_PER_TASK {
+        if rows.len() * kv_head_count <= MAX_SERIAL_STORES {
             (0..kv_head_count).for_each(store_head);
         } else {
             pool.run_tasks(kv_head_count, &store_head);

@@ -3,7 +3,7 @@
 use crate::ComputePool;
 use crate::arena::Arena;
 use crate::layout::Matrix;
-use crate::pool::Share;
+use crate::pool::{Share, divide_range};
 use crate::rows::{RowSet, Rows};
 use layerpool_kernels::{
     GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, apply_rms_norm, multiply_matrix,
@@ -13,6 +13,12 @@ use std::ops::Range;
 
 /// A task reads about this many weight bytes: a microsecond or two, which bounds the imbalance at a phase's end.
 const TASK_BYTES: usize = 32 << 10;
+
+/// With this many input rows in a task, arithmetic hides the reading of weights even if every thread reads them all.
+const MIN_BLOCK_ROWS: usize = 32;
+
+/// Larger weights are read once, because they would not stay in the last-level cache for the other blocks of rows.
+const MAX_BLOCKED_BYTES: usize = 8 << 20;
 
 /// The rows that a matrix is multiplied with, as values for float matrices and as blocks for quantized ones.
 pub(crate) struct InputRows<'a> {
@@ -121,11 +127,12 @@ fn find_task(splits: &[TaskSplit], mut task_index: usize) -> (usize, Range<usize
     (index, splits[index].get_groups(task_index))
 }
 
-/// Multiplies each matrix with `input` into its own output, in one phase.
+/// Multiplies each matrix with `input` into its own output, in one phase. A large batch is also divided into one block
+/// of rows per thread, so that a row stays in the cache of the core that runs its row phases.
 pub(crate) fn multiply_matrices<const N: usize>(
     pool: &mut ComputePool,
     weights: &[u8],
-    input: MatrixInput<'_>,
+    input: &InputRows,
     products: [(&Matrix, &mut Rows<'_, f32>); N],
 ) {
     let isa = pool.get_isa();
@@ -134,12 +141,17 @@ pub(crate) fn multiply_matrices<const N: usize>(
         assert_eq!(matrix.shape.get_row_count(), output.get_width());
         (matrix.shape, matrix.get_packed(weights, 0), &*output)
     });
-    pool.run_tasks(splits.iter().map(|split| split.task_count).sum(), &move |task_index| {
-        let (index, groups) = find_task(&splits, task_index);
+    let (row_count, tasks_per_block) =
+        (input.values.get_row_count(), splits.iter().map(|split| split.task_count).sum::<usize>());
+    let is_cached = products.iter().map(|(_, packed, _)| packed.len()).sum::<usize>() <= MAX_BLOCKED_BYTES;
+    let block_count = if is_cached { (row_count / MIN_BLOCK_ROWS).clamp(1, pool.get_thread_count()) } else { 1 };
+    pool.run_tasks(block_count * tasks_per_block, &move |task_index| {
+        let rows = divide_range(row_count, block_count, task_index / tasks_per_block);
+        let (index, groups) = find_task(&splits, task_index % tasks_per_block);
         let (shape, packed, output) = &products[index];
-        // SAFETY: the output is borrowed exclusively, and only this task writes the columns of `groups`.
-        let output = unsafe { output.get_output(0, groups.start * GROUP_ROWS) };
-        multiply_matrix(isa, shape, packed, groups, input, output);
+        // SAFETY: the output is borrowed exclusively, and only this task writes these rows' columns of `groups`.
+        let output = unsafe { output.get_output(rows.start, groups.start * GROUP_ROWS) };
+        multiply_matrix(isa, shape, packed, groups, input.select_range(rows), output);
     });
 }
 

@@ -5,8 +5,10 @@ use layerpool_kernels::OutputRows;
 use std::marker::PhantomData;
 use std::ops::Range;
 
-/// A batch of at most this many rows is processed by the caller alone, which is faster than a parallel phase.
-pub(crate) const ROWS_PER_TASK: usize = 8;
+/// Up to this many rows are processed by the caller alone, which is faster than a parallel phase.
+const MAX_SERIAL_ROWS: usize = 4;
+
+const MAX_TASK_ROWS: usize = 8;
 
 /// An exclusively borrowed buffer of `row_count` rows. The tasks of one phase may write disjoint parts of it.
 pub(crate) struct Rows<'a, T> {
@@ -113,8 +115,10 @@ implement_row_set!(A 0, B 1, C 2);
 impl ComputePool {
     /// Calls `function(row, that row of each buffer)` for every row below `row_count`.
     pub(crate) fn map_rows<S: RowSet>(&mut self, row_count: usize, rows: S, function: impl Fn(usize, S::Row) + Sync) {
-        self.run_tasks(row_count.div_ceil(ROWS_PER_TASK), &|task_index| {
-            for row in task_index * ROWS_PER_TASK..row_count.min((task_index + 1) * ROWS_PER_TASK) {
+        let thread_count = if row_count > MAX_SERIAL_ROWS { self.get_thread_count() } else { 1 };
+        let task_rows = row_count.div_ceil(thread_count).clamp(1, MAX_TASK_ROWS);
+        self.run_tasks(row_count.div_ceil(task_rows), &move |task_index| {
+            for row in task_index * task_rows..row_count.min((task_index + 1) * task_rows) {
                 // SAFETY: each row belongs to one task, and each task runs once.
                 function(row, unsafe { rows.take_row(row) });
             }

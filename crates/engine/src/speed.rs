@@ -111,7 +111,7 @@ impl Product {
         let start_time = Instant::now();
         for _ in 0..repeat_count {
             input.quantize_rows(pool);
-            multiply_matrices(pool, weights, input.select_all(), [(&Matrix::new(0, self.shape, 1), &mut output)]);
+            multiply_matrices(pool, weights, &input, [(&Matrix::new(0, self.shape, 1), &mut output)]);
         }
         start_time.elapsed().as_secs_f64()
     }

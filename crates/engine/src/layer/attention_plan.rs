@@ -5,6 +5,7 @@
 
 use crate::batch::Span;
 use crate::kv_cache::KvGeometry;
+use crate::pool::divide_range;
 use crate::profile::MAX_BATCH_ROWS;
 use arrayvec::ArrayVec;
 use layerpool_kernels::CHUNK_POSITIONS;
@@ -139,9 +140,4 @@ impl<'a> AttentionPlan<'a> {
         let first_head = kv_head * head_count;
         Task { job, kv_head, rows, heads: first_head + heads.start..first_head + heads.end, chunks }
     }
-}
-
-/// Part `part` of `0..length` in `part_count` nearly equal parts.
-fn divide_range(length: usize, part_count: usize, part: usize) -> Range<usize> {
-    length * part / part_count..length * (part + 1) / part_count
 }

@@ -62,7 +62,7 @@ impl RoutedExperts {
         let mut buffers = self.take_buffers(&mut arena, row_count);
         // The experts are not known yet.
         context.pool.set_lookahead(locate_next);
-        multiply_matrices(context.pool, weights, input.select_all(), [(&self.router, &mut buffers.scores)]);
+        multiply_matrices(context.pool, weights, input, [(&self.router, &mut buffers.scores)]);
         let bias = self.selection_bias.map(|bias| bias.get_values(weights));
         let rows = (&mut buffers.scores, &mut buffers.temporary, &mut buffers.selections);
         context.pool.map_rows(row_count, rows, |_, (scores, temporary, selections)| {

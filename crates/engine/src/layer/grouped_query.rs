@@ -5,9 +5,9 @@ use crate::EngineError;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
-use crate::product::{locate_share, multiply_matrices};
+use crate::product::{InputRows, locate_share, multiply_matrices};
 use crate::rows::Rows;
-use layerpool_kernels::{Isa, MatrixInput, add_scaled, normalize_heads};
+use layerpool_kernels::{Isa, add_scaled, normalize_heads};
 
 pub(super) struct GroupedQueryAttention {
     query: Projection,
@@ -63,7 +63,7 @@ impl GroupedQueryAttention {
         &self,
         context: &mut LayerContext,
         mut arena: Arena,
-        input: MatrixInput,
+        input: &InputRows,
         output: &mut Rows<f32>,
         locate_next: LocateNext,
     ) {

@@ -79,7 +79,7 @@ impl LatentAttention {
         locate_share(weights, [&self.query, &self.compression], share)
     }
 
-    pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena, input: MatrixInput, output: &mut Rows<f32>) {
+    pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena, input: &InputRows, output: &mut Rows<f32>) {
         let (isa, weights, rope, rows) =
             (context.pool.get_isa(), context.weights, context.rope, context.batch.get_rows());
         let (epsilon, geometry) = (context.config.norm_epsilon, context.cache.geometry);
@@ -105,7 +105,7 @@ impl LatentAttention {
 
         let queries = match &self.query_expansion {
             Some((_, expansion)) => {
-                let input = buffers.normalized_queries.select_all();
+                let input = &buffers.normalized_queries;
                 multiply_matrices(context.pool, weights, input, [(expansion, &mut buffers.expanded_queries)]);
                 &buffers.expanded_queries
             }

@@ -149,7 +149,7 @@ impl Layer {
         context.pool.map_rows(row_count, (context.batch.get_residuals(), &mut normalized), |_, (residual, mut row)| {
             row.store_normalized(isa, residual, self.attention_norm.get_values(weights), norm_epsilon);
         });
-        let (input, output) = (normalized.select_all(), &mut attended.values);
+        let (input, output) = (&normalized, &mut attended.values);
         let locate_output = &|share| self.locate_output(weights, share);
         match &self.attention {
             Attention::GroupedQuery(block) => block.run_rows(context, arena.open_scope(), input, output, locate_output),
@@ -157,7 +157,7 @@ impl Layer {
         }
         attended.quantize_rows(context.pool);
         context.pool.set_lookahead(|share| [locate_output(share)[1]]);
-        multiply_matrices(context.pool, weights, attended.select_all(), [(&self.attention_output, &mut update)]);
+        multiply_matrices(context.pool, weights, &attended, [(&self.attention_output, &mut update)]);
 
         let rows = (context.batch.get_residuals(), &mut update, &mut normalized);
         context.pool.map_rows(row_count, rows, |_, (residual, update, mut row)| {

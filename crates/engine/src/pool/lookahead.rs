@@ -4,31 +4,15 @@
 //! microseconds in all. Prefetching keeps the memory bus busy meanwhile (`journal/engine-decode.md`).
 
 use layerpool_kernels::{CACHE_LINE_BYTES, Prefetcher};
-use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-pub(crate) const MAX_LOOKAHEAD_RANGES: usize = 6;
+const MAX_LOOKAHEAD_RANGES: usize = 6;
 
 /// Half of a small second-level cache.
 const MAX_RANGE_BYTES: usize = 256 << 10;
 
 /// Few enough that a waiting thread notices new work promptly.
 const LINES_PER_POLL: usize = 8;
-
-/// One thread's part of every phase.
-#[derive(Clone, Copy)]
-pub(crate) struct Share {
-    pub worker_index: usize,
-    pub thread_count: usize,
-}
-
-impl Share {
-    /// The tasks with which this thread's queue starts.
-    pub fn select_tasks(&self, task_count: usize) -> Range<usize> {
-        let get_boundary = |worker_index: usize| (task_count * worker_index).div_ceil(self.thread_count);
-        get_boundary(self.worker_index)..get_boundary(self.worker_index + 1)
-    }
-}
 
 /// Written by the caller and read by one thread. The addresses are only prefetched, so they may be stale or torn.
 #[derive(Default)]

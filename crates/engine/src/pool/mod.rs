@@ -6,9 +6,10 @@
 
 mod lookahead;
 mod queue;
+mod share;
 mod signal;
 
-pub(crate) use lookahead::Share;
+pub(crate) use share::{Share, divide_range};
 
 use crate::EngineError;
 use crossbeam_utils::CachePadded;

@@ -1,0 +1,23 @@
+//! The initial division of a phase's tasks among the threads.
+
+use std::ops::Range;
+
+/// Part `part` of `0..length` in `part_count` nearly equal parts, of which the first is a smallest.
+pub(crate) fn divide_range(length: usize, part_count: usize, part: usize) -> Range<usize> {
+    length * part / part_count..length * (part + 1) / part_count
+}
+
+/// One thread's part of every phase.
+#[derive(Clone, Copy)]
+pub(crate) struct Share {
+    pub worker_index: usize,
+    pub thread_count: usize,
+}
+
+impl Share {
+    /// The tasks with which this thread's queue starts. A remainder goes to the workers, which have had time to prefetch.
+    pub fn select_tasks(&self, task_count: usize) -> Range<usize> {
+        let tasks = divide_range(task_count.max(self.thread_count), self.thread_count, self.worker_index);
+        tasks.start.min(task_count)..tasks.end.min(task_count)
+    }
+}
