@@ -27,6 +27,8 @@ const MIN_GAIN: f64 = 1.2;
 const MIN_NEW_NODE_GAIN: f64 = 1.08;
 /// A chain that is still loading serves nobody, and is replaced without a trial if a new node gains this much.
 const MIN_PENDING_GAIN: f64 = 2.0;
+/// So is one with this much loading left, if a faster plan needs under half as long.
+const MIN_ABANDONED_SECONDS: f64 = 30.0;
 /// With several chains, one search in this many covers the whole plan and the others cover one chain each.
 const WHOLE_PLAN_SEARCH_RATIO: usize = 8;
 
@@ -134,8 +136,12 @@ impl ImprovementSearch {
         let is_pending = inputs.chains.iter().all(|current| current.phase == ChainPhase::Pending);
         let payback_gain = context.compute_payback_gain(&added);
         let min_gain = payback_gain.max(if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN });
-        // Shard transfers saturate links, so the measurements taken during a load are no reason to abandon it.
-        if added_throughput >= current_throughput * min_gain && (has_new_node || !is_pending) {
+        // Shard transfers saturate links, so measurements taken during a load justify only a plan that loads sooner.
+        let remaining_seconds = context.estimate_transfer_seconds(&current);
+        let loads_sooner =
+            remaining_seconds > MIN_ABANDONED_SECONDS.max(2.0 * context.estimate_transfer_seconds(&added));
+        let is_far_better = has_new_node && added_throughput >= current_throughput * MIN_PENDING_GAIN;
+        if added_throughput >= current_throughput * min_gain && (has_new_node || loads_sooner || !is_pending) {
             self.trial = Some(Trial {
                 replaced,
                 added,
@@ -144,7 +150,7 @@ impl ImprovementSearch {
                 min_gain,
                 best_current_throughput: current_throughput,
                 worst_added_throughput: added_throughput,
-                is_passed: is_pending && has_new_node && added_throughput >= current_throughput * MIN_PENDING_GAIN,
+                is_passed: is_pending && (loads_sooner || is_far_better),
             });
         }
     }

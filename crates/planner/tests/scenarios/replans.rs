@@ -132,6 +132,24 @@ fn a_much_better_machine_causes_one_replan() {
 }
 
 #[test]
+fn a_slow_load_that_rests_on_a_wrong_estimate_is_abandoned() {
+    let far = r#"far 1 1.8 50 { to = "core", rate = "5 Mbit/s" }"#;
+    let mut simulation = build_simulation(&["near 3 1.8 50 CABLE", far]);
+    let link = simulation.fleet.machines[2].links[0];
+    simulation.fleet.machines[2].links[0].download_bits_per_second = 1_000_000;
+    simulation.fleet.machines[2].links[0].upload_bits_per_second = 1_000_000;
+    simulation.run_seconds(40);
+    assert!(simulation.list_used_names().contains(&"far-0"));
+    simulation.fleet.machines[2].links[0] = link;
+    simulation.pool.hops.clear();
+    simulation.run_seconds(120);
+    assert!(
+        !simulation.list_used_names().contains(&"far-0")
+            && simulation.chains[0].phase == layerpool_types::ChainPhase::Active
+    );
+}
+
+#[test]
 fn a_machine_that_is_down_one_minute_in_five_stays_out_until_it_is_stable() {
     // In the second fleet the slots do not all fit without the machine, so it gets one more chance.
     for (members, expected_count) in [("member 3 1.8 50 CABLE", 1), ("member 3 1.6 50 CABLE", 3)] {
