@@ -47,10 +47,13 @@ and the hub publishes only whole-file hashes. Reading once would need a manifest
 second path through planning and verification. The creator therefore streams the model twice, to hash and to relay.
 
 Each request to the hub is redirected to signed storage. Reusing the signed URL until it fails keeps a relay at one hub
-request for each file, instead of one for each 4 MiB chunk.
+request for each file, instead of one for each range.
 
 ## Wrong guesses
 
+- The first relay sent one range request for each read, on the assumption that the store reads whole chunks. It reads
+  55 kB at a time for SmolLM2, and a local load reads less. The test that relays that model took 54 s, 107 s and once over
+  200 s. With eight readahead windows of 256 KiB to 2 MiB it takes 10-14 s (eight runs, on a busy machine).
 - Freed memory was assumed to return. After a 151,000-token vocabulary had been parsed on several threads, a node with
   93 MB assigned held 226 MB (GGUF) or 323 MB (`tokenizer.json`): glibc kept the freed strings in each thread's arena.
   One `malloc_trim` after the parse gave 133 MB and 138 MB. No test with a byte-level vocabulary could have shown this.

@@ -5,6 +5,7 @@
 
 mod client;
 mod download;
+mod readahead;
 
 use crate::bytes::{Extent, open_file};
 use crate::file_set::{read_model, write_file_atomically};
@@ -109,7 +110,7 @@ impl Repository {
     /// Also returns the files that the model consists of.
     fn read_model(&self, quantization: Option<&str>) -> Result<(ModelFile, Vec<&ListedFile>)> {
         let file_names: BTreeSet<String> = self.listing.files.iter().map(|file| file.name.clone()).collect();
-        let mut used_files = Vec::new();
+        let (mut used_files, readahead) = (Vec::new(), readahead::Readahead::default());
         let model = read_model(&self.name, &file_names, quantization, &mut |name| {
             let file = self.listing.files.iter().find(|file| file.name == name);
             let file = file.ok_or_else(|| ModelError::Hub(format!("{} has no file {name}", self.name)))?;
@@ -117,7 +118,7 @@ impl Repository {
             Ok(if self.is_downloaded(file) {
                 open_file(&self.directory.join(name))?.0
             } else {
-                self.open_remote_file(file)
+                readahead.wrap_file(used_files.len(), self.open_remote_file(file))
             })
         })?;
         Ok((model, used_files))

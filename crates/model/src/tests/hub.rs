@@ -1,6 +1,7 @@
 use super::mock_hub::{MockHub, TOKEN};
 use super::*;
 use crate::{ModelCache, open_model, read_header};
+use layerpool_types::{ShardKey, ShardSource};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
@@ -116,6 +117,24 @@ fn model_above_the_limit_is_read_on_demand_across_expired_urls() {
     fixture.hub.lock_state().signature += 1;
     assert_weights(Ok(model), 0);
     assert!(!fixture.get_cached_path("").exists());
+}
+
+#[test]
+fn small_interleaved_reads_share_requests() {
+    let mut fixture = Fixture::start_with_splits();
+    fixture.cache.download_limit_bytes = 0;
+    let models = [fixture.open_model("hf:owner/model").unwrap(), build_spec(0).open_model().unwrap()];
+    let offsets = (0..1_500_000).step_by(5000);
+    for (offset, layer) in offsets.flat_map(|offset| (0..4).map(move |layer| (offset, layer))) {
+        let [actual, expected] = models.each_ref().map(|model| {
+            let mut bytes = [0; 5000];
+            model.read_shard_at(ShardKey::Layer(layer), offset, &mut bytes).unwrap();
+            bytes
+        });
+        assert!(actual == expected, "layer {layer}, offset {offset}");
+    }
+    let range_count = fixture.hub.lock_state().range_count;
+    assert!(range_count < 40, "1200 reads took {range_count} requests");
 }
 
 #[test]

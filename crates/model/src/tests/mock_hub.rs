@@ -18,6 +18,7 @@ pub struct HubState {
     pub signature: u32,
     pub corrupts_weights: bool,
     pub served_bytes: usize,
+    pub range_count: usize,
     pub redirect_count: usize,
 }
 
@@ -111,6 +112,7 @@ fn answer_storage_request(state: &mut HubState, request: &Request) -> Reply {
     let mut body = content[first.parse().unwrap()..=last.parse().unwrap()].to_vec();
     let content_range = Header::from_bytes("Content-Range", format!("bytes {range}/{}", content.len())).unwrap();
     *body.last_mut().unwrap() ^= u8::from(state.corrupts_weights);
+    state.range_count += 1;
     state.served_bytes += body.len();
     Response::from_data(body).with_status_code(206).with_header(content_range)
 }
