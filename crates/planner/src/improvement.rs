@@ -28,7 +28,7 @@ const MIN_NEW_NODE_GAIN: f64 = 1.08;
 /// A chain that is still loading serves nobody, and is replaced without a trial if a new node gains this much.
 const MIN_PENDING_GAIN: f64 = 2.0;
 /// So is one with this much loading left, if a faster plan needs under half as long.
-const MIN_ABANDONED_SECONDS: f64 = 30.0;
+const MIN_ABANDONED_SECONDS: f64 = 120.0;
 /// With several chains, one search in this many covers the whole plan and the others cover one chain each.
 const WHOLE_PLAN_SEARCH_RATIO: usize = 8;
 
