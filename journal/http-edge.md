@@ -43,7 +43,9 @@ clients send with their default value are accepted at that value only.
 The cost showed with Open WebUI 0.12.4: it adds its built-in tools to every chat, and SmolLM2's template has none, so both
 messages got a 400 while the title request succeeded. Dropping the tools silently would tell an agent that the model
 declined to call them, so the refusal stays and now says what to change. With Function Calling set to Legacy, a
-conversation of two turns on three nodes and its four background requests all completed.
+conversation of two turns on three nodes and its four background requests all completed. With default settings and
+granite-3.1-1b, all seven requests completed, and Open WebUI ran a tool that the model called; 17,576 of the 27,052
+prompt tokens came from the prefix cache. The model's second call had no marker, so it was shown as text.
 
 `model` is the one exception. A cluster has one model and clients are configured with arbitrary names, so any name is
 accepted and the response carries the real one.
