@@ -3,7 +3,7 @@
 //! The steps are: bias and penalties, temperature, `top_k`, `top_p` among the remaining tokens, `min_p`. Of equal
 //! values, the lower token id ranks first. Log-probabilities are those of the unmodified logits.
 
-use layerpool_kernels::{Isa, apply_softmax};
+use layerpool_kernels::{Isa, apply_softmax, find_maximum};
 use layerpool_types::{SampledToken, SamplingParameters};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -72,7 +72,7 @@ impl Sampler {
         let Workspace { values, candidates } = workspace;
         logits.clone_into(values);
         self.adjust_logits(values);
-        let best_token = find_largest(values);
+        let best_token = find_largest(self.isa, values);
         if temperature <= 0.0 || top_k == 1 {
             return best_token as u32;
         }
@@ -81,15 +81,17 @@ impl Sampler {
         let has_top_k = top_k > 0 && (top_k as usize) < values.len();
         let (best_probability, min_probability) = (values[best_token], values[best_token] * min_p.min(1.0));
         if has_top_k {
-            collect_largest(values, best_probability, top_k as usize, candidates);
+            collect_largest(self.isa, values, best_probability, top_k as usize, candidates);
             truncate_to_mass(candidates, f64::from(top_p) * sum_candidates(candidates));
         } else if top_p < 1.0 {
             let mass = f64::from(top_p);
-            collect_until(values, best_probability, min_probability, candidates, |found| sum_candidates(found) >= mass);
+            collect_until(self.isa, values, best_probability, min_probability, candidates, |found| {
+                sum_candidates(found) >= mass
+            });
             sort_candidates(candidates);
             truncate_to_mass(candidates, mass);
         } else if min_p > 0.0 {
-            collect_above(values, min_probability, candidates);
+            collect_above(self.isa, values, min_probability, candidates);
         } else {
             return select_from_all(values, uniform) as u32;
         }
@@ -122,12 +124,12 @@ impl Sampler {
 
     fn report_logprobs(&self, logits: &[f32], id: u32, top_count: usize, workspace: &mut Workspace) -> SampledToken {
         let Workspace { values, candidates } = workspace;
-        let best_token = find_largest(logits);
+        let best_token = find_largest(self.isa, logits);
         logits.clone_into(values);
         self.convert_to_probabilities(values, best_token, 1.0);
         let best_logprob = libm::logf(values[best_token]);
         let get_logprob = |id: u32| (logits[id as usize] - logits[best_token] + best_logprob).max(f32::MIN);
-        collect_largest(values, values[best_token], top_count, candidates);
+        collect_largest(self.isa, values, values[best_token], top_count, candidates);
         let top_logprobs = candidates.iter().map(|&(id, _)| (id, get_logprob(id))).collect();
         SampledToken { id, logprob: Some(get_logprob(id)), top_logprobs }
     }
@@ -144,24 +146,17 @@ fn draw_uniform(seed: u64, position: u32) -> f64 {
     (mix_bits(state) >> 11) as f64 / (1u64 << 53) as f64
 }
 
-fn reduce_lanes(values: &[f32], identity: f32, combine: impl Fn(f32, f32) -> f32) -> f32 {
-    let (chunks, remainder) = values.as_chunks::<LANE_COUNT>();
-    let mut lanes = [identity; LANE_COUNT];
-    for chunk in chunks {
-        lanes = std::array::from_fn(|lane| combine(lanes[lane], chunk[lane]));
-    }
-    lanes.iter().chain(remainder).copied().fold(identity, combine)
-}
-
-/// Ignores NaN.
-fn compute_maximum(values: &[f32]) -> f32 {
-    reduce_lanes(values, f32::NEG_INFINITY, |maximum, value| if value > maximum { value } else { maximum })
+fn sum_block(block: &[f32]) -> f64 {
+    let (chunks, remainder) = block.as_chunks::<LANE_COUNT>();
+    let lanes =
+        chunks.iter().fold([0.0; LANE_COUNT], |sums, chunk| std::array::from_fn(|lane| sums[lane] + chunk[lane]));
+    lanes.iter().chain(remainder).sum::<f32>().into()
 }
 
 /// The first index of the largest value that is not NaN, or zero if there is none.
-pub(crate) fn find_largest(values: &[f32]) -> usize {
+pub(crate) fn find_largest(isa: Isa, values: &[f32]) -> usize {
     let (mut largest, mut block_start) = (f32::NEG_INFINITY, 0);
-    for (block_index, maximum) in values.chunks(BLOCK_LENGTH).map(compute_maximum).enumerate() {
+    for (block_index, maximum) in values.chunks(BLOCK_LENGTH).map(|block| find_maximum(isa, block)).enumerate() {
         if maximum > largest {
             (largest, block_start) = (maximum, block_index * BLOCK_LENGTH);
         }
@@ -184,7 +179,6 @@ fn find_quantile(weights: impl Iterator<Item = f64>, mut target: f64) -> (usize,
 }
 
 fn select_from_all(probabilities: &[f32], uniform: f64) -> usize {
-    let sum_block = |block| f64::from(reduce_lanes(block, 0.0, |sum, value| sum + value));
     let block_sums = probabilities.chunks(BLOCK_LENGTH).map(sum_block);
     let (block_index, target) = find_quantile(block_sums.clone(), uniform * block_sums.sum::<f64>());
     let block = probabilities[block_index * BLOCK_LENGTH..].iter().take(BLOCK_LENGTH);
@@ -192,10 +186,10 @@ fn select_from_all(probabilities: &[f32], uniform: f64) -> usize {
 }
 
 /// Replaces `candidates` with the tokens whose probability is at least `threshold`, in order of id.
-fn collect_above(probabilities: &[f32], threshold: f32, candidates: &mut Vec<(u32, f32)>) {
+fn collect_above(isa: Isa, probabilities: &[f32], threshold: f32, candidates: &mut Vec<(u32, f32)>) {
     candidates.clear();
     for (block_index, block) in probabilities.chunks(BLOCK_LENGTH).enumerate() {
-        if compute_maximum(block) >= threshold {
+        if find_maximum(isa, block) >= threshold {
             let tokens = ((block_index * BLOCK_LENGTH) as u32..).zip(block.iter().copied());
             candidates.extend(tokens.filter(|&(_, probability)| probability >= threshold));
         }
@@ -204,6 +198,7 @@ fn collect_above(probabilities: &[f32], threshold: f32, candidates: &mut Vec<(u3
 
 /// Lowers a threshold from `largest` to `floor` until the tokens above it suffice, so that few need sorting.
 fn collect_until(
+    isa: Isa,
     probabilities: &[f32],
     largest: f32,
     floor: f32,
@@ -213,7 +208,7 @@ fn collect_until(
     let thresholds =
         std::iter::successors(Some(largest * THRESHOLD_STEP), |threshold| Some(threshold * THRESHOLD_STEP));
     for threshold in thresholds.take(THRESHOLD_ROUND_COUNT).take_while(|&threshold| threshold > floor).chain([floor]) {
-        collect_above(probabilities, threshold, candidates);
+        collect_above(isa, probabilities, threshold, candidates);
         if is_sufficient(candidates) {
             return;
         }
@@ -221,8 +216,8 @@ fn collect_until(
 }
 
 /// Replaces `candidates` with the `count` most probable tokens, in order.
-fn collect_largest(probabilities: &[f32], largest: f32, count: usize, candidates: &mut Vec<(u32, f32)>) {
-    collect_until(probabilities, largest, 0.0, candidates, |found| found.len() >= count);
+fn collect_largest(isa: Isa, probabilities: &[f32], largest: f32, count: usize, candidates: &mut Vec<(u32, f32)>) {
+    collect_until(isa, probabilities, largest, 0.0, candidates, |found| found.len() >= count);
     if count < candidates.len() {
         candidates.select_nth_unstable_by_key(count, compute_rank_key);
         candidates.truncate(count);

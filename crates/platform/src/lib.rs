@@ -17,4 +17,4 @@ pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
 pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
-pub use thread_priority::lower_thread_priority;
+pub use thread_priority::{lower_session_priority, lower_thread_priority};

@@ -36,10 +36,10 @@ pub(super) fn select_experts(
     priorities.copy_from_slice(scores);
     priorities.iter_mut().zip(bias.unwrap_or_default()).for_each(|(priority, bias)| *priority += bias);
     if config.group_count > 1 {
-        exclude_groups(priorities, group_scores, config.active_group_count);
+        exclude_groups(isa, priorities, group_scores, config.active_group_count);
     }
     for selection in selections.iter_mut() {
-        let expert = take_largest(priorities);
+        let expert = take_largest(isa, priorities);
         *selection = Selection { expert: expert as u32, weight: scores[expert], assignment: 0 };
     }
     let weight_sum: f32 = selections.iter().map(|selection| selection.weight).sum();
@@ -48,7 +48,7 @@ pub(super) fn select_experts(
 }
 
 /// Gives the lowest priority to every expert outside the `active_group_count` best groups.
-fn exclude_groups(priorities: &mut [f32], group_scores: &mut [f32], active_group_count: usize) {
+fn exclude_groups(isa: Isa, priorities: &mut [f32], group_scores: &mut [f32], active_group_count: usize) {
     let group_size = priorities.len() / group_scores.len();
     for (score, group) in group_scores.iter_mut().zip(priorities.chunks_exact(group_size)) {
         let keep_two_largest =
@@ -56,7 +56,7 @@ fn exclude_groups(priorities: &mut [f32], group_scores: &mut [f32], active_group
         let (first, second) = group.iter().fold((f32::MIN, f32::MIN), keep_two_largest);
         *score = if group_size > 1 { first + second } else { first };
     }
-    (0..active_group_count).for_each(|_| _ = take_largest(group_scores));
+    (0..active_group_count).for_each(|_| _ = take_largest(isa, group_scores));
     for (&score, group) in group_scores.iter().zip(priorities.chunks_exact_mut(group_size)) {
         if score != f32::NEG_INFINITY {
             group.fill(f32::NEG_INFINITY);
@@ -65,8 +65,8 @@ fn exclude_groups(priorities: &mut [f32], group_scores: &mut [f32], active_group
 }
 
 /// Returns the first index of the largest value, and replaces that value with negative infinity.
-fn take_largest(values: &mut [f32]) -> usize {
-    let index = crate::sampler::find_largest(values);
+fn take_largest(isa: Isa, values: &mut [f32]) -> usize {
+    let index = crate::sampler::find_largest(isa, values);
     values[index] = f32::NEG_INFINITY;
     index
 }
