@@ -63,7 +63,7 @@ pub struct MemberStatus {
     /// Why the node is or is not used.
     pub reason: String,
     pub version: String,
-    pub availability: AvailabilityStatus,
+    pub availability: layerpool_types::Availability,
     pub disk_budget_bytes: u64,
     pub compute_speed: Option<layerpool_types::ComputeSpeed>,
     /// The measured access link, away from the node and towards it.
@@ -78,30 +78,6 @@ pub enum MemberState {
     Alive,
     Suspect,
     Dead,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum AvailabilityStatus {
-    #[default]
-    Available,
-    OnBattery,
-    Draining,
-    Paused,
-    MemoryPressure,
-}
-
-impl From<layerpool_types::Availability> for AvailabilityStatus {
-    fn from(availability: layerpool_types::Availability) -> Self {
-        use layerpool_types::Availability;
-        match availability {
-            Availability::Available => Self::Available,
-            Availability::OnBattery => Self::OnBattery,
-            Availability::Draining => Self::Draining,
-            Availability::Paused => Self::Paused,
-            Availability::MemoryPressure => Self::MemoryPressure,
-        }
-    }
 }
 
 pub type LinkStatus = layerpool_types::LinkEstimate;

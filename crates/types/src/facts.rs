@@ -19,6 +19,7 @@ pub struct NodeFacts {
 
 /// Whether the machine's owner lets the cluster use it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Availability {
     #[default]
     Available,

@@ -13,7 +13,7 @@ const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Shows what the node does, and returns when the process should exit: once the drain that the first Ctrl-C starts
 /// has ended, or at the second Ctrl-C.
-pub async fn attend_node(backend: &dyn Backend, server: &ApiServer) -> anyhow::Result<()> {
+pub async fn run_foreground(backend: &dyn Backend, server: &ApiServer) -> anyhow::Result<()> {
     let display = RefCell::new(ProgressDisplay::default());
     let handle_interrupts = async {
         ctrl_c().await?;

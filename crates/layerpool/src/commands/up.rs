@@ -1,7 +1,7 @@
 //! `layerpool up`: runs a node.
 
 use super::{
-    foreground::attend_node,
+    foreground::run_foreground,
     options::{ComputeOptions, DEFAULT_API_ADDRESS, DataDirectoryOption},
     pairing::{confirm_new_cluster, pair_machine},
 };
@@ -182,7 +182,7 @@ async fn run_node(
         println!("On each other machine, run:\n\n  layerpool up --join {code}\n");
     }
     tokio::select! {
-        result = attend_node(&*backend, &server) => result,
+        result = run_foreground(&*backend, &server) => result,
         Err(error) = node.clone().resume_source(request) => Err(error),
         () = node.wait_for_departure() => Ok(()),
         error = node.membership.wait_for_duplicate() => Err(error.into()),

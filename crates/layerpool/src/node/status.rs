@@ -182,7 +182,7 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             };
             status.budget_bytes = member.facts.budget_bytes;
             status.version = member.facts.version.clone();
-            status.availability = member.facts.availability.into();
+            status.availability = member.facts.availability;
             status.disk_budget_bytes = member.facts.disk_budget_bytes;
             status.compute_speed = member.facts.speed;
             status.downlink = member.link.downlink;
