@@ -4,9 +4,10 @@ use super::check_same_plan;
 use super::outages::add_extra_node;
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
-use crate::load::{Outcome, get_unix_time};
+use crate::load::{Outcome, RequestRecord, get_unix_time};
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
+use futures::stream::{FuturesUnordered, StreamExt};
 use layerpool_fleet::Link;
 use std::time::{Duration, Instant};
 
@@ -25,21 +26,22 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
         let contains_victim =
             |chain: &&_| harness.list_stage_nodes([*chain]).is_ok_and(|nodes| nodes.contains(&victim));
         let affected_slots: u32 = status.chains.iter().filter(contains_victim).map(|chain| chain.slot_count).sum();
-        // One at a time, so that each finds a free slot and none waits in a queue.
-        for client_index in
-            harness.list_other_nodes(&[victim]).into_iter().cycle().take(harness.get_session_count() as usize)
-        {
-            harness.send_request(client_index, 20, 900).changed().await.context("a request ended without a token")?;
+        // A request may queue for a fast chain while a slow one has room, so filling all slots takes more requests.
+        let slot_count = harness.get_session_count() as usize;
+        let first_tokens = FuturesUnordered::new();
+        for client_index in harness.list_other_nodes(&[victim]).into_iter().cycle().take(slot_count * 3 / 2) {
+            let mut progress = harness.send_request(client_index, 20, 900);
+            first_tokens.push(async move { progress.changed().await });
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
+        first_tokens.take(slot_count).count().await;
         let fault_time = get_unix_time();
         let fault = harness.inject_fault(kind, victim, victim).await?;
         let records = harness.collect_requests(fault_time).await;
-        ensure!(
-            records.len() == harness.get_session_count() as usize,
-            "only {} streams were open at the fault",
-            records.len()
-        );
-        let (failed, untouched): (Vec<_>, Vec<_>) = records.iter().partition(|record| record.has_failed());
+        let was_open = |record: &&RequestRecord| record.chunk_times.first().is_some_and(|&time| time < fault_time);
+        let open_count = records.iter().filter(was_open).count();
+        ensure!(open_count == slot_count, "{open_count} streams were open at the fault, expected {slot_count}");
+        let failed: Vec<_> = records.iter().filter(|record| record.has_failed()).collect();
         ensure!(failed.len() == affected_slots as usize, "{} streams failed, expected {affected_slots}", failed.len());
         for record in &failed {
             let seconds = record.end_time - fault_time;
@@ -50,7 +52,7 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
             );
             longest_seconds = longest_seconds.max(seconds);
         }
-        (failed_count, untouched_count) = (failed_count + failed.len(), untouched_count + untouched.len());
+        (failed_count, untouched_count) = (failed_count + failed.len(), untouched_count + open_count - failed.len());
         harness.undo_fault(fault).await?;
     }
     ensure!(untouched_count > 0, "the case needs a plan with several chains");
