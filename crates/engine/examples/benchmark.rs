@@ -5,7 +5,7 @@
 use anyhow::Result;
 use clap::Parser;
 use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards, measure_speed};
-use layerpool_kernels::{CACHE_LINE_BYTES, Prefetcher};
+use layerpool_kernels::{CACHE_LINE_BYTES, prefetch_lines};
 use layerpool_model::{ModelCache, ModelSource, open_model};
 use layerpool_platform::HugePageBuffer;
 use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters};
@@ -127,9 +127,8 @@ fn measure_median(seconds: f64, mut function: impl FnMut() -> Result<Duration>) 
 /// Bytes per second when threads read `memory` in parts of 8 MiB, with no other work.
 fn measure_bandwidth(memory: &[u8], thread_count: usize) -> Result<f64> {
     let read_part = |part: &[u8]| {
-        let mut prefetcher = Prefetcher::new(part.as_ptr().wrapping_add(4096), 1);
         let read_line = |sum: u8, line: &[u8; CACHE_LINE_BYTES]| {
-            prefetcher.prefetch_lines(1);
+            prefetch_lines(line.as_ptr().wrapping_add(8192), 0..1);
             sum ^ line[0]
         };
         black_box(part.as_chunks().0.iter().fold(0, read_line))

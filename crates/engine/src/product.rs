@@ -6,8 +6,8 @@ use crate::layout::Matrix;
 use crate::pool::{Share, divide_range};
 use crate::rows::{RowSet, Rows};
 use layerpool_kernels::{
-    GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, apply_rms_norm, multiply_matrix,
-    quantize_input,
+    GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, apply_rms_norm, choose_block_stride,
+    multiply_matrix, quantize_input,
 };
 use std::ops::Range;
 
@@ -29,18 +29,28 @@ pub(crate) struct InputRows<'a> {
 
 impl<'a> InputRows<'a> {
     pub fn take(arena: &mut Arena<'a>, row_count: usize, width: usize) -> Self {
-        let block_count = if width.is_multiple_of(INPUT_BLOCK_COLUMNS) { width / INPUT_BLOCK_COLUMNS } else { 0 };
+        Self::take_with_stride(arena, row_count, width, choose_block_stride(width))
+    }
+
+    /// Rows with no padding between them, so that they can also be read as narrower rows.
+    pub fn take_unpadded(arena: &mut Arena<'a>, row_count: usize, width: usize) -> Self {
+        Self::take_with_stride(arena, row_count, width, width / INPUT_BLOCK_COLUMNS)
+    }
+
+    fn take_with_stride(arena: &mut Arena<'a>, row_count: usize, width: usize, block_stride: usize) -> Self {
+        let block_count = if width.is_multiple_of(INPUT_BLOCK_COLUMNS) { block_stride } else { 0 };
         Self { values: arena.take_rows(row_count, width), blocks: arena.take_rows(row_count, block_count) }
     }
 
     pub fn select_all(&self) -> MatrixInput<'_> {
-        MatrixInput { values: self.values.as_slice(), blocks: self.blocks.as_slice(), row_indices: None }
+        self.select_range(0..self.values.get_row_count())
     }
 
     pub fn select_range(&self, rows: Range<usize>) -> MatrixInput<'_> {
         MatrixInput {
             values: self.values.get_rows(rows.clone()),
             blocks: self.blocks.get_rows(rows),
+            block_stride: self.blocks.get_width(),
             row_indices: None,
         }
     }

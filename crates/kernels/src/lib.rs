@@ -33,17 +33,17 @@ pub use attention::{
 pub use elementwise::{
     add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum, normalize_heads,
 };
-pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, quantize_input};
+pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};
 pub use isa::{Isa, IsaError};
 pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};
 pub use output::OutputRows;
-pub use prefetch::{CACHE_LINE_BYTES, Prefetcher};
+pub use prefetch::{CACHE_LINE_BYTES, prefetch_lines};
 pub use rope::{RopeStyle, apply_rope, fill_rope_table};
 pub use self_test::{SelfTestError, run_self_test};
 pub use tensor_type::TensorType;
 
 /// Incremented whenever any result bit changes. All nodes of a cluster must have the same value.
-pub const NUMERICS_VERSION: u32 = 1;
+pub const NUMERICS_VERSION: u32 = 2;
 
 /// A tensor or head shape that the kernels do not support.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,5 +1,7 @@
 //! Software prefetch, spread evenly over a computation so that memory and arithmetic overlap.
 
+use std::ops::Range;
+
 pub const CACHE_LINE_BYTES: usize = 64;
 
 /// A position in the bytes that a kernel will read later. It is never dereferenced, so it may leave the allocation.
@@ -13,21 +15,43 @@ impl Prefetcher {
     /// For a kernel that reads its current data `pass_count` times, and prefetches as many bytes from `start`.
     #[inline(always)]
     pub fn new(start: *const u8, pass_count: usize) -> Prefetcher {
-        Prefetcher { address: start, stride: CACHE_LINE_BYTES.div_ceil(pass_count) }
+        Prefetcher {
+            address: start,
+            stride: if pass_count > 1 { CACHE_LINE_BYTES.div_ceil(pass_count) } else { CACHE_LINE_BYTES },
+        }
     }
 
-    /// Prefetches the share that corresponds to reading `line_count` cache lines.
+    /// Prefetches the share that corresponds to reading one cache line.
     #[inline(always)]
-    pub fn prefetch_lines(&mut self, line_count: usize) {
-        for _ in 0..line_count {
-            prefetch_address(self.address);
-            self.address = self.address.wrapping_add(self.stride);
+    pub fn prefetch_line(&mut self) {
+        prefetch_address(self.address);
+        self.address = self.address.wrapping_add(self.stride);
+    }
+
+    /// Prefetches the share that corresponds to reading `byte_count` bytes, a constant after inlining.
+    #[inline(always)]
+    pub fn prefetch_bytes(&mut self, byte_count: usize) {
+        let line_count = byte_count.div_ceil(CACHE_LINE_BYTES);
+        // With two or more passes, the share lies within the first half.
+        let half_count = line_count.div_ceil(2);
+        prefetch_lines(self.address, 0..half_count);
+        if self.stride == CACHE_LINE_BYTES {
+            prefetch_lines(self.address, half_count..line_count);
         }
+        self.address = self.address.wrapping_add(byte_count * self.stride / CACHE_LINE_BYTES);
+    }
+}
+
+/// Prefetches the cache lines with these indices from `start`, which may be any address.
+#[inline(always)]
+pub fn prefetch_lines(start: *const u8, lines: Range<usize>) {
+    for line in lines {
+        prefetch_address(start.wrapping_add(line * CACHE_LINE_BYTES));
     }
 }
 
 #[inline(always)]
-fn prefetch_address(address: *const u8) {
+pub fn prefetch_address(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of every x86-64 CPU, and a prefetch never faults.
     unsafe {
@@ -37,5 +61,18 @@ fn prefetch_address(address: *const u8) {
     // SAFETY: a prefetch never faults and changes no architectural state.
     unsafe {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags));
+    }
+}
+
+/// Requests a cache line for writing, so that a later store does not wait for the core that last read it.
+#[inline(always)]
+pub fn prefetch_for_writing(address: *const f32) {
+    // SAFETY: a prefetch never faults and changes no architectural state. x86-64 CPUs that do not implement
+    // `prefetchw` execute it as a no-op.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(readonly, nostack, preserves_flags));
+        #[cfg(target_arch = "aarch64")]
+        std::arch::asm!("prfm pstl1keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags));
     }
 }

@@ -1,7 +1,10 @@
 //! Seeded inputs for the self-test, the tests and speed measurements. They are the same on every platform.
 
 use crate::block_format::BlockFormat;
-use crate::{GROUP_ROWS, Isa, KvShape, MatrixShape, PAGE_POSITIONS, TensorType, store_position};
+use crate::{
+    GROUP_ROWS, InputBlock, Isa, KvShape, MatrixShape, PAGE_POSITIONS, TensorType, choose_block_stride, quantize_input,
+    store_position,
+};
 
 /// A SplitMix64 generator. The golden hashes depend on its exact output.
 pub struct SampleGenerator {
@@ -68,4 +71,14 @@ pub fn pack_matrix(isa: Isa, shape: &MatrixShape, source_rows: &[u8]) -> Vec<u8>
         shape.pack_group(isa, source, group);
     }
     packed
+}
+
+/// Quantizes contiguous input rows of `column_count` values.
+pub fn quantize_rows(isa: Isa, values: &[f32], column_count: usize) -> Vec<InputBlock> {
+    let stride = choose_block_stride(column_count);
+    let mut blocks = vec![InputBlock::default(); values.len() / column_count * stride];
+    for (values, blocks) in values.chunks_exact(column_count).zip(blocks.chunks_exact_mut(stride)) {
+        quantize_input(isa, values, blocks);
+    }
+    blocks
 }

@@ -1,6 +1,6 @@
 //! Checks the kernels against known hashes.
 
-use crate::samples::{SampleGenerator, pack_matrix};
+use crate::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use crate::*;
 
 /// In the order of [`TensorType::ALL`].
@@ -21,7 +21,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0x01941f7320ae5d12,
     0xfacffbd84128fe15,
 ];
-const ATTENTION_HASH: u64 = 0x80758f2510fe94d8;
+const ATTENTION_HASH: u64 = 0xc5a40047f143b08b;
 const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -63,12 +63,12 @@ fn run_matrix_kernels(isa: Isa, tensor_type: TensorType) -> Vec<f32> {
     let mut generator = SampleGenerator::new(tensor_type.get_ggml_id().into());
     let source_rows = generator.generate_source_rows(&shape);
     let values = generator.generate_values(input_count * column_count, 4.0);
-    let mut blocks = vec![InputBlock::default(); values.len() / INPUT_BLOCK_COLUMNS];
-    quantize_input(isa, &values, &mut blocks);
+    let blocks = quantize_rows(isa, &values, column_count);
 
     let mut results = vec![0.0; input_count * row_count + column_count];
     let (products, first_row) = results.split_at_mut(input_count * row_count);
-    let input = MatrixInput { values: &values, blocks: &blocks, row_indices: None };
+    let block_stride = choose_block_stride(column_count);
+    let input = MatrixInput { values: &values, blocks: &blocks, block_stride, row_indices: None };
     let packed = pack_matrix(isa, &shape, &source_rows);
     multiply_matrix(isa, &shape, &packed, 0..shape.get_group_count(), input, OutputRows::new(products, row_count));
     tensor_type.dequantize_row(&source_rows[..shape.get_source_row_bytes()], first_row);

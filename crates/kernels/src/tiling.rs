@@ -10,7 +10,7 @@ pub const REGISTER_TILE_ROWS: usize = 6;
 #[inline(always)]
 pub fn split_evenly(count: usize, limit: usize) -> impl ExactSizeIterator<Item = Range<usize>> + Clone {
     let tile_count = count.div_ceil(limit);
-    let (length, longer_count) = (count / tile_count.max(1), count % tile_count.max(1));
+    let (length, longer_count) = if tile_count > 1 { (count / tile_count, count % tile_count) } else { (count, 0) };
     let get_start = move |tile: usize| tile * length + tile.min(longer_count);
     (0..tile_count).map(move |tile| get_start(tile)..get_start(tile + 1))
 }
@@ -29,11 +29,16 @@ macro_rules! with_constant_rows {
 }
 pub(crate) use with_constant_rows;
 
+/// A value that starts a cache line.
+#[derive(Clone, Copy, bytemuck::Zeroable)]
+#[repr(align(64))]
+pub struct Aligned<T>(pub T);
+
 /// Zeroes the first `length` elements of a stack buffer that is sized for the worst case, and returns them.
 #[inline(always)]
-pub fn zero_prefix<T: bytemuck::Pod>(buffer: &mut [MaybeUninit<T>], length: usize) -> &mut [T] {
+pub fn zero_prefix<T: bytemuck::Zeroable + Copy>(buffer: &mut [MaybeUninit<T>], length: usize) -> &mut [T] {
     let prefix = &mut buffer[..length];
     prefix.fill(MaybeUninit::zeroed());
-    // SAFETY: every element has just been set to zero bytes, which are a valid `Pod` value.
+    // SAFETY: every element has just been set to zero bytes, which are a valid `Zeroable` value.
     unsafe { prefix.assume_init_mut() }
 }

@@ -10,8 +10,8 @@ use crate::{ComputePool, EngineError};
 use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable};
 use layerpool_kernels::{
-    GROUP_ROWS, INPUT_BLOCK_COLUMNS, MatrixInput, MatrixShape, OutputRows, apply_silu_gate, multiply_matrix,
-    quantize_input,
+    GROUP_ROWS, INPUT_BLOCK_COLUMNS, MatrixInput, MatrixShape, OutputRows, apply_silu_gate, choose_block_stride,
+    multiply_matrix, quantize_input,
 };
 use std::ops::Range;
 
@@ -70,7 +70,7 @@ impl FeedForward {
         let is_quantized = self.down.shape.get_tensor_type().is_quantized();
         InputRows {
             values: arena.take_rows(assignment_count, if is_quantized { 0 } else { width }),
-            blocks: arena.take_rows(assignment_count, if is_quantized { width / INPUT_BLOCK_COLUMNS } else { 0 }),
+            blocks: arena.take_rows(assignment_count, if is_quantized { choose_block_stride(width) } else { 0 }),
         }
     }
 

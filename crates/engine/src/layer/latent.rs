@@ -66,11 +66,15 @@ impl LatentAttention {
             projected_queries: arena.take_rows(row_count, self.query.shape.get_row_count()),
             normalized_queries: InputRows::take(arena, row_count, query_rank),
             expanded_queries: arena.take_rows(row_count, expanded_width),
-            plain_queries: InputRows::take(arena, row_count, head_count * self.key_expansion.shape.get_column_count()),
+            plain_queries: InputRows::take_unpadded(
+                arena,
+                row_count,
+                head_count * self.key_expansion.shape.get_column_count(),
+            ),
             latent_queries: arena.take_rows(row_count, head_count * geometry.key_width),
             compressed: arena.take_rows(row_count, geometry.key_width),
             keys: arena.take_rows(row_count, geometry.key_width),
-            latent_results: InputRows::take(arena, row_count, head_count * geometry.value_width),
+            latent_results: InputRows::take_unpadded(arena, row_count, head_count * geometry.value_width),
             head_rows: arena.take_rows(head_count, row_count),
         }
     }
@@ -143,9 +147,10 @@ fn multiply_heads(
 ) {
     let head_width = output.get_width() / stack.count;
     assert!(stack.shape.get_row_count() <= head_width);
+    let block_stride = input.blocks.get_width() / stack.count;
     let get_product = |head| StackProduct {
         matrix_index: head,
-        input: MatrixInput { row_indices: Some(head_rows.get_row(head)), ..input.select_all() },
+        input: MatrixInput { row_indices: Some(head_rows.get_row(head)), block_stride, ..input.select_all() },
         first_row: 0,
         first_column: head * head_width,
     };

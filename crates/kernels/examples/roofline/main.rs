@@ -7,7 +7,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use layerpool_kernels::samples::{SampleGenerator, pack_matrix};
+use layerpool_kernels::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use layerpool_kernels::*;
 use layerpool_platform::HugePageBuffer;
 
@@ -103,9 +103,9 @@ impl Benchmark {
         let mut get_matrix = Benchmark::replicate(&mut self.memory, &pack_matrix(isa, &shape, &source_rows));
         let call_rates = options.batches.iter().map(|&batch| {
             let values = generator.generate_values(batch * column_count, 1.0);
-            let mut blocks = vec![InputBlock::default(); values.len() / INPUT_BLOCK_COLUMNS];
-            quantize_input(isa, &values[..blocks.len() * INPUT_BLOCK_COLUMNS], &mut blocks);
-            let input = MatrixInput { values: &values, blocks: &blocks, row_indices: None };
+            let blocks = quantize_rows(isa, &values, column_count);
+            let block_stride = choose_block_stride(column_count);
+            let input = MatrixInput { values: &values, blocks: &blocks, block_stride, row_indices: None };
             let mut results = vec![0.0; batch * row_count];
             measure_rate(1.0, || {
                 let output = OutputRows::new(&mut results, row_count);

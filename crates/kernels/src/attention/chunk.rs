@@ -1,140 +1,184 @@
-//! Attention of a few queries over one chunk of positions.
+//! Attention of a tile of queries over one chunk of positions.
+//!
+//! The pages are read as a sequence of panels: the keys of each page, then the values. All queries of the tile use a
+//! panel while it is in the first-level cache, and meanwhile the next panel is prefetched.
 
+use std::mem::MaybeUninit;
 use std::ops::Range;
 
 use super::page::{MIN_SCALE, PANEL_WIDTH};
-use super::products::{PairProduct, Panel};
+use super::products::PairProduct;
 use super::softmax::{PageValues, Softmax, compute_weights, quantize_weights, scale_scores};
 use super::{CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS, QueryBlock};
-use crate::prefetch::Prefetcher;
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_lines};
 use crate::simd::Simd;
-use crate::tiling::REGISTER_TILE_ROWS;
+use crate::tiling::{Aligned, zero_prefix};
 
 const CHUNK_PAGES: usize = CHUNK_POSITIONS / PAGE_POSITIONS;
 
-/// One chunk's pages and the buffers of a tile of queries.
-#[repr(C, align(64))]
+/// The most queries in a tile. Their scores take 1 KiB each of the first-level cache.
+const TILE_QUERIES: usize = 24;
+
+/// Stack memory for the scores of a tile, or for its sums of values.
+pub type TileBuffer = Aligned<[MaybeUninit<f32>; TILE_QUERIES * CHUNK_POSITIONS]>;
+
+/// One chunk of a sequence, and the results of the last tile.
 pub struct Chunk<'a> {
-    key_scales: [PageValues; CHUNK_PAGES],
-    value_scales: [PageValues; CHUNK_PAGES],
-    scores: [[PageValues; CHUNK_PAGES]; REGISTER_TILE_ROWS],
-    weight_pairs: [[u32; CHUNK_POSITIONS / 2]; REGISTER_TILE_ROWS],
-    shape: KvShape,
-    first_position: usize,
-    pages: [&'a [u8]; CHUNK_PAGES],
-    /// One for each page of the next chunk.
-    prefetchers: [Prefetcher; CHUNK_PAGES],
+    kv: &'a KvPages<'a>,
+    /// The pages that any query sees.
+    sequence_page_count: usize,
+    first_page: usize,
+    key_scales: Aligned<[PageValues; CHUNK_PAGES]>,
+    value_scales: Aligned<[PageValues; CHUNK_PAGES]>,
+    /// `score_stride` elements for each query: its scores, then its weights, then their codes.
+    scores: &'a mut [f32],
+    score_stride: usize,
+    sums: &'a mut [f32],
+    softmaxes: [Softmax; TILE_QUERIES],
 }
 
 impl<'a> Chunk<'a> {
     #[inline(always)]
-    pub fn new(shape: KvShape) -> Chunk<'a> {
+    pub fn get_tile_limit(shape: KvShape) -> usize {
+        TILE_QUERIES.min(TILE_QUERIES * CHUNK_POSITIONS / shape.value_width)
+    }
+
+    #[inline(always)]
+    pub fn new(kv: &'a KvPages<'a>, queries: &QueryBlock, [scores, sums]: &'a mut [TileBuffer; 2]) -> Chunk<'a> {
+        let query_count = queries.position_counts.len();
+        let sequence_page_count = queries.position_counts[query_count - 1].div_ceil(PAGE_POSITIONS);
+        let score_stride = sequence_page_count.min(CHUNK_PAGES) * PAGE_POSITIONS;
+        let tile_limit = query_count.min(Chunk::get_tile_limit(kv.shape));
         Chunk {
-            key_scales: [[0.0; _]; _],
-            value_scales: [[0.0; _]; _],
-            scores: [[[0.0; _]; _]; _],
-            weight_pairs: [[0; _]; _],
-            shape,
-            first_position: 0,
-            pages: [&[]; _],
-            prefetchers: [Prefetcher::new(std::ptr::null(), 1); _],
+            kv,
+            sequence_page_count,
+            first_page: 0,
+            key_scales: Aligned([[0.0; _]; _]),
+            value_scales: Aligned([[0.0; _]; _]),
+            scores: zero_prefix(&mut scores.0, tile_limit * score_stride),
+            score_stride,
+            sums: zero_prefix(&mut sums.0, tile_limit * kv.shape.value_width),
+            softmaxes: [Softmax::default(); _],
         }
     }
 
-    /// Moves to chunk `index` of a sequence with `position_count` stored positions, for `tile_count` tiles.
+    /// Moves to chunk `index`.
     #[inline(always)]
-    pub fn load<S: Simd>(&mut self, simd: S, kv: &KvPages<'a>, index: usize, position_count: usize, tile_count: usize) {
-        self.first_position = index * CHUNK_POSITIONS;
-        let page_count = position_count.div_ceil(PAGE_POSITIONS);
-        for slot in 0..CHUNK_PAGES.min(page_count - index * CHUNK_PAGES) {
-            let page_index = index * CHUNK_PAGES + slot;
-            let page = kv.get_page(page_index);
-            self.pages[slot] = page;
-            let next_page =
-                if page_index + CHUNK_PAGES < page_count { kv.get_page(page_index + CHUNK_PAGES) } else { page };
-            self.prefetchers[slot] = Prefetcher::new(next_page.as_ptr(), tile_count);
-            Prefetcher::new(next_page[self.shape.get_key_scale_section_start()..].as_ptr(), 1).prefetch_lines(4);
+    pub fn load_scales<S: Simd>(&mut self, simd: S, index: usize) {
+        let shape = self.kv.shape;
+        self.first_page = index * CHUNK_PAGES;
+        for (slot, page) in (self.first_page..self.sequence_page_count).take(CHUNK_PAGES).enumerate() {
+            if page + CHUNK_PAGES < self.sequence_page_count {
+                let next_scales = &self.kv.get_page(page + CHUNK_PAGES)[shape.get_key_scale_section_start()..];
+                prefetch_lines(next_scales.as_ptr(), 0..next_scales.len() / CACHE_LINE_BYTES);
+            }
             for (section_start, scales) in [
-                (self.shape.get_key_scale_section_start(), &mut self.key_scales),
-                (self.shape.get_value_scale_section_start(), &mut self.value_scales),
+                (shape.get_key_scale_section_start(), &mut self.key_scales.0[slot]),
+                (shape.get_value_scale_section_start(), &mut self.value_scales.0[slot]),
             ] {
-                let section = &page[section_start..][..2 * PAGE_POSITIONS];
+                let section = &self.kv.get_page(page)[section_start..][..2 * PAGE_POSITIONS];
                 for vector in 0..PAGE_POSITIONS / S::LANES {
                     let offset = vector * S::LANES;
                     // Unwritten positions hold any bits, and masking needs scales that are positive and finite.
                     let scale = simd.select_maximum(simd.load_bf16(&section[2 * offset..]), simd.splat(MIN_SCALE));
-                    simd.store(simd.select_minimum(scale, simd.splat(f32::MAX)), &mut scales[slot][offset..]);
+                    simd.store(simd.select_minimum(scale, simd.splat(f32::MAX)), &mut scales[offset..]);
                 }
             }
         }
     }
 
-    /// Attends the queries in `tile`, all of which see this chunk, and writes their sums of values to `sums`.
+    /// Attends the queries in `tile`, all of which see this chunk. The next tile starts in chunk `next_chunk`.
     #[inline(always)]
-    pub fn attend_tile<S: Simd>(
-        &mut self,
-        simd: S,
-        queries: &QueryBlock,
-        tile: Range<usize>,
-        sums: &mut [f32],
-    ) -> [Softmax; REGISTER_TILE_ROWS] {
-        let KvShape { key_width, value_width } = self.shape;
-        let count_visible = |query: usize| (queries.position_counts[query] - self.first_position).min(CHUNK_POSITIONS);
-        let page_count = count_visible(tile.end - 1).div_ceil(PAGE_POSITIONS);
+    pub fn attend_tile<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>, next_chunk: usize) {
+        let last_count = queries.position_counts[tile.end - 1];
+        let page_count = (last_count.div_ceil(PAGE_POSITIONS) - self.first_page).min(CHUNK_PAGES);
+        self.multiply_keys(simd, queries, tile.clone(), page_count);
+        self.convert_scores(simd, queries, tile.clone(), page_count);
+        self.multiply_values(simd, tile.len(), page_count, next_chunk);
+    }
 
+    /// The results of the last tile's query `row`.
+    #[inline(always)]
+    pub fn get_results(&self, row: usize) -> (Softmax, &[f32]) {
+        let value_width = self.kv.shape.value_width;
+        (self.softmaxes[row], &self.sums[row * value_width..][..value_width])
+    }
+
+    #[inline(always)]
+    fn multiply_keys<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>, page_count: usize) {
+        let line_count = self.kv.shape.key_width / 2;
         for slot in 0..page_count {
-            let lines = &self.pages[slot][..self.shape.get_value_section_start()];
-            let mut panels = [Panel { lines, prefetcher: self.prefetchers[slot] }];
+            let is_last = slot + 1 == page_count;
             PairProduct {
                 row_count: tile.len(),
-                left: &queries.pairs[tile.start * key_width / 2..],
-                left_stride: key_width / 2,
-                panels: &mut panels,
-                line_width: PAGE_POSITIONS,
+                left: &queries.pairs[tile.start * line_count..],
+                left_stride: line_count,
+                panel: self.kv.get_page(self.first_page + slot),
+                line_count,
                 column_count: PAGE_POSITIONS,
-                output: self.scores.as_flattened_mut()[slot..].as_flattened_mut(),
-                output_stride: CHUNK_POSITIONS,
+                next_panel: if is_last { self.get_values(0, 0) } else { self.kv.get_page(self.first_page + slot + 1) },
+                output: &mut self.scores[slot * PAGE_POSITIONS..],
+                output_stride: self.score_stride,
+                is_added: false,
             }
             .compute(simd);
-            self.prefetchers[slot] = panels[0].prefetcher;
         }
+    }
 
-        // One loop for each step, so that the CPU overlaps the reduction of one query with the next query.
-        let (mut maximums, mut softmaxes) = ([0.0; REGISTER_TILE_ROWS], [Softmax::default(); REGISTER_TILE_ROWS]);
+    /// Has one loop for each step, so that the CPU overlaps the reduction of one query with the next query.
+    #[inline(always)]
+    fn convert_scores<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>, page_count: usize) {
+        let (stride, length) = (self.score_stride, page_count * PAGE_POSITIONS);
+        let mut maximums = [0.0; TILE_QUERIES];
         for (row, query) in tile.clone().enumerate() {
-            let scores = &mut self.scores[row][..page_count];
-            scores.as_flattened_mut()[count_visible(query)..].fill(f32::NEG_INFINITY);
-            maximums[row] = scale_scores(simd, scores, &self.key_scales);
+            let scores = &mut self.scores[row * stride..][..length];
+            let visible_count = queries.position_counts[query] - self.first_page * PAGE_POSITIONS;
+            scores[visible_count.min(length)..].fill(f32::NEG_INFINITY);
+            maximums[row] = scale_scores(simd, scores.as_chunks_mut().0, &self.key_scales.0);
         }
         for (row, query) in tile.clone().enumerate() {
-            let scores = &mut self.scores[row][..page_count];
-            softmaxes[row] = compute_weights(simd, scores, &self.value_scales, maximums[row], queries.scales[query]);
+            let scores = self.scores[row * stride..][..length].as_chunks_mut().0;
+            self.softmaxes[row] =
+                compute_weights(simd, scores, &self.value_scales.0, maximums[row], queries.scales[query]);
         }
         for row in 0..tile.len() {
-            let weights = &self.scores[row][..page_count];
-            quantize_weights(simd, weights, softmaxes[row].value_scale, &mut self.weight_pairs[row]);
+            quantize_weights(simd, &mut self.scores[row * stride..][..length], self.softmaxes[row].value_scale);
         }
+    }
 
-        for first_column in (0..value_width).step_by(PANEL_WIDTH) {
-            let width = PANEL_WIDTH.min(value_width - first_column);
-            let panel_start = self.shape.get_value_section_start() + 2 * PAGE_POSITIONS * first_column;
-            let mut panels = self.prefetchers.map(|prefetcher| Panel { lines: &[], prefetcher });
-            for slot in 0..page_count {
-                panels[slot].lines = &self.pages[slot][panel_start..][..2 * PAGE_POSITIONS * width];
+    #[inline(always)]
+    fn multiply_values<S: Simd>(&mut self, simd: S, row_count: usize, page_count: usize, next_chunk: usize) {
+        let (value_width, line_count) = (self.kv.shape.value_width, PAGE_POSITIONS / 2);
+        for slot in 0..page_count {
+            for first_column in (0..value_width).step_by(PANEL_WIDTH) {
+                let next_panel = if first_column + PANEL_WIDTH < value_width {
+                    self.get_values(slot, first_column + PANEL_WIDTH)
+                } else if slot + 1 < page_count {
+                    self.get_values(slot + 1, 0)
+                } else {
+                    self.kv.get_page(next_chunk * CHUNK_PAGES)
+                };
+                PairProduct {
+                    row_count,
+                    left: &bytemuck::cast_slice(self.scores)[slot * line_count..],
+                    left_stride: self.score_stride,
+                    panel: self.get_values(slot, first_column),
+                    line_count,
+                    column_count: PANEL_WIDTH.min(value_width - first_column),
+                    next_panel,
+                    output: &mut self.sums[first_column..],
+                    output_stride: value_width,
+                    is_added: slot > 0,
+                }
+                .compute(simd);
             }
-            PairProduct {
-                row_count: tile.len(),
-                left: self.weight_pairs.as_flattened(),
-                left_stride: CHUNK_POSITIONS / 2,
-                panels: &mut panels[..page_count],
-                line_width: width,
-                column_count: width,
-                output: &mut sums[first_column..],
-                output_stride: value_width,
-            }
-            .compute(simd);
-            self.prefetchers = panels.map(|panel| panel.prefetcher);
         }
-        softmaxes
+    }
+
+    /// The bytes of this chunk's page `slot`, from the value panel that starts with `first_column`.
+    #[inline(always)]
+    fn get_values(&self, slot: usize, first_column: usize) -> &'a [u8] {
+        let start = self.kv.shape.get_value_section_start() + 2 * PAGE_POSITIONS * first_column;
+        &self.kv.get_page(self.first_page + slot)[start..]
     }
 }

@@ -14,7 +14,7 @@ pub use self::page::store_position;
 use self::softmax::Softmax;
 use crate::math::{approximate_exp2, get_first_lane};
 use crate::simd::{MAX_LANES, Simd, dispatch};
-use crate::tiling::{REGISTER_TILE_ROWS, split_evenly, zero_prefix};
+use crate::tiling::{Aligned, split_evenly, zero_prefix};
 use crate::{Isa, OutputRows, ShapeError};
 
 pub const PAGE_POSITIONS: usize = 64;
@@ -25,8 +25,8 @@ pub const CHUNK_POSITIONS: usize = 256;
 const MAX_HEAD_WIDTH: usize = 1024;
 
 /// The most queries that share one pass over the pages, and the words that their codes may take on the stack.
-const BLOCK_QUERIES: usize = 192;
-const BLOCK_QUERY_WORDS: usize = 16 * 1024;
+const BLOCK_QUERIES: usize = 96;
+const BLOCK_QUERY_WORDS: usize = 6 * 1024;
 
 /// Elements before the sum of values in one head's partial result: the fields of its [`Softmax`].
 const PARTIAL_HEADER_LENGTH: usize = 3;
@@ -184,8 +184,8 @@ impl AttentionQueries<'_> {
 struct QueryBlock<'a> {
     pairs: &'a [u32],
     /// From the product of a key with the query's codes to a score in units of `ln 2`.
-    scales: [f32; BLOCK_QUERIES],
-    position_counts: [usize; BLOCK_QUERIES],
+    scales: &'a [f32],
+    position_counts: &'a [usize],
 }
 
 #[inline(always)]
@@ -204,31 +204,36 @@ fn attend_block<S: Simd>(
     chunks: Range<usize>,
     mut consume: impl FnMut(usize, usize, Softmax, &[f32]),
 ) {
-    let KvShape { key_width, value_width } = pages.shape;
+    let key_width = pages.shape.key_width;
     let mut pair_buffer = [MaybeUninit::uninit(); BLOCK_QUERY_WORDS];
     let pairs = zero_prefix(&mut pair_buffer, block.len() * key_width / 2);
     let (mut scales, mut position_counts) = ([0.0; BLOCK_QUERIES], [0; BLOCK_QUERIES]);
-    for (index, (query, pairs)) in block.clone().zip(pairs.chunks_exact_mut(key_width / 2)).enumerate() {
-        let start = query / queries.head_count * queries.row_stride + query % queries.head_count * key_width;
-        let code_scale = page::quantize_query(simd, &queries.values[start..][..key_width], pairs);
-        scales[index] = code_scale * (queries.scale * LOG2_E);
+    // Two loops, so that the CPU overlaps the square roots and divisions of different queries.
+    let mut starts = [0; BLOCK_QUERIES];
+    for (index, query) in block.clone().enumerate() {
+        starts[index] = query / queries.head_count * queries.row_stride + query % queries.head_count * key_width;
+        scales[index] = page::choose_norm_scale(simd, &queries.values[starts[index]..][..key_width]);
         position_counts[index] = queries.count_positions(query);
     }
-    let quantized = QueryBlock { pairs, scales, position_counts };
-    let position_counts = &quantized.position_counts[..block.len()];
+    for (index, pairs) in pairs.chunks_exact_mut(key_width / 2).enumerate() {
+        page::quantize_pairs(&queries.values[starts[index]..][..key_width], scales[index], pairs);
+        scales[index] *= queries.scale * LOG2_E;
+    }
+    let quantized =
+        QueryBlock { pairs, scales: &scales[..block.len()], position_counts: &position_counts[..block.len()] };
 
-    let mut sum_buffer = [MaybeUninit::uninit(); REGISTER_TILE_ROWS * MAX_HEAD_WIDTH];
-    let sums = zero_prefix(&mut sum_buffer, REGISTER_TILE_ROWS * value_width);
-    let mut chunk = Chunk::new(pages.shape);
-    for chunk_index in chunks {
-        let first_query = position_counts.partition_point(|&count| count <= chunk_index * CHUNK_POSITIONS);
-        let tiles = split_evenly(block.len() - first_query, REGISTER_TILE_ROWS);
-        chunk.load(simd, pages, chunk_index, position_counts[block.len() - 1], tiles.len());
-        for tile in tiles {
+    let mut buffers = [const { Aligned([MaybeUninit::uninit(); _]) }; 2];
+    let mut chunk = Chunk::new(pages, &quantized, &mut buffers);
+    for chunk_index in chunks.clone() {
+        let first_query = quantized.position_counts.partition_point(|&count| count <= chunk_index * CHUNK_POSITIONS);
+        chunk.load_scales(simd, chunk_index);
+        for tile in split_evenly(block.len() - first_query, Chunk::get_tile_limit(pages.shape)) {
             let tile = first_query + tile.start..first_query + tile.end;
-            let softmaxes = chunk.attend_tile(simd, &quantized, tile.clone(), sums);
+            let next_chunk = (chunk_index + usize::from(tile.end == block.len())).min(chunks.end - 1);
+            chunk.attend_tile(simd, &quantized, tile.clone(), next_chunk);
             for (row, query) in tile.enumerate() {
-                consume(chunk_index, block.start + query, softmaxes[row], &sums[row * value_width..][..value_width]);
+                let (softmax, sums) = chunk.get_results(row);
+                consume(chunk_index, block.start + query, softmax, sums);
             }
         }
     }

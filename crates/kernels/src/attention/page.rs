@@ -57,8 +57,12 @@ pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize
     dispatch!(isa, |simd| {
         let key_scale = choose_norm_scale(simd, key);
         write_prefix(get_bf16_bits(key_scale), &mut page[shape.get_key_scale_section_start() + 2 * slot..]);
-        for (line, pair) in page.chunks_exact_mut(4 * PAGE_POSITIONS).zip(key.as_chunks().0) {
-            write_prefix(quantize_pair(pair, 1.0 / key_scale), &mut line[4 * slot..]);
+        for (lines, values) in page.chunks_exact_mut(2 * MAX_LANES * PAGE_POSITIONS).zip(key.chunks_exact(MAX_LANES)) {
+            let mut pairs = [0; MAX_LANES / 2];
+            quantize_pairs(values, key_scale, &mut pairs);
+            for (line, pair) in lines.chunks_exact_mut(4 * PAGE_POSITIONS).zip(pairs) {
+                write_prefix(pair, &mut line[4 * slot..]);
+            }
         }
 
         let value_scale = round_scale_up(find_largest_magnitude(value) / MAX_VALUE_CODE as f32);
@@ -76,23 +80,20 @@ pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize
     })
 }
 
-/// Quantizes `query` into `pairs` and returns its scale.
+/// Quantizes a key or a query, whose width is a multiple of `MAX_LANES`.
 #[inline(always)]
-pub fn quantize_query<S: Simd>(simd: S, query: &[f32], pairs: &mut [u32]) -> f32 {
-    let scale = choose_norm_scale(simd, query);
-    for (word, pair) in pairs.iter_mut().zip(query.as_chunks().0) {
-        *word = quantize_pair(pair, 1.0 / scale);
+pub fn quantize_pairs(values: &[f32], scale: f32, pairs: &mut [u32]) {
+    let codes = bytemuck::cast_slice_mut::<u32, u16>(pairs).as_chunks_mut::<MAX_LANES>().0;
+    for (codes, values) in codes.iter_mut().zip(values.as_chunks::<MAX_LANES>().0) {
+        for index in 0..MAX_LANES {
+            codes[index] = round_product(values[index], 1.0 / scale) as u16;
+        }
     }
-    scale
 }
 
+/// The scale of a key or a query.
 #[inline(always)]
-fn quantize_pair(&[first, second]: &[f32; 2], factor: f32) -> u32 {
-    (round_product(first, factor) & 0xFFFF) | (round_product(second, factor) << 16)
-}
-
-#[inline(always)]
-fn choose_norm_scale<S: Simd>(simd: S, values: &[f32]) -> f32 {
+pub fn choose_norm_scale<S: Simd>(simd: S, values: &[f32]) -> f32 {
     round_scale_up(sum_squares(simd, values).sqrt() / CODE_NORM)
 }
 

@@ -1,100 +1,121 @@
 //! The 16-bit integer matrix product behind both the scores and the weighted sum of values.
 
+use std::ops::Range;
+
 use bytemuck::Zeroable;
 
-use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher};
-use crate::simd::{MAX_LANES, Simd, read_prefix, write_prefix};
-use crate::tiling::with_constant_rows;
+use super::page::PANEL_WIDTH;
+use crate::prefetch::Prefetcher;
+use crate::simd::{MAX_LANES, Simd, read_prefix, unroll_eight};
+use crate::tiling::{REGISTER_TILE_ROWS, split_evenly, with_constant_rows};
 
-/// Part of a page: lines of words that each hold a pair of codes, and the prefetch that accompanies reading them.
-pub struct Panel<'a> {
-    pub lines: &'a [u8],
-    pub prefetcher: Prefetcher,
-}
+const UNROLLED_LINES: usize = 4;
 
-/// `output[row][column] = sum over lines of dot(left[row][line], line[column])`, where the lines are those of all
-/// `panels` in order, and the result is converted to `f32`.
-pub struct PairProduct<'a, 'b> {
+/// For each row and column, the exact sum over the lines of `dot(left[row][line], panel[line][column])`, converted to
+/// `f32`. Each element of `left` and `panel` is a word that holds two 16-bit codes.
+pub struct PairProduct<'a> {
     pub row_count: usize,
     pub left: &'a [u32],
     pub left_stride: usize,
-    pub panels: &'a mut [Panel<'b>],
-    /// Words in a line: a multiple of `MAX_LANES`.
-    pub line_width: usize,
-    /// Columns to compute: a multiple of `MAX_LANES`.
+    pub panel: &'a [u8],
+    /// A multiple of `UNROLLED_LINES`.
+    pub line_count: usize,
+    /// A multiple of `MAX_LANES`.
     pub column_count: usize,
+    /// The panel of the next product, which this one prefetches.
+    pub next_panel: &'a [u8],
     pub output: &'a mut [f32],
     pub output_stride: usize,
+    /// Whether the results are added to `output` or replace it.
+    pub is_added: bool,
 }
 
-impl PairProduct<'_, '_> {
+impl PairProduct<'_> {
     #[inline(always)]
     pub fn compute<S: Simd>(mut self, simd: S) {
-        let mut column = 0;
-        while column < self.column_count {
-            // 24 sums fit 32 registers; AVX2 has 16 registers, and NEON needs two for each sum.
-            column += with_constant_rows!(self.row_count, |ROWS| {
-                if const { S::LANES != MAX_LANES } {
-                    self.compute_tile::<S, ROWS, 2>(simd, column)
-                } else if self.column_count - column >= 4 * MAX_LANES {
-                    self.compute_tile::<S, ROWS, 4>(simd, column)
+        let tiles = split_evenly(self.row_count, REGISTER_TILE_ROWS);
+        let mut prefetcher = Prefetcher::new(self.next_panel.as_ptr(), tiles.len());
+        for rows in tiles {
+            with_constant_rows!(rows.len(), |ROWS| {
+                // 24 sums fit 32 registers; AVX2 has 16 registers, and NEON needs two for each sum.
+                if self.column_count < PANEL_WIDTH {
+                    self.compute_rows::<S, ROWS, 1>(simd, rows, &mut prefetcher)
+                } else if const { S::LANES == MAX_LANES } {
+                    self.compute_rows::<S, ROWS, 4>(simd, rows, &mut prefetcher)
                 } else {
-                    self.compute_tile::<S, ROWS, 1>(simd, column)
+                    self.compute_rows::<S, ROWS, 2>(simd, rows, &mut prefetcher)
                 }
             });
         }
     }
 
-    /// Returns the number of columns computed.
     #[inline(always)]
-    fn compute_tile<S: Simd, const ROWS: usize, const VECTORS: usize>(&mut self, simd: S, column: usize) -> usize {
+    fn compute_rows<S: Simd, const ROWS: usize, const VECTORS: usize>(
+        &mut self,
+        simd: S,
+        rows: Range<usize>,
+        shared_prefetcher: &mut Prefetcher,
+    ) {
         simd.call_compiled(
             #[inline(always)]
             move || {
-                let (tile_bytes, line_bytes) = (4 * VECTORS * S::LANES, 4 * self.line_width);
-                let mut sums = [[S::PairSum::zeroed(); VECTORS]; ROWS];
-                let mut first_line = 0;
-                for panel in self.panels.iter_mut() {
-                    let lines = panel.lines.chunks_exact(line_bytes);
-                    let line_count = lines.len();
-                    let mut left = [self.left; ROWS];
-                    for row in 0..ROWS {
-                        left[row] = &self.left[row * self.left_stride + first_line..][..line_count];
-                    }
-                    let mut prefetcher = panel.prefetcher;
-                    for (index, line) in (0..line_count).zip(lines) {
-                        if tile_bytes >= CACHE_LINE_BYTES || column.is_multiple_of(MAX_LANES) {
-                            prefetcher.prefetch_lines(tile_bytes.div_ceil(CACHE_LINE_BYTES));
-                        }
-                        let right: [S::Words; VECTORS] = read_vectors::<S, VECTORS>(&line[4 * column..][..tile_bytes]);
-                        for row in 0..ROWS {
-                            let pair = simd.splat_word(left[row][index]);
-                            for vector in 0..VECTORS {
-                                sums[row][vector] = simd.add_pair_products(sums[row][vector], pair, right[vector]);
-                            }
-                        }
-                    }
-                    panel.prefetcher = prefetcher;
-                    first_line += line_count;
-                }
+                let (tile_width, step_count) = (VECTORS * S::LANES, self.line_count / UNROLLED_LINES);
+                // Only whole panels take several vectors, and a constant width saves the address arithmetic.
+                let column_count = if VECTORS > 1 { PANEL_WIDTH } else { self.column_count };
+                let mut left: [&[[u32; UNROLLED_LINES]]; ROWS] = [&[]; ROWS];
                 for row in 0..ROWS {
-                    let output = &mut self.output[row * self.output_stride + column..][..VECTORS * S::LANES];
-                    for vector in 0..VECTORS {
-                        let sum = simd.convert_integers(simd.finish_pair_sum(sums[row][vector]));
-                        write_prefix(sum, &mut output[vector * S::LANES..]);
+                    left[row] = &self.left[(rows.start + row) * self.left_stride..].as_chunks().0[..step_count];
+                }
+                let mut prefetcher = *shared_prefetcher;
+                for tile in 0..column_count / tile_width {
+                    let column = tile * tile_width;
+                    let mut sums = [[S::PairSum::zeroed(); VECTORS]; ROWS];
+                    for (step, lines) in (0..step_count).zip(self.panel.chunks_exact(4 * UNROLLED_LINES * column_count))
+                    {
+                        prefetcher.prefetch_bytes(4 * UNROLLED_LINES * tile_width);
+                        unroll_eight!(|line| {
+                            if line < UNROLLED_LINES {
+                                let mut right = [S::Words::zeroed(); VECTORS];
+                                for vector in 0..VECTORS {
+                                    right[vector] =
+                                        read_prefix(&lines[4 * (line * column_count + column + vector * S::LANES)..]);
+                                }
+                                for row in 0..ROWS {
+                                    let pair = simd.splat_word(left[row][step][line]);
+                                    for vector in 0..VECTORS {
+                                        sums[row][vector] =
+                                            simd.add_pair_products(sums[row][vector], pair, right[vector]);
+                                    }
+                                }
+                            }
+                        });
+                    }
+                    let output = &mut self.output[rows.start * self.output_stride + column..];
+                    if self.is_added {
+                        write_sums::<S, ROWS, VECTORS, true>(simd, &sums, output, self.output_stride);
+                    } else {
+                        write_sums::<S, ROWS, VECTORS, false>(simd, &sums, output, self.output_stride);
                     }
                 }
-                VECTORS * S::LANES
+                *shared_prefetcher = prefetcher;
             },
         )
     }
 }
 
 #[inline(always)]
-fn read_vectors<S: Simd, const VECTORS: usize>(bytes: &[u8]) -> [S::Words; VECTORS] {
-    let mut vectors = [S::Words::zeroed(); VECTORS];
-    for index in 0..VECTORS {
-        vectors[index] = read_prefix(&bytes[4 * index * S::LANES..]);
+fn write_sums<S: Simd, const ROWS: usize, const VECTORS: usize, const IS_ADDED: bool>(
+    simd: S,
+    sums: &[[S::PairSum; VECTORS]; ROWS],
+    output: &mut [f32],
+    output_stride: usize,
+) {
+    for row in 0..ROWS {
+        let output = &mut output[row * output_stride..][..VECTORS * S::LANES];
+        for vector in 0..VECTORS {
+            let lanes = &mut output[vector * S::LANES..];
+            let sum = simd.convert_integers(simd.finish_pair_sum(sums[row][vector]));
+            simd.store(if IS_ADDED { simd.add(simd.load(lanes), sum) } else { sum }, lanes);
+        }
     }
-    vectors
 }

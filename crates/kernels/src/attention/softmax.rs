@@ -69,17 +69,18 @@ pub fn compute_weights<S: Simd>(
     Softmax { maximum: maximum * query_scale, weight_sum: weight_sum.finish(), value_scale }
 }
 
-/// Quantizes `weights` into words that pair the positions as the value section of a page does.
+/// Quantizes `weights` in place: the first half receives words that pair the positions as a value panel does.
 #[inline(always)]
-pub fn quantize_weights<S: Simd>(simd: S, weights: &[PageValues], scale: f32, pairs: &mut [u32]) {
+pub fn quantize_weights<S: Simd>(simd: S, weights: &mut [f32], scale: f32) {
     let (factor, bias) = (simd.splat(1.0 / scale), simd.splat(ROUNDING_BIAS));
-    let spans = weights.as_flattened().as_chunks::<SPAN_POSITIONS>().0;
-    for (span, pairs) in spans.iter().zip(pairs.as_chunks_mut::<MAX_LANES>().0) {
+    for span in 0..weights.len() / SPAN_POSITIONS {
         for vector in 0..MAX_LANES / S::LANES {
             let offset = vector * S::LANES;
-            let low = cast(simd.multiply_add(simd.load(&span[offset..]), factor, bias));
-            let high = cast(simd.multiply_add(simd.load(&span[offset + MAX_LANES..]), factor, bias));
-            write_prefix(simd.or_words(simd.mask_words(low, 0xFFFF), simd.shift_left(high, 16)), &mut pairs[offset..]);
+            let source = &weights[span * SPAN_POSITIONS..][..SPAN_POSITIONS];
+            let low = cast(simd.multiply_add(simd.load(&source[offset..]), factor, bias));
+            let high = cast(simd.multiply_add(simd.load(&source[offset + MAX_LANES..]), factor, bias));
+            let pairs = simd.or_words(simd.mask_words(low, 0xFFFF), simd.shift_left(high, 16));
+            write_prefix(pairs, &mut weights[span * MAX_LANES + offset..]);
         }
     }
 }

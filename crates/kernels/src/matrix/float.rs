@@ -5,7 +5,7 @@ use super::{GROUP_ROWS, Group};
 use crate::TensorType;
 use crate::block_format::load_floats;
 use crate::input::InputRows;
-use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher};
+use crate::prefetch::Prefetcher;
 use crate::simd::Simd;
 use crate::tiling::{REGISTER_TILE_ROWS, split_evenly, with_constant_rows};
 
@@ -29,9 +29,10 @@ pub fn pack_rows<const TYPE: u32>(source_rows: &[u8], row_bytes: usize, group: &
 
 #[inline(always)]
 pub fn multiply_group<S: Simd, const TYPE: u32>(simd: S, group: &mut Group, inputs: InputRows<f32>) {
-    let tiles = split_evenly(inputs.count_rows(), REGISTER_TILE_ROWS);
+    let tiles = split_evenly(inputs.get_row_count(), REGISTER_TILE_ROWS);
     let mut prefetcher = group.create_prefetcher(tiles.len());
     for tile in tiles {
+        group.prefetch_output(tile.clone());
         let mut sums = [[0.0; GROUP_ROWS]; REGISTER_TILE_ROWS];
         with_constant_rows!(tile.len(), |ROWS| {
             let rows: [&[f32]; ROWS] = std::array::from_fn(|row| inputs.get_row(tile.start + row));
@@ -81,7 +82,7 @@ fn multiply_tile<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usi
                     }
                     for (column, bytes) in (0..column_count).zip(strip.chunks_exact(column_bytes)) {
                         if slice == 0 {
-                            prefetcher.prefetch_lines(column_bytes / CACHE_LINE_BYTES);
+                            prefetcher.prefetch_bytes(column_bytes);
                         }
                         let mut weights = [simd.splat(0.0); VECTORS];
                         for vector in 0..VECTORS {

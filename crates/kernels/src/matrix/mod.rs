@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use crate::block_format::BlockFormat;
 use crate::input::InputRows;
-use crate::prefetch::Prefetcher;
+use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher, prefetch_for_writing};
 use crate::simd::dispatch;
 use crate::tensor_type::with_constant_type;
-use crate::{INPUT_BLOCK_COLUMNS, Isa, MatrixInput, OutputRows, ShapeError, TensorType};
+use crate::{Isa, MatrixInput, OutputRows, ShapeError, TensorType};
 
 /// Matrix rows (outputs) that are packed and computed together: the unit of loading and of work splitting.
 pub const GROUP_ROWS: usize = 32;
@@ -27,6 +27,7 @@ pub struct MatrixShape {
     tensor_type: TensorType,
     row_count: usize,
     column_count: usize,
+    group_bytes: usize,
 }
 
 impl MatrixShape {
@@ -39,7 +40,10 @@ impl MatrixShape {
         if row_count == 0 || byte_bound.and_then(|value_count| value_count.checked_mul(4)).is_none() {
             return Err(ShapeError::MatrixSize { row_count, column_count });
         }
-        Ok(MatrixShape { tensor_type, row_count, column_count })
+        let packed_block_bytes = BlockFormat::from_tensor_type(tensor_type)
+            .map_or(GROUP_ROWS * tensor_type.get_block_bytes(), BlockFormat::get_packed_bytes);
+        let group_bytes = column_count / tensor_type.get_block_columns() * packed_block_bytes;
+        Ok(MatrixShape { tensor_type, row_count, column_count, group_bytes })
     }
 
     pub fn get_tensor_type(&self) -> TensorType {
@@ -65,10 +69,7 @@ impl MatrixShape {
 
     /// Bytes of one packed group, a multiple of 64.
     pub fn get_group_bytes(&self) -> usize {
-        match BlockFormat::from_tensor_type(self.tensor_type) {
-            Some(format) => self.column_count / format.column_count * format.get_packed_bytes(),
-            None => self.get_source_row_bytes() * GROUP_ROWS,
-        }
+        self.group_bytes
     }
 
     pub fn get_packed_bytes(&self) -> usize {
@@ -122,7 +123,7 @@ pub fn multiply_matrix(
                 dispatch!(isa, |simd| float::multiply_group::<_, TYPE>(simd, &mut group, rows))
             },
             quantized: {
-                let rows = InputRows::new(input.blocks, column_count / INPUT_BLOCK_COLUMNS, input.row_indices);
+                let rows = InputRows::new(input.blocks, input.block_stride, input.row_indices);
                 dispatch!(isa, |simd| quantized::multiply_group::<_, TYPE>(simd, &mut group, rows))
             }
         )
@@ -142,7 +143,15 @@ impl Group<'_, '_> {
     #[inline(always)]
     fn create_prefetcher(&self, pass_count: usize) -> Prefetcher {
         let distance = if pass_count > 1 { self.bytes.len() } else { 0 };
-        Prefetcher::new(self.bytes.as_ptr().wrapping_add(distance.max(PREFETCH_DISTANCE_BYTES)), pass_count.max(1))
+        Prefetcher::new(self.bytes.as_ptr().wrapping_add(distance.max(PREFETCH_DISTANCE_BYTES)), pass_count)
+    }
+
+    #[inline(always)]
+    fn prefetch_output(&mut self, output_rows: Range<usize>) {
+        for row in output_rows {
+            let columns = self.output.get_columns(row, self.first_output_column, self.row_count);
+            columns.iter().step_by(CACHE_LINE_BYTES / size_of::<f32>()).for_each(|value| prefetch_for_writing(value));
+        }
     }
 
     #[inline(always)]

@@ -11,6 +11,8 @@
 //!
 //! The weights of 32 columns are unpacked into registers once, and the input rows of a tile pass by them.
 
+use std::mem::MaybeUninit;
+
 use bytemuck::Zeroable;
 
 use super::bit_fields::LINE_BYTES;
@@ -18,22 +20,22 @@ use super::layout::SCALE_SECTION_BYTES;
 use super::{GROUP_ROWS, Group};
 use crate::block_format::{BlockFormat, IQ4_CODES, MAX_SUBSCALES};
 use crate::input::InputRows;
-use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher};
+use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher, prefetch_address};
 use crate::simd::{Simd, read_prefix, unroll_eight, write_prefix};
-use crate::tiling::split_evenly;
+use crate::tiling::{Aligned, split_evenly, zero_prefix};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 
 /// The most input rows in one pass over a group.
-const TILE_ROWS: usize = 16;
+const TILE_ROWS: usize = 32;
+
+/// A batch of long rows exceeds the second-level cache, and a tile has more rows than the CPU prefetches by itself.
+const INPUT_PREFETCH_BLOCKS: usize = 4;
 
 /// The running sums of one input row.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-struct RowSums([f32; GROUP_ROWS]);
+type RowSums = Aligned<[f32; GROUP_ROWS]>;
 
 /// Subscale `i` of row `r` is byte `i * GROUP_ROWS + r`.
-#[repr(align(64))]
-struct Subscales([u8; MAX_SUBSCALES * GROUP_ROWS]);
+type Subscales = Aligned<[u8; MAX_SUBSCALES * GROUP_ROWS]>;
 
 /// 32 columns of `S::LANES` matrix rows.
 #[derive(Clone, Copy)]
@@ -45,59 +47,101 @@ struct Weights<S: Simd> {
 
 #[inline(always)]
 pub fn multiply_group<S: Simd, const TYPE: u32>(simd: S, group: &mut Group, inputs: InputRows<InputBlock>) {
-    let tiles = split_evenly(inputs.count_rows(), TILE_ROWS);
+    if const { S::LANES > 1 } && inputs.get_row_count() == 1 {
+        group.prefetch_output(0..1);
+        let (rows, mut sums) = ([inputs.get_row(0)], [RowSums::zeroed()]);
+        let mut prefetcher = group.create_prefetcher(1);
+        // The same steps as for a tile, in an order that keeps the weights and the sums in registers.
+        visit_segments::<S, TYPE>(
+            simd,
+            group.bytes,
+            &mut prefetcher,
+            #[inline(always)]
+            |segment, prefetcher| {
+                unroll_eight!(|vector| {
+                    if vector < GROUP_ROWS / S::LANES {
+                        let lane = vector * S::LANES;
+                        let weights = [unpack_weights::<S, TYPE>(simd, segment, lane, prefetcher)];
+                        add_products::<S, TYPE, 1, 1>(simd, &weights, &rows, segment.input_index, &mut sums, lane);
+                    }
+                })
+            },
+        );
+        return group.write_sums(0, &{ sums[0].0 });
+    }
+
+    let tiles = split_evenly(inputs.get_row_count(), TILE_ROWS);
     let mut prefetcher = group.create_prefetcher(tiles.len());
     for tile in tiles {
+        group.prefetch_output(tile.clone());
         let mut rows: [&[InputBlock]; TILE_ROWS] = [&[]; TILE_ROWS];
         for (row, index) in rows.iter_mut().zip(tile.clone()) {
             *row = inputs.get_row(index);
         }
-        let mut sums = [RowSums([0.0; GROUP_ROWS]); TILE_ROWS];
-        let (rows, tile_sums) = (&rows[..tile.len()], &mut sums[..tile.len()]);
-        // Two vectors of weights exceed the 16 registers of AVX2, and one row does not repay spilling them.
-        if const { S::LANES == 8 } && rows.len() == 1 {
-            multiply_tile::<S, TYPE, 1>(simd, group.bytes, &rows[..1], &mut tile_sums[..1], &mut prefetcher);
-        } else {
-            multiply_tile::<S, TYPE, 2>(simd, group.bytes, rows, tile_sums, &mut prefetcher);
-        }
-        for (output_row, sums) in tile.zip(&sums) {
+        let mut sum_buffer = [MaybeUninit::uninit(); TILE_ROWS];
+        let (rows, sums) = (&rows[..tile.len()], zero_prefix(&mut sum_buffer, tile.len()));
+        visit_segments::<S, TYPE>(
+            simd,
+            group.bytes,
+            &mut prefetcher,
+            #[inline(always)]
+            |segment, prefetcher| multiply_segment::<S, TYPE>(simd, segment, (rows, sums), prefetcher),
+        );
+        for (output_row, sums) in tile.zip(sums) {
             group.write_sums(output_row, &sums.0);
         }
     }
 }
 
+/// 32 columns of a group.
+#[derive(Clone, Copy)]
+struct Segment<'a> {
+    block: &'a [u8],
+    subscales: &'a Subscales,
+    index_in_block: usize,
+    input_index: usize,
+}
+
 #[inline(always)]
-fn multiply_tile<S: Simd, const TYPE: u32, const VECTORS: usize>(
+fn visit_segments<S: Simd, const TYPE: u32>(
     simd: S,
     group: &[u8],
-    rows: &[&[InputBlock]],
-    sums: &mut [RowSums],
     prefetcher: &mut Prefetcher,
+    mut visit: impl FnMut(Segment, &mut Prefetcher),
 ) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     let segment_count = format.column_count / INPUT_BLOCK_COLUMNS;
-    let mut subscales = Subscales([0; _]);
+    let mut subscales = Subscales::zeroed();
     for (block_index, block) in group.chunks_exact(format.get_packed_bytes()).enumerate() {
-        prefetcher.prefetch_lines(format.get_code_section_start() / CACHE_LINE_BYTES);
+        prefetcher.prefetch_bytes(format.get_code_section_start());
         unpack_subscales::<S, TYPE>(simd, block, &mut subscales);
-        for segment in 0..segment_count {
-            prefetcher.prefetch_lines(format.stored_bits * LINE_BYTES / CACHE_LINE_BYTES);
-            let input_index = block_index * segment_count + segment;
-            for slice in 0..GROUP_ROWS / (VECTORS * S::LANES) {
-                let first_lane = slice * VECTORS * S::LANES;
-                let mut weights = [unpack_weights::<S, TYPE>(simd, block, &subscales, segment, first_lane); VECTORS];
-                for vector in 1..VECTORS {
-                    let lane = first_lane + vector * S::LANES;
-                    weights[vector] = unpack_weights::<S, TYPE>(simd, block, &subscales, segment, lane);
-                }
-                let mut remaining = (rows, &mut *sums);
-                if const { S::LANES > 1 } {
-                    remaining = add_row_sets::<S, TYPE, VECTORS, 4>(simd, &weights, remaining, input_index, first_lane);
-                    remaining = add_row_sets::<S, TYPE, VECTORS, 2>(simd, &weights, remaining, input_index, first_lane);
-                }
-                add_row_sets::<S, TYPE, VECTORS, 1>(simd, &weights, remaining, input_index, first_lane);
-            }
+        for index_in_block in 0..segment_count {
+            let input_index = block_index * segment_count + index_in_block;
+            visit(Segment { block, subscales: &subscales, index_in_block, input_index }, prefetcher);
         }
+    }
+}
+
+/// Multiplies two vectors of weights at a time, which then share each broadcast of the input.
+#[inline(always)]
+fn multiply_segment<S: Simd, const TYPE: u32>(
+    simd: S,
+    segment: Segment,
+    (rows, sums): TileRows,
+    prefetcher: &mut Prefetcher,
+) {
+    for slice in 0..GROUP_ROWS / (2 * S::LANES) {
+        let lane = slice * 2 * S::LANES;
+        let weights = [
+            unpack_weights::<S, TYPE>(simd, segment, lane, prefetcher),
+            unpack_weights::<S, TYPE>(simd, segment, lane + S::LANES, prefetcher),
+        ];
+        let mut remaining = (rows, &mut *sums);
+        if const { S::LANES > 1 } {
+            remaining = add_row_sets::<S, TYPE, 4>(simd, &weights, remaining, segment.input_index, lane);
+            remaining = add_row_sets::<S, TYPE, 2>(simd, &weights, remaining, segment.input_index, lane);
+        }
+        add_row_sets::<S, TYPE, 1>(simd, &weights, remaining, segment.input_index, lane);
     }
 }
 
@@ -117,28 +161,30 @@ fn unpack_subscales<S: Simd, const TYPE: u32>(simd: S, block: &[u8], subscales: 
     }
 }
 
-/// Unpacks columns `32 * segment..` of `block` for the rows from `lane`.
+/// Unpacks the rows from `lane`, with one prefetch beside each load of a new cache line.
 #[inline(always)]
 fn unpack_weights<S: Simd, const TYPE: u32>(
     simd: S,
-    block: &[u8],
-    subscales: &Subscales,
-    segment: usize,
+    Segment { block, subscales, index_in_block, .. }: Segment,
     lane: usize,
+    prefetcher: &mut Prefetcher,
 ) -> Weights<S> {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     let mut weights =
         Weights::<S> { codes: Zeroable::zeroed(), scales: Zeroable::zeroed(), minimums: Zeroable::zeroed() };
     let segment_bytes = format.stored_bits * LINE_BYTES;
-    let lines = &block[format.get_code_section_start() + segment * segment_bytes..][..segment_bytes][4 * lane..];
+    let lines = &block[format.get_code_section_start() + index_in_block * segment_bytes..][..segment_bytes][4 * lane..];
     unroll_eight!(|step| {
+        if step < format.stored_bits && (4 * lane).is_multiple_of(CACHE_LINE_BYTES) {
+            prefetcher.prefetch_line();
+        }
         let stored = format.get_code_fields().unpack_field(simd, lines, step);
         let codes = if format.has_lookup() { simd.look_up_bytes(IQ4_CODES, stored) } else { stored };
         weights.codes[step] = simd.prepare_codes(format.codes, codes);
     });
     let part_count = INPUT_BLOCK_COLUMNS / format.part_columns;
     for part in 0..part_count {
-        let index = segment * part_count + part;
+        let index = index_in_block * part_count + part;
         weights.scales[part] = load_scale::<S, TYPE>(simd, block, subscales, index, lane);
         if format.has_minimum {
             let (minimums, index) = (&block[SCALE_SECTION_BYTES..], format.count_parts() + index);
@@ -172,16 +218,16 @@ type TileRows<'a> = (&'a [&'a [InputBlock]], &'a mut [RowSums]);
 
 /// Calls [`add_products`] for each whole set of `ROWS` rows, and returns the other rows.
 #[inline(always)]
-fn add_row_sets<'a, S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usize>(
+fn add_row_sets<'a, S: Simd, const TYPE: u32, const ROWS: usize>(
     simd: S,
-    weights: &[Weights<S>; VECTORS],
+    weights: &[Weights<S>; 2],
     (rows, sums): TileRows<'a>,
     input_index: usize,
     first_lane: usize,
 ) -> TileRows<'a> {
     let ((row_sets, other_rows), (sum_sets, other_sums)) = (rows.as_chunks(), sums.as_chunks_mut());
     for (rows, sums) in row_sets.iter().zip(sum_sets) {
-        add_products::<S, TYPE, VECTORS, ROWS>(simd, weights, rows, input_index, sums, first_lane);
+        add_products::<S, TYPE, 2, ROWS>(simd, weights, rows, input_index, sums, first_lane);
     }
     (other_rows, other_sums)
 }
@@ -201,6 +247,11 @@ fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usiz
     let mut inputs = [&rows[0][input_index]; ROWS];
     for row in 1..ROWS {
         inputs[row] = &rows[row][input_index];
+    }
+    if VECTORS > 1 && first_lane == 0 {
+        for row in 0..ROWS {
+            prefetch_address(std::ptr::from_ref(inputs[row]).wrapping_add(INPUT_PREFETCH_BLOCKS).cast());
+        }
     }
     let mut dots = [[simd.splat_word(0); VECTORS]; ROWS];
     let mut terms = [[simd.splat(0.0); VECTORS]; ROWS];

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use layerpool_kernels::samples::{SampleGenerator, pack_matrix};
+use layerpool_kernels::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use layerpool_kernels::*;
 use proptest::prelude::*;
 
@@ -22,15 +22,14 @@ impl Product {
 
     /// Rows of the full width, with NaN in the columns outside `groups`.
     fn multiply(&self, isa: Isa, groups: Range<usize>, row_indices: Option<&[u32]>) -> Vec<f32> {
-        let mut blocks = Vec::new();
-        if self.shape.get_tensor_type().is_quantized() {
-            blocks.resize(self.values.len() / INPUT_BLOCK_COLUMNS, InputBlock::default());
-            quantize_input(isa, &self.values, &mut blocks);
-        }
+        let is_quantized = self.shape.get_tensor_type().is_quantized();
+        let blocks =
+            if is_quantized { quantize_rows(isa, &self.values, self.shape.get_column_count()) } else { vec![] };
         let input_count = row_indices.map_or(self.values.len() / self.shape.get_column_count(), <[u32]>::len);
         let mut results = vec![f32::NAN; input_count * self.shape.get_row_count()];
         let output = OutputRows::new(&mut results[groups.start * GROUP_ROWS..], self.shape.get_row_count());
-        let input = MatrixInput { values: &self.values, blocks: &blocks, row_indices };
+        let block_stride = choose_block_stride(self.shape.get_column_count());
+        let input = MatrixInput { values: &self.values, blocks: &blocks, block_stride, row_indices };
         multiply_matrix(isa, &self.shape, &pack_matrix(isa, &self.shape, &self.source_rows), groups, input, output);
         results
     }
@@ -52,7 +51,7 @@ impl Product {
 #[test]
 fn products_match_dequantized_weights() {
     for tensor_type in TensorType::ALL {
-        let mut product = Product::generate(tensor_type, 37, 768, 3);
+        let mut product = Product::generate(tensor_type, 37, 1024, 3);
         // Six standard deviations of the rounding noise of these inputs.
         product.assert_accurate(Isa::Scalar, 1.5e-3);
         // These integers quantize exactly, which leaves only the rounding of the sums.
@@ -86,6 +85,15 @@ fn extreme_codes_do_not_overflow() {
                 assert_eq!(product.multiply(isa, 0..1, None), product.multiply(Isa::Scalar, 0..1, None), "{isa}");
             }
         }
+    }
+}
+
+#[test]
+fn a_nan_input_reaches_every_output() {
+    for isa in Isa::list_supported() {
+        let mut product = Product::generate(TensorType::Q8_0, 3, 64, 1);
+        product.values[37] = f32::NAN;
+        assert!(product.multiply(isa, 0..1, None).iter().all(|result| result.is_nan()), "{isa}");
     }
 }
 
