@@ -28,10 +28,6 @@ use std::{
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Rows that one read of a weight should serve in a prompt chunk. More rows save few reads and pipeline worse.
-const ROWS_PER_WEIGHT: u32 = 8;
-const MIN_CHUNK_ROWS: u32 = 32;
-
 struct Registration {
     previous_node: NodeId,
     commands: mpsc::UnboundedSender<StageCommand>,
@@ -210,10 +206,8 @@ impl Drop for RunningStage {
     }
 }
 
-/// A mixture of experts spreads a chunk's rows over its experts, so it needs longer chunks than a dense model.
 fn compute_batch_limits(profile: &ModelProfile, slot_count: u32) -> BatchLimits {
-    let sparsity = profile.expert_count.div_ceil(profile.active_expert_count.max(1));
     let decode_rows = slot_count.min(profile.max_batch_rows / 8).max(1);
-    let prompt_rows = (ROWS_PER_WEIGHT * sparsity).max(MIN_CHUNK_ROWS).min(profile.max_batch_rows - decode_rows);
+    let prompt_rows = profile.get_preferred_chunk_rows().min(profile.max_batch_rows - decode_rows);
     BatchLimits { prompt_rows, decode_rows }
 }

@@ -11,9 +11,6 @@ use std::{
     ops::{Add, Sub},
 };
 
-/// The pipeline cuts prompts into chunks that give each weight this many rows, and that have at least the minimum.
-const CHUNK_ROWS_PER_WEIGHT: u32 = 8;
-const MIN_CHUNK_ROWS: u32 = 32;
 /// The uncached tokens of a mean request.
 const MEAN_PROMPT_TOKENS: f64 = 180.0;
 /// The mean part of a running batch that an arriving row waits for.
@@ -196,8 +193,8 @@ impl<'a> CostModel<'a> {
             expert_fraction: 1.0 - (1.0 - selected_fraction).powi(row_count as i32),
         };
         let max_rows = profile.max_batch_rows.max(2);
-        let sparsity = profile.expert_count.div_ceil(profile.active_expert_count.max(1));
-        let max_chunk_rows = (CHUNK_ROWS_PER_WEIGHT * sparsity).max(MIN_CHUNK_ROWS).min(max_rows);
+
+        let max_chunk_rows = profile.get_preferred_chunk_rows().min(max_rows);
         // Rounding a prompt up to whole chunks adds half a chunk on average.
         let chunk_count = MEAN_PROMPT_TOKENS / f64::from(max_chunk_rows) + 0.5;
         Self {

@@ -45,6 +45,17 @@ pub struct ModelProfile {
     pub context_limit: u32,
 }
 
+impl ModelProfile {
+    /// The rows of a prompt chunk, before the limit of `max_batch_rows`. A mixture of experts spreads a chunk's rows
+    /// over its experts, so it needs longer chunks than a dense model.
+    pub fn get_preferred_chunk_rows(&self) -> u32 {
+        /// Rows that one read of a weight should serve. More rows save few reads and pipeline worse.
+        const ROWS_PER_WEIGHT: u32 = 8;
+        const MIN_CHUNK_ROWS: u32 = 32;
+        (ROWS_PER_WEIGHT * self.expert_count.div_ceil(self.active_expert_count.max(1))).max(MIN_CHUNK_ROWS)
+    }
+}
+
 /// A node's speed with all its compute threads, measured on the real kernels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeSpeed {
