@@ -20,6 +20,7 @@ pub struct Segment<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct BatchRow {
     activations: *mut f32,
+    segment_index: usize,
     pub position: u32,
     pub page: u32,
 }
@@ -59,7 +60,7 @@ impl<'a> Batch<'a> {
     ) -> Result<Self, EngineError> {
         let &BatchLimits { hidden_size, max_row_count, page_count } = limits;
         rows.clear();
-        for segment in segments.iter_mut() {
+        for (segment_index, segment) in segments.iter_mut().enumerate() {
             let length = segment.activations.len();
             ensure_argument!(
                 length.is_multiple_of(hidden_size),
@@ -79,7 +80,7 @@ impl<'a> Batch<'a> {
             ensure_argument!(last_page < page_count, "page {last_page} is not below page_count {page_count}");
             rows.extend(segment.activations.chunks_exact_mut(hidden_size).zip(positions).map(|(row, position)| {
                 let page = segment.page_table[position / PAGE_POSITIONS];
-                BatchRow { activations: row.as_mut_ptr(), position: position as u32, page }
+                BatchRow { activations: row.as_mut_ptr(), segment_index, position: position as u32, page }
             }));
         }
         Ok(Self { segments, rows, hidden_size })
@@ -89,13 +90,13 @@ impl<'a> Batch<'a> {
         self.rows
     }
 
+    /// One for each segment that has rows.
     pub fn list_spans(&self) -> impl Iterator<Item = Span<'a>> + Clone + use<'a> {
-        let hidden_size = self.hidden_size;
-        self.segments.iter().scan(0, move |next_row, segment| {
-            let (first_row, row_count) = (*next_row, segment.activations.len() / hidden_size);
-            *next_row += row_count;
-            let start_position = segment.start_position as usize;
-            Some(Span { first_row, row_count, start_position, page_table: segment.page_table })
+        let segments = self.segments;
+        self.rows.chunk_by(|left, right| left.segment_index == right.segment_index).scan(0, move |next_row, rows| {
+            let first_row = std::mem::replace(next_row, *next_row + rows.len());
+            let page_table = segments[rows[0].segment_index].page_table;
+            Some(Span { first_row, row_count: rows.len(), start_position: rows[0].position as usize, page_table })
         })
     }
 
@@ -115,7 +116,7 @@ impl<'a> RowSet for Residuals<'a> {
     type Row = &'a mut [f32];
 
     unsafe fn take_row(&self, row: usize) -> Self::Row {
-        // SAFETY: the pointer is a row of a segment that the batch borrows exclusively. The batch never reads the
+        // SAFETY: the pointer is a row of a segment that the batch borrows exclusively. The batch never touches the
         // activations through `segments`, `self` borrows the batch exclusively, and the caller takes each row once.
         unsafe { std::slice::from_raw_parts_mut(self.rows[row].activations, self.hidden_size) }
     }

@@ -84,7 +84,7 @@ impl<'a> AttentionPlan<'a> {
         Self { geometry, jobs: ArrayVec::new(), task_count: 0, partial_length: 0 }
     }
 
-    /// Gives each of `spans`, which cover disjoint rows, tasks in proportion to its cost.
+    /// Gives each of `spans`, which cover disjoint rows and are not empty, tasks in proportion to its cost.
     pub fn add_spans(
         &mut self,
         spans: impl Iterator<Item = Span<'a>> + Clone,
@@ -94,7 +94,7 @@ impl<'a> AttentionPlan<'a> {
         let KvGeometry { kv_head_count, heads_per_kv_head, .. } = self.geometry;
         let thread_pairs = spans.clone().map(|span| span.count_pairs()).sum::<usize>() * kv_head_count / thread_count;
         let min_pairs = MIN_TASK_PAIRS.div_ceil(heads_per_kv_head);
-        for span in spans.filter(|span| span.row_count > 0) {
+        for span in spans {
             // The fewest tasks per KV head with which no thread gets more than its share, and a better number.
             let required_count = span.count_pairs().div_ceil((thread_pairs + 1).max(min_pairs));
             let preferred_count = span.count_pairs().div_ceil((thread_pairs / TASKS_PER_THREAD + 1).max(min_pairs));
