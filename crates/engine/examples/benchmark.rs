@@ -91,8 +91,8 @@ impl Case {
             + profile.layers.len() as f64 * speed.layer_overhead_nanoseconds as f64 * 1e-9
     }
 
-    /// Runs one layer per call, as a node does, on new random tokens each time.
-    fn run_batch(&self, stage: &mut StageModel, pool: &mut ComputePool, random: &mut ChaCha8Rng) -> Result<Duration> {
+    /// Runs one layer per call, as a node does, on new random tokens each time. Returns the seconds taken.
+    fn run_batch(&self, stage: &mut StageModel, pool: &mut ComputePool, random: &mut ChaCha8Rng) -> Result<f64> {
         let (hidden_size, token_limit) = (stage.get_hidden_size(), stage.get_vocabulary_size() as u32);
         let tokens: Vec<u32> =
             (0..self.session_count * self.row_count).map(|_| random.random_range(0..token_limit)).collect();
@@ -110,22 +110,27 @@ impl Case {
         let rows: Vec<&[f32]> =
             segments.iter().map(|segment| &segment.activations[(self.row_count - 1) * hidden_size..]).collect();
         stage.compute_logits(pool, &rows, |_, logits| _ = black_box(logits))?;
-        Ok(start_time.elapsed())
+        Ok(start_time.elapsed().as_secs_f64())
     }
 }
 
-/// The median of at least three durations, in seconds.
-fn measure_median(seconds: f64, mut function: impl FnMut() -> Result<Duration>) -> Result<f64> {
-    let (start_time, mut durations) = (Instant::now(), Vec::new());
-    while durations.len() < 3 || start_time.elapsed().as_secs_f64() < seconds {
-        durations.push(function()?);
+/// Calls `measure_round` for `seconds` and at least three times, and returns the median of each of its figures.
+fn measure_medians<const N: usize>(
+    seconds: f64,
+    mut measure_round: impl FnMut() -> Result<[f64; N]>,
+) -> Result<[f64; N]> {
+    let (start_time, mut rounds) = (Instant::now(), Vec::new());
+    while rounds.len() < 3 || start_time.elapsed().as_secs_f64() < seconds {
+        rounds.push(measure_round()?);
     }
-    durations.sort();
-    Ok(durations[durations.len() / 2].as_secs_f64())
+    Ok(std::array::from_fn(|index| {
+        rounds.sort_by(|left, right| left[index].total_cmp(&right[index]));
+        rounds[rounds.len() / 2][index]
+    }))
 }
 
-/// Bytes per second when threads read `memory` in parts of 8 MiB, with no other work.
-fn measure_bandwidth(memory: &[u8], thread_count: usize) -> Result<f64> {
+/// Bytes per second when threads read `memory` in parts of 2 MiB, with no other work.
+fn measure_bandwidth(memory: &[u8], thread_count: usize) -> f64 {
     let read_part = |part: &[u8]| {
         let read_line = |sum: u8, line: &[u8; CACHE_LINE_BYTES]| {
             prefetch_lines(line.as_ptr().wrapping_add(8192), 0..1);
@@ -133,14 +138,13 @@ fn measure_bandwidth(memory: &[u8], thread_count: usize) -> Result<f64> {
         };
         black_box(part.as_chunks().0.iter().fold(0, read_line))
     };
-    let seconds = measure_median(0.3, || {
-        let start_time = Instant::now();
-        let parts = Mutex::new(memory.chunks(8 << 20));
-        let read_parts = || std::iter::from_fn(|| parts.lock().next()).for_each(|part| _ = read_part(part));
-        std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(read_parts)));
-        Ok(start_time.elapsed())
-    })?;
-    Ok(memory.len() as f64 / seconds)
+    let (start_time, parts) = (Instant::now(), Mutex::new(memory.chunks(2 << 20)));
+    let read_parts = || std::iter::from_fn(|| parts.lock().next()).for_each(|part| _ = read_part(part));
+    std::thread::scope(|scope| {
+        (1..thread_count).for_each(|_| _ = scope.spawn(read_parts));
+        read_parts();
+    });
+    memory.len() as f64 / start_time.elapsed().as_secs_f64()
 }
 
 fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()> {
@@ -156,10 +160,10 @@ fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()>
         ("20 logprobs", SamplingParameters { top_logprob_count: Some(20), ..base }),
     ] {
         let mut sampler = Sampler::new(parameters);
-        let seconds = measure_median(0.02, || {
+        let [seconds] = measure_medians(0.02, || {
             let start_time = Instant::now();
             black_box(sampler.sample_token(&logits, random.random()));
-            Ok(start_time.elapsed())
+            Ok([start_time.elapsed().as_secs_f64()])
         })?;
         print!(" {name} {:.0} us;", seconds * 1e6);
     }
@@ -190,6 +194,7 @@ fn main() -> Result<()> {
     (1..page_count).try_for_each(|page| stage.copy_page(0, page))?;
     let mut memory = HugePageBuffer::allocate(2 << 30)?;
     memory.fill(1);
+    let mut cold_memory = memory.chunks(512 << 20).cycle();
 
     for &thread_count in &options.threads {
         let create_pool = if options.lowest_priority { ComputePool::with_lowest_priority } else { ComputePool::new };
@@ -198,17 +203,17 @@ fn main() -> Result<()> {
             pool.set_spin_duration(Duration::from_micros(microseconds));
         }
         let speed = measure_speed(&mut pool, u64::MAX)?;
-        let bandwidth = measure_bandwidth(&memory, thread_count)?;
-        println!(
-            "{}, {}, {thread_count} threads: memory {:.1} GB/s; {speed:?}",
-            profile.name,
-            options.kernels,
-            bandwidth / 1e9
-        );
+        println!("{}, {}, {thread_count} threads: {speed:?}", profile.name, options.kernels);
         println!("sessions  rows  depth  tokens/s  us/layer   GB/s  of memory  GOP/s  predicted/measured time");
         for case in &cases {
-            let seconds = measure_median(options.seconds, || case.run_batch(&mut stage, &mut pool, random))?;
-            let read_rate = (case.count_weight_bytes(&profile) + case.count_cache_bytes(&profile)) / seconds;
+            let byte_count = case.count_weight_bytes(&profile) + case.count_cache_bytes(&profile);
+            // Other tenants change the bandwidth from second to second, so it is measured beside every batch.
+            let [seconds, bandwidth_share] = measure_medians(options.seconds, || {
+                let bandwidth = measure_bandwidth(cold_memory.next().expect("a cycle has no end"), thread_count);
+                pool.wake_workers();
+                let seconds = case.run_batch(&mut stage, &mut pool, random)?;
+                Ok([seconds, byte_count / seconds / bandwidth])
+            })?;
             println!(
                 "{:8} {:5} {:6} {:9.1} {:9.1} {:6.1} {:9.0}% {:6.0}  {:.2}",
                 case.session_count,
@@ -216,8 +221,8 @@ fn main() -> Result<()> {
                 case.depth,
                 (case.session_count * case.row_count) as f64 / seconds,
                 seconds * 1e6 / profile.layers.len() as f64,
-                read_rate / 1e9,
-                100.0 * read_rate / bandwidth,
+                byte_count / seconds / 1e9,
+                100.0 * bandwidth_share,
                 (case.count_matrix_operations(&profile) + case.count_attention_operations(&profile)) / seconds / 1e9,
                 case.predict_seconds(&profile, &speed) / seconds,
             );

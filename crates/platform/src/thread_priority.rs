@@ -31,8 +31,8 @@ pub fn lower_thread_priority() -> io::Result<()> {
 pub fn lower_session_priority() -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
-        /// A weight of 70 against 1024. A lower one would delay the network threads, which are in the same session.
-        const SESSION_NICE_VALUE: &str = "12";
+        /// A weight of 36 against 1024. A lower one would delay the network threads, which are in the same session.
+        const SESSION_NICE_VALUE: &str = "15";
         const GROUP_PATH: &str = "/proc/self/autogroup";
         // SAFETY: the calls take no pointer.
         if unsafe { libc::getsid(0) == libc::getpid() } && std::fs::exists(GROUP_PATH)? {

@@ -19,7 +19,7 @@ use std::ops::Range;
 const _: () = assert!(GROUP_ROWS == INPUT_BLOCK_COLUMNS);
 
 /// Gate and up outputs stay on the stack, in tiles of this many input rows.
-const TILE_ROWS: usize = 48;
+const TILE_ROWS: usize = 64;
 
 pub(super) struct FeedForward {
     gate: Matrix,
