@@ -60,14 +60,18 @@ impl RememberedPeers {
 pub(crate) async fn remember_peers(driver: Arc<Driver>, data_directory: PathBuf, mut saved: RememberedPeers) {
     let mut members = driver.members.subscribe();
     members.mark_changed();
+    let mut has_failed = false;
     while members.changed().await.is_ok() {
         let mut peers = saved.clone();
         peers.merge_members(driver.transport.get_node_id(), &members.borrow_and_update());
         if peers != saved {
             let (path, contents) = (data_directory.join(FILE_NAME), peers.clone());
             match tokio::task::spawn_blocking(move || write_state_file(&path, &contents)).await {
-                Ok(Err(error)) => tracing::warn!(%error, "cannot save the remembered peers"),
-                _ => saved = peers,
+                Ok(Err(error)) if !std::mem::replace(&mut has_failed, true) => {
+                    tracing::warn!(%error, "cannot save the remembered peers");
+                }
+                Ok(Ok(())) => (saved, has_failed) = (peers, false),
+                _ => {}
             }
         }
         sleep(Duration::from_millis(200 + 20 * driver.count_live() as u64)).await;

@@ -288,6 +288,7 @@ impl AccessProber {
             state.next_full_time = now + TICK_INTERVAL / 16 * (1 << state.failure_count.min(8));
             return;
         };
+        tracing::debug!(interface = interface.name, ?rates, is_replacement, byte_count, "measured the access link");
         if is_replacement {
             state.history.replace_samples(rates);
         } else if is_limited_by_peers {
