@@ -27,7 +27,7 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const CLUSTER_BYTES_PER_SECOND: f64 = 200_000.0;
 /// The share of its own link that a node may spend on full probes.
 const LINK_SHARE: f64 = 0.003;
-/// The full probes that failed checks cause may use this many times the routine budget of the cluster.
+/// In a large cluster, the full probes that failed checks cause may use this many times the routine budget.
 const URGENT_BUDGET_FACTOR: f64 = 20.0;
 const MIN_FULL_INTERVAL: Duration = Duration::from_secs(60);
 /// Serving or shard traffic above this, within one tick, makes routine full probes wait.
@@ -304,7 +304,8 @@ impl AccessProber {
         let cluster_share = CLUSTER_BYTES_PER_SECOND / self.prober.driver.count_live() as f64;
         let compute_interval =
             |cluster_share: f64| Duration::from_secs_f64((byte_count as f64 / cluster_share.min(link_share)).min(1e6));
-        state.earliest_urgent_time = now + compute_interval(cluster_share * URGENT_BUDGET_FACTOR);
+        state.earliest_urgent_time = now
+            + compute_interval(if self.is_small_cluster() { link_share } else { cluster_share * URGENT_BUDGET_FACTOR });
         let needs_confirmation = state.history.count_samples() == 1 && !is_replacement && self.is_small_cluster();
         state.next_full_time = now
             + if needs_confirmation {

@@ -1,7 +1,8 @@
 //! Failure detection: probes, suspicion and death.
 //!
 //! Only a node that has itself failed to reach a member for the whole of a timeout declares it dead, and it pings the
-//! member throughout. A refutation therefore needs one datagram and no gossip, so the timeout can stay short.
+//! member throughout. A refutation therefore needs one datagram and no gossip, so the timeout can stay short. Other
+//! nodes accept the death if they heard of the suspicion when it began, and otherwise ping the member first.
 
 use super::message::MessageKind;
 use super::{Output, Route, Swim};
@@ -17,9 +18,11 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// The retries of a probe after which its target is suspect.
 const SUSPICION_RETRY_COUNT: u32 = 2;
 const HELPER_COUNT: usize = 2;
-const MAX_PROBE_COUNT: usize = 12;
+/// The retries of a probe that confirm a death that another node has declared.
+const CONFIRMATION_RETRY_COUNT: u32 = 3;
+const MAX_PROBE_COUNT: usize = 32;
 const MAX_RELAY_COUNT: usize = 64;
-/// No member goes from alive to dead in less time, on any node.
+/// A rumor of a death is accepted only this long after the rumor of the suspicion.
 const MIN_SUSPICION_TIME: Duration = Duration::from_secs(2);
 /// A timer that fires this late shows that the process was not running, so silence proves nothing.
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);
@@ -41,6 +44,9 @@ struct Suspicion {
     start_time: Duration,
     /// When this node probes the suspect itself, in case its accusers are gone.
     verify_time: Duration,
+    /// Whether it arrived as a rumor or began here. State exchange can bring suspicions of any age.
+    is_recent: bool,
+    is_reported_dead: bool,
 }
 
 /// A ping sent for another node.
@@ -80,8 +86,10 @@ impl Detector {
         self.probes.values().map(|probe| probe.retry_time).fold(self.next_probe_time, Duration::min)
     }
 
-    pub fn was_suspected_long_enough(&self, now: Duration, node: NodeId) -> bool {
-        self.suspicions.get(&node).is_some_and(|suspicion| now >= suspicion.start_time + MIN_SUSPICION_TIME)
+    pub fn has_heard_accusation(&self, now: Duration, node: NodeId) -> bool {
+        self.suspicions
+            .get(&node)
+            .is_some_and(|suspicion| suspicion.is_recent && now >= suspicion.start_time + MIN_SUSPICION_TIME)
     }
 
     pub fn forget_member(&mut self, node: NodeId) {
@@ -96,12 +104,23 @@ impl Detector {
 
 impl Swim {
     /// Called for every new record of `node`.
-    pub(super) fn track_suspicion(&mut self, now: Duration, node: NodeId, state: MemberState) {
+    pub(super) fn track_suspicion(&mut self, now: Duration, node: NodeId, state: MemberState, is_recent: bool) {
         if state == MemberState::Suspect {
             let delay = compute_suspicion_timeout(self.count_live()).mul_f64(self.rng.random_range(2.0..4.0));
-            self.detector.suspicions.insert(node, Suspicion { start_time: now, verify_time: now + delay });
+            self.detector.suspicions.insert(
+                node,
+                Suspicion { start_time: now, verify_time: now + delay, is_recent, is_reported_dead: false },
+            );
         } else {
             self.detector.forget_member(node);
+        }
+    }
+
+    /// Marks the suspect `node` dead unless it answers one of a few pings.
+    pub(super) fn verify_death(&mut self, now: Duration, node: NodeId) {
+        if let Some(suspicion) = self.detector.suspicions.get_mut(&node) {
+            (suspicion.verify_time, suspicion.is_reported_dead) = (now, true);
+            self.start_probe(now, node);
         }
     }
 
@@ -144,7 +163,7 @@ impl Swim {
         }
     }
 
-    pub(super) fn send_ping(&mut self, target: NodeId, route: Route) -> u32 {
+    fn send_ping(&mut self, target: NodeId, route: Route) -> u32 {
         let sequence = self.detector.last_sequence.wrapping_add(2);
         self.detector.last_sequence = sequence;
         self.send_message(target, route, MessageKind::Ping { sequence });
@@ -197,6 +216,12 @@ impl Swim {
             }
             Some(suspicion) if now >= suspicion.start_time.max(start_time) + timeout => {
                 return self.store_record(now, record.clone_with_state(MemberState::Dead), true);
+            }
+            Some(suspicion) if suspicion.is_reported_dead => {
+                return match retry_count >= CONFIRMATION_RETRY_COUNT {
+                    true => self.store_record(now, record.clone_with_state(MemberState::Dead), false),
+                    false => self.send_message(target, Route::AllPaths, MessageKind::Ping { sequence }),
+                };
             }
             _ => {}
         }

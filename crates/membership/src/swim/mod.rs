@@ -273,7 +273,7 @@ impl Swim {
     }
 
     /// Applies another node's report. Returns whether the member list changed.
-    fn merge_record(&mut self, now: Duration, mut record: Arc<Record>, is_rumor: bool) -> bool {
+    fn merge_record(&mut self, now: Duration, record: Arc<Record>, is_rumor: bool) -> bool {
         let node = record.node;
         if node == self.local.node {
             self.refute_stamp(now, record.get_stamp());
@@ -283,21 +283,19 @@ impl Swim {
         if self.revoked.contains(&node) || held >= Some(record.get_stamp()) {
             return false;
         }
-        // The reporter may have been the one that was cut off. So a live member always gets time to refute.
-        let is_death_premature = !record.is_live()
-            && held.is_some_and(|held| held.state != MemberState::Dead)
-            && !self.detector.was_suspected_long_enough(now, node);
-        if is_death_premature {
-            record = record.clone_with_state(MemberState::Suspect);
-            if held >= Some(record.get_stamp()) {
-                return false;
-            }
+        let was_live = held.is_some_and(|held| held.state != MemberState::Dead);
+        if record.is_live() || !was_live || is_rumor && self.detector.has_heard_accusation(now, node) {
+            self.store_record(now, record, is_rumor);
+            return true;
         }
-        self.store_record(now, record, is_rumor);
-        if is_death_premature {
-            self.send_ping(node, Route::AllPaths);
+        // The report of this death may stem from nodes that were themselves cut off, so this node checks it.
+        let suspect = record.clone_with_state(MemberState::Suspect);
+        let is_new = held < Some(suspect.get_stamp());
+        if is_new {
+            self.store_record(now, suspect, false);
         }
-        true
+        self.verify_death(now, node);
+        is_new
     }
 
     fn store_record(&mut self, now: Duration, record: Arc<Record>, is_rumor: bool) {
@@ -305,7 +303,7 @@ impl Swim {
         if is_rumor {
             self.spread_record(&record);
         }
-        self.track_suspicion(now, node, record.member.state);
+        self.track_suspicion(now, node, record.member.state, is_rumor);
         self.table.insert_record(record);
         self.outputs.push_back(Output::MemberChanged(node));
         if self.count_live() != live_count {

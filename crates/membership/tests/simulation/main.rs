@@ -117,7 +117,7 @@ fn node_that_was_stalled_for_minutes_accuses_nobody() {
 #[test]
 fn partition_heals_without_evicting_the_majority() {
     for seed in 0..24 {
-        let (node_count, first_index) = [(3, 2), (14, 7), (14, 13), (100, 90)][seed as usize % 4];
+        let (node_count, first_index) = [(3, 2), (14, 7), (14, 13), (100, 90), (300, 270)][seed as usize % 5];
         let mut world = form_cluster(seed, node_count);
         let duration = SECOND.mul_f64(world.rng.random_range(3.0..90.0));
         run_partition(&mut world, first_index, duration);
@@ -126,10 +126,11 @@ fn partition_heals_without_evicting_the_majority() {
 }
 
 #[test]
-#[ignore = "a measurement: set SIMULATED_NODES; 10,000 nodes take 12 GB"]
+#[ignore = "a measurement: set SIMULATED_NODES and SEED; 10,000 nodes take 12 GB"]
 fn measure_large_cluster() {
-    let node_count = std::env::var("SIMULATED_NODES").map_or(1000, |text| text.parse().unwrap());
-    let mut world = World::start(1, node_count, 10 * SECOND);
+    let read_number = |name, default: usize| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let node_count = read_number("SIMULATED_NODES", 1000);
+    let mut world = World::start(read_number("SEED", 1) as u64, node_count, 10 * SECOND);
     let formation_time = world.run_until(World::is_converged);
     println!(
         "{node_count} nodes: complete {formation_time:?} after the last start, {} kB sent per node",
