@@ -4,7 +4,7 @@ use super::outages::split_wired_nodes;
 use crate::ResourceUsage;
 use crate::faults::Harness;
 use crate::load::get_unix_time;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use std::time::Duration;
 
 /// Growth is measured from the end of this share of the run, when the KV pages have all been touched.
@@ -48,7 +48,7 @@ pub async fn run_soak(harness: &mut Harness, duration: Duration) -> Result<Strin
         let dead_member = wired_members.find(|member| member.state == "dead").map(|member| &member.name);
         ensure!(dead_member.is_none(), "{} declared {dead_member:?} dead", observation.host);
     }
-    super::check_same_plan(&harness.fetch_status(wired[0]).await?, &status)?;
+    super::check_same_plan(&harness.fetch_status(wired[0]).await?, &status).with_context(|| growth.clone())?;
     let is_bounded = memory_growth <= MAX_MEMORY_GROWTH_BYTES
         && log_growth <= MAX_LOG_GROWTH_BYTES
         && descriptor_growth <= MAX_DESCRIPTOR_GROWTH;
