@@ -8,11 +8,13 @@ use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::net::{TcpSocket, TcpStream};
 
+const KEEP_ALIVE_SECONDS: u32 = 5;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The HTTP server of one node. Every request uses a connection of its own.
@@ -35,6 +37,10 @@ impl Endpoint {
     pub async fn open_connection(&self) -> std::io::Result<TcpStream> {
         let stream = self.create_socket()?.connect(self.address).await?;
         stream.set_nodelay(true)?;
+        // A server whose machine loses power closes nothing; only a keep-alive probe reveals that.
+        setsockopt(&stream, sockopt::KeepAlive, &true)?;
+        setsockopt(&stream, sockopt::TcpKeepIdle, &KEEP_ALIVE_SECONDS)?;
+        setsockopt(&stream, sockopt::TcpKeepInterval, &KEEP_ALIVE_SECONDS)?;
         Ok(stream)
     }
 
