@@ -1,0 +1,41 @@
+# Shard storage and transfer
+
+## A tree without gossip
+
+With 1,000 nodes every layer is needed about a hundred times within seconds, and the source should send it at most three
+times. The obvious design, picking a random holder from gossip, fails exactly then: for the first seconds the source is the
+only holder that anyone knows, and publishing each finished shard promptly would send 8,000 updates to 1,000 members.
+
+Instead a node remembers to whom it sent a shard. After two recipients (four for a cached copy) it redirects to them,
+and a recipient that is still downloading holds the request until it has finished. A requester reports the targets that
+failed it or are far slower, and is then served directly. In the test with 40 requesters and no gossip at all, the source
+sends each shard twice.
+
+## Verification without a chunk buffer
+
+Buffering a chunk until its hash is known would tie memory to the manifest's chunk size. Both the download and the load
+hash bytes as they pass, and fail at the end of a bad chunk. That is safe because a file gets its name, and a stage its
+weights, only after the last byte. The sender verifies nothing; a receiver that gets a bad chunk asks it to, so a corrupt
+copy stops being announced.
+
+One shard comes from one peer, in order, and four shards run at once. Resuming is then just verifying the prefix of a
+file. The price is that a node that needs a single shard uses a single connection.
+
+## The last copy
+
+Two nodes that each see the other's copy in gossip could evict at the same time. So a node first marks its copy, which
+makes it deny confirmations, and then asks a holder to verify and confirm its own. At least one of two simultaneous
+evictions is denied.
+
+## A collapsed link stalled the plan that avoided it
+
+In the first run with a link cut from 1 Gbit/s to 5 Mbit/s, the planner dropped that node as intended, and the new
+chain was still loading eight minutes after the cut. The downloads chose among holders by estimated rate, and the
+dropped node held exactly the layers that had to move. A download now leaves a peer that delivers under 1/32 of its estimate
+for two seconds, if another holder exists, and tries that peer last from then on.
+
+## Rejected
+
+- Checking only that a cached file exists (cake), or a 64-bit hash (llama.cpp RPC): a bad shard gives wrong tokens silently.
+- Every node downloading from the hub (exo): the model would cross the studio's Internet link once for each copy.
+- Compression (cake): quantized weights are close to incompressible; not measured here.
