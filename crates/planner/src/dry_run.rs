@@ -75,5 +75,6 @@ pub fn plan_formation(
         }
         let measure = |&hop| (hop, HopMeasurement { link: measure_hop(hop), measured_at_ms: 0 });
         pool.hops.extend(change.unmeasured_hops.iter().map(measure));
+        pool.correct_access_links();
     }
 }

@@ -95,6 +95,7 @@ impl ImprovementSearch {
             }
             changes.extend(trial.is_passed.then(|| trial.build_proposal(inputs).into_change(&build_context())));
         }
+        stale_hops.extend(inputs.pool.list_exploratory_hops());
         stale_hops.sort();
         stale_hops.dedup();
         Decision { changes, stale_hops, error: None }

@@ -12,6 +12,11 @@ const BOTTLENECK_RATIO: u64 = 3;
 /// Bounds the nodes on each side of a bottleneck to which its measurement is extended.
 const MAX_SIDE_NODE_COUNT: usize = 32;
 
+/// A node whose access link is this many times slower than the best one may only be behind a thin uplink.
+const SUSPECT_RATIO: u64 = 5;
+/// In a larger pool every switch has well connected peers to measure against, and probes matter more.
+const MAX_EXPLORED_NODE_COUNT: usize = 32;
+
 impl PoolNode {
     pub fn get_uplink(&self) -> LinkEstimate {
         self.uplink.unwrap_or(PRIOR)
@@ -23,6 +28,52 @@ impl PoolNode {
 }
 
 impl Pool {
+    /// Nodes measure their access links against well connected peers, so all nodes behind a thin uplink report that
+    /// uplink's rate. A hop that is far faster than both of its ends' estimates replaces them. Call this after filling
+    /// in `hops`.
+    pub fn correct_access_links(&mut self) {
+        let is_contradicting = |&((from, to), link): &(Hop, LinkEstimate)| {
+            let ends = self.nodes.get(&from).zip(self.nodes.get(&to));
+            let rate = ends.map(|(from, to)| from.get_uplink().bits_per_second.max(to.get_downlink().bits_per_second));
+            rate.is_some_and(|rate| link.bits_per_second / SUSPECT_RATIO > rate)
+        };
+        let measured = self.hops.iter().filter_map(|(&hop, measurement)| Some((hop, measurement.link?)));
+        for ((from, to), link) in measured.filter(is_contradicting).collect::<Vec<_>>() {
+            self.nodes.entry(from).and_modify(|node| node.uplink = Some(link));
+            self.nodes.entry(to).and_modify(|node| node.downlink = Some(link));
+        }
+    }
+
+    /// The usable nodes whose access links may be underestimated, slowest first.
+    pub(crate) fn list_suspect_nodes(&self) -> Vec<NodeId> {
+        let usable =
+            self.nodes.iter().filter(|(_, node)| node.can_hold_layers() && self.nodes.len() <= MAX_EXPLORED_NODE_COUNT);
+        let rates = usable
+            .filter_map(|(&id, node)| Some((node.uplink?.bits_per_second.max(node.downlink?.bits_per_second), id)));
+        let rates: BTreeSet<(u64, NodeId)> = rates.collect();
+        let max_rate = rates.last().map_or(0, |&(rate, _)| rate / SUSPECT_RATIO);
+        rates.into_iter().take_while(|&(rate, _)| rate < max_rate).map(|(_, id)| id).collect()
+    }
+
+    /// For each suspect node that has no measured hop to another one yet, the two directions to its nearest in rate.
+    /// No search would try these hops, because they look as slow as the estimates that they could disprove.
+    pub(crate) fn list_exploratory_hops(&self) -> Vec<Hop> {
+        let suspects = self.list_suspect_nodes();
+        let mut hops = Vec::new();
+        for (index, &node) in suspects.iter().enumerate().filter(|_| suspects.len() > 1) {
+            let partner = suspects.get(index ^ 1).copied().unwrap_or(suspects[index.saturating_sub(1)]);
+            if !suspects.iter().any(|&other| self.hops.contains_key(&(node, other))) {
+                hops.push((node, partner));
+            }
+            if !suspects.iter().any(|&other| self.hops.contains_key(&(other, node))) {
+                hops.push((partner, node));
+            }
+        }
+        hops.sort();
+        hops.dedup();
+        hops
+    }
+
     /// The hop's measurement, or else the slower of the two access links. `None` if its connection failed.
     pub fn estimate_hop(&self, hop: Hop) -> Option<LinkEstimate> {
         Links::new(self, 0).estimate_hop(hop)

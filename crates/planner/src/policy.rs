@@ -1,7 +1,7 @@
 //! When to change the plan: formation, repair and restoration of slots. `improvement` has the voluntary replans.
 
 use crate::{
-    ChainLayout, Change, ChangeKind, CurrentChain, Decision, Inputs, PlacementError, PolicyState, PoolNode,
+    ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, PlacementError, PolicyState, PoolNode,
     context::{Context, Host, count_slots, list_nodes, list_slot_counts},
     forced::build_forced_layout,
     get_usable_bytes,
@@ -31,6 +31,9 @@ const CHANGED_NODE_RATIO: usize = 20;
 const RESTORATION_MOVEMENT_SURCHARGE: f64 = 0.5;
 /// A restoration first waits this fraction of its transfer time, in case the lost node returns with its shards.
 const RESTORATION_WAIT_FRACTION: f64 = 0.25;
+
+/// A first plan that loads for longer than this, or uses a slow node, waits for the exploratory hops too.
+const MIN_EXPLORED_TRANSFER_SECONDS: f64 = 60.0;
 
 /// The leader's working state: caches and the improvement on trial. A new leader starts with a new one.
 #[derive(Clone, Debug, Default)]
@@ -64,8 +67,8 @@ struct Cache {
 
 /// The model, sessions and context; and each chain with its health.
 type CacheKey = ((ContentHash, u32, u32), Vec<(ChainId, Health)>);
-/// A node's memory and disk budgets, its availability, and whether its link is measured.
-type Offer = (u64, u64, Availability, bool);
+/// A node's memory and disk budgets, its availability, and the magnitude of its link's rate.
+type Offer = (u64, u64, Availability, Option<u32>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Health {
@@ -119,7 +122,15 @@ impl Planner {
         let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers());
         let offers: BTreeMap<NodeId, Offer> = usable
             .map(|(&id, node)| {
-                (id, (node.budget_bytes, node.disk_budget_bytes, node.availability, node.uplink.is_some()))
+                (
+                    id,
+                    (
+                        node.budget_bytes,
+                        node.disk_budget_bytes,
+                        node.availability,
+                        node.uplink.and_then(|link| link.bits_per_second.checked_ilog(8)),
+                    ),
+                )
             })
             .collect();
         let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &offers));
@@ -196,12 +207,22 @@ impl Proposal {
     pub fn into_change(self, context: &Context) -> Change {
         let Self { kind, replaced, added, reason } = self;
         let hops = added.iter().flat_map(|layout| list_hops(&layout.stages));
+        let mut unmeasured_hops: Vec<Hop> = hops.filter(|hop| !context.pool.hops.contains_key(hop)).collect();
+        let transfer_seconds = context.estimate_transfer_seconds(&added);
+        if kind == ChangeKind::Formation {
+            let suspects = context.pool.list_suspect_nodes();
+            if transfer_seconds > MIN_EXPLORED_TRANSFER_SECONDS || list_nodes(&added).any(|id| suspects.contains(&id)) {
+                let exploratory = context.pool.list_exploratory_hops();
+                unmeasured_hops.retain(|hop| !exploratory.contains(hop));
+                unmeasured_hops.extend(exploratory);
+            }
+        }
         Change {
             kind,
             replaced,
             transfer_bytes: context.sum_missing_bytes(&added),
-            transfer_seconds: context.estimate_transfer_seconds(&added),
-            unmeasured_hops: hops.filter(|hop| !context.pool.hops.contains_key(hop)).collect(),
+            transfer_seconds,
+            unmeasured_hops,
             added,
             reason,
         }

@@ -152,7 +152,9 @@ impl PlanJob {
             };
             (id, node)
         });
-        Pool { nodes: nodes.collect(), hops: self.hops.clone() }
+        let mut pool = Pool { nodes: nodes.collect(), hops: self.hops.clone() };
+        pool.correct_access_links();
+        pool
     }
 
     fn describe_error(&self, error: &PlacementError) -> String {

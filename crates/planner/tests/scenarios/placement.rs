@@ -51,6 +51,23 @@ fn a_chain_stays_on_one_side_of_a_thin_uplink_after_few_probes() {
 }
 
 #[test]
+fn nodes_that_measured_their_links_across_a_thin_uplink_are_still_found_to_be_fast() {
+    let mut simulation =
+        build_simulation(&["near 3 1.8 50 CABLE", r#"far 2 1.8 55 { to = "annex", rate = "1 Gbit/s" }"#]);
+    simulation.probe_peer_index = Some(4);
+    simulation.set_presence("", false);
+    simulation.run_seconds(30);
+    simulation.set_presence("", true);
+    simulation.run_until_active();
+    assert!(
+        simulation.list_used_names().iter().all(|name| name.starts_with("near")),
+        "{:?}",
+        simulation.list_used_names()
+    );
+    assert_eq!(simulation.history.len(), 1);
+}
+
+#[test]
 fn a_chain_that_needs_both_switches_sends_activations_across_once() {
     let names = plan_names(&["near 3 0.9 50 CABLE", r#"far 3 0.9 50 { to = "annex", rate = "1 Gbit/s" }"#]);
     assert_eq!(names.windows(2).filter(|pair| pair[0] != pair[1]).count(), 1, "{names:?}");

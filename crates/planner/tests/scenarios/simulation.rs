@@ -31,6 +31,8 @@ pub struct Simulation {
     pub history: Vec<(u64, Change)>,
     pub transferred_bytes: f64,
     pub probe_count: usize,
+    /// When set, access links are measured against this machine instead of being known.
+    pub probe_peer_index: Option<usize>,
     pub error: Option<PlacementError>,
     pub state: PolicyState,
     planner: Planner,
@@ -53,6 +55,7 @@ impl Simulation {
             history: Vec::new(),
             transferred_bytes: 0.0,
             probe_count: 0,
+            probe_peer_index: None,
             error: None,
             state: PolicyState::default(),
             planner: Planner::default(),
@@ -139,10 +142,17 @@ impl Simulation {
         self.now_seconds += 1;
         for (&id, node) in &mut self.pool.nodes {
             if (self.now_seconds + get_node_index(id) as u64).is_multiple_of(ACCESS_SAMPLE_SECONDS) {
-                let (uplink, downlink) = self.fleet.estimate_access_link(get_node_index(id));
+                let index = get_node_index(id);
+                let (uplink, downlink) = match self.probe_peer_index {
+                    Some(peer) if peer != index => {
+                        (self.fleet.estimate_path(index, peer), self.fleet.estimate_path(peer, index))
+                    }
+                    _ => self.fleet.estimate_access_link(index),
+                };
                 (node.uplink, node.downlink) = (Some(uplink), Some(downlink));
             }
         }
+        self.pool.correct_access_links();
         self.advance_downloads();
         let inputs = Inputs { workload: &self.workload, pool: &self.pool, chains: &self.chains };
         let Decision { changes, stale_hops, error } = self.planner.decide(&self.state, self.now_seconds * 1000, inputs);
