@@ -22,6 +22,7 @@ const ALONE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct RememberedPeers {
     /// Rounded up to a power of two, so that the file is rarely rewritten.
     pub cluster_size: usize,
+    /// Includes this node, for [`detect_duplicate`].
     addresses: BTreeMap<NodeId, Arc<[SocketAddr]>>,
 }
 
@@ -44,15 +45,26 @@ impl RememberedPeers {
                 *addresses = member.addresses.clone();
             }
         }
+        self.addresses.entry(local).or_insert_with(|| members[&local].addresses.clone());
         let live_count = self.addresses.keys().filter(|node| is_live(node)).count();
-        let candidates =
-            members.iter().filter(|(node, _)| **node != local && is_live(node) && !self.addresses.contains_key(node));
+        let candidates = members.iter().filter(|(node, _)| is_live(node) && !self.addresses.contains_key(node));
         let added = candidates.choose_multiple(&mut rand::rng(), MAX_REMEMBERED_COUNT.saturating_sub(live_count));
         if self.addresses.len() + added.len() > MAX_REMEMBERED_COUNT {
             self.addresses.retain(|node, _| is_live(node));
         }
         self.addresses.extend(added.into_iter().map(|(node, member)| (*node, member.addresses.clone())));
         self.cluster_size = self.cluster_size.max(members.len().next_power_of_two());
+    }
+}
+
+/// Looks for a running original at the addresses that this data directory last had. Gossip would find it too, but only
+/// after the two processes have disturbed each other for a few seconds.
+pub(crate) async fn detect_duplicate(driver: Arc<Driver>, remembered: RememberedPeers) {
+    let Some(addresses) = remembered.addresses.get(&driver.transport.get_node_id()) else { return };
+    let mut checks: FuturesUnordered<_> =
+        addresses.iter().map(|address| driver.transport.has_duplicate_at(*address)).collect();
+    while let Some(is_duplicate) = checks.next().await {
+        driver.is_duplicate.send_modify(|known| *known |= is_duplicate);
     }
 }
 

@@ -12,6 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const SYNC_TIMEOUT: Duration = Duration::from_secs(15);
+const SYNC_PAUSE_FACTOR: u32 = 16;
+const MAX_SYNC_PAUSE: Duration = Duration::from_secs(6);
 const MAX_SYNC_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_INCOMING_SYNC_COUNT: usize = 32;
 const MAX_OUTGOING_SYNC_COUNT: usize = 3;
@@ -28,6 +30,7 @@ pub(crate) struct Driver {
     pub contact_error: Mutex<Option<String>>,
     swim: Mutex<Swim>,
     start_time: Instant,
+    earliest_sync_time: Mutex<Instant>,
     deadline_changed: Notify,
     members_changed: Notify,
     sync_requests: mpsc::Sender<NodeId>,
@@ -60,6 +63,7 @@ impl Driver {
             contact_error: Mutex::default(),
             swim: Mutex::new(swim),
             start_time: Instant::now(),
+            earliest_sync_time: Mutex::new(Instant::now()),
             deadline_changed: Notify::new(),
             members_changed: Notify::new(),
             sync_requests,
@@ -144,7 +148,7 @@ impl Driver {
         loop {
             self.members_changed.notified().await;
             let members = self.swim.lock().build_member_map();
-            let interval = Duration::from_micros(10_000 + 500 * members.len() as u64);
+            let interval = Duration::from_micros(10_000 + 1000 * members.len() as u64);
             self.members.send_replace(members.into());
             sleep(interval).await;
         }
@@ -172,7 +176,7 @@ impl Driver {
                     continue;
                 }
                 Some(peer) = requests.recv(), if outgoing.len() < MAX_OUTGOING_SYNC_COUNT => {
-                    outgoing.spawn(async move { driver.start_sync(driver.transport.connect(peer, Service::Gossip).await?).await });
+                    outgoing.spawn(async move { driver.run_requested_sync(peer).await });
                     continue;
                 }
                 Some(result) = incoming.join_next() => result,
@@ -182,6 +186,16 @@ impl Driver {
                 tracing::debug!(%error, "state exchange failed");
             }
         }
+    }
+
+    /// An exchange takes long when the machines or the network are overloaded, and more of them would add to that.
+    async fn run_requested_sync(&self, peer: NodeId) -> io::Result<()> {
+        let start_time = Instant::now();
+        if start_time >= *self.earliest_sync_time.lock() {
+            self.start_sync(self.transport.connect(peer, Service::Gossip).await?).await?;
+            *self.earliest_sync_time.lock() = start_time + MAX_SYNC_PAUSE.min(start_time.elapsed() * SYNC_PAUSE_FACTOR);
+        }
+        Ok(())
     }
 
     /// Runs a state exchange on a connection that this node opened.

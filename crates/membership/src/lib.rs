@@ -66,6 +66,7 @@ impl Membership {
         let (ping_sender, ping_samples) = mpsc::channel(64);
         let driver = Driver::start(transport.clone(), facts, ping_sender, &mut tasks);
         let remembered = config.data_directory.as_deref().map(RememberedPeers::load).unwrap_or_default();
+        tasks.spawn(contacts::detect_duplicate(driver.clone(), remembered.clone()));
         if let Some(data_directory) = &config.data_directory {
             tasks.spawn(contacts::remember_peers(driver.clone(), data_directory.clone(), remembered.clone()));
         }

@@ -110,3 +110,21 @@ async fn revoked_node_leaves_the_member_list() {
     });
     wait_for_members(&nodes[0], |members| members.len() == 2).await;
 }
+
+#[tokio::test]
+async fn copy_of_a_data_directory_finds_its_original_without_any_peer() {
+    let (directory, credentials) = (tempfile::tempdir().unwrap(), ClusterCredentials::generate());
+    let start_node = async || {
+        let identity = Identity::load_or_create(directory.path()).unwrap();
+        let transport = Transport::bind(identity, credentials, ([127, 0, 0, 1], 0).into()).await.unwrap();
+        start_membership(
+            &transport,
+            MembershipConfig { data_directory: Some(directory.path().into()), ..Default::default() },
+        )
+    };
+    let _original = start_node().await;
+    while !directory.path().join("peers").exists() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    tokio::time::timeout(TIMEOUT, start_node().await.wait_for_duplicate()).await.unwrap();
+}

@@ -20,6 +20,7 @@ pub struct Connection {
     pub(crate) stream: Box<TlsStream>,
     pub(crate) peer: NodeId,
     pub(crate) peer_token: Token,
+    pub(crate) peer_process_id: u64,
     pub(crate) purpose: Purpose,
     pub(crate) local_address: SocketAddr,
     pub(crate) peer_address: SocketAddr,

@@ -183,7 +183,7 @@ impl Transport {
     /// Waits until a better path than that of `connection` leads to its peer, such as a cable that was plugged in, and
     /// returns a connection over it. The caller moves its traffic; the acceptor sees [`Connection::is_replacement`].
     pub fn connect_better_path(&self, connection: &Connection) -> impl Future<Output = Connection> + use<> {
-        let (transport, peer) = (self.clone(), connection.peer);
+        let (transport, peer, process_id) = (self.clone(), connection.peer, connection.peer_process_id);
         let (source, destination) = (connection.local_address.ip(), connection.peer_address);
         let purpose = Purpose { is_replacement: true, ..connection.purpose };
         let is_current = move |path: &Path| {
@@ -194,12 +194,20 @@ impl Transport {
             loop {
                 sleep(PATH_CHECK_INTERVAL).await;
                 for path in transport.list_paths(peer).into_iter().take_while(|path| !is_current(path)) {
-                    if let Ok(connection) = transport.dial_path(path, Some(peer), purpose).await {
+                    if let Ok(connection) = transport.dial_path(path, Some(peer), purpose).await
+                        && connection.peer_process_id == process_id
+                    {
                         return connection;
                     }
                 }
             }
         }
+    }
+
+    /// Whether another process with this node's key answers at `address`.
+    pub async fn has_duplicate_at(&self, address: SocketAddr) -> bool {
+        let result = self.connect_path(address.into(), Some(self.state.node_id), Service::Gossip).await;
+        result.is_ok_and(|connection| connection.peer_process_id != self.state.handshaker.process_id)
     }
 
     async fn dial_path(

@@ -26,6 +26,8 @@ struct Hello {
     wire_version: u8,
     cluster_id: ClusterId,
     token: Token,
+    /// Random for each start. Two processes have one key if a data directory was copied.
+    process_id: u64,
     /// The dialer's encoded [`Purpose`], or the acceptor's encoded [`Verdict`].
     body: Vec<u8>,
 }
@@ -40,6 +42,7 @@ type Verdict = Result<(), Incompatibility>;
 
 pub(crate) struct Handshaker {
     node_id: NodeId,
+    pub process_id: u64,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     pub access: Arc<AccessControl>,
@@ -51,6 +54,7 @@ impl Handshaker {
         let (connector, acceptor) = build_tls(identity).map_err(io::Error::other)?;
         Ok(Self {
             node_id: identity.get_node_id(),
+            process_id: rand::random(),
             connector,
             acceptor,
             access: access.into(),
@@ -78,7 +82,7 @@ impl Handshaker {
             let reason = match self.check_hello(peer, &hello) {
                 Err(reason) => reason,
                 Ok(()) => match postcard::from_bytes::<Verdict>(&hello.body).map_err(io::Error::other)? {
-                    Ok(()) => return self.build_connection(stream, peer, hello.token, purpose).map(Ok),
+                    Ok(()) => return self.build_connection(stream, peer, &hello, purpose).map(Ok),
                     Err(Incompatibility::PeerRevoked) => Incompatibility::LocalRevoked,
                     Err(reason) => reason,
                 },
@@ -99,7 +103,7 @@ impl Handshaker {
             return Ok(Err(reason));
         }
         let purpose = postcard::from_bytes(&hello.body).map_err(io::Error::other)?;
-        self.build_connection(stream, peer, hello.token, purpose).map(Ok)
+        self.build_connection(stream, peer, &hello, purpose).map(Ok)
     }
 
     async fn send_hello(&self, stream: &mut TlsStream, body: &impl Serialize) -> io::Result<()> {
@@ -108,6 +112,7 @@ impl Handshaker {
             wire_version: WIRE_VERSION,
             cluster_id: credentials.cluster_id,
             token: credentials.compute_token(self.node_id),
+            process_id: self.process_id,
             body: postcard::to_stdvec(body).map_err(io::Error::other)?,
         };
         write_message(stream, &hello).await
@@ -127,7 +132,7 @@ impl Handshaker {
         &self,
         stream: TlsStream,
         peer: NodeId,
-        peer_token: Token,
+        hello: &Hello,
         purpose: Purpose,
     ) -> io::Result<Connection> {
         let socket = stream.get_ref().0.get_ref();
@@ -136,7 +141,8 @@ impl Handshaker {
             peer_address: socket.peer_addr()?,
             stream: Box::new(stream),
             peer,
-            peer_token,
+            peer_token: hello.token,
+            peer_process_id: hello.process_id,
             purpose,
             access: self.access.clone(),
             // No revision is 0, so the first read or write sees a change that raced with the handshake.
@@ -163,7 +169,13 @@ mod tests {
         let handshaker = Handshaker::new(&Identity::generate(), AccessControl::new(credentials)).unwrap();
         let peer = Identity::generate().get_node_id();
         let token = credentials.compute_token(peer);
-        let hello = Hello { wire_version: WIRE_VERSION + 1, cluster_id: credentials.cluster_id, token, body: vec![] };
+        let hello = Hello {
+            wire_version: WIRE_VERSION + 1,
+            cluster_id: credentials.cluster_id,
+            token,
+            process_id: 0,
+            body: vec![],
+        };
         assert_eq!(handshaker.check_hello(peer, &hello), Err(Incompatibility::WireVersion(WIRE_VERSION + 1)));
     }
 }
