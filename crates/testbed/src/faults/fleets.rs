@@ -13,6 +13,8 @@ const STUDIO_LAYER_BYTES: f64 = 5.2e9;
 
 /// The delay keeps the token rate, and with it the CPU time of one cluster, low enough to run several at once.
 const WIRED_LINK: &str = r#"{ to = "core", rate = "1 Gbit/s", delay_ms = 1 }"#;
+/// On a round trip this short, decode frames travel over TCP instead of as datagrams.
+const SHORT_WIRED_LINK: &str = r#"{ to = "core", rate = "1 Gbit/s", delay_ms = 0.3 }"#;
 const WIRELESS_LINK: &str =
     r#"{ to = "cell", rate = "300 Mbit/s", min_rate = "60 Mbit/s", delay_ms = 1, jitter_ms = 2, loss_percent = 0.1 }"#;
 
@@ -47,15 +49,19 @@ impl Topology {
     pub fn build_fleet(self, options: &ClusterOptions) -> Result<Fleet> {
         let cache_bytes = KV_BYTES_PER_TOKEN_AND_LAYER * u64::from(options.session_count * options.context_tokens);
         let layer_bytes = std::fs::metadata(&options.model)?.len() / LAYER_COUNT + cache_bytes;
+        let build_fleet = |wired_count, wired_link, wireless_count, layer_count: u64| {
+            let groups = [("desktop", wired_count, wired_link), ("laptop", wireless_count, WIRELESS_LINK)];
+            build_uniform_fleet(&groups, layer_count * layer_bytes)
+        };
         let mut fleet = match self {
-            Self::Single => build_uniform_fleet(1, 0, 104 * layer_bytes)?,
-            Self::Pair => build_uniform_fleet(2, 0, 52 * layer_bytes)?,
-            Self::Triple => build_uniform_fleet(3, 0, 52 * layer_bytes)?,
-            Self::Tight => build_uniform_fleet(4, 0, 27 * layer_bytes)?,
-            Self::Spacious => build_uniform_fleet(5, 0, 52 * layer_bytes)?,
-            Self::Mixed => build_uniform_fleet(6, 2, 27 * layer_bytes)?,
-            Self::Replicas => build_uniform_fleet(8, 0, 23 * layer_bytes)?,
-            Self::Wireless => build_uniform_fleet(0, 5, 27 * layer_bytes)?,
+            Self::Single => build_fleet(1, WIRED_LINK, 0, 104)?,
+            Self::Pair => build_fleet(2, WIRED_LINK, 0, 52)?,
+            Self::Triple => build_fleet(3, WIRED_LINK, 0, 52)?,
+            Self::Tight => build_fleet(4, SHORT_WIRED_LINK, 0, 27)?,
+            Self::Spacious => build_fleet(5, SHORT_WIRED_LINK, 0, 52)?,
+            Self::Mixed => build_fleet(6, WIRED_LINK, 2, 27)?,
+            Self::Replicas => build_fleet(8, WIRED_LINK, 0, 23)?,
+            Self::Wireless => build_fleet(0, WIRED_LINK, 5, 27)?,
             Self::Studio => Fleet::load_studio(),
         };
         let scale = layer_bytes as f64 / STUDIO_LAYER_BYTES;
@@ -66,13 +72,14 @@ impl Topology {
     }
 }
 
-fn build_uniform_fleet(wired_count: usize, wireless_count: usize, budget_bytes: u64) -> Result<Fleet> {
+/// Each group is (name, count, link).
+fn build_uniform_fleet(groups: &[(&str, usize, &str)], budget_bytes: u64) -> Result<Fleet> {
     let mut text = r#"
         switch = [{ name = "core" }]
         wifi_cell = [{ name = "cell", rate = "600 Mbit/s", uplink = { to = "core", rate = "1 Gbit/s" } }]
     "#
     .to_owned();
-    for (name, count, link) in [("desktop", wired_count, WIRED_LINK), ("laptop", wireless_count, WIRELESS_LINK)] {
+    for &(name, count, link) in groups {
         if count > 0 {
             text += &format!(
                 "[[machine]]\nname = '{name}'\ncount = {count}\nbudget = '{budget_bytes}'\ncores = 1\nlinks = [{link}]\n"
