@@ -1,5 +1,6 @@
 //! Times the kernels on one core, on data that no cache holds, and compares each with its roofline: the slower of
-//! reading its bytes once and executing its multiplications alone.
+//! reading its bytes once and executing its multiply-adds alone. The kernel and both limits are timed alternately,
+//! because clock speed and memory bandwidth change with the load on other cores.
 
 mod peak;
 
@@ -11,7 +12,9 @@ use layerpool_kernels::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use layerpool_kernels::*;
 use layerpool_platform::HugePageBuffer;
 
-use crate::peak::{PeakRates, measure_peak_rates};
+use crate::peak::{OperandType, run_arithmetic_loop, run_read_loop};
+
+const READ_SLICE_BYTES: usize = 3 << 20;
 
 #[derive(Parser)]
 struct Options {
@@ -37,58 +40,63 @@ struct Options {
     /// Successive calls use different copies of their data within this much memory.
     #[arg(long, default_value_t = 1024)]
     memory_mib: usize,
+    /// Seconds for each cell of the table.
+    #[arg(long, default_value_t = 0.5)]
+    seconds: f64,
 }
 
-/// Work per second: the 90th percentile of 21 intervals, which discounts those that other programs disturbed.
-fn measure_rate(work_per_call: f64, mut run: impl FnMut()) -> f64 {
-    let mut rates = [0.0; 21].map(|_| {
-        let (start, mut call_count) = (Instant::now(), 0);
-        while start.elapsed() < Duration::from_millis(5) {
-            run();
-            call_count += 1;
-        }
-        work_per_call * f64::from(call_count) / start.elapsed().as_secs_f64()
-    });
-    rates.sort_by(f64::total_cmp);
-    rates[18]
+/// The work of one call of a kernel.
+struct Work {
+    byte_count: usize,
+    operation_count: usize,
+    operand_type: OperandType,
 }
 
-struct Benchmark {
+/// Calls `run`, which returns its amount of work, for at least half a millisecond, and returns work per second.
+fn measure_rate(mut run: impl FnMut() -> usize) -> f64 {
+    let (start, mut total) = (Instant::now(), 0);
+    while total == 0 || start.elapsed() < Duration::from_micros(500) {
+        total += run();
+    }
+    total as f64 / start.elapsed().as_secs_f64()
+}
+
+fn find_median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values[values.len() / 2]
+}
+
+struct Benchmark<'a> {
     isa: Isa,
-    memory: HugePageBuffer,
-    peak: PeakRates,
-    read_rate: f64,
+    options: &'a Options,
+    kernel_memory: &'a mut [u8],
+    read_memory: &'a [u8],
 }
 
-impl Benchmark {
-    /// Fills the memory with copies of `data`, and returns a function that gives the next copy at each call.
-    fn replicate<'a>(memory: &'a mut [u8], data: &[u8]) -> impl FnMut() -> &'a [u8] + use<'a> {
-        memory.chunks_exact_mut(data.len()).for_each(|copy| copy.copy_from_slice(data));
-        let mut copies = memory.chunks_exact(data.len()).cycle();
-        move || copies.next().expect("--memory-mib is smaller than one copy of the data")
+impl Benchmark<'_> {
+    fn fill_with_copies(&mut self, data: &[u8]) {
+        assert!(data.len() <= self.kernel_memory.len(), "--memory-mib is less than twice the size of the data");
+        self.kernel_memory.chunks_exact_mut(data.len()).for_each(|copy| copy.copy_from_slice(data));
     }
 
-    /// Reads one byte of each cache line, in one to four streams, and keeps the fastest.
-    fn measure_read_rate(memory: &mut [u8]) -> f64 {
-        const SLICE_BYTES: usize = 12 << 20;
-        let mut get_slice = Benchmark::replicate(memory, &vec![1; SLICE_BYTES]);
-        let rates = (1..=4).map(|stream_count| {
-            measure_rate(SLICE_BYTES as f64, || {
-                let (slice, stream_bytes) = (get_slice(), SLICE_BYTES / stream_count);
-                let mut checksum = 0;
-                for offset in (0..stream_bytes).step_by(64) {
-                    (0..stream_count).for_each(|stream| checksum ^= slice[stream * stream_bytes + offset]);
-                }
-                black_box(checksum);
-            })
-        });
-        rates.fold(0.0, f64::max)
-    }
-
-    fn print_cell(&self, calls_per_second: f64, byte_count: usize, operation_count: usize, peak_rate: f64) {
-        let (byte_rate, operation_rate) =
-            (calls_per_second * byte_count as f64, calls_per_second * operation_count as f64);
-        let (memory_share, arithmetic_share) = (byte_rate / self.read_rate, operation_rate / peak_rate);
+    /// Prints the median rate of `run_kernel` on successive copies, and its share of the limit that it is nearer to.
+    fn print_cell(&self, work: Work, mut run_kernel: impl FnMut(&[u8])) {
+        let mut copies = self.kernel_memory.chunks_exact(work.byte_count).cycle();
+        let mut slices = self.read_memory.chunks_exact(READ_SLICE_BYTES).cycle();
+        let (start, mut rounds) = (Instant::now(), Vec::new());
+        while rounds.len() < 9 || start.elapsed().as_secs_f64() < self.options.seconds {
+            let arithmetic_rate = measure_rate(|| run_arithmetic_loop(self.isa, work.operand_type));
+            let call_rate = measure_rate(|| copies.by_ref().take(1).map(&mut run_kernel).count());
+            let [one_stream_rate, three_stream_rate] = [run_read_loop::<1>, run_read_loop::<3>]
+                .map(|read| measure_rate(|| slices.by_ref().take(1).map(read).sum()));
+            rounds.push([call_rate, arithmetic_rate, one_stream_rate, three_stream_rate]);
+        }
+        let [call_rate, arithmetic_rate, one_stream_rate, three_stream_rate] =
+            [0, 1, 2, 3].map(|index| find_median(rounds.iter().map(|rates| rates[index])));
+        let (byte_rate, operation_rate) = (call_rate * work.byte_count as f64, call_rate * work.operation_count as f64);
+        let memory_share = byte_rate / one_stream_rate.max(three_stream_rate);
+        let arithmetic_share = operation_rate / arithmetic_rate;
         if memory_share > arithmetic_share {
             print!(" {:5.1} GB/s  ({:3.0}%) |", byte_rate / 1e9, 100.0 * memory_share);
         } else {
@@ -96,91 +104,87 @@ impl Benchmark {
         }
     }
 
-    fn time_matrix(&mut self, options: &Options, shape: MatrixShape) {
+    fn print_matrix_row(&mut self, shape: MatrixShape) {
         let (isa, row_count, column_count) = (self.isa, shape.get_row_count(), shape.get_column_count());
+        let is_quantized = shape.get_tensor_type().is_quantized();
         let mut generator = SampleGenerator::new(1);
         let source_rows = generator.generate_source_rows(&shape);
-        let mut get_matrix = Benchmark::replicate(&mut self.memory, &pack_matrix(isa, &shape, &source_rows));
-        let call_rates = options.batches.iter().map(|&batch| {
+        self.fill_with_copies(&pack_matrix(isa, &shape, &source_rows));
+        print!("| {:6} |", shape.get_tensor_type());
+        for &batch in &self.options.batches {
             let values = generator.generate_values(batch * column_count, 1.0);
-            let blocks = quantize_rows(isa, &values, column_count);
+            let blocks = if is_quantized { quantize_rows(isa, &values, column_count) } else { Vec::new() };
             let block_stride = choose_block_stride(column_count);
             let input = MatrixInput { values: &values, blocks: &blocks, block_stride, row_indices: None };
             let mut results = vec![0.0; batch * row_count];
-            measure_rate(1.0, || {
+            let work = Work {
+                byte_count: shape.get_packed_bytes(),
+                operation_count: 2 * batch * row_count * column_count,
+                operand_type: if is_quantized { OperandType::Integer8 } else { OperandType::Float32 },
+            };
+            self.print_cell(work, |packed| {
                 let output = OutputRows::new(&mut results, row_count);
-                multiply_matrix(isa, &shape, get_matrix(), 0..shape.get_group_count(), input, output);
-            })
-        });
-        let call_rates: Vec<f64> = call_rates.collect();
-        drop(get_matrix);
-        let tensor_type = shape.get_tensor_type();
-        let peak_rate = if tensor_type.is_quantized() { self.peak.byte_rate } else { self.peak.float_rate };
-        print!("| {tensor_type:6} |");
-        for (call_rate, batch) in call_rates.into_iter().zip(&options.batches) {
-            self.print_cell(call_rate, shape.get_packed_bytes(), 2 * batch * row_count * column_count, peak_rate);
+                multiply_matrix(isa, &shape, packed, 0..shape.get_group_count(), input, output);
+            });
         }
-        let (source, mut group) =
-            (source_rows.chunks(GROUP_ROWS * shape.get_source_row_bytes()), vec![0; shape.get_group_bytes()]);
-        let pack_rate = measure_rate(source_rows.len() as f64, || {
-            source.clone().for_each(|rows| shape.pack_group(isa, rows, black_box(&mut group)));
-        });
-        println!(" {:4.1} GB/s |", pack_rate / 1e9);
+        let mut group = vec![0; shape.get_group_bytes()];
+        let mut pack_all = || {
+            let groups = source_rows.chunks(GROUP_ROWS * shape.get_source_row_bytes());
+            groups.for_each(|rows| shape.pack_group(isa, rows, black_box(&mut group)));
+            source_rows.len()
+        };
+        println!(" {:4.1} GB/s |", find_median((0..9).map(|_| measure_rate(&mut pack_all))) / 1e9);
     }
 
-    fn time_attention(&mut self, options: &Options, shape: KvShape, row_count: usize, head_count: usize) {
-        let (isa, context, row_stride) = (self.isa, options.context, head_count * options.head_width);
+    fn print_attention_rows(&mut self, shape: KvShape) {
+        let (isa, context, page_stride) = (self.isa, self.options.context, shape.get_page_bytes());
         let mut generator = SampleGenerator::new(2);
-        let memory = generator.generate_pages(isa, shape, context);
+        let pages = generator.generate_pages(isa, shape, context);
+        self.fill_with_copies(&pages);
         // Pages in use are scattered. A multiplier that is a larger prime than any page count permutes them.
         let page_count = context.div_ceil(PAGE_POSITIONS);
         let page_table: Vec<u32> = (0..page_count).map(|page| (page * 1_000_003 % page_count) as u32).collect();
-        let values = generator.generate_values(row_count * row_stride, 4.0);
-        let first_position = context.saturating_sub(row_count);
-        let queries =
-            AttentionQueries { values: &values, row_stride, row_count, head_count, first_position, scale: 0.125 };
-        let mut results = vec![0.0; values.len()];
-        let mut get_memory = Benchmark::replicate(&mut self.memory, &memory);
-        let call_rate = measure_rate(1.0, move || {
-            let pages =
-                KvPages { shape, memory: get_memory(), page_stride: shape.get_page_bytes(), page_table: &page_table };
-            compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, row_stride));
-        });
-        let visible_count: usize = (0..row_count).map(|row| first_position + row + 1).sum();
-        self.print_cell(call_rate, memory.len(), 4 * visible_count * row_stride, self.peak.pair_rate);
+        println!("| heads  |  attention, decode |   prefill, 64 rows |");
+        for &head_count in &self.options.heads {
+            print!("| {head_count:6} |");
+            for row_count in [1, context.min(64)] {
+                let (row_stride, first_position) = (head_count * self.options.head_width, context - row_count);
+                let values = &generator.generate_values(row_count * row_stride, 4.0);
+                let queries =
+                    AttentionQueries { values, row_stride, row_count, head_count, first_position, scale: 0.125 };
+                let mut results = vec![0.0; values.len()];
+                let operation_count = 4 * row_stride * (first_position + 1..=context).sum::<usize>();
+                let work = Work { byte_count: pages.len(), operation_count, operand_type: OperandType::Integer16 };
+                self.print_cell(work, |memory| {
+                    let pages = KvPages { shape, memory, page_stride, page_table: &page_table };
+                    compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, row_stride));
+                });
+            }
+            println!();
+        }
     }
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let options = Options::parse();
+    let options = &Options::parse();
+    if options.kernels.contains(&Isa::Scalar) {
+        return Err("--kernels scalar has no roofline".into());
+    }
     let is_selected =
         |name: &str| options.only.is_empty() || options.only.iter().any(|only| only.eq_ignore_ascii_case(name));
+    let mut memory = HugePageBuffer::allocate(options.memory_mib << 20)?;
+    memory.fill(1);
+    let (kernel_memory, read_memory) = memory.split_at_mut(options.memory_mib << 19);
     for &isa in &options.kernels {
         run_self_test(isa)?;
-        let peak = measure_peak_rates(isa).ok_or("the scalar kernels have no roofline")?;
-        let mut memory = HugePageBuffer::allocate(options.memory_mib << 20)?;
-        let read_rate = Benchmark::measure_read_rate(&mut memory);
-        let [read, byte, pair, float] =
-            [read_rate, peak.byte_rate, peak.pair_rate, peak.float_rate].map(|rate| rate / 1e9);
-        println!("\n{isa}: reads {read:.1} GB/s; peak GOP/s: {byte:.0} 8-bit, {pair:.0} 16-bit, {float:.0} f32");
-        let mut benchmark = Benchmark { isa, memory, peak, read_rate };
-
+        let mut benchmark = Benchmark { isa, options, kernel_memory, read_memory };
         let batch_titles: String = options.batches.iter().map(|batch| format!(" {batch:13} rows |")).collect();
-        println!("| type   |{batch_titles}   packing |");
+        println!("\n{isa}\n| type   |{batch_titles}   packing |");
         for tensor_type in TensorType::ALL.into_iter().filter(|tensor_type| is_selected(&tensor_type.to_string())) {
-            benchmark
-                .time_matrix(&options, MatrixShape::new(tensor_type, options.matrix_rows, options.matrix_columns)?);
+            benchmark.print_matrix_row(MatrixShape::new(tensor_type, options.matrix_rows, options.matrix_columns)?);
         }
         if is_selected("attention") {
-            let shape = KvShape::new(options.head_width, options.head_width)?;
-            println!("| heads  |  attention, decode |   prefill, 64 rows |");
-            for &head_count in &options.heads {
-                print!("| {head_count:6} |");
-                for row_count in [1, 64.min(options.context)] {
-                    benchmark.time_attention(&options, shape, row_count, head_count);
-                }
-                println!();
-            }
+            benchmark.print_attention_rows(KvShape::new(options.head_width, options.head_width)?);
         }
     }
     Ok(())

@@ -1,59 +1,76 @@
-//! One core's arithmetic limits, measured with loops of independent multiply instructions and nothing else.
+//! One core's limits: loops that only read memory, or only execute independent multiply-add instructions.
 
-use layerpool_kernels::Isa;
+use layerpool_kernels::{CACHE_LINE_BYTES, Isa, prefetch_lines};
 
-use crate::measure_rate;
-
-/// Multiplications plus additions per second, by operand type.
-pub struct PeakRates {
-    pub byte_rate: f64,
-    pub pair_rate: f64,
-    pub float_rate: f64,
+#[derive(Clone, Copy)]
+pub enum OperandType {
+    Integer8,
+    Integer16,
+    Float32,
 }
 
-/// Measures `$instruction`, in which `\r` stands for each of 12 destination registers.
-macro_rules! measure_instruction {
-    ($operation_count:expr, $zero_register:literal, $instruction:literal) => {{
-        const REPEAT_COUNT: usize = 200;
-        measure_rate((REPEAT_COUNT * 12 * $operation_count) as f64, || {
+/// Repeats `$instruction`, in which `\r` stands for each of 12 destination registers, and gives the operations done.
+macro_rules! repeat_instruction {
+    ($operation_count:expr, $instruction:literal) => {{
+        const REPEAT_COUNT: usize = 40;
+        const LOOP_COUNT: usize = 500;
+        for _ in 0..LOOP_COUNT {
             // SAFETY: the caller has checked the instruction set, and the instructions use only clobbered registers.
             unsafe {
                 std::arch::asm!(
-                    ".irp r,0,1,2,3,4,5,6,7,8,9,10,11,12,13", $zero_register, ".endr",
+                    ".irp r,0,1,2,3,4,5,6,7,8,9,10,11,12,13",
+                    #[cfg(target_arch = "x86_64")]
+                    r"vpxor xmm\r, xmm\r, xmm\r",
+                    #[cfg(target_arch = "aarch64")]
+                    ".arch_extension dotprod\nmovi v\\r\\().4s, 0",
+                    ".endr",
                     ".rept {}", ".irp r,0,1,2,3,4,5,6,7,8,9,10,11", $instruction, ".endr", ".endr",
                     const REPEAT_COUNT, clobber_abi("C"), options(nomem, nostack)
                 );
             }
-        })
+        }
+        LOOP_COUNT * REPEAT_COUNT * 12 * $operation_count
     }};
 }
 
-/// `None` for the scalar definition, which is not meant to be fast.
-pub fn measure_peak_rates(isa: Isa) -> Option<PeakRates> {
+/// Returns the number of multiplications plus additions. Where no instruction does both, the loop has the fewest that
+/// multiply and accumulate.
+pub fn run_arithmetic_loop(isa: Isa, operand_type: OperandType) -> usize {
+    use OperandType::*;
     assert!(isa.is_supported());
-    match isa {
-        #[cfg(target_arch = "x86_64")]
-        Isa::Avx512 => Some(PeakRates {
-            byte_rate: measure_instruction!(128, r"vpxor xmm\r, xmm\r, xmm\r", r"vpdpbusd zmm\r, zmm12, zmm13"),
-            pair_rate: measure_instruction!(64, r"vpxor xmm\r, xmm\r, xmm\r", r"vpdpwssd zmm\r, zmm12, zmm13"),
-            float_rate: measure_instruction!(32, r"vpxor xmm\r, xmm\r, xmm\r", r"vfmadd231ps zmm\r, zmm12, zmm13"),
-        }),
-        #[cfg(target_arch = "x86_64")]
-        Isa::Avx2 => Some(PeakRates {
-            byte_rate: measure_instruction!(64, r"vpxor xmm\r, xmm\r, xmm\r", r"vpmaddubsw ymm\r, ymm12, ymm13"),
-            pair_rate: measure_instruction!(32, r"vpxor xmm\r, xmm\r, xmm\r", r"vpmaddwd ymm\r, ymm12, ymm13"),
-            float_rate: measure_instruction!(16, r"vpxor xmm\r, xmm\r, xmm\r", r"vfmadd231ps ymm\r, ymm12, ymm13"),
-        }),
-        #[cfg(target_arch = "aarch64")]
-        Isa::Neon => Some(PeakRates {
-            byte_rate: measure_instruction!(
-                32,
-                r"movi v\r\().4s, 0",
-                ".arch_extension dotprod\nsdot v\\r\\().4s, v12.16b, v13.16b"
-            ),
-            pair_rate: measure_instruction!(8, r"movi v\r\().4s, 0", r"smlal v\r\().4s, v12.4h, v13.4h"),
-            float_rate: measure_instruction!(8, r"movi v\r\().4s, 0", r"fmla v\r\().4s, v12.4s, v13.4s"),
-        }),
-        _ => None,
+    #[cfg(target_arch = "x86_64")]
+    match (isa, operand_type) {
+        (Isa::Avx512, Integer8) => repeat_instruction!(128, r"vpdpbusd zmm\r, zmm12, zmm13"),
+        (Isa::Avx512, Integer16) => repeat_instruction!(64, r"vpdpwssd zmm\r, zmm12, zmm13"),
+        (Isa::Avx512, Float32) => repeat_instruction!(32, r"vfmadd231ps zmm\r, zmm12, zmm13"),
+        (Isa::AvxVnni, Integer8) => repeat_instruction!(64, r"{{vex}} vpdpbusd ymm\r, ymm12, ymm13"),
+        (Isa::AvxVnni, Integer16) => repeat_instruction!(32, r"{{vex}} vpdpwssd ymm\r, ymm12, ymm13"),
+        (Isa::Avx2, Integer8) => repeat_instruction!(64, r"vpmaddubsw ymm14, ymm12, ymm13; vpaddw ymm\r, ymm\r, ymm14"),
+        (Isa::Avx2, Integer16) => repeat_instruction!(32, r"vpmaddwd ymm14, ymm12, ymm13; vpaddd ymm\r, ymm\r, ymm14"),
+        (Isa::Avx2 | Isa::AvxVnni, Float32) => repeat_instruction!(16, r"vfmadd231ps ymm\r, ymm12, ymm13"),
+        _ => unreachable!("{isa} has no roofline"),
     }
+    #[cfg(target_arch = "aarch64")]
+    match (isa, operand_type) {
+        (Isa::Neon, Integer8) => repeat_instruction!(32, r"sdot v\r\().4s, v12.16b, v13.16b"),
+        (Isa::Neon, Integer16) => repeat_instruction!(8, r"smlal v\r\().4s, v12.4h, v13.4h"),
+        (Isa::Neon, Float32) => repeat_instruction!(8, r"fmla v\r\().4s, v12.4s, v13.4s"),
+        _ => unreachable!("{isa} has no roofline"),
+    }
+}
+
+/// Reads one byte of each cache line, in `STREAMS` sequential streams, and returns the number of bytes.
+pub fn run_read_loop<const STREAMS: usize>(bytes: &[u8]) -> usize {
+    let lines = bytes.as_chunks::<CACHE_LINE_BYTES>().0;
+    let stream_length = lines.len() / STREAMS;
+    let mut checksum = 0;
+    for index in 0..stream_length {
+        for stream in 0..STREAMS {
+            let line = &lines[stream * stream_length + index];
+            prefetch_lines(line.as_ptr().wrapping_add(8192 / STREAMS), 0..1);
+            checksum ^= line[0];
+        }
+    }
+    std::hint::black_box(checksum);
+    bytes.len()
 }
