@@ -9,6 +9,8 @@ pub enum Isa {
     Scalar,
     /// AVX2 with FMA and F16C.
     Avx2,
+    /// The same with 256-bit dot products, as on Intel Core CPUs since Alder Lake.
+    AvxVnni,
     /// AVX-512 F, BW, DQ, VL and VNNI.
     Avx512,
     /// NEON with the dot-product extension.
@@ -17,7 +19,7 @@ pub enum Isa {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IsaError {
-    #[error("unknown instruction set {0:?}; expected scalar, avx2, avx512 or neon")]
+    #[error("unknown instruction set {0:?}; expected scalar, avx2, avxvnni, avx512 or neon")]
     Unknown(String),
     #[error("this CPU does not support the {0} kernels; the fastest that it supports is {best}", best = Isa::detect_best())]
     Unsupported(Isa),
@@ -25,7 +27,7 @@ pub enum IsaError {
 
 impl Isa {
     /// Slowest first.
-    const ALL: [Isa; 4] = [Isa::Scalar, Isa::Neon, Isa::Avx2, Isa::Avx512];
+    const ALL: [Isa; 5] = [Isa::Scalar, Isa::Neon, Isa::Avx2, Isa::AvxVnni, Isa::Avx512];
 
     pub fn detect_best() -> Isa {
         Isa::list_supported().last().unwrap_or(Isa::Scalar)
@@ -45,6 +47,8 @@ impl Isa {
                 is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") && is_x86_feature_detected!("f16c")
             }
             #[cfg(target_arch = "x86_64")]
+            Isa::AvxVnni => Isa::Avx2.is_supported() && is_x86_feature_detected!("avxvnni"),
+            #[cfg(target_arch = "x86_64")]
             Isa::Avx512 => {
                 is_x86_feature_detected!("avx512f")
                     && is_x86_feature_detected!("avx512bw")
@@ -62,6 +66,7 @@ impl Isa {
         match self {
             Isa::Scalar => "scalar",
             Isa::Avx2 => "avx2",
+            Isa::AvxVnni => "avxvnni",
             Isa::Avx512 => "avx512",
             Isa::Neon => "neon",
         }

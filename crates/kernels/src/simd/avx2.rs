@@ -1,14 +1,24 @@
-//! AVX2 with FMA and F16C: 8 lanes.
+//! AVX2 with FMA and F16C, with or without AVX-VNNI: 8 lanes.
 
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{CodeRange, Simd, read_prefix};
+use super::{CodeRange, Compile, Simd, read_prefix};
+
+#[derive(Clone, Copy)]
+pub struct Avx256<const HAS_VNNI: bool>(());
+
+pub type Avx2 = Avx256<false>;
+pub type AvxVnni = Avx256<true>;
 
 define_instruction_set!(Avx2, "avx2,fma,f16c");
+define_instruction_set!(AvxVnni, "avx2,fma,f16c,avxvnni");
 
-impl Simd for Avx2 {
+impl<const HAS_VNNI: bool> Simd for Avx256<HAS_VNNI>
+where
+    Self: Compile,
+{
     const LANES: usize = 8;
     type Floats = __m256;
     type Words = __m256i;
@@ -54,18 +64,22 @@ impl Simd for Avx2 {
         // `vpmaddubsw` adds two products into 16 bits. The bound on adjacent codes of an `InputBlock` keeps that below
         // 2^(bits + 7), so codes of fewer than 8 bits are summed in 16-bit lanes and widened once.
         fn add_code_products(range: CodeRange, sum: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
-            if range.bits == 8 {
+            if HAS_VNNI {
+                add_products_fused(sum, codes, inputs)
+            } else if range.bits == 8 {
                 add_products_wide(sum, codes, inputs, _mm256_set1_epi16(1))
             } else {
                 add_products_narrow(sum, codes, inputs)
             }
         }
         fn finish_code_sum(range: CodeRange, sum: __m256i, negated_input_sum: __m256i) -> __m256i {
-            let wide = if range.bits == 8 { sum } else { _mm256_madd_epi16(sum, _mm256_set1_epi16(1)) };
+            let wide = if HAS_VNNI || range.bits == 8 { sum } else { _mm256_madd_epi16(sum, _mm256_set1_epi16(1)) };
             _mm256_add_epi32(wide, _mm256_mullo_epi32(negated_input_sum, _mm256_set1_epi32(range.offset.into())))
         }
 
-        fn add_pair_products(sum: __m256i, a: __m256i, b: __m256i) -> __m256i { add_pairs(sum, a, b) }
+        fn add_pair_products(sum: __m256i, a: __m256i, b: __m256i) -> __m256i {
+            if HAS_VNNI { add_pairs_fused(sum, a, b) } else { add_pairs(sum, a, b) }
+        }
     }
 
     #[inline(always)]
@@ -87,6 +101,15 @@ define_assembly! {
 
 define_assembly! {
     fn add_pairs(sum, a, b): __m256i, ymm_reg, "avx2", "vpmaddwd {product}, {a}, {b}; vpaddd {sum}, {sum}, {product}", product
+}
+
+// `{vex}` selects the encoding that does not need AVX-512.
+define_assembly! {
+    fn add_products_fused(sum, codes, inputs): __m256i, ymm_reg, "avxvnni", "{{vex}} vpdpbusd {sum}, {codes}, {inputs}"
+}
+
+define_assembly! {
+    fn add_pairs_fused(sum, a, b): __m256i, ymm_reg, "avxvnni", "{{vex}} vpdpwssd {sum}, {a}, {b}"
 }
 
 define_assembly! {

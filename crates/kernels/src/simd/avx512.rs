@@ -6,6 +6,9 @@ use bytemuck::cast;
 
 use super::{CodeRange, Simd, read_prefix};
 
+#[derive(Clone, Copy)]
+pub struct Avx512(());
+
 define_instruction_set!(Avx512, "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni");
 
 impl Simd for Avx512 {

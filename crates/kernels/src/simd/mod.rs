@@ -16,16 +16,13 @@ macro_rules! define_operations {
     )*};
 }
 
-/// Defines a type whose values prove that the CPU supports `$isa`.
+/// Makes the values of the type `$isa` a proof that the CPU supports the instruction set of that name.
 macro_rules! define_instruction_set {
     ($isa:ident, $features:literal) => {
-        #[derive(Clone, Copy)]
-        pub struct $isa(());
-
         impl $isa {
             #[inline]
             pub fn detect() -> Option<$isa> {
-                crate::Isa::$isa.is_supported().then_some($isa(()))
+                crate::Isa::$isa.is_supported().then_some(Self(()))
             }
         }
 
@@ -80,6 +77,8 @@ macro_rules! dispatch {
             crate::Isa::Scalar => dispatch!(@call Some(crate::simd::scalar::Scalar), $simd, $body),
             #[cfg(target_arch = "x86_64")]
             crate::Isa::Avx2 => dispatch!(@call crate::simd::avx2::Avx2::detect(), $simd, $body),
+            #[cfg(target_arch = "x86_64")]
+            crate::Isa::AvxVnni => dispatch!(@call crate::simd::avx2::AvxVnni::detect(), $simd, $body),
             #[cfg(target_arch = "x86_64")]
             crate::Isa::Avx512 => dispatch!(@call crate::simd::avx512::Avx512::detect(), $simd, $body),
             #[cfg(target_arch = "aarch64")]

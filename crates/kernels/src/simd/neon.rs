@@ -6,6 +6,9 @@ use bytemuck::cast;
 
 use super::{CodeRange, Simd, read_prefix};
 
+#[derive(Clone, Copy)]
+pub struct Neon(());
+
 define_instruction_set!(Neon, "neon,dotprod");
 
 impl Simd for Neon {

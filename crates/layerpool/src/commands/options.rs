@@ -37,7 +37,7 @@ pub struct ComputeOptions {
     /// Compute threads [default: one for each physical core that the process may use]
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(1..=MAX_THREAD_COUNT as u64))]
     pub threads: Option<usize>,
-    /// The instruction set, which never changes the output: scalar, avx2, avx512 or neon [default: the fastest]
+    /// The instruction set, which never changes the output: scalar, avx2, avxvnni, avx512 or neon [default: the fastest]
     #[arg(long, value_name = "ISA")]
     kernels: Option<Isa>,
 }
