@@ -51,9 +51,9 @@ impl Fetcher {
     }
 
     /// Records that some node has committed `version`.
-    pub fn handle_rumor(&mut self, now: Duration, version: Version, committed: Version) {
-        if self.newest <= committed {
-            self.fetch_due = now + RUMOR_DELAY;
+    pub fn handle_rumor(&mut self, now: Duration, version: Version, committed: &State) {
+        if self.newest <= committed.version {
+            self.fetch_due = now + RUMOR_DELAY * committed.get_timeout_factor();
         }
         self.newest = self.newest.max(version);
     }
@@ -74,7 +74,7 @@ impl Fetcher {
             (self.holder, self.source, self.attempt_count) = (None, None, 0);
         } else if now >= self.fetch_due {
             self.attempt_count += 1;
-            self.fetch_due = now + FETCH_TIMEOUT;
+            self.fetch_due = now + FETCH_TIMEOUT * state.get_timeout_factor();
             let leader =
                 state.header.leader.filter(|leader| *leader != self.id && self.attempt_count.is_multiple_of(2));
             let known_source = self.holder.take().or(leader);

@@ -1,6 +1,6 @@
 //! Questions about the member list that gossip maintains.
 
-use layerpool_membership::MemberState;
+use layerpool_membership::{Member, MemberState};
 use layerpool_types::NodeId;
 
 pub use layerpool_membership::MemberMap as Members;
@@ -17,4 +17,9 @@ pub fn is_reachable(members: &Members, node: &NodeId) -> bool {
 
 pub fn list_live_peers(members: &Members, own_id: NodeId) -> impl Iterator<Item = NodeId> {
     members.iter().filter(move |(id, member)| **id != own_id && member.state == MemberState::Alive).map(|(id, _)| *id)
+}
+
+pub fn has_same_live_members(first: &Members, second: &Members) -> bool {
+    let select_live = |(id, member): (&NodeId, &Member)| (member.state != MemberState::Dead).then_some(*id);
+    first.iter().filter_map(select_live).eq(second.iter().filter_map(select_live))
 }

@@ -9,7 +9,7 @@ use crate::{
     consensus::{Consensus, DurableState},
     coordinator::{Coordinator, PlanJob, PlanOutcome},
     distribution::{Fetcher, list_tree_children},
-    members::{Members, list_live_peers},
+    members::{Members, has_same_live_members, list_live_peers},
     message::Message,
     reporter::{Reporter, STARTUP_PERIOD},
     state::{Entry, Version},
@@ -80,9 +80,10 @@ impl ControlNode {
     }
 
     pub fn set_members(&mut self, members: Arc<Members>) {
+        // Only a view without a leader depends on gossip, and only on which members are alive.
+        self.published_view
+            .take_if(|status| status.leader.is_none() && !has_same_live_members(&self.members, &members));
         self.members = members;
-        // Only a view without a leader depends on gossip.
-        self.published_view.take_if(|status| status.leader.is_none());
     }
 
     pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
@@ -98,7 +99,7 @@ impl ControlNode {
 
     /// `version` is the highest that gossip has carried.
     pub fn handle_beacon(&mut self, now: Duration, version: Version) {
-        self.fetcher.handle_rumor(now, version, self.consensus.get_committed().version);
+        self.fetcher.handle_rumor(now, version, self.consensus.get_committed());
     }
 
     pub fn handle_write_result(&mut self, now: Duration, is_synced: bool) {
@@ -146,7 +147,7 @@ impl ControlNode {
                     self.reporter.handle_reply(now, sequence, version);
                     self.is_cold_start &= from == self.id;
                 }
-                return self.fetcher.handle_rumor(now, version, committed.version);
+                return self.fetcher.handle_rumor(now, version, &committed);
             }
             Message::Offer { offer_id, memory_bytes, disk_bytes } => {
                 Message::OfferReply { offer_id, result: self.check_offer(memory_bytes, disk_bytes) }
@@ -225,7 +226,8 @@ impl ControlNode {
     }
 
     fn get_leader(&self, now: Duration) -> Option<NodeId> {
-        self.consensus.get_committed().header.leader.filter(|_| self.reporter.has_leader(now))
+        let committed = self.consensus.get_committed();
+        committed.header.leader.filter(|_| self.reporter.has_leader(now, committed))
     }
 
     /// Ranks below every entry of the committed term, and above every entry of a deposed leader.

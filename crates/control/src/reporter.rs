@@ -56,8 +56,8 @@ impl Reporter {
         self.is_confirmed
     }
 
-    pub fn has_leader(&self, now: Duration) -> bool {
-        self.reply_time.is_some_and(|time| now < time + LEADER_TIMEOUT)
+    pub fn has_leader(&self, now: Duration, state: &State) -> bool {
+        self.reply_time.is_some_and(|time| now < time + LEADER_TIMEOUT * state.get_timeout_factor())
     }
 
     pub fn get_deadline(&self) -> Duration {
@@ -108,7 +108,8 @@ impl Reporter {
             return;
         }
         self.unanswered_count += 1;
-        self.send_due = now + (RETRY_INTERVAL * self.unanswered_count).min(MAX_RETRY_INTERVAL);
+        self.send_due =
+            now + (RETRY_INTERVAL * self.unanswered_count).min(MAX_RETRY_INTERVAL) * state.get_timeout_factor();
         if let Some((leader, _)) = recipient {
             outbox.send(leader, self.build_report());
         }

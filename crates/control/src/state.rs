@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
 const MAX_LISTED_NAME_COUNT: usize = 12;
+const NODES_PER_TIMEOUT_STEP: usize = 256;
+const MAX_TIMEOUT_STEP_COUNT: usize = 4;
 
 /// Identifies a state. The derived order ranks committed states: within one history every field is monotonic, and a
 /// history that a node forked from an old disk ranks below the one that has since changed its voters.
@@ -199,6 +201,12 @@ pub enum DeltaError {
 impl State {
     pub fn list_chains(&self) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {
         self.chains.iter().zip(self.statuses.iter()).map(|((id, chain), (_, status))| (id, chain, status))
+    }
+
+    /// Multiplies timeouts and retry intervals. In a large cluster some node is always slow, every retry is sent a
+    /// thousandfold, and a change of leader makes every node report again.
+    pub fn get_timeout_factor(&self) -> u32 {
+        1 + (self.nodes.iter().len() / NODES_PER_TIMEOUT_STEP).min(MAX_TIMEOUT_STEP_COUNT) as u32
     }
 
     pub fn remove_chain(&mut self, id: &ChainId) {

@@ -92,7 +92,7 @@ impl Consensus {
     }
 
     fn has_recent_leader(&self, now: Duration) -> bool {
-        matches!(self.role, Role::Leader(_))
-            || self.last_heartbeat.is_some_and(|(_, _, time)| now < time + ELECTION_TIMEOUT.start)
+        let timeout = ELECTION_TIMEOUT.start * self.durable.committed.get_timeout_factor();
+        matches!(self.role, Role::Leader(_)) || self.last_heartbeat.is_some_and(|(_, _, time)| now < time + timeout)
     }
 }

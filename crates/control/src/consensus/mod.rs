@@ -300,7 +300,8 @@ impl Consensus {
 
     fn become_follower(&mut self, now: Duration) {
         self.role = Role::Follower;
-        self.election_deadline = now + self.random.random_range(ELECTION_TIMEOUT);
+        self.election_deadline =
+            now + self.random.random_range(ELECTION_TIMEOUT) * self.durable.committed.get_timeout_factor();
     }
 
     fn mark_dirty(&mut self) {

@@ -82,9 +82,10 @@ impl Consensus {
 
     pub(super) fn advance_leadership(&mut self, now: Duration) {
         let Role::Leader(leadership) = &self.role else { return };
+        let timeout = QUORUM_TIMEOUT * self.durable.committed.get_timeout_factor();
         let is_responsive = |voter: &NodeId| {
             let reply_time = leadership.followers.get(voter).and_then(|follower| follower.reply_time);
-            *voter == self.id || now < reply_time.unwrap_or(leadership.start_time) + QUORUM_TIMEOUT
+            *voter == self.id || now < reply_time.unwrap_or(leadership.start_time) + timeout
         };
         if !self.durable.accepted.header.voters.has_quorum(is_responsive) {
             self.become_follower(now);
@@ -107,7 +108,8 @@ impl Consensus {
     fn send_append(&mut self, now: Duration, to: NodeId, entry: Option<Box<Delta>>) {
         let Role::Leader(leadership) = &mut self.role else { return };
         if entry.is_some() {
-            leadership.followers.entry(to).or_default().resend_due = now + RESEND_INTERVAL;
+            leadership.followers.entry(to).or_default().resend_due =
+                now + RESEND_INTERVAL * self.durable.committed.get_timeout_factor();
         }
         let (accepted, committed) = (self.durable.accepted.version, self.durable.committed.version);
         let message = ConsensusMessage::Append { round: leadership.round, accepted, committed, entry };

@@ -24,6 +24,13 @@ struct Contact {
 struct Ping {
     start_time: Duration,
     retry_due: Duration,
+    timeout_factor: u32,
+}
+
+impl Ping {
+    fn has_timed_out(&self, now: Duration, timeout: Duration) -> bool {
+        now >= self.start_time + timeout * self.timeout_factor
+    }
 }
 
 /// The declarations under which a node refused. The refusal no longer applies once they change.
@@ -59,7 +66,7 @@ impl Health {
         report: WorkerReport,
     ) -> bool {
         let node = self.nodes.entry(from).or_default();
-        let was_silent = node.ping.take().is_some_and(|ping| now >= ping.start_time + PING_TIMEOUT);
+        let was_silent = node.ping.take().is_some_and(|ping| ping.has_timed_out(now, PING_TIMEOUT));
         match &mut node.contact {
             Some(contact) if contact.start_id == start_id && sequence <= contact.sequence => {
                 contact.time = now;
@@ -91,11 +98,12 @@ impl Health {
         }
         for (id, node) in &mut self.nodes {
             let Some(ping) = node.ping.as_mut().filter(|ping| step.now >= ping.retry_due) else { continue };
-            let is_silent = step.now >= ping.start_time + PING_TIMEOUT;
+            let is_silent = ping.has_timed_out(step.now, PING_TIMEOUT);
             // A node that gossip has given up on reports by itself when it returns.
             if !is_silent || node.live_start_id.is_some() {
                 step.outbox.send(*id, Message::Ping);
-                ping.retry_due = step.now + if is_silent { SILENT_PING_INTERVAL } else { PING_INTERVAL };
+                let interval = if is_silent { SILENT_PING_INTERVAL } else { PING_INTERVAL };
+                ping.retry_due = step.now + interval * ping.timeout_factor;
             }
         }
     }
@@ -104,7 +112,12 @@ impl Health {
     pub fn request_report(&mut self, step: &mut Step, id: NodeId, max_age: Duration) {
         let node = self.nodes.entry(id).or_default();
         if node.ping.is_none() && node.contact.as_ref().is_none_or(|contact| step.now - contact.time > max_age) {
-            node.ping = Some(Ping { start_time: step.now, retry_due: step.now + PING_INTERVAL });
+            let timeout_factor = step.draft.get_timeout_factor();
+            node.ping = Some(Ping {
+                start_time: step.now,
+                retry_due: step.now + PING_INTERVAL * timeout_factor,
+                timeout_factor,
+            });
             step.outbox.send(id, Message::Ping);
         }
     }
@@ -121,7 +134,7 @@ impl Health {
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {
-        self.nodes.values().any(|node| node.ping.as_ref().is_some_and(|ping| now < ping.start_time + PING_TIMEOUT))
+        self.nodes.values().any(|node| node.ping.as_ref().is_some_and(|ping| !ping.has_timed_out(now, PING_TIMEOUT)))
     }
 
     pub fn is_silent(&self, now: Duration, id: &NodeId) -> bool {
@@ -130,7 +143,7 @@ impl Health {
 
     /// Whether `id` has left pings unanswered for `timeout`.
     pub fn has_missed_pings(&self, now: Duration, id: &NodeId, timeout: Duration) -> bool {
-        self.nodes.get(id).and_then(|node| node.ping.as_ref()).is_some_and(|ping| now >= ping.start_time + timeout)
+        self.nodes.get(id).and_then(|node| node.ping.as_ref()).is_some_and(|ping| ping.has_timed_out(now, timeout))
     }
 
     pub fn is_excluded(&self, id: &NodeId) -> bool {

@@ -50,7 +50,8 @@ impl Offer {
         for stage in kept_chains.flat_map(|(_, chain, _)| &chain.stages) {
             parts.entry(stage.node).and_modify(|part| part.memory_bytes += stage.memory.get_total_bytes());
         }
-        Self { id, workload, replacements, parts, deadline: step.now + OFFER_TIMEOUT, retry_due: step.now }
+        let deadline = step.now + OFFER_TIMEOUT * step.draft.get_timeout_factor();
+        Self { id, workload, replacements, parts, deadline, retry_due: step.now }
     }
 
     pub fn handle_reply(&mut self, from: NodeId, offer_id: u64, result: Result<u64, String>) {
@@ -66,7 +67,7 @@ impl Offer {
             return true;
         }
         if step.now >= self.retry_due {
-            self.retry_due = step.now + RETRY_INTERVAL;
+            self.retry_due = step.now + RETRY_INTERVAL * step.draft.get_timeout_factor();
             for (node, part) in unanswered {
                 let disk_bytes = part.shards.iter().map(|key| get_shard_disk_bytes(&self.workload.profile, *key)).sum();
                 step.outbox

@@ -115,8 +115,9 @@ impl VoterSelector {
     }
 
     fn list_lagging_nodes(&self, now: Duration, consensus: &Consensus) -> BTreeSet<NodeId> {
+        let timeout = LAG_TIMEOUT * consensus.get_committed().get_timeout_factor();
         let is_lagging = |(node, tracking_time): &(&NodeId, &Duration)| {
-            now >= consensus.get_current_time(now, node).unwrap_or(**tracking_time) + LAG_TIMEOUT
+            now >= consensus.get_current_time(now, node).unwrap_or(**tracking_time) + timeout
         };
         self.tracking_times.iter().filter(is_lagging).map(|(node, _)| *node).collect()
     }

@@ -1,0 +1,54 @@
+# Plan lifecycle: acting on failures quickly without replanning needlessly
+
+## Problem
+
+With the layers already on a spare's disk, service must resume within detection + load time + 2 s. But a node that only
+restarts, or a cluster that boots over a minute, must keep its plan: a needless repair can move 30 GB.
+
+Each figure below switches off one mechanism in the simulator (`crates/control/src/simulation`, where a load takes 0.3 s
+and workers act every 0.1 s), unless it says "real processes".
+
+## Who declares a node lost
+
+| Kill to serving, 14 nodes, 200 seeds | Victim is not the leader: median (max) | Victim is the leader |
+| --- | --- | --- |
+| Gossip declares the death | 5.4 s (5.4) | 7.6 s (8.6) |
+| The previous stage reports it, and the leader pings for 0.5 s | 1.2 s (1.2) | 1.7 s (2.5) |
+
+Gossip must be slow, because its verdict is cluster-wide and has to survive busy CPUs. The leader's verdict can be hasty
+because it needs two witnesses: a stage that only the leader cannot reach is left alone while the other stages see
+heartbeats pass through it. Voters are the wired machines, which are also the stages, so the leader is a likely victim.
+That is why the election timeout is 0.6 to 1 s. The worst case is still 0.2 s over the target.
+
+On real processes (`testbed cases spare-takeover`) the new plan was committed 0.64 s after the kill, and a request was
+answered after 2.07 s and 1.59 s in two runs.
+
+The ping also tells a dead node from a dead hop. If the node answers and the hop stays down for 3 s, the planner gets a
+failed hop and keeps the node.
+
+## Waiting
+
+| Mechanism | Scenario, 50 seeds | Without | With |
+| --- | --- | --- | --- |
+| Settle period of 2 s | Six Wi-Fi machines and then four wired ones start 1 s apart | 2 plans, 24 shards moved | 1 plan, 14 shards; serving starts about 8 s later |
+| Settle period of 2 s | Ten wired machines start 1 s apart | 1 plan, 11 shards | The same; about 5 s later |
+| Grace period after a cold start | Eight machines with backup copies boot 3 s apart | The plan changed in 41 seeds | In none |
+
+The second row is a pure loss. We keep the period because the first row is the studio.
+
+**Wrong guess:** that a repair with no transfer is free and may always start at once. On real processes
+(`testbed cases quick-restart`), a restart of 3 s in a pool with no spare gave a repair to 3 of 6 slots, from backup copies,
+and a second plan to restore them. A repair that loses slots now waits like one that transfers. The cost is 10 s without
+service when the machine is really gone.
+
+**Wrong guess:** that noting an abort in the plan's recorded reason is harmless. The fault checker saw one epoch with two
+contents. Records are now immutable, and aborts go to the log.
+
+## Large clusters
+
+- The planner runs on another thread, and its proposal is discarded if the chains changed meanwhile. It may take a second,
+  which is longer than the election timeout.
+- Reports, pings, offers and heartbeats are datagrams, so the leader holds no connection per node. A committed state spreads
+  down a tree of fan-out 16, with gossip and report replies as the fallback.
+- Every node checks and stores every entry, so the leader pauses 0.5 ms per member after each. This was set by estimate, and
+  its gain was not measured.
