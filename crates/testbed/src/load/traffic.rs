@@ -4,7 +4,7 @@
 //! sets `ignore_eos`, so that all servers produce the same number of tokens.
 //!
 //! Turn kinds and lengths come from a low-discrepancy sequence with seeded offsets, so that a run of a few dozen
-//! requests already has the intended mix. Independent draws made the prompt volume of such runs vary threefold.
+//! requests already has the intended mix.
 
 use super::TurnKind;
 use rand::seq::IndexedRandom;
@@ -214,7 +214,6 @@ mod tests {
     fn short_runs_have_two_to_three_uncached_prompt_tokens_per_output_token() {
         let ratios: crate::load::Distribution = (0..200).map(|seed| simulate_users(seed, 4096, 3000).0).collect();
         assert!(ratios.min > 1.7 && (2.3..2.7).contains(&ratios.p50) && ratios.p95 < 3.0, "{ratios:?}");
-        eprintln!("{ratios:?}");
     }
 
     #[test]
