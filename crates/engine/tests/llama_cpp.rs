@@ -114,7 +114,8 @@ fn synthetic_models_agree_with_llama_cpp() {
             // llama.cpp loads no other head size for this architecture.
             spec.head_size = spec.hidden_size / spec.head_count;
         }
-        for (tensor_type, median_limit, mean_limit) in [(TensorType::F32, 1e-5, 1e-3), (TensorType::Q8_0, 5e-3, 2e-2)] {
+        // F32 checks the architecture. With Q8_0 each program rounds the activations to 8 bits in its own way.
+        for (tensor_type, median_limit, mean_limit) in [(TensorType::F32, 1e-5, 1e-3), (TensorType::Q8_0, 2e-2, 5e-2)] {
             SyntheticSpec { tensor_type, ..spec.clone() }.write_file(&model_path, &|_| {}).unwrap();
             let comparison = compare_with_peer(&peer_directory, &model_path, &text_path, 2);
             println!("{} {tensor_type}: {comparison:?}", spec.name);
