@@ -45,11 +45,13 @@ pub struct RingTimes {
     slowest_solo_compute: f32,
     /// On links and in wake-ups.
     transit: f32,
+    step_count: u32,
 }
 
 impl RingTimes {
     pub fn record_step(&mut self, round_trip_nanoseconds: u64, timing: Timing) {
-        let weight = if self.round_trip == 0.0 { 1.0 } else { SAMPLE_WEIGHT };
+        self.step_count = self.step_count.saturating_add(1);
+        let weight = SAMPLE_WEIGHT.max(1.0 / self.step_count as f32);
         let update_average =
             |average: &mut f32, nanoseconds: u64| *average += weight * (nanoseconds as f32 * 1e-9 - *average);
         let stage_nanoseconds = timing.compute_nanoseconds + timing.queue_nanoseconds;
@@ -81,7 +83,8 @@ mod tests {
 
     #[test]
     fn batches_grow_with_shared_weights_with_sessions_and_with_fewer_stages() {
-        let six_stages = RingTimes { round_trip: 1.0, solo_compute: 1.0, slowest_solo_compute: 0.27, transit: 0.05 };
+        let six_stages =
+            RingTimes { round_trip: 1.0, solo_compute: 1.0, slowest_solo_compute: 0.27, transit: 0.05, step_count: 1 };
         let one_stage = RingTimes { slowest_solo_compute: 1.0, ..six_stages };
         let experts = DecodeCost { per_batch: 35.0, per_row: 65.0, per_row_and_position: 0.01 };
         let dense = DecodeCost { per_batch: 92.0, per_row: 8.0, per_row_and_position: 0.01 };

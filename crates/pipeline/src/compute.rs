@@ -2,7 +2,7 @@
 
 use crate::{
     executor::{Executor, Submission},
-    frame::Fence,
+    frame::{Audit, Fence},
 };
 use layerpool_engine::{ComputePool, EngineError, Isa};
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ pub enum Command {
     Remove(ExecutorId),
     Reset(ExecutorId, Option<Fence>),
     Submit(ExecutorId, Submission),
+    Audit(ExecutorId, Fence, Audit),
     Run(Box<dyn FnOnce(&mut ComputePool) + Send>),
 }
 
@@ -92,6 +93,9 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
                     if let Some(executor) = executors.get_mut(&id) {
                         executor.accept_work(submission, wake_time);
                     }
+                }
+                Command::Audit(id, fence, audit) => {
+                    executors.get(&id).into_iter().for_each(|e| e.forward_audit(fence, audit))
                 }
                 Command::Run(task) => task(&mut pool),
             }

@@ -1,13 +1,19 @@
 //! The first stage's part of a chain: connects the scheduler to the requests' event channels.
 
 use crate::{
-    frame::{Completion, Work},
+    frame::{Audit, Completion, Work},
     scheduler::{Offer, Output, RequestId, Scheduler, SchedulerConfig, UnexpectedCompletion},
     statistics::Statistics,
 };
 use layerpool_types::{ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
-use std::{collections::HashMap, time::Instant};
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 use tokio::sync::{mpsc, oneshot};
+
+/// Work that has been in flight this long is audited, and again at this interval.
+pub const AUDIT_INTERVAL: Duration = Duration::from_secs(2);
 
 pub enum CoordinatorCommand {
     SetPhase(ChainPhase),
@@ -28,11 +34,13 @@ pub struct Coordinator {
     /// Present while the ring is linked. It lives for one incarnation, as does the prefix cache in it.
     scheduler: Option<Scheduler>,
     clients: HashMap<RequestId, mpsc::UnboundedSender<GenerationEvent>>,
+    /// The work that the latest audit did not find.
+    missing_work: Option<(Instant, Audit)>,
 }
 
 impl Coordinator {
     pub fn new(config: SchedulerConfig) -> Self {
-        Self { config, phase: ChainPhase::Pending, scheduler: None, clients: HashMap::new() }
+        Self { config, phase: ChainPhase::Pending, scheduler: None, clients: HashMap::new(), missing_work: None }
     }
 
     pub fn get_scheduler(&self) -> Option<&Scheduler> {
@@ -56,6 +64,17 @@ impl Coordinator {
 
     pub fn handle_completion(&mut self, completion: Completion) -> Result<(), UnexpectedCompletion> {
         self.scheduler.as_mut().map_or(Ok(()), |scheduler| scheduler.handle_completion(completion, Instant::now()))
+    }
+
+    pub fn start_audit(&self) -> Option<Audit> {
+        let (issued_at, audit) = self.scheduler.as_ref()?.find_oldest_work()?;
+        (issued_at.elapsed() > AUDIT_INTERVAL).then_some(audit)
+    }
+
+    /// Returns whether work was lost. An audit can overtake a datagram that is being repeated, so it must miss twice.
+    pub fn handle_audit(&mut self, audit: Audit) -> bool {
+        let missing_work = self.scheduler.as_ref().and_then(Scheduler::find_oldest_work).filter(|work| work.1 == audit);
+        std::mem::replace(&mut self.missing_work, missing_work) == missing_work && missing_work.is_some()
     }
 
     pub fn handle_command(&mut self, command: CoordinatorCommand) {
@@ -103,5 +122,28 @@ impl Coordinator {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scheduler::tests::{CONFIG, make_request};
+
+    #[test]
+    fn work_is_lost_once_two_consecutive_audits_miss_it() {
+        let mut coordinator = Coordinator::new(CONFIG);
+        coordinator.handle_linked();
+        coordinator.handle_command(CoordinatorCommand::SetPhase(ChainPhase::Active));
+        coordinator.handle_command(CoordinatorCommand::Submit(
+            0,
+            make_request(vec![1; 5], 1),
+            mpsc::unbounded_channel().0,
+        ));
+        let missed = Audit { slot: 0, end_position: 5, is_found: false };
+        let (found, completed) = (Audit { is_found: true, ..missed }, Audit { end_position: 4, ..missed });
+        let verdicts =
+            [missed, found, missed, completed, completed, missed, missed].map(|audit| coordinator.handle_audit(audit));
+        assert_eq!(verdicts, [false, false, false, false, false, false, true]);
     }
 }

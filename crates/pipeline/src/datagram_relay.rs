@@ -36,6 +36,24 @@ enum RelayMessage {
     Acknowledgement { frame_id: u64 },
 }
 
+/// Tells the sender that a stage has taken its frame, which then does not follow on the connection.
+pub struct Acknowledgement {
+    transport: Transport,
+    node: NodeId,
+    frame_id: u64,
+}
+
+impl Acknowledgement {
+    pub fn send_datagram(self) {
+        send_message(&self.transport, self.node, &RelayMessage::Acknowledgement { frame_id: self.frame_id });
+    }
+}
+
+fn send_message(transport: &Transport, node: NodeId, message: &RelayMessage) {
+    let payload = postcard::to_stdvec(message).expect("plain data always serializes");
+    transport.send_datagram(node, Service::ChainLink, &payload);
+}
+
 struct OutgoingFrame {
     node: NodeId,
     address: StageAddress,
@@ -98,15 +116,15 @@ impl DatagramRelay {
         (relay, RelaySender { frames: sender, estimate_hop })
     }
 
-    /// Calls `deliver_frame(sender, address, frame)` for each frame that arrives.
-    pub async fn relay_frames(mut self, deliver_frame: impl Fn(NodeId, StageAddress, Frame)) {
+    /// Calls `deliver_frame(sender, address, frame, acknowledgement)` for each frame that arrives.
+    pub async fn relay_frames(mut self, deliver_frame: impl Fn(NodeId, StageAddress, Frame, Acknowledgement)) {
         let mut datagrams = self.transport.listen_datagrams(Service::ChainLink);
         loop {
             tokio::select! {
                 Some(outgoing) = self.frames.recv() => self.send_pieces(outgoing),
                 Some(datagram) = datagrams.recv() => {
-                    if let Some((address, frame)) = self.handle_datagram(&datagram) {
-                        deliver_frame(datagram.sender, address, frame);
+                    if let Some((address, frame, acknowledgement)) = self.handle_datagram(&datagram) {
+                        deliver_frame(datagram.sender, address, frame, acknowledgement);
                     }
                 }
                 Some(expired) = self.timeouts.next() => {
@@ -124,18 +142,13 @@ impl DatagramRelay {
         self.next_frame_id += 1;
         let message = (outgoing.address, &outgoing.frame, encode_activations(outgoing.frame.get_activations()));
         for piece in postcard::to_stdvec(&message).ok().and_then(split_message).into_iter().flatten() {
-            self.send_message(outgoing.node, &RelayMessage::Piece { frame_id, piece });
+            send_message(&self.transport, outgoing.node, &RelayMessage::Piece { frame_id, piece });
         }
         let key = self.timeouts.insert(frame_id, outgoing.timeout);
         self.unacknowledged.insert(frame_id, (outgoing, key));
     }
 
-    fn send_message(&self, node: NodeId, message: &RelayMessage) {
-        let payload = postcard::to_stdvec(message).expect("plain data always serializes");
-        self.transport.send_datagram(node, Service::ChainLink, &payload);
-    }
-
-    fn handle_datagram(&mut self, datagram: &Datagram) -> Option<(StageAddress, Frame)> {
+    fn handle_datagram(&mut self, datagram: &Datagram) -> Option<(StageAddress, Frame, Acknowledgement)> {
         match postcard::from_bytes(&datagram.payload).ok()? {
             RelayMessage::Acknowledgement { frame_id } => {
                 let (_, key) = self.unacknowledged.remove(&frame_id)?;
@@ -149,8 +162,11 @@ impl DatagramRelay {
                 if let Frame::Work(_, _, activations) = &mut frame {
                     decode_activations(activations, bytes, bytes.len()).ok()?;
                 }
-                self.send_message(datagram.sender, &RelayMessage::Acknowledgement { frame_id });
-                Some((address, frame))
+                Some((
+                    address,
+                    frame,
+                    Acknowledgement { transport: self.transport.clone(), node: datagram.sender, frame_id },
+                ))
             }
         }
     }

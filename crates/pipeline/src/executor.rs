@@ -1,7 +1,7 @@
 //! Runs one stage's work, one layer at a time, so that decode rows never wait for a whole prompt chunk.
 
 use crate::{
-    frame::{Completion, Fence, Frame, Work, WorkKind},
+    frame::{Audit, Completion, Fence, Frame, Work, WorkKind},
     link::FrameSender,
     statistics::Statistics,
 };
@@ -140,6 +140,12 @@ impl Executor {
             self.run_batch(pool, layer, &batch).unwrap_or_else(|error| self.report_violation(&error));
             self.statistics.record_busy_time(started_at.elapsed());
         }
+    }
+
+    pub fn forward_audit(&self, fence: Fence, mut audit: Audit) {
+        let jobs = self.slots.get(audit.slot as usize).into_iter().flat_map(|slot| &slot.jobs);
+        audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
+        self.outbound.send_frame(Frame::Audit(fence, audit));
     }
 
     fn report_violation(&mut self, error: &Violation) {

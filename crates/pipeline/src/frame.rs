@@ -21,12 +21,22 @@ pub enum Frame {
     /// The link carries the activations beside the frame's encoding, to avoid copies.
     Work(Fence, Work, #[serde(skip)] Vec<f32>),
     Completion(Fence, Completion),
+    Audit(Fence, Audit),
 }
 
 impl Frame {
     /// Whether other frames may overtake this one. A slot never has both kinds in flight, so its order holds.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Work(_, work, _) if !work.is_decode())
+        matches!(self, Self::Work(_, work, _) if !work.is_decode()) || matches!(self, Self::Audit(..))
+    }
+
+    pub fn get_fence(&self) -> Option<Fence> {
+        match *self {
+            Self::Begin(fence) | Self::Work(fence, ..) | Self::Completion(fence, _) | Self::Audit(fence, _) => {
+                Some(fence)
+            }
+            Self::Broken { .. } => None,
+        }
     }
 
     /// The slot and serial number of a decode step. Such a frame may arrive twice.
@@ -34,7 +44,7 @@ impl Frame {
         match self {
             Self::Work(_, work, _) => Some((work.slot, work.get_decode_serial()?)),
             Self::Completion(_, completion) => Some((completion.slot, completion.decode_serial?)),
-            Self::Begin(_) | Self::Broken { .. } => None,
+            Self::Begin(_) | Self::Broken { .. } | Self::Audit(..) => None,
         }
     }
 
@@ -135,6 +145,15 @@ pub struct Completion {
     pub decode_serial: Option<u64>,
     pub token: Option<SampledToken>,
     pub timing: Timing,
+}
+
+/// Follows overdue work around the ring, to tell slow work from lost work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    pub slot: u32,
+    pub end_position: u32,
+    /// Some stage holds that work.
+    pub is_found: bool,
 }
 
 /// Where one work's time went, summed over the stages that it has passed.

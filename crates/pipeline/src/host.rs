@@ -66,9 +66,9 @@ impl StageHost {
             next_id: AtomicU64::new(0),
         });
         let receiver = host.clone();
-        tokio::spawn(datagram_relay.relay_frames(move |sender, address, frame| {
+        tokio::spawn(datagram_relay.relay_frames(move |sender, address, frame, acknowledgement| {
             if let Some(stage) = receiver.find_next_stage(sender, address) {
-                _ = stage.send(StageCommand::AcceptFrame(frame, Instant::now()));
+                _ = stage.send(StageCommand::AcceptFrame(frame, Instant::now(), acknowledgement));
             }
         }));
         let listener = host.clone();

@@ -114,7 +114,11 @@ impl Router {
                 }
             }
             if loading_seen_at.elapsed() > UNAVAILABLE_TIMEOUT || waiting_since.elapsed() > LOADING_TIMEOUT {
-                return Err(GenerationError::Unavailable(self.table.borrow().explanation.clone()));
+                let table = self.table.borrow();
+                let has_intact_chain = list_routes(&table, model).iter().any(|route| !route.is_broken);
+                let reason =
+                    if has_intact_chain { "this node cannot reach a linked chain" } else { &table.explanation };
+                return Err(GenerationError::Unavailable(reason.into()));
             }
             _ = timeout(RETRY_DELAY, self.table.changed()).await;
         }

@@ -5,7 +5,7 @@
 use crate::{
     batch_sizing::{DecodeCost, RingTimes},
     fair_queue::FairQueue,
-    frame::{BatchPolicy, Completion, Opening, Timing, Work, WorkKind},
+    frame::{Audit, BatchPolicy, Completion, Opening, Timing, Work, WorkKind},
     prefix_cache::{PageTable, PrefixCache},
 };
 use layerpool_types::{
@@ -55,7 +55,7 @@ pub struct Offer {
     pub slot_count: u32,
     /// Running plus queued.
     pub request_count: u32,
-    /// Zero until the chain has generated a token.
+    /// Zero if unknown.
     pub token_seconds: f32,
 }
 
@@ -131,6 +131,14 @@ impl Scheduler {
         self.queue.count_items()
     }
 
+    /// The work that has been in flight longest: when it was issued, and an audit that looks for it.
+    pub fn find_oldest_work(&self) -> Option<(Instant, Audit)> {
+        let fronts =
+            self.slots.iter().zip(0..).filter_map(|(session, slot)| Some((session.as_ref()?.in_flight.front()?, slot)));
+        let (work, slot) = fronts.min_by_key(|(work, _)| work.issued_at)?;
+        Some((work.issued_at, Audit { slot, end_position: work.end_position as u32, is_found: false }))
+    }
+
     pub fn make_offer(&self, prompt: &[u32], conversation_key: u64) -> Offer {
         let (cached_tokens, cached_conversation) = self.cache.find_prefix(prompt);
         Offer {
@@ -138,7 +146,8 @@ impl Scheduler {
             holds_conversation: cached_conversation == Some(conversation_key),
             slot_count: self.config.slot_count,
             request_count: (self.count_running() + self.count_queued()) as u32,
-            token_seconds: self.ring_times.round_trip,
+            // An idle chain's average may be stale, and only being chosen would refresh it.
+            token_seconds: if self.count_running() == 0 { 0.0 } else { self.ring_times.round_trip },
         }
     }
 
@@ -338,4 +347,4 @@ impl Session {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -3,11 +3,13 @@
 //! Each stage keeps a link to the next, and the last to the first. The first stage sends `Begin` with a random
 //! incarnation and serves once it returns. A stage whose inbound link ends or is replaced may have missed frames, so it
 //! forgets its sessions and sends `Broken`, which makes the first stage fail its streams and begin again. A `Broken`
-//! can be lost only on another link that fails, whose receiver then sends its own.
+//! can be lost only on another link that fails, whose receiver then sends its own. Should work get lost in any other
+//! way, an `Audit` of it comes back without finding it, which also ends the incarnation.
 
 use crate::{
     compute::{Command, ComputeThread, ExecutorId},
-    coordinator::{Coordinator, CoordinatorCommand},
+    coordinator::{AUDIT_INTERVAL, Coordinator, CoordinatorCommand},
+    datagram_relay::Acknowledgement,
     executor::{Submission, WorkInput},
     frame::{Fence, Frame},
     link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
@@ -34,7 +36,7 @@ pub struct StageStatus {
 pub enum StageCommand {
     AcceptLink(Connection),
     /// A decode frame that arrived as datagrams.
-    AcceptFrame(Frame, Instant),
+    AcceptFrame(Frame, Instant, Acknowledgement),
     Coordinate(CoordinatorCommand),
 }
 
@@ -71,6 +73,8 @@ impl StageDriver {
     pub async fn run_protocol(mut self, mut channels: StageChannels) {
         let mut inbound: Option<InboundLink> = None;
         let mut is_next_unreachable = false;
+        let mut audit_timer = tokio::time::interval(AUDIT_INTERVAL);
+        audit_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Some((frame, received_at)) = async { inbound.as_mut()?.frames.recv().await } => {
@@ -84,7 +88,13 @@ impl StageDriver {
                         inbound = Some(self.start_inbound_link(connection));
                         self.break_chain(format!("the link into stage {} was reopened", self.address.stage_index));
                     }
-                    StageCommand::AcceptFrame(frame, received_at) => self.handle_frame(frame, received_at),
+                    StageCommand::AcceptFrame(frame, received_at, acknowledgement) => {
+                        // A copy of this node's process can get the datagrams, but never has this incarnation.
+                        if self.fence.is_some() && frame.get_fence() == self.fence {
+                            self.handle_frame(frame, received_at);
+                            acknowledgement.send_datagram();
+                        }
+                    }
                     StageCommand::Coordinate(command) => {
                         if let Some(coordinator) = &mut self.coordinator {
                             coordinator.handle_command(command);
@@ -102,6 +112,11 @@ impl StageDriver {
                     tracing::error!(?fence, reason, "a stage refused work");
                     if self.fence == Some(fence) {
                         self.break_chain(reason);
+                    }
+                }
+                _ = audit_timer.tick(), if self.coordinator.is_some() => {
+                    if let Some((fence, audit)) = self.fence.zip(self.coordinator.as_ref().and_then(Coordinator::start_audit)) {
+                        self.compute.send_command(Command::Audit(self.executor_id, fence, audit));
                     }
                 }
                 else => return,
@@ -149,6 +164,16 @@ impl StageDriver {
                 if let Err(error) = coordinator.handle_completion(completion) {
                     tracing::error!(?fence, %error, "the first stage refused a completion");
                     self.break_chain(error.to_string());
+                }
+            }
+            (Frame::Audit(fence, audit), None) => {
+                self.compute.send_command(Command::Audit(self.executor_id, fence, audit))
+            }
+            (Frame::Audit(fence, audit), Some(coordinator)) if self.fence == Some(fence) => {
+                let is_lost = coordinator.handle_audit(audit);
+                if is_lost {
+                    tracing::error!(?fence, ?audit, "no stage holds work that is in flight");
+                    self.break_chain(format!("work of slot {} was lost between two stages", audit.slot));
                 }
             }
             _ => {}

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 
 const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
-const CONFIG: SchedulerConfig = SchedulerConfig {
+pub const CONFIG: SchedulerConfig = SchedulerConfig {
     epoch: 7,
     slot_count: 3,
     context_tokens: 320,
@@ -37,7 +37,7 @@ fn generate_expected(request: &GenerationRequest) -> Vec<u32> {
     (0..request.max_tokens).map(generate_token).collect()
 }
 
-fn make_request(prompt: Vec<u32>, max_tokens: u32) -> GenerationRequest {
+pub fn make_request(prompt: Vec<u32>, max_tokens: u32) -> GenerationRequest {
     let sampling = SamplingParameters::default();
     GenerationRequest {
         prompt,
