@@ -131,8 +131,12 @@ def test_stream_helper_assembles_reasoning_and_tool_calls():
     for choice in [whole.choices[0], stream_state.get_final_completion().choices[0]]:
         assert (choice.finish_reason, choice.message.reasoning_content) == ("tool_calls", "Two cities.")
         assert [json.loads(call.function.arguments)["city"] for call in choice.message.tool_calls] == ["A", "B"]
-    results = [{"role": "tool", "tool_call_id": call.id, "content": "9"} for call in whole.choices[0].message.tool_calls]
-    follow_up = create_chat(cluster, [*messages, whole.choices[0].message, *results], tools=[WEATHER_TOOL], max_tokens=1)
+    results = [
+        {"role": "tool", "tool_call_id": call.id, "content": "9"} for call in whole.choices[0].message.tool_calls
+    ]
+    follow_up = create_chat(
+        cluster, [*messages, whole.choices[0].message, *results], tools=[WEATHER_TOOL], max_tokens=1
+    )
     assert follow_up.choices[0].finish_reason == "length"
 
 

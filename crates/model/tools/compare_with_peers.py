@@ -48,7 +48,10 @@ CALL = {"id": "call12345", "type": "function", "function": {"name": "get_weather
 QUESTION = {"role": "user", "content": SAMPLES[6] + SAMPLES[3]}
 SYSTEM = {"role": "system", "content": "Answer briefly."}
 ANSWER = {"role": "assistant", "content": "<think>\nConsider.\n</think>\n\n Yes. "}
-TOOL_TURN = [{"role": "assistant", "content": "", "tool_calls": [CALL]}, {"role": "tool", "content": '{"c": 3}'}]
+TOOL_TURN: list[Json] = [
+    {"role": "assistant", "content": "", "tool_calls": [CALL]},
+    {"role": "tool", "content": '{"c": 3}'},
+]
 # The messages, the tools and the thinking switch.
 CHATS: list[tuple[list[Json], list[Json], bool | None]] = [
     ([QUESTION], [], None),
@@ -123,7 +126,8 @@ def compare_tokens(options: argparse.Namespace) -> Outcomes:
 
         def encode(text: str) -> list[int]:
             command = [options.llama_cpp / "llama-tokenize", "-m", options.model, "--ids", "--stdin", "--no-escape"]
-            return json.loads(subprocess.run(command, input=text.encode(), capture_output=True, check=True).stdout)
+            output = subprocess.run(command, input=text.encode(), capture_output=True, check=True).stdout
+            return list(json.loads(output))
 
         # Each call loads the vocabulary, so the mixtures are joined.
         texts = [*SAMPLES, "".join(generate_texts(5000))]
