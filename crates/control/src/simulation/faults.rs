@@ -33,7 +33,7 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> Result<(), String> {
     let least_layer_count = LAYER_COUNT.div_ceil(machine_count);
     let draw_machine = |_| {
         let link = if random.random_bool(wireless_probability) { WIRELESS_LINK } else { WIRED_LINK };
-        (random.random_range(least_layer_count..=LAYER_COUNT.min(3 * least_layer_count)), link)
+        (random.random_range(least_layer_count..=LAYER_COUNT.min(4 * least_layer_count)), link)
     };
     let fleet: Vec<_> = (0..machine_count).map(draw_machine).collect();
     let mut world = World::new(seed, &fleet, defect);
@@ -48,6 +48,9 @@ impl Run {
     fn inject_and_heal(&mut self) -> Result<(), String> {
         let formation_time = Duration::from_millis(self.world.random.random_range(0..8000));
         self.world.run_for(formation_time)?;
+        if self.world.random.random() {
+            self.world.set_model(0, 1);
+        }
         // Faults that accumulate test the voters, and faults that are repaired test the plans.
         let repair_probability = self.world.random.random_range(0.0..1.0);
         for _ in 0..FAULT_COUNT {

@@ -30,7 +30,7 @@ const SPEED: ComputeSpeed = ComputeSpeed {
     layer_overhead_nanoseconds: 10_000,
 };
 
-/// Workloads differ only in `model_index`.
+/// Both models need the same memory. Model 1 has many short sessions, for which the planner prefers replica chains.
 pub fn build_workload(model_index: u8) -> Workload {
     let build_shard = |bytes, kv_bytes_per_token| ShardProfile {
         disk_bytes: bytes,
@@ -51,7 +51,8 @@ pub fn build_workload(model_index: u8) -> Workload {
         ..ModelProfile::default()
     };
     let model = ContentHash([model_index; 32]);
-    let (session_count, context_tokens) = (SESSION_COUNT, CONTEXT_TOKENS);
+    let factor = if model_index == 1 { 16 } else { 1 };
+    let (session_count, context_tokens) = (SESSION_COUNT * factor, CONTEXT_TOKENS / factor);
     Workload { model, profile: profile.into(), session_count, context_tokens, forced_placement: None }
 }
 

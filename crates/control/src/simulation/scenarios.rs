@@ -115,6 +115,20 @@ fn spare_with_the_layers_takes_over_within_two_seconds_of_detection() {
 }
 
 #[test]
+fn failure_in_one_replica_chain_leaves_the_others_alone() {
+    let mut world = World::start_serving(17, &[(12, WIRED_LINK); 30], true);
+    world.set_model(0, 1);
+    let session_count = build_workload(1).session_count;
+    world.wait_until(20, |world| world.has_recovered() && world.count_serving_slots() == session_count);
+    let chain_ids = world.list_chain_ids();
+    assert!(chain_ids.len() > 2, "the plan has only {} chains", chain_ids.len());
+    world.kill_processes([world.find_victim()]);
+    world.wait_until(1, |world| world.count_serving_slots() < session_count);
+    world.wait_until(20, |world| world.has_recovered() && world.count_serving_slots() == session_count);
+    assert_eq!(world.list_chain_ids().iter().filter(|id| chain_ids.contains(id)).count(), chain_ids.len() - 1);
+}
+
+#[test]
 fn restart_within_the_grace_period_keeps_the_plan() {
     let mut world =
         World::start_serving(2, &[(1, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK)], false);
