@@ -39,8 +39,8 @@ const CONFIRMATION_DELAY: Duration = Duration::from_secs(3);
 /// Full probes that may be repeated early because a faster peer appeared.
 const MAX_EARLY_REPEAT_COUNT: u32 = 3;
 const EARLY_REPEAT_PERIOD: Duration = Duration::from_secs(600);
-/// A busy machine has noisy round trips. This limits the whole cluster to one such update a second.
-const LATENCY_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(1);
+/// Round trips are noisy, and each update costs every member about 2 kB. So the whole cluster publishes one this often.
+const LATENCY_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(4);
 const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(30);
 
 fn get_member_rate(member: &Member) -> u64 {

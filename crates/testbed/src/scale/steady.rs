@@ -1,7 +1,9 @@
 //! A formed cluster, idle and under load.
 
+use super::map_statuses;
 use super::traffic::count_multicast_packets;
 use crate::load::{Distribution, LoadOptions, LoadSummary, Outcome, RequestRecord, RunningLoad, TurnKind};
+use crate::status::LocalStatus;
 use crate::{Cluster, ResourceUsage};
 use anyhow::{Result, ensure};
 use layerpool_types::PAGE_TOKENS;
@@ -36,12 +38,29 @@ pub async fn measure_idle(cluster: &mut Cluster) -> Result<()> {
     tokio::time::sleep(SETTLE_TIME).await;
     let status = cluster.nodes[0].endpoint.fetch_status().await?;
     let namespace = cluster.testbed.get_network()?.get_namespace(0).clone();
+    let endpoints = cluster.list_endpoints();
+    let fetch_counters = || map_statuses(endpoints.clone(), |status| (Instant::now(), status.local));
+    let old_counters = fetch_counters().await?;
     let before = sample_nodes(cluster)?;
     let multicast_count = count_multicast_packets(&namespace)?;
     tokio::time::sleep(IDLE_TIME).await;
     let multicast_rate = (count_multicast_packets(&namespace)? - multicast_count) as f64 / IDLE_TIME.as_secs_f64();
     println!("idle multicast: {multicast_rate:.2} packets/s");
     let after = sample_nodes(cluster)?;
+    let new_counters = fetch_counters().await?;
+    let compute_mean_rate = |get_bytes: fn(&LocalStatus) -> u64| {
+        let rates = old_counters
+            .iter()
+            .zip(&new_counters)
+            .map(|(old, new)| (get_bytes(&new.1) - get_bytes(&old.1)) as f64 / (new.0 - old.0).as_secs_f64());
+        rates.sum::<f64>() / 1e3 / endpoints.len() as f64
+    };
+    println!(
+        "idle payload, mean kB/s sent: gossip {:.2}, probes {:.2}, shards {:.2}",
+        compute_mean_rate(|local| local.gossip_bytes_sent),
+        compute_mean_rate(|local| local.probe_bytes_sent),
+        compute_mean_rate(|local| local.shard_bytes_sent),
+    );
 
     let assigned_bytes: HashMap<_, _> =
         status.members.iter().map(|member| (&member.name, member.assigned_bytes)).collect();
