@@ -30,8 +30,8 @@ failed hop and keeps the node.
 
 | Mechanism | Scenario, 50 seeds | Without | With |
 | --- | --- | --- | --- |
-| Settle period of 2 s | Six Wi-Fi machines and then four wired ones start 1 s apart | 2 plans, 24 shards moved | 1 plan, 14 shards; serving starts about 8 s later |
-| Settle period of 2 s | Ten wired machines start 1 s apart | 1 plan, 11 shards | The same; about 5 s later |
+| Settle period of 2 s | Six Wi-Fi machines and then four wired ones start 1 s apart | 2 plans, 24 shards moved | 1 plan, 14 shards; serving starts at least 8 s later |
+| Settle period of 2 s | Ten wired machines start 1 s apart | 1 plan, 11 shards | The same; at least 5 s later |
 | Grace period after a cold start | Eight machines with backup copies boot 3 s apart | The plan changed in 41 seeds | In none |
 
 The second row is a pure loss. We keep the period because the first row is the studio.
@@ -52,3 +52,22 @@ contents. Records are now immutable, and aborts go to the log.
   down a tree of fan-out 16, with gossip and report replies as the fallback.
 - Every node checks and stores every entry, so the leader pauses 0.5 ms per member after each. This was set by estimate, and
   its gain was not measured.
+
+These runs use real processes on one machine with 8 cores (`testbed scale --nodes N`).
+
+| Nodes | Change | First chain serves after the last start |
+| --- | --- | --- |
+| 300 | None | 35.6, 28.8 and 33.2 s |
+| 300 | The leader keeps its place while a plan is prepared, one node in 20 may be late, and hops get 6 s instead of 8 | 20.1 and 22.5 s. A cheaper TLS handshake landed between the runs, so the gains are not separated |
+| 1,000 | The same | No plan in five minutes |
+| 1,000 | Timeouts and retries grow with the cluster; the view is not rebuilt for every gossip change | A plan was committed, but no chain served in five minutes |
+| 600 | The same | 57.7 s |
+
+In the first run the voter choice displaced the leader twice, and each
+successor began the settle period again. At 1,000 nodes each process has 0.8% of a core. With fixed timeouts, 436 nodes
+missed the offer's 1 s, and the leader was then lost. The load average stayed above 1,000, and a profile put about a quarter
+of the program's own time into rebuilding maps of all nodes. Longer timeouts do not make 8 cores enough for 1,000 nodes.
+
+At 600 nodes the idle leader used 5.5% of a core and sent 34 kB/s. After 60 deaths that included the leader, all slots
+served again in 29.6 s. A single repair took 14.3 s, of which 10 s is the grace
+period for a transfer.

@@ -30,7 +30,8 @@ A scripted scenario found one real bug: after `recover`, repairs still waited 12
 **A clean run proves less than it seems.** We counted what the first version exercised: 1.9 plans per seed, because faults
 piled up and the cluster spent most of its time with no quorum. Repairing faults at a random rate and giving some spares
 every layer raised that to 2.6 plans, 4.2 terms, 4.4 voter changes and 0.8 old disks per seed, over 68 simulated seconds.
-Every seed that we counted ends with a single chain, so repairs among replica chains are tested only on real processes.
+Those seeds all ended with a single chain. A second workload with many short sessions brought 3.0 plans per seed, and
+replica chains in one seed of ten.
 
 The bugs that mattered came from elsewhere. Reasoning found the forgotten acknowledgement ([consensus.md](consensus.md)).
 Real processes found the needless repair and the collapse under overload ([plan-lifecycle.md](plan-lifecycle.md)), since a
