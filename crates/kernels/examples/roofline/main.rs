@@ -37,6 +37,9 @@ struct Options {
     /// Query heads for each KV head.
     #[arg(long, value_delimiter = ',', default_values_t = [4, 8, 12, 16])]
     heads: Vec<usize>,
+    /// Permutes the page table, as after much eviction. One long prompt gets consecutive pages.
+    #[arg(long)]
+    scattered_pages: bool,
     /// Successive calls use different copies of their data within this much memory.
     #[arg(long, default_value_t = 1024)]
     memory_mib: usize,
@@ -141,9 +144,10 @@ impl Benchmark<'_> {
         let mut generator = SampleGenerator::new(2);
         let pages = generator.generate_pages(isa, shape, context);
         self.fill_with_copies(&pages);
-        // Pages in use are scattered. A multiplier that is a larger prime than any page count permutes them.
+        // A multiplier that is a larger prime than any page count permutes the pages.
+        let multiplier = if self.options.scattered_pages { 1_000_003 } else { 1 };
         let page_count = context.div_ceil(PAGE_POSITIONS);
-        let page_table: Vec<u32> = (0..page_count).map(|page| (page * 1_000_003 % page_count) as u32).collect();
+        let page_table: Vec<u32> = (0..page_count).map(|page| (page * multiplier % page_count) as u32).collect();
         println!("| heads  |  attention, decode |   prefill, 64 rows |");
         for &head_count in &self.options.heads {
             print!("| {head_count:6} |");

@@ -1,7 +1,7 @@
 //! Attention of a tile of queries over one chunk of positions.
 //!
 //! The pages are read as a sequence of panels: the keys of each page, then the values. All queries of the tile use a
-//! panel while it is in the first-level cache, and meanwhile the next panel is prefetched.
+//! panel while it is in the first-level cache, and meanwhile a later panel is prefetched.
 
 use std::mem::MaybeUninit;
 use std::ops::Range;
@@ -19,15 +19,19 @@ const CHUNK_PAGES: usize = CHUNK_POSITIONS / PAGE_POSITIONS;
 /// The most queries in a tile. Their scores take 1 KiB each of the first-level cache.
 const TILE_QUERIES: usize = 24;
 
+/// From this many chunks, prefetching in address order repays its slow start (`journal/kernels-attention.md`).
+const LONG_CHUNK_COUNT: usize = 6;
+
 /// Stack memory for the scores of a tile, or for its sums of values.
 pub type TileBuffer = Aligned<[MaybeUninit<f32>; TILE_QUERIES * CHUNK_POSITIONS]>;
 
 /// One chunk of a sequence, and the results of the last tile.
 pub struct Chunk<'a> {
     kv: &'a KvPages<'a>,
-    /// The pages that any query sees.
-    sequence_page_count: usize,
+    /// The end of the pages that this call reads.
+    end_page: usize,
     first_page: usize,
+    is_long: bool,
     key_scales: Aligned<[PageValues; CHUNK_PAGES]>,
     value_scales: Aligned<[PageValues; CHUNK_PAGES]>,
     /// `score_stride` elements for each query: its scores, then its weights, then their codes.
@@ -44,15 +48,21 @@ impl<'a> Chunk<'a> {
     }
 
     #[inline(always)]
-    pub fn new(kv: &'a KvPages<'a>, queries: &QueryBlock, [scores, sums]: &'a mut [TileBuffer; 2]) -> Chunk<'a> {
+    pub fn new(
+        kv: &'a KvPages<'a>,
+        queries: &QueryBlock,
+        chunks: &Range<usize>,
+        [scores, sums]: &'a mut [TileBuffer; 2],
+    ) -> Chunk<'a> {
         let query_count = queries.position_counts.len();
-        let sequence_page_count = queries.position_counts[query_count - 1].div_ceil(PAGE_POSITIONS);
-        let score_stride = sequence_page_count.min(CHUNK_PAGES) * PAGE_POSITIONS;
+        let end_page = queries.position_counts[query_count - 1].div_ceil(PAGE_POSITIONS).min(chunks.end * CHUNK_PAGES);
+        let score_stride = end_page.min(CHUNK_PAGES) * PAGE_POSITIONS;
         let tile_limit = query_count.min(Chunk::get_tile_limit(kv.shape));
         Chunk {
             kv,
-            sequence_page_count,
+            end_page,
             first_page: 0,
+            is_long: chunks.len() >= LONG_CHUNK_COUNT,
             key_scales: Aligned([[0.0; _]; _]),
             value_scales: Aligned([[0.0; _]; _]),
             scores: zero_prefix(&mut scores.0, tile_limit * score_stride),
@@ -67,8 +77,8 @@ impl<'a> Chunk<'a> {
     pub fn load_scales<S: Simd>(&mut self, simd: S, index: usize) {
         let shape = self.kv.shape;
         self.first_page = index * CHUNK_PAGES;
-        for (slot, page) in (self.first_page..self.sequence_page_count).take(CHUNK_PAGES).enumerate() {
-            if page + CHUNK_PAGES < self.sequence_page_count {
+        for (slot, page) in (self.first_page..self.end_page).take(CHUNK_PAGES).enumerate() {
+            if page + CHUNK_PAGES < self.end_page {
                 let next_scales = &self.kv.get_page(page + CHUNK_PAGES)[shape.get_key_scale_section_start()..];
                 prefetch_lines(next_scales.as_ptr(), 0..next_scales.len() / CACHE_LINE_BYTES);
             }
@@ -87,14 +97,14 @@ impl<'a> Chunk<'a> {
         }
     }
 
-    /// Attends the queries in `tile`, all of which see this chunk. The next tile starts in chunk `next_chunk`.
+    /// Attends the queries in `tile`, all of which see this chunk.
     #[inline(always)]
-    pub fn attend_tile<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>, next_chunk: usize) {
+    pub fn attend_tile<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>) {
         let last_count = queries.position_counts[tile.end - 1];
         let page_count = (last_count.div_ceil(PAGE_POSITIONS) - self.first_page).min(CHUNK_PAGES);
         self.multiply_keys(simd, queries, tile.clone(), page_count);
         self.convert_scores(simd, queries, tile.clone(), page_count);
-        self.multiply_values(simd, tile.len(), page_count, next_chunk);
+        self.multiply_values(simd, tile.len(), page_count);
     }
 
     /// The results of the last tile's query `row`.
@@ -108,7 +118,6 @@ impl<'a> Chunk<'a> {
     fn multiply_keys<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>, page_count: usize) {
         let line_count = self.kv.shape.key_width / 2;
         for slot in 0..page_count {
-            let is_last = slot + 1 == page_count;
             PairProduct {
                 row_count: tile.len(),
                 left: &queries.pairs[tile.start * line_count..],
@@ -116,7 +125,7 @@ impl<'a> Chunk<'a> {
                 panel: self.kv.get_page(self.first_page + slot),
                 line_count,
                 column_count: PAGE_POSITIONS,
-                next_panel: if is_last { self.get_values(0, 0) } else { self.kv.get_page(self.first_page + slot + 1) },
+                later_bytes: self.get_later_bytes(page_count, slot, 0),
                 output: &mut self.scores[slot * PAGE_POSITIONS..],
                 output_stride: self.score_stride,
                 is_added: false,
@@ -147,25 +156,20 @@ impl<'a> Chunk<'a> {
     }
 
     #[inline(always)]
-    fn multiply_values<S: Simd>(&mut self, simd: S, row_count: usize, page_count: usize, next_chunk: usize) {
+    fn multiply_values<S: Simd>(&mut self, simd: S, row_count: usize, page_count: usize) {
+        let section_start = self.kv.shape.get_value_section_start();
         let (value_width, line_count) = (self.kv.shape.value_width, PAGE_POSITIONS / 2);
         for slot in 0..page_count {
             for first_column in (0..value_width).step_by(PANEL_WIDTH) {
-                let next_panel = if first_column + PANEL_WIDTH < value_width {
-                    self.get_values(slot, first_column + PANEL_WIDTH)
-                } else if slot + 1 < page_count {
-                    self.get_values(slot + 1, 0)
-                } else {
-                    self.kv.get_page(next_chunk * CHUNK_PAGES)
-                };
+                let panel_offset = 2 * PAGE_POSITIONS * first_column;
                 PairProduct {
                     row_count,
                     left: &bytemuck::cast_slice(self.scores)[slot * line_count..],
                     left_stride: self.score_stride,
-                    panel: self.get_values(slot, first_column),
+                    panel: &self.kv.get_page(self.first_page + slot)[section_start + panel_offset..],
                     line_count,
                     column_count: PANEL_WIDTH.min(value_width - first_column),
-                    next_panel,
+                    later_bytes: self.get_later_bytes(page_count, page_count + slot, panel_offset),
                     output: &mut self.sums[first_column..],
                     output_stride: value_width,
                     is_added: slot > 0,
@@ -175,10 +179,18 @@ impl<'a> Chunk<'a> {
         }
     }
 
-    /// The bytes of this chunk's page `slot`, from the value panel that starts with `first_column`.
+    /// What to prefetch at `offset` in the `step`-th section that a tile reads from its `page_count` pages.
     #[inline(always)]
-    fn get_values(&self, slot: usize, first_column: usize) -> &'a [u8] {
-        let start = self.kv.shape.get_value_section_start() + 2 * PAGE_POSITIONS * first_column;
-        &self.kv.get_page(self.first_page + slot)[start..]
+    fn get_later_bytes(&self, page_count: usize, step: usize, offset: usize) -> &'a [u8] {
+        let (slot, is_values) = if self.is_long {
+            // Address order, in which the CPU's own prefetcher helps, must stay half a chunk ahead of the reads.
+            ((CHUNK_PAGES + step) / 2, step % 2 == 1)
+        } else if (page_count..2 * page_count).contains(&(step + 1)) {
+            (step + 1 - page_count, true)
+        } else {
+            ((step + 1).min(page_count), false)
+        };
+        let page = self.kv.get_page((self.first_page + slot).min(self.end_page - 1));
+        &page[usize::from(is_values) * self.kv.shape.get_value_section_start() + offset..]
     }
 }

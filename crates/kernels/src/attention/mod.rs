@@ -223,14 +223,13 @@ fn attend_block<S: Simd>(
         QueryBlock { pairs, scales: &scales[..block.len()], position_counts: &position_counts[..block.len()] };
 
     let mut buffers = [const { Aligned([MaybeUninit::uninit(); _]) }; 2];
-    let mut chunk = Chunk::new(pages, &quantized, &mut buffers);
-    for chunk_index in chunks.clone() {
+    let mut chunk = Chunk::new(pages, &quantized, &chunks, &mut buffers);
+    for chunk_index in chunks {
         let first_query = quantized.position_counts.partition_point(|&count| count <= chunk_index * CHUNK_POSITIONS);
         chunk.load_scales(simd, chunk_index);
         for tile in split_evenly(block.len() - first_query, Chunk::get_tile_limit(pages.shape)) {
             let tile = first_query + tile.start..first_query + tile.end;
-            let next_chunk = (chunk_index + usize::from(tile.end == block.len())).min(chunks.end - 1);
-            chunk.attend_tile(simd, &quantized, tile.clone(), next_chunk);
+            chunk.attend_tile(simd, &quantized, tile.clone());
             for (row, query) in tile.enumerate() {
                 let (softmax, sums) = chunk.get_results(row);
                 consume(chunk_index, block.start + query, softmax, sums);

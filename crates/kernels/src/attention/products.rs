@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytemuck::Zeroable;
 
 use super::page::PANEL_WIDTH;
-use crate::prefetch::Prefetcher;
+use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher};
 use crate::simd::{MAX_LANES, Simd, read_prefix, unroll_eight};
 use crate::tiling::{REGISTER_TILE_ROWS, split_evenly, with_constant_rows};
 
@@ -22,8 +22,8 @@ pub struct PairProduct<'a> {
     pub line_count: usize,
     /// A multiple of `MAX_LANES`.
     pub column_count: usize,
-    /// The panel of the next product, which this one prefetches.
-    pub next_panel: &'a [u8],
+    /// The product prefetches as many of these bytes as it reads.
+    pub later_bytes: &'a [u8],
     pub output: &'a mut [f32],
     pub output_stride: usize,
     /// Whether the results are added to `output` or replace it.
@@ -34,7 +34,7 @@ impl PairProduct<'_> {
     #[inline(always)]
     pub fn compute<S: Simd>(mut self, simd: S) {
         let tiles = split_evenly(self.row_count, REGISTER_TILE_ROWS);
-        let mut prefetcher = Prefetcher::new(self.next_panel.as_ptr(), tiles.len());
+        let mut prefetcher = Prefetcher::new(self.later_bytes.as_ptr(), tiles.len());
         for rows in tiles {
             with_constant_rows!(rows.len(), |ROWS| {
                 // 24 sums fit 32 registers; AVX2 has 16 registers, and NEON needs two for each sum.
@@ -72,11 +72,13 @@ impl PairProduct<'_> {
                     let mut sums = [[S::PairSum::zeroed(); VECTORS]; ROWS];
                     for (step, lines) in (0..step_count).zip(self.panel.chunks_exact(4 * UNROLLED_LINES * column_count))
                     {
-                        prefetcher.prefetch_bytes(4 * UNROLLED_LINES * tile_width);
                         unroll_eight!(|line| {
                             if line < UNROLLED_LINES {
                                 let mut right = [S::Words::zeroed(); VECTORS];
                                 for vector in 0..VECTORS {
+                                    if (4 * (column + vector * S::LANES)).is_multiple_of(CACHE_LINE_BYTES) {
+                                        prefetcher.prefetch_line();
+                                    }
                                     right[vector] =
                                         read_prefix(&lines[4 * (line * column_count + column + vector * S::LANES)..]);
                                 }

@@ -141,7 +141,7 @@ proptest! {
     #[test]
     fn bits_do_not_depend_on_instruction_set_batch_split_or_stale_bytes(
         widths in prop::sample::select(vec![(16, 16), (64, 64), (48, 80), (128, 128), (576, 32)]),
-        first_position in prop_oneof![0usize..800, 240usize..260],
+        first_position in prop_oneof![0usize..800, 240usize..260, 1500usize..1600],
         row_count in 1usize..24,
         head_count in 1usize..14,
         stale_byte in prop::sample::select(vec![0x7F, 0x80, 0xFF]),
