@@ -42,10 +42,6 @@ impl Reference {
         Ok(Self { servers })
     }
 
-    pub fn get_endpoint(&self) -> &Endpoint {
-        &self.servers[0].0
-    }
-
     /// Repeats each request that delivered output, and describes every difference. A completed stream must equal
     /// the reference; any other must be a prefix of it.
     pub async fn find_mismatches(&self, records: &[RequestRecord]) -> Result<Vec<String>> {

@@ -2,6 +2,7 @@
 
 use crate::Endpoint;
 use anyhow::Result;
+pub use layerpool_types::PipelineCounters;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,19 +69,7 @@ pub struct LocalStatus {
     pub gossip_bytes_sent: u64,
     pub shard_bytes_received: u64,
     pub shard_bytes_sent: u64,
-    #[serde(default)]
     pub pipeline: PipelineCounters,
-}
-
-/// A chain's first stage reports the `decode_` counters for the whole loop.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PipelineCounters {
-    pub busy_nanoseconds: u64,
-    pub decode_token_count: u64,
-    pub decode_compute_nanoseconds: u64,
-    pub decode_queue_nanoseconds: u64,
-    pub decode_wake_nanoseconds: u64,
-    pub decode_wire_nanoseconds: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

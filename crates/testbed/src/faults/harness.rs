@@ -1,10 +1,11 @@
 //! A cluster under load whose every failure and report is recorded.
 
-use super::checker::{Promise, Violation, check_history};
+use super::checker::{Promise, Violation};
 use super::disk::{Disk, copy_directory, list_shard_files};
 use super::fleets::{LAYER_COUNT, Topology};
 use super::history::{Checkpoint, History, OutageKind, Recorder, get_host_name};
 use super::observer::observe_node;
+use super::verdict::Verdict;
 use crate::cluster::find_sibling_binary;
 use crate::load::{
     ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request, get_unix_time,
@@ -57,17 +58,6 @@ pub struct Harness {
     pub(super) requests: JoinSet<()>,
     observers: JoinSet<()>,
     pub testbed: Arc<Testbed>,
-}
-
-#[derive(Debug, Default)]
-pub struct Verdict {
-    pub violations: Vec<Violation>,
-    pub request_count: usize,
-    pub completed_count: usize,
-    /// Streams that ended with an error after they had delivered text.
-    pub interrupted_count: usize,
-    pub token_count: usize,
-    pub plan_count: usize,
 }
 
 impl Harness {
@@ -338,46 +328,5 @@ impl Harness {
             std::fs::write(timeline_path.with_file_name("history.json"), serde_json::to_vec(&history)?)?;
         }
         Ok(verdict)
-    }
-}
-
-impl Verdict {
-    pub async fn judge_history(history: &History, reference: &Reference) -> Result<Self> {
-        let mut violations = check_history(history);
-        let mismatches = reference.find_mismatches(&history.requests).await?;
-        violations.extend(mismatches.into_iter().map(|detail| Violation { promise: Promise::ExactOutput, detail }));
-        let requests = history.requests.iter();
-        Ok(Self {
-            violations,
-            request_count: requests.len(),
-            completed_count: requests.clone().filter(|record| record.outcome == Outcome::Completed).count(),
-            interrupted_count: requests.clone().filter(|record| record.has_failed() && !record.text.is_empty()).count(),
-            token_count: requests.map(|record| record.chunk_times.len()).sum(),
-            plan_count: history.plans.iter().map(|plan| plan.epoch).collect::<BTreeSet<_>>().len(),
-        })
-    }
-
-    pub fn merge_verdict(&mut self, other: Self) {
-        self.violations.extend(other.violations);
-        self.request_count += other.request_count;
-        self.completed_count += other.completed_count;
-        self.interrupted_count += other.interrupted_count;
-        self.token_count += other.token_count;
-        self.plan_count += other.plan_count;
-    }
-}
-
-impl std::fmt::Display for Verdict {
-    /// The counts, then the first violations of each promise.
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { violations, request_count, completed_count, interrupted_count, token_count, plan_count } = self;
-        write!(formatter, "{request_count} requests ({completed_count} completed, {interrupted_count} interrupted), ")?;
-        write!(formatter, "{token_count} tokens, {plan_count} plans, {} violations", violations.len())?;
-        for promise in violations.iter().map(|violation| violation.promise).collect::<BTreeSet<_>>() {
-            for violation in violations.iter().filter(|violation| violation.promise == promise).take(3) {
-                write!(formatter, "\n  VIOLATION {promise:?}: {:.1200}", violation.detail)?;
-            }
-        }
-        Ok(())
     }
 }

@@ -13,12 +13,14 @@ mod harness;
 mod history;
 mod injection;
 mod observer;
+mod verdict;
 
 pub use campaign::{CampaignOptions, run_campaign};
 pub use cases::Case;
 pub use checker::{Promise, Violation, check_history};
 pub use fleets::Topology;
-pub use harness::{Harness, HarnessOptions, Verdict};
+pub use harness::{Harness, HarnessOptions};
 pub use history::{Checkpoint, History, Recorder};
 pub use injection::FaultKind;
 pub use observer::{observe_node, observe_reachability};
+pub use verdict::Verdict;

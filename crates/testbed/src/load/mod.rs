@@ -117,11 +117,6 @@ impl RunningLoad {
         self.shared.token_count.load(Ordering::Relaxed)
     }
 
-    /// Calls `inspect` with the requests that have ended, in the order in which they ended.
-    pub fn inspect_records<T>(&self, inspect: impl FnOnce(&[RequestRecord]) -> T) -> T {
-        inspect(&self.shared.records.lock())
-    }
-
     /// Waits for the duration or the token limit, at which open streams are cancelled.
     pub async fn wait_for_limit(self) -> Vec<RequestRecord> {
         self.users.join_all().await;
