@@ -20,6 +20,9 @@ const SAMPLE_INTERVAL_MS: u64 = 2_000;
 /// The age at which a hop on trial, and a hop of the current plan, is measured again.
 const TRIAL_HOP_AGE_MS: u64 = 10_000;
 const CURRENT_HOP_AGE_MS: u64 = 45_000;
+/// With more chains, one chain matters little and most nodes are idle, so hops are measured this much less often.
+const MAX_CLOSELY_WATCHED_CHAINS: usize = 8;
+const LARGE_PLAN_SLOWDOWN: u64 = 16;
 /// After this time a hop that measured slow gets another chance.
 const HOP_LIFETIME_MS: u64 = 600_000;
 const MIN_GAIN: f64 = 1.2;
@@ -85,13 +88,14 @@ impl ImprovementSearch {
             );
         }
         // One chain at a time is kept fresh, so the probe traffic does not grow with the cluster.
-        let watched = list_layouts(inputs, &[self.search_count % inputs.chains.len()]);
-        let mut stale_hops = list_stale_hops(inputs.pool, &watched, now_ms, CURRENT_HOP_AGE_MS);
+        let slowdown = if inputs.chains.len() > MAX_CLOSELY_WATCHED_CHAINS { LARGE_PLAN_SLOWDOWN } else { 1 };
+        let watched = list_layouts(inputs, &[self.search_count / slowdown as usize % inputs.chains.len()]);
+        let mut stale_hops = list_stale_hops(inputs.pool, &watched, now_ms, CURRENT_HOP_AGE_MS * slowdown);
         let mut changes = Vec::new();
         if let Some(trial) = &self.trial {
             if trial.replaced.len() == 1 {
                 let compared = [list_layouts(inputs, &trial.replaced), trial.added.clone()].concat();
-                stale_hops.extend(list_stale_hops(inputs.pool, &compared, now_ms, TRIAL_HOP_AGE_MS));
+                stale_hops.extend(list_stale_hops(inputs.pool, &compared, now_ms, TRIAL_HOP_AGE_MS * slowdown));
             }
             changes.extend(trial.is_passed.then(|| trial.build_proposal(inputs).into_change(&build_context())));
         }

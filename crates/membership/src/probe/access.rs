@@ -24,7 +24,7 @@ const CHECK_BYTES: u64 = 64 * 1024;
 const CHECK_RESOLUTION_BITS_PER_SECOND: u64 = 400_000_000;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// What all members together may spend on checks, and again on routine full probes.
-const CLUSTER_BYTES_PER_SECOND: f64 = 200_000.0;
+const CLUSTER_BYTES_PER_SECOND: f64 = 100_000.0;
 /// The share of its own link that a node may spend on full probes.
 const LINK_SHARE: f64 = 0.003;
 /// In a large cluster, the full probes that failed checks cause may use this many times the routine budget.
@@ -40,7 +40,8 @@ const CONFIRMATION_DELAY: Duration = Duration::from_secs(3);
 const MAX_EARLY_REPEAT_COUNT: u32 = 3;
 const EARLY_REPEAT_PERIOD: Duration = Duration::from_secs(600);
 /// Round trips are noisy, and each update costs every member about 2 kB. So the whole cluster publishes one this often.
-const LATENCY_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(4);
+const SMALL_CLUSTER_LATENCY_INTERVAL: Duration = Duration::from_secs(1);
+const LARGE_CLUSTER_LATENCY_INTERVAL: Duration = Duration::from_secs(20);
 const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(30);
 
 fn get_member_rate(member: &Member) -> u64 {
@@ -367,7 +368,9 @@ impl AccessProber {
             is_inbound_blocked: self.is_inbound_blocked,
         };
         if is_significant_change(&self.published, &link, Instant::now() >= self.next_latency_time) {
-            self.next_latency_time = Instant::now() + LATENCY_INTERVAL_PER_MEMBER * driver.count_live() as u32;
+            let interval =
+                if self.is_small_cluster() { SMALL_CLUSTER_LATENCY_INTERVAL } else { LARGE_CLUSTER_LATENCY_INTERVAL };
+            self.next_latency_time = Instant::now() + interval * driver.count_live() as u32;
             self.published = link;
             driver.update_local_member(|member| member.link = link);
         }
