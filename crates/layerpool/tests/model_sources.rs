@@ -5,10 +5,11 @@ use layerpool_model::SyntheticSpec;
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Reference, Testbed, TestbedOptions,
     load::{ChatClient, Outcome, RequestRecord},
+    skip_unless,
     status::ClusterStatus,
 };
 use serde_json::json;
-use std::{fs, io::Write, os::unix::fs::PermissionsExt, path::Path, sync::Arc, time::Duration};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, sync::Arc, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(300);
 /// 269 MB in one safetensors file, and 326 MB once its tied embedding is repeated.
@@ -16,22 +17,11 @@ const HUB_MODEL: &str = "hf:HuggingFaceTB/SmolLM2-135M-Instruct";
 const DOWNLOAD_VARIABLE: &str = "LAYERPOOL_TEST_DOWNLOADS";
 
 fn skip_unless_downloading(test_name: &str) -> bool {
-    let is_skipped = std::env::var_os(DOWNLOAD_VARIABLE).is_none();
-    if is_skipped {
-        // A direct write is not captured by the test harness.
-        std::io::stderr()
-            .write_all(format!("SKIPPED {test_name}: {DOWNLOAD_VARIABLE} is not set\n").as_bytes())
-            .unwrap();
-    }
-    is_skipped
+    skip_unless(std::env::var_os(DOWNLOAD_VARIABLE).is_some(), test_name, &format!("{DOWNLOAD_VARIABLE}=1"))
 }
 
 fn prepare_cluster(source: &str, node_count: usize, budget: &str) -> Result<(Arc<Testbed>, Cluster)> {
-    let fleet = format!(
-        "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {node_count}\nbudget = '{budget}'\ncores = 1\n\
-         links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
-    );
-    let testbed = Testbed::create(fleet.parse()?, &TestbedOptions::new(Isolation::Loopback))?;
+    let testbed = Testbed::create_uniform(node_count, budget, Isolation::Loopback)?;
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), source, 2, 256);
     let mut cluster = Cluster::prepare(&testbed, &options, 0..node_count)?;
     let cache_directory = cluster.nodes[0].host_directory.join("cache");

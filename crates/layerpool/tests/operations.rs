@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use layerpool_testbed::{
-    Cluster, ClusterOptions, Isolation, Node, Reference, Testbed, TestbedOptions,
+    Cluster, ClusterOptions, Isolation, Node, Reference, Testbed,
     load::{ChatClient, LoadOptions, Outcome, RunningLoad, create_single_turn_request},
     skip_unless_root,
     status::ClusterStatus,
@@ -19,17 +19,10 @@ const BUDGET: &str = "110 MB";
 async fn start_cluster(node_count: usize) -> Result<(Cluster, ClusterStatus)> {
     let options =
         ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", SESSION_COUNT, CONTEXT_TOKENS);
-    let mut cluster = Cluster::start(&create_testbed(node_count, Isolation::Loopback)?, &options).await?;
+    let mut cluster =
+        Cluster::start(&Testbed::create_uniform(node_count, BUDGET, Isolation::Loopback)?, &options).await?;
     let status = cluster.wait_until_serving(TIMEOUT).await?;
     Ok((cluster, status))
-}
-
-fn create_testbed(node_count: usize, isolation: Isolation) -> Result<std::sync::Arc<Testbed>> {
-    let fleet = format!(
-        "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {node_count}\nbudget = '{BUDGET}'\ncores = 1\n\
-         links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
-    );
-    Testbed::create(fleet.parse()?, &TestbedOptions::new(isolation))
 }
 
 /// The index of a chain member other than the first node, which observes.
@@ -159,7 +152,7 @@ async fn model_change_takes_effect_or_leaves_the_old_model_serving() -> Result<(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
-    let mut cluster = Cluster::prepare(&create_testbed(4, Isolation::Loopback)?, &options, 0..4)?;
+    let mut cluster = Cluster::prepare(&Testbed::create_uniform(4, BUDGET, Isolation::Loopback)?, &options, 0..4)?;
     let old_code = cluster.start_creator().await?;
     cluster.nodes[1..3].iter_mut().try_for_each(Node::start_process)?;
     cluster.wait_until_serving(TIMEOUT).await?;
@@ -190,7 +183,7 @@ async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn model_in_a_read_only_directory_with_spaces_and_accents_serves_a_terminal_chat() -> Result<()> {
-    let testbed = create_testbed(2, Isolation::Loopback)?;
+    let testbed = Testbed::create_uniform(2, BUDGET, Isolation::Loopback)?;
     let directory = testbed.get_directory().join("Modèles de l'atelier");
     let path = directory.join("modèle 1.gguf").display().to_string();
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), &path, 1, CONTEXT_TOKENS);
@@ -247,7 +240,7 @@ async fn chain_member_blocks_idle_sleep_until_it_is_paused() -> Result<()> {
         return Ok(());
     }
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
-    let mut cluster = Cluster::prepare(&create_testbed(1, Isolation::Namespaces)?, &options, 0..1)?;
+    let mut cluster = Cluster::prepare(&Testbed::create_uniform(1, BUDGET, Isolation::Namespaces)?, &options, 0..1)?;
     let directory = cluster.nodes[0].host_directory.clone();
     let (program_path, record_path) = (directory.join("systemd-inhibit"), directory.join("inhibitor"));
     fs::write(&program_path, format!("#!/bin/sh\necho $$ \"$1\" >'{}'\nread -r line\n", record_path.display()))?;

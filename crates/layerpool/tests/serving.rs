@@ -4,7 +4,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use layerpool_engine::Isa;
 use layerpool_testbed::{
-    Cluster, ClusterOptions, Isolation, Reference, Testbed, TestbedOptions,
+    Cluster, ClusterOptions, Isolation, Reference, Testbed,
     load::{ChatClient, Outcome, RequestRecord, create_single_turn_request},
 };
 use rand::{
@@ -13,7 +13,7 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 const TIMEOUT: Duration = Duration::from_secs(180);
 const LAYER_COUNT: usize = 96;
@@ -21,14 +21,6 @@ const LAYER_COUNT: usize = 96;
 /// Six sessions of this model need about 330 MB, nearly all of it cache.
 fn create_options() -> ClusterOptions {
     ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 6, 2048)
-}
-
-fn create_testbed(node_count: usize, budget: &str) -> Result<Arc<Testbed>> {
-    let fleet = format!(
-        "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {node_count}\nbudget = '{budget}'\ncores = 1\n\
-         links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
-    );
-    Testbed::create(fleet.parse()?, &TestbedOptions::new(Isolation::Loopback))
 }
 
 /// Sends concurrent requests with prompts of over 600 tokens, alternately sampled and greedy, and checks that all complete.
@@ -51,7 +43,7 @@ async fn verify_records(testbed: &Testbed, records: &[RequestRecord]) -> Result<
 
 async fn run_random_placement(seed: u32) -> Result<Vec<RequestRecord>> {
     let mut random = ChaCha8Rng::seed_from_u64(seed.into());
-    let testbed = create_testbed(3, "500 MB")?;
+    let testbed = Testbed::create_uniform(3, "500 MB", Isolation::Loopback)?;
     let cut_count = random.random_range(0..5);
     let mut cuts: Vec<usize> = sample(&mut random, LAYER_COUNT - 1, cut_count).iter().map(|cut| cut + 1).collect();
     cuts.extend([0, LAYER_COUNT]);
@@ -90,12 +82,12 @@ async fn twenty_random_placements_equal_the_reference() -> Result<()> {
     let concurrency = std::thread::available_parallelism()?.get().div_ceil(4);
     let records =
         futures::stream::iter(0..20).map(run_random_placement).buffer_unordered(concurrency).try_concat().await?;
-    verify_records(&*create_testbed(1, "1 GB")?, &records).await
+    verify_records(&*Testbed::create_uniform(1, "1 GB", Isolation::Loopback)?, &records).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Result<()> {
-    let testbed = create_testbed(5, "130 MB")?;
+    let testbed = Testbed::create_uniform(5, "130 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::start(&testbed, &create_options()).await?;
     let before = cluster.wait_until_serving(TIMEOUT).await?;
     let chain = before.chains.iter().max_by_key(|chain| chain.stages.len()).unwrap();
@@ -127,7 +119,7 @@ async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Res
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restart_of_all_nodes_restores_the_plan_without_transfer() -> Result<()> {
-    let testbed = create_testbed(3, "130 MB")?;
+    let testbed = Testbed::create_uniform(3, "130 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::start(&testbed, &create_options()).await?;
     let before = cluster.wait_until_serving(TIMEOUT).await?;
     // Background copies are transfers too, so they have to end first.
@@ -154,7 +146,7 @@ async fn restart_of_all_nodes_restores_the_plan_without_transfer() -> Result<()>
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pool_that_is_too_small_waits_and_reports_the_missing_bytes() -> Result<()> {
-    let testbed = create_testbed(3, "130 MB")?;
+    let testbed = Testbed::create_uniform(3, "130 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::prepare(&testbed, &create_options(), 0..3)?;
     cluster.start_creator().await?;
     cluster.nodes[1].start_process()?;

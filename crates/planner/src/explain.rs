@@ -4,7 +4,7 @@ use crate::{
     ChainLayout, Inputs, PolicyState, PoolNode,
     capacity::Capacity,
     context::{Context, Host},
-    penalty::IMPROVEMENT_PENALTY_LIMIT,
+    penalty::{IMPROVEMENT_PENALTY_LIMIT, RESTORATION_PENALTY_LIMIT},
 };
 use layerpool_types::{Availability, NodeId, Stage, format_bit_rate, format_size};
 use std::collections::BTreeMap;
@@ -78,8 +78,10 @@ fn explain_spare(capacity: &Capacity, host: &Host, slowest_member_seconds: Optio
     let (compute_seconds, hop_seconds) = capacity.estimate_layer_seconds(host);
     let slowdown = (compute_seconds + hop_seconds) / member_seconds;
     let (uplink, downlink) = (node.get_uplink(), node.get_downlink());
-    if host.penalty >= IMPROVEMENT_PENALTY_LIMIT {
-        "spare: it failed recently, and is used only for a repair until it has been stable".to_owned()
+    if host.penalty >= RESTORATION_PENALTY_LIMIT {
+        "spare: it failed recently and repeatedly, and is used only for a repair until it has been stable".to_owned()
+    } else if host.penalty >= IMPROVEMENT_PENALTY_LIMIT {
+        "spare: it failed recently, and is not used merely for speed until it has been stable".to_owned()
     } else if node.uplink.is_none() {
         "spare: its link is not measured yet".to_owned()
     } else if slowdown < 1.2 {

@@ -30,5 +30,5 @@ pub use network::{Namespace, Network};
 pub use node::{Node, ResourceUsage};
 pub use reference::{Reference, synthesize_model};
 pub use sandbox::Process;
-pub use testbed::{Isolation, Testbed, TestbedOptions, skip_unless_root};
+pub use testbed::{Isolation, Testbed, TestbedOptions, skip_unless, skip_unless_root};
 pub use wait::wait_until;

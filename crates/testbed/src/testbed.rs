@@ -79,6 +79,15 @@ impl Testbed {
         Ok(Arc::new(Self { fleet, seed: options.seed, host_cores, log_directory, network, sandbox }))
     }
 
+    /// Equal wired hosts with one core each, named `node-0` and so on. `budget` is a size such as "130 MB".
+    pub fn create_uniform(host_count: usize, budget: &str, isolation: Isolation) -> Result<Arc<Self>> {
+        let fleet = format!(
+            "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {host_count}\nbudget = '{budget}'\ncores = 1\n\
+             links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
+        );
+        Self::create(fleet.parse()?, &TestbedOptions::new(isolation))
+    }
+
     pub fn get_isolation(&self) -> Isolation {
         self.network.as_ref().map_or(Isolation::Loopback, |_| Isolation::Namespaces)
     }
@@ -144,11 +153,15 @@ impl Testbed {
     }
 }
 
-/// Returns whether the test `test_name` must be skipped for lack of root, and says so even when output is captured.
+/// Returns whether the test `test_name` must be skipped for lack of root, and says so.
 pub fn skip_unless_root(test_name: &str) -> bool {
-    let is_skipped = !nix::unistd::geteuid().is_root();
-    if is_skipped {
-        writeln!(std::io::stderr(), "SKIPPED {test_name}: it needs root").expect("standard error is writable");
+    skip_unless(nix::unistd::geteuid().is_root(), test_name, "root")
+}
+
+/// Returns `!is_available`. The notice that `test_name` lacks `requirement` shows even when output is captured.
+pub fn skip_unless(is_available: bool, test_name: &str, requirement: &str) -> bool {
+    if !is_available {
+        writeln!(std::io::stderr(), "SKIPPED {test_name}: it needs {requirement}").expect("standard error is writable");
     }
-    is_skipped
+    !is_available
 }

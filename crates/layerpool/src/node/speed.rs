@@ -1,11 +1,17 @@
 //! Checks this machine's kernels and measures their speed.
 
 use layerpool_engine::{Isa, measure_speed};
-use layerpool_kernels::run_self_test;
+use layerpool_kernels::{NUMERICS_VERSION, run_self_test};
 use layerpool_pipeline::ComputeThread;
-use layerpool_transport::{read_state_file, write_state_file};
+use layerpool_transport::{WIRE_VERSION, read_state_file, write_state_file};
 use layerpool_types::ComputeSpeed;
 use std::path::Path;
+
+// The self-test compares a node with its own release alone. Only the wire version keeps other releases out of a chain.
+const _: () = assert!(
+    matches!((NUMERICS_VERSION, WIRE_VERSION), (2, 1..)),
+    "a new NUMERICS_VERSION needs a new WIRE_VERSION: increment that, and enter both here"
+);
 
 /// Returns the stored measurement if it was made by this release with the same threads and kernels.
 pub async fn obtain_speed(

@@ -86,9 +86,8 @@ impl Checker<'_> {
         let mut first_plans = BTreeMap::new();
         for plan in &self.history.plans {
             let first = *first_plans.entry(plan.epoch).or_insert(plan);
-            // The reason is extended when a chain is aborted.
-            let is_same_reason = first.reason.starts_with(&plan.reason) || plan.reason.starts_with(&first.reason);
-            self.require(is_same_reason && first.unix_seconds == plan.unix_seconds, Promise::DurablePlan, || {
+            let is_same_record = (first.unix_seconds, &first.reason) == (plan.unix_seconds, &plan.reason);
+            self.require(is_same_record, Promise::DurablePlan, || {
                 format!("epoch {} is both {:?} and {:?}", plan.epoch, first.reason, plan.reason)
             });
         }
