@@ -2,7 +2,7 @@
 
 use crate::run_to_completion;
 use anyhow::{Context, Result};
-use std::fs::File;
+use std::fs::{DirEntry, File};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -93,9 +93,19 @@ pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     run_to_completion(Command::new("sync").arg("--file-system").arg(destination)).map(drop)
 }
 
+/// The size of the shard files in a data directory, partial ones included, that are not among `known_paths`.
+pub fn sum_new_shard_bytes(data_directory: &Path, known_paths: &[PathBuf]) -> u64 {
+    let new_entries = list_shard_entries(data_directory).filter(|entry| !known_paths.contains(&entry.path()));
+    new_entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+}
+
+fn list_shard_entries(data_directory: &Path) -> impl Iterator<Item = DirEntry> {
+    std::fs::read_dir(data_directory.join("shards/shards")).into_iter().flatten().flatten()
+}
+
 /// The complete shard files in a data directory, sorted. Each is named by its content hash.
 pub fn list_shard_files(data_directory: &Path) -> Vec<PathBuf> {
-    let entries = std::fs::read_dir(data_directory.join("shards/shards")).into_iter().flatten().flatten();
+    let entries = list_shard_entries(data_directory);
     let mut paths: Vec<_> = entries.map(|entry| entry.path()).filter(|path| path.extension().is_none()).collect();
     paths.sort();
     paths

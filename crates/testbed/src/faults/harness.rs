@@ -280,8 +280,9 @@ impl Harness {
         let first = statuses.first().context("no node is started")?.clone();
         for (&index, status) in indices.iter().zip(&statuses) {
             // A node that keeps failing is left out on purpose, even if that costs slots.
-            let is_penalized =
-                |member: &MemberStatus| member.state == "alive" && member.reason.contains("failed recently");
+            let is_penalized = |member: &MemberStatus| {
+                member.state == "alive" && member.reason.contains("failed recently and repeatedly")
+            };
             let required_slots = if status.members.iter().any(is_penalized) { 1 } else { self.get_session_count() };
             let is_recovered = status.leader.is_some()
                 && (&status.leader, status.epoch) == (&first.leader, first.epoch)

@@ -2,6 +2,7 @@
 
 use super::check_same_plan;
 use super::outages::add_extra_node;
+use crate::faults::disk::{list_shard_files, sum_new_shard_bytes};
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::{Outcome, RequestRecord, get_unix_time};
@@ -110,19 +111,23 @@ pub async fn restart_each_stage(harness: &mut Harness) -> Result<String> {
         harness.monitor_for(Duration::from_secs(2)).await?;
         let fault = harness.inject_fault(FaultKind::Kill, node_index, node_index).await?;
         harness.monitor_for(Duration::from_secs(3)).await?;
+        let data_directory = harness.cluster.nodes[node_index].data_directory.clone();
+        let earlier_paths = list_shard_files(&data_directory);
         let start = Instant::now();
         harness.undo_fault(fault).await?;
         check_same_plan(&harness.wait_until_recovered().await?, &status)?;
         longest_seconds = longest_seconds.max(start.elapsed().as_secs_f64());
+        // Background copies of other nodes' layers may continue. They arrive as files that the node did not have.
         let received_bytes = sum_received_bytes(harness, &[node_index]).await?;
+        let copied_bytes = sum_new_shard_bytes(&data_directory, &earlier_paths);
+        let host = harness.get_host_name(node_index);
         ensure!(
-            received_bytes == 0,
-            "{} fetched {received_bytes} bytes after its restart",
-            harness.get_host_name(node_index)
+            received_bytes <= copied_bytes,
+            "{host} fetched {received_bytes} bytes after its restart, and only {copied_bytes} are new"
         );
     }
     Ok(format!(
-        "{} restarts kept the plan and fetched nothing; every node answered within {longest_seconds:.2} s",
+        "{} restarts kept the plan and fetched no shard again; every node answered within {longest_seconds:.2} s",
         stage_nodes.len()
     ))
 }
