@@ -5,7 +5,10 @@ use crate::{
     get_shard_disk_bytes, get_usable_bytes, links::Links, list_weight_shards,
 };
 use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Stage};
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 /// How much a plan with fewer slots than sessions loses beyond its lower throughput: requests queue even when the
 /// chain has time for them, and the prefix cache is smaller.
@@ -29,6 +32,7 @@ pub(crate) struct Context<'a> {
     penalty_limit: f64,
     /// Each node's shards in the current chains of this model. They stay on its disk during a change.
     assigned_shards: BTreeMap<NodeId, ShardSet>,
+    contested_nodes: BTreeSet<NodeId>,
 }
 
 /// An offer of one node to hold one stage.
@@ -57,6 +61,11 @@ impl<'a> Context<'a> {
                 assigned_shards.entry(stage.node).or_default().extend(stage.list_shards(layer_count as u32));
             }
         }
+        let (mut used_nodes, mut contested_nodes) = (BTreeSet::new(), BTreeSet::new());
+        for current in chains {
+            let nodes: BTreeSet<NodeId> = current.chain.stages.iter().map(|stage| stage.node).collect();
+            contested_nodes.extend(nodes.into_iter().filter(|&node| !used_nodes.insert(node)));
+        }
         let links = Links::new(pool, 0).infer_bottlenecks();
         Self {
             workload,
@@ -68,6 +77,7 @@ impl<'a> Context<'a> {
             now_ms,
             penalty_limit: f64::INFINITY,
             assigned_shards,
+            contested_nodes,
         }
     }
 
@@ -129,6 +139,12 @@ impl<'a> Context<'a> {
         let assigned = self.assigned_shards.get(&id).into_iter().flatten();
         let used_bytes: u64 = assigned.map(|&key| get_shard_disk_bytes(profile, key)).sum();
         node.disk_budget_bytes.saturating_sub(used_bytes + profile.metadata_bytes)
+    }
+
+    /// Whether two current chains name the node. That happens when a repair is aborted after another chain has taken a
+    /// node that the repair left out. The broken chain's next repair must do without that node.
+    pub fn is_contested(&self, id: NodeId) -> bool {
+        self.contested_nodes.contains(&id)
     }
 
     pub fn is_assigned(&self, id: NodeId, key: ShardKey) -> bool {

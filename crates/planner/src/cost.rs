@@ -255,12 +255,18 @@ impl<'a> CostModel<'a> {
 
     fn compute_shard_load(&self, speed: &ComputeSpeed, shard: &ShardProfile, prompt_ratio: f64) -> Load {
         let read_rate = speed.read_bytes_per_second.max(1) as f64;
+        let operation_rate = speed.matrix_operations_per_second.max(1) as f64;
+        let active_expert_bytes = shard.expert_bytes as f64 * self.single.expert_fraction;
+        let expert_share = active_expert_bytes / (active_expert_bytes + shard.shared_read_bytes as f64).max(1.0);
         let compute_batch_seconds = |batch: Batch| {
-            let read = (shard.shared_read_bytes as f64 + shard.expert_bytes as f64 * batch.expert_fraction) / read_rate;
-            let arithmetic =
-                batch.row_count * shard.matrix_operations as f64 / speed.matrix_operations_per_second.max(1) as f64;
-            // Reads and arithmetic overlap, but not perfectly where they take equally long.
-            speed.layer_overhead_nanoseconds as f64 * 1e-9 + (read * read + arithmetic * arithmetic).sqrt()
+            // Reads and arithmetic overlap within a matrix, though not perfectly where they take equally long.
+            let compute_product_seconds = |byte_count: f64, operation_share: f64| {
+                let arithmetic = batch.row_count * shard.matrix_operations as f64 * operation_share / operation_rate;
+                ((byte_count / read_rate).powi(2) + arithmetic.powi(2)).sqrt()
+            };
+            speed.layer_overhead_nanoseconds as f64 * 1e-9
+                + compute_product_seconds(shard.shared_read_bytes as f64, 1.0 - expert_share)
+                + compute_product_seconds(shard.expert_bytes as f64 * batch.expert_fraction, expert_share)
         };
         let context_tokens = self.traffic.mean_context_tokens;
         let attention_seconds =
@@ -272,7 +278,7 @@ impl<'a> CostModel<'a> {
         let prompt_row_seconds = compute_batch_seconds(self.prefill) / self.prefill.row_count + attention_seconds;
         Load {
             batch_seconds: (single_seconds - row_seconds).max(0.0),
-            token_seconds: row_seconds + attention_seconds.max(cache_read_seconds) + prompt_ratio * prompt_row_seconds,
+            token_seconds: row_seconds + attention_seconds + cache_read_seconds + prompt_ratio * prompt_row_seconds,
             parallel_seconds: self.parallel_fraction * prompt_ratio * prompt_row_seconds,
             layer_fraction: 0.0,
         }

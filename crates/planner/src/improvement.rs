@@ -20,9 +20,10 @@ const SAMPLE_INTERVAL_MS: u64 = 2_000;
 /// The age at which a hop on trial, and a hop of the current plan, is measured again.
 const TRIAL_HOP_AGE_MS: u64 = 10_000;
 const CURRENT_HOP_AGE_MS: u64 = 45_000;
-/// With more chains, one chain matters little and most nodes are idle, so hops are measured this much less often.
-const MAX_CLOSELY_WATCHED_CHAINS: usize = 8;
-const LARGE_PLAN_SLOWDOWN: u64 = 16;
+/// With more chains than this, probes would exceed an idle node's traffic budget. A hop is then measured again only
+/// when an access link's estimate has fallen far below it.
+const MAX_WATCHED_CHAIN_COUNT: usize = 8;
+const CONTRADICTED_HOP_AGE_MS: u64 = 120_000;
 /// After this time a hop that measured slow gets another chance.
 const HOP_LIFETIME_MS: u64 = 600_000;
 const MIN_GAIN: f64 = 1.2;
@@ -87,15 +88,18 @@ impl ImprovementSearch {
                 inputs,
             );
         }
-        // One chain at a time is kept fresh, so the probe traffic does not grow with the cluster.
-        let slowdown = if inputs.chains.len() > MAX_CLOSELY_WATCHED_CHAINS { LARGE_PLAN_SLOWDOWN } else { 1 };
-        let watched = list_layouts(inputs, &[self.search_count / slowdown as usize % inputs.chains.len()]);
-        let mut stale_hops = list_stale_hops(inputs.pool, &watched, now_ms, CURRENT_HOP_AGE_MS * slowdown);
+        let is_small = inputs.chains.len() <= MAX_WATCHED_CHAIN_COUNT;
+        let watched = list_layouts(inputs, &Vec::from_iter(is_small.then(|| self.search_count % inputs.chains.len())));
+        let mut stale_hops = list_stale_hops(inputs.pool, &watched, now_ms, CURRENT_HOP_AGE_MS);
+        let current_hops = inputs.chains.iter().flat_map(|current| list_hops(&current.chain.stages));
+        let contradicted = current_hops.filter(|&hop| inputs.pool.is_hop_contradicted(hop));
+        stale_hops.extend(contradicted.filter(|&hop| is_stale(inputs.pool, hop, now_ms, CONTRADICTED_HOP_AGE_MS)));
         let mut changes = Vec::new();
         if let Some(trial) = &self.trial {
             if trial.replaced.len() == 1 {
                 let compared = [list_layouts(inputs, &trial.replaced), trial.added.clone()].concat();
-                stale_hops.extend(list_stale_hops(inputs.pool, &compared, now_ms, TRIAL_HOP_AGE_MS * slowdown));
+                let max_age_ms = if is_small { TRIAL_HOP_AGE_MS } else { TRIAL_MS };
+                stale_hops.extend(list_stale_hops(inputs.pool, &compared, now_ms, max_age_ms));
             }
             changes.extend(trial.is_passed.then(|| trial.build_proposal(inputs).into_change(&build_context())));
         }
@@ -113,7 +117,8 @@ impl ImprovementSearch {
             Some(trial) if considered_nodes.is_subset(&trial.considered_nodes) => return,
             Some(trial) => trial.replaced.clone(),
             None if self.search_count.is_multiple_of(WHOLE_PLAN_SEARCH_RATIO) => (0..inputs.chains.len()).collect(),
-            None => vec![self.search_count % inputs.chains.len()],
+            None if self.search_count % 2 == 1 => vec![find_slowest_chain(context, inputs)],
+            None => vec![self.search_count / 2 % inputs.chains.len()],
         };
         self.search_count += 1;
         let current = list_layouts(inputs, &replaced);
@@ -140,7 +145,11 @@ impl ImprovementSearch {
         let has_new_node = list_nodes(&added).any(|id| !self.known_nodes.contains(&id) && !used.contains(&id));
         let is_pending = inputs.chains.iter().all(|current| current.phase == ChainPhase::Pending);
         let payback_gain = context.compute_payback_gain(&added);
-        let min_gain = payback_gain.max(if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN });
+        let mut min_gain = payback_gain.max(if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN });
+        if replaced.len() < inputs.chains.len() {
+            // Spares are shared by all replicas, so each further node must bring its share of the speed.
+            min_gain *= (list_nodes(&added).count() as f64 / list_nodes(&current).count() as f64).max(1.0);
+        }
         // Shard transfers saturate links, so measurements taken during a load justify only a plan that loads sooner.
         let remaining_seconds = context.estimate_transfer_seconds(&current);
         let loads_sooner =
@@ -211,8 +220,20 @@ fn list_measured_nodes(context: &Context) -> BTreeSet<NodeId> {
 }
 
 fn list_stale_hops(pool: &Pool, layouts: &[ChainLayout], now_ms: u64, max_age_ms: u64) -> Vec<Hop> {
-    let is_stale = |hop: &Hop| {
-        pool.hops.get(hop).is_none_or(|measured| now_ms.saturating_sub(measured.measured_at_ms) >= max_age_ms)
+    let hops = layouts.iter().flat_map(|layout| list_hops(&layout.stages));
+    hops.filter(|&hop| is_stale(pool, hop, now_ms, max_age_ms)).collect()
+}
+
+fn is_stale(pool: &Pool, hop: Hop, now_ms: u64, max_age_ms: u64) -> bool {
+    pool.hops.get(&hop).is_none_or(|measured| now_ms.saturating_sub(measured.measured_at_ms) >= max_age_ms)
+}
+
+/// The index of the chain whose sessions are slowest.
+fn find_slowest_chain(context: &Context, inputs: Inputs) -> usize {
+    let predict_speed = |index: usize| {
+        let chain = &inputs.chains[index].chain;
+        context.predict_throughput(chain.slot_count, &chain.stages) / f64::from(chain.slot_count)
     };
-    layouts.iter().flat_map(|layout| list_hops(&layout.stages)).filter(is_stale).collect()
+    let speeds = (0..inputs.chains.len()).map(|index| (predict_speed(index), index));
+    speeds.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |(_, index)| index)
 }

@@ -44,6 +44,13 @@ impl Pool {
         }
     }
 
+    /// Whether an access link of `hop` now looks far slower than the hop's measurement.
+    pub(crate) fn is_hop_contradicted(&self, hop: Hop) -> bool {
+        let measured = self.hops.get(&hop).and_then(|measurement| measurement.link);
+        let links = measured.zip(Links::new(self, 0).predict_from_access_links(hop));
+        links.is_some_and(|(measured, access)| access.bits_per_second < measured.bits_per_second / SUSPECT_RATIO)
+    }
+
     /// The usable nodes whose access links may be underestimated, slowest first.
     pub(crate) fn list_suspect_nodes(&self) -> Vec<NodeId> {
         let usable =

@@ -126,8 +126,10 @@ struct Damage<'a> {
 
 impl<'a> Damage<'a> {
     fn new(context: &Context, broken: &'a ChainLayout) -> Self {
-        let (kept, lost): (Vec<&Stage>, Vec<&Stage>) =
-            broken.stages.iter().partition(|stage| context.build_host(stage.node).is_some());
+        let (kept, lost): (Vec<&Stage>, Vec<&Stage>) = broken
+            .stages
+            .iter()
+            .partition(|stage| context.build_host(stage.node).is_some() && !context.is_contested(stage.node));
         let (mut is_lost, mut lost_bytes) = (vec![false; context.layer_count], 0);
         for layer in lost.iter().flat_map(|stage| stage.get_layers()) {
             is_lost[layer as usize] = true;

@@ -129,6 +129,24 @@ fn a_lower_budget_moves_only_the_layers_that_no_longer_fit() {
 }
 
 #[test]
+fn a_repair_leaves_out_a_node_that_another_chain_has_taken() {
+    let mut simulation = build_simulation(&["node 6 2.6 50 CABLE"]);
+    simulation.workload.session_count = 12;
+    let build_chain = |epoch, first: usize, second: usize| {
+        let stages = [(first, 0), (second, 48)].map(|(index, first_layer)| {
+            let memory = compute_stage_memory(&simulation.workload.profile, first_layer..first_layer + 48, 6, 4096);
+            Stage { node: build_node_id(index), first_layer, layer_count: 48, memory }
+        });
+        let chain = ChainLayout { slot_count: 6, stages: stages.into() }.into_chain(epoch, &simulation.workload);
+        CurrentChain { chain, phase: ChainPhase::Active, is_broken: false }
+    };
+    simulation.chains = vec![build_chain(1, 1, 2), build_chain(2, 1, 3)];
+    simulation.fail_node("node-2");
+    simulation.run_until_active();
+    assert_eq!(simulation.list_used_names().iter().filter(|&&name| name == "node-1").count(), 1);
+}
+
+#[test]
 fn of_many_replicas_only_the_broken_ones_change() {
     let mut simulation = build_campus(1);
     simulation.run_until_active();

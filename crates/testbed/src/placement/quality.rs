@@ -1,6 +1,7 @@
 //! The first plan: how well it is predicted, what it is worth, whether it avoids traps, and how fast it loads.
 
 use super::setup::*;
+use crate::bench::StageTimes;
 use crate::status::{ChainStatus, ClusterStatus};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
@@ -19,6 +20,7 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
     let session_count = options.cluster.session_count as usize;
     for (user_count, predicted) in [(1, plan.single_session_tokens_per_second), (session_count, plan.tokens_per_second)]
     {
+        let start_times = StageTimes::fetch(&cluster.list_endpoints()).await?;
         let (summary, records) = options.measure_speed(&cluster, user_count).await?;
         let error = predicted / summary.tokens_per_session_second - 1.0;
         let usages = records.iter().filter_map(|record| record.usage);
@@ -32,6 +34,7 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
             summary.get_uncached_tokens_per_output_token(),
             position_sum / summary.output_tokens.max(1)
         );
+        print!("{}", StageTimes::fetch(&cluster.list_endpoints()).await?.describe_interval(&start_times));
         worst_error = worst_error.max(error.abs());
     }
     let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
@@ -96,8 +99,10 @@ pub async fn check_worth(options: &PlacementOptions) -> Result<()> {
 pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
     const ANNEX_CABLE: &str = r#"{ to = "annex", rate = "1 Gbit/s" }"#;
     const ASYMMETRIC: &str = r#"{ to = "core", rate = "1 Gbit/s", upload_rate = "5 Mbit/s" }"#;
+    // Faster than the Wi-Fi link of `BOTH_LINKS`, so this machine wins if that host's cable is overlooked.
+    const SLOW_WIFI: &str = r#"{ to = "cell", rate = "20 Mbit/s", delay_ms = 30, loss_percent = 1 }"#;
     const BOTH_LINKS: &str =
-        r#"{ to = "cell", rate = "50 Mbit/s", delay_ms = 10, loss_percent = 1 }, { to = "core", rate = "1 Gbit/s" }"#;
+        r#"{ to = "cell", rate = "10 Mbit/s", delay_ms = 40, loss_percent = 1 }, { to = "core", rate = "1 Gbit/s" }"#;
     type IsExpected = fn(&[&str]) -> bool;
     let avoids_trap: IsExpected = |names| !names.contains(&"trap");
     let traps: [(&str, &[Group], IsExpected); 5] = [
@@ -112,7 +117,7 @@ pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
         }),
         (
             "a host with Wi-Fi and a cable",
-            &[("plain", 1, 0.6, 2, CABLE), ("trap", 1, 0.6, 2, WIFI), ("both", 1, 0.6, 2, BOTH_LINKS)],
+            &[("plain", 1, 0.6, 2, CABLE), ("trap", 1, 0.6, 2, SLOW_WIFI), ("both", 1, 0.6, 2, BOTH_LINKS)],
             avoids_trap,
         ),
     ];
@@ -162,7 +167,7 @@ pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
         }
         let bytes_per_second = (samples[1].1 - samples[0].1) / (samples[1].0 - samples[0].0).as_secs_f64();
         cluster.wait_until_serving(START_TIMEOUT).await?;
-        let disk_bytes_per_second = measure_disk_rate(&cluster.nodes[1].host_directory.join("probe"))?;
+        let disk_bytes_per_second = measure_disk_rate(&cluster.nodes[1].data_directory.join("probe"))?;
         let fraction = bytes_per_second / (bits_per_second / 8.0f64).min(disk_bytes_per_second);
         worst_fraction = worst_fraction.min(fraction);
 
