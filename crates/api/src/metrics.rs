@@ -52,6 +52,8 @@ pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoRespons
         ("decode_queue_nanoseconds", "Their time in queues", pipeline.decode_queue_nanoseconds),
         ("decode_wake_nanoseconds", "Their time in thread wake-ups", pipeline.decode_wake_nanoseconds),
         ("decode_wire_nanoseconds", "Their time on the network", pipeline.decode_wire_nanoseconds),
+        ("draft_tokens", "Tokens that speculative decoding predicted and computed", pipeline.draft_token_count),
+        ("accepted_draft_tokens", "Those that equalled the sampled token", pipeline.accepted_draft_token_count),
     ];
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));

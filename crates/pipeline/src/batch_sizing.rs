@@ -4,7 +4,7 @@
 //! batch whatever waits end up with all sessions in a few such groups, so the first stage sets a limit: the size that
 //! minimizes the time in which every session gets one token. See `journal/batching.md`.
 
-use crate::frame::{BatchPolicy, Timing};
+use crate::{frame::BatchPolicy, statistics::DecodeStep};
 use layerpool_types::ModelProfile;
 
 /// Operations that a CPU performs while it reads one byte from memory. The choice is insensitive to these ratios.
@@ -12,6 +12,8 @@ const MATRIX_OPERATIONS_PER_BYTE: f32 = 25.0;
 const ATTENTION_OPERATIONS_PER_BYTE: f32 = 8.0;
 /// The weight of a new sample in the moving averages.
 const SAMPLE_WEIGHT: f32 = 0.02;
+/// Damps the regression while all drafts have about the same length.
+const MIN_DRAFT_VARIANCE: f32 = 0.1;
 
 /// The time of a decode batch in bytes of memory traffic, over all layers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,46 +47,93 @@ pub struct RingTimes {
     slowest_solo_compute: f32,
     /// On links and in wake-ups.
     transit: f32,
+    /// For the regression of `transit` on the draft rows of a step.
+    draft_rows: f32,
+    squared_draft_rows: f32,
+    transit_times_draft_rows: f32,
     step_count: u32,
 }
 
 impl RingTimes {
-    pub fn record_step(&mut self, round_trip_nanoseconds: u64, timing: Timing) {
+    pub fn record_step(&mut self, &DecodeStep { round_trip_nanoseconds, timing, draft_row_count, .. }: &DecodeStep) {
         self.step_count = self.step_count.saturating_add(1);
         let weight = SAMPLE_WEIGHT.max(1.0 / self.step_count as f32);
-        let update_average =
-            |average: &mut f32, nanoseconds: u64| *average += weight * (nanoseconds as f32 * 1e-9 - *average);
+        let update_average = |average: &mut f32, sample: f32| *average += weight * (sample - *average);
         let stage_nanoseconds = timing.compute_nanoseconds + timing.queue_nanoseconds;
-        update_average(&mut self.round_trip, round_trip_nanoseconds);
-        update_average(&mut self.solo_compute, timing.solo_nanoseconds);
-        update_average(&mut self.slowest_solo_compute, timing.slowest_solo_nanoseconds);
-        update_average(&mut self.transit, round_trip_nanoseconds.saturating_sub(stage_nanoseconds));
+        let transit = round_trip_nanoseconds.saturating_sub(stage_nanoseconds) as f32 * 1e-9;
+        let draft_rows = draft_row_count as f32;
+        update_average(&mut self.round_trip, round_trip_nanoseconds as f32 * 1e-9);
+        update_average(&mut self.solo_compute, timing.solo_nanoseconds as f32 * 1e-9);
+        update_average(&mut self.slowest_solo_compute, timing.slowest_solo_nanoseconds as f32 * 1e-9);
+        update_average(&mut self.transit, transit);
+        update_average(&mut self.draft_rows, draft_rows);
+        update_average(&mut self.squared_draft_rows, draft_rows * draft_rows);
+        update_average(&mut self.transit_times_draft_rows, transit * draft_rows);
     }
 
-    /// A cycle takes at least one group's trip around the ring, and at least all groups' passes of the slowest stage.
     pub fn select_policy(&self, cost: DecodeCost, session_count: u32, mean_position: f32) -> BatchPolicy {
         let row_cost = cost.per_row + cost.per_row_and_position * mean_position;
         let marginal_cost = row_cost / (cost.per_batch + row_cost);
-        let estimate_cycle = |policy: &BatchPolicy| {
-            let factor = policy.get_time_factor(policy.row_limit);
-            let trip = self.solo_compute * factor + self.transit;
-            let bottleneck = self.slowest_solo_compute * factor * session_count as f32 / policy.row_limit as f32;
-            // A smooth maximum, since groups queue where the two bounds are close.
-            trip.powi(4) + bottleneck.powi(4)
-        };
+        let estimate_cycle = |policy: &BatchPolicy| self.estimate_cycle(*policy, session_count, 0);
         let policies = (1..=session_count.max(1)).map(|row_limit| BatchPolicy { row_limit, marginal_cost });
         policies.min_by(|a, b| estimate_cycle(a).total_cmp(&estimate_cycle(b))).expect("the range is not empty")
+    }
+
+    /// The fraction by which a cycle grows if every session drafts one more row. It is 1 before the first step.
+    pub fn estimate_draft_row_cost(&self, policy: BatchPolicy, session_count: u32) -> f32 {
+        let [plain, drafted] = [0, 1].map(|draft_rows| self.estimate_cycle(policy, session_count, draft_rows));
+        if plain > 0.0 { drafted / plain - 1.0 } else { 1.0 }
+    }
+
+    /// A cycle takes at least one group's trip around the ring, and at least all groups' passes of the slowest stage.
+    fn estimate_cycle(&self, policy: BatchPolicy, session_count: u32, draft_rows: u32) -> f32 {
+        let factor = policy.get_time_factor(policy.row_limit * (1 + draft_rows));
+        let trip = self.solo_compute * factor + self.estimate_transit(draft_rows);
+        let bottleneck = self.slowest_solo_compute * factor * session_count as f32 / policy.row_limit as f32;
+        // A smooth maximum, since groups queue where the two bounds are close.
+        (trip.powi(4) + bottleneck.powi(4)).sqrt().sqrt()
+    }
+
+    fn estimate_transit(&self, draft_rows: u32) -> f32 {
+        let covariance = self.transit_times_draft_rows - self.transit * self.draft_rows;
+        let variance = self.squared_draft_rows - self.draft_rows * self.draft_rows;
+        // No row takes less than no time, or more than all rows on average.
+        let row_transit =
+            (covariance / (variance + MIN_DRAFT_VARIANCE)).clamp(0.0, self.transit / (1.0 + self.draft_rows));
+        self.transit + row_transit * (draft_rows as f32 - self.draft_rows)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::frame::Timing;
+
+    #[test]
+    fn draft_rows_cost_more_on_slow_links_and_less_on_distant_ones() {
+        let estimate_cost = |delay_milliseconds: u64, row_milliseconds: u64| {
+            let timing = Timing { solo_nanoseconds: 10_000_000, ..Timing::default() };
+            let mut times = RingTimes::default();
+            for draft_row_count in (0..8).cycle().take(200) {
+                let milliseconds = delay_milliseconds + row_milliseconds * u64::from(1 + draft_row_count);
+                let round_trip_nanoseconds = milliseconds * 1_000_000;
+                times.record_step(&DecodeStep { round_trip_nanoseconds, timing, draft_row_count, token_count: 1 });
+            }
+            (100.0 * times.estimate_draft_row_cost(BatchPolicy { row_limit: 1, marginal_cost: 0.2 }, 1)).round()
+        };
+        assert_eq!([estimate_cost(0, 0), estimate_cost(10, 0), estimate_cost(28, 2)], [20.0, 10.0, 10.0]);
+        assert!(estimate_cost(0, 10) > 55.0);
+    }
 
     #[test]
     fn batches_grow_with_shared_weights_with_sessions_and_with_fewer_stages() {
-        let six_stages =
-            RingTimes { round_trip: 1.0, solo_compute: 1.0, slowest_solo_compute: 0.27, transit: 0.05, step_count: 1 };
+        let six_stages = RingTimes {
+            round_trip: 1.0,
+            solo_compute: 1.0,
+            slowest_solo_compute: 0.27,
+            transit: 0.05,
+            ..RingTimes::default()
+        };
         let one_stage = RingTimes { slowest_solo_compute: 1.0, ..six_stages };
         let experts = DecodeCost { per_batch: 35.0, per_row: 65.0, per_row_and_position: 0.01 };
         let dense = DecodeCost { per_batch: 92.0, per_row: 8.0, per_row_and_position: 0.01 };

@@ -117,9 +117,7 @@ impl Coordinator {
                         self.clients.remove(&id);
                     }
                 }
-                Output::DecodeTiming { round_trip_nanoseconds, timing } => {
-                    statistics.record_decode(round_trip_nanoseconds, timing);
-                }
+                Output::DecodeStep(step) => statistics.record_decode(step),
             }
         }
     }

@@ -6,10 +6,10 @@ use crate::{
     statistics::Statistics,
 };
 use layerpool_engine::{ComputePool, EngineError, Sampler, Segment, StageModel};
-use layerpool_types::Chain;
+use layerpool_types::{Chain, SampledToken};
 use std::{
     collections::VecDeque,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -43,7 +43,7 @@ enum Violation {
     WrongLayer { next_layer: u32, layers: Range<u32> },
     #[error("work at position {start_position} is out of order in slot {slot}")]
     OutOfOrder { slot: u32, start_position: u32 },
-    #[error("work of {row_count} rows has {value_count} activations, or exceeds the batch limit")]
+    #[error("work of {row_count} rows has {value_count} activations, mismatches its draft or exceeds the batch limit")]
     WrongSize { row_count: u32, value_count: usize },
     #[error(transparent)]
     Engine(#[from] EngineError),
@@ -61,8 +61,8 @@ struct Job {
 #[derive(Default)]
 struct Slot {
     page_table: Vec<u32>,
-    /// `None` until a session has opened.
-    next_position: Option<u32>,
+    /// Where the next work may start: after any number of accepted draft rows. `None` until a session has opened.
+    next_positions: Option<RangeInclusive<u32>>,
     sampler: Option<Sampler>,
     /// Only the front job runs, because each job reads the KV of those before it.
     jobs: VecDeque<Job>,
@@ -84,7 +84,7 @@ pub struct Executor {
     prompt_credit_seconds: f32,
 }
 
-/// The most rows of each kind in one batch.
+/// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
 #[derive(Clone, Copy)]
 pub struct BatchLimits {
     pub prompt_rows: u32,
@@ -169,11 +169,11 @@ impl Executor {
                     self.resources.model.copy_page(copy.source, copy.destination)?;
                 }
             }
-            None if slot.next_position == Some(work.start_position) => {}
+            None if slot.next_positions.as_ref().is_some_and(|positions| positions.contains(&work.start_position)) => {}
             _ => return Err(out_of_order()),
         }
         slot.page_table.extend(&work.new_pages);
-        slot.next_position = Some(work.get_end_position());
+        slot.next_positions = Some(work.get_certain_end_position()..=work.get_end_position());
         let activations = match input {
             WorkInput::Activations(activations) => activations,
             WorkInput::Tokens(tokens) => {
@@ -182,9 +182,16 @@ impl Executor {
                 activations
             }
         };
-        let row_limit = if work.is_decode() { 1 } else { self.batch_limits.prompt_rows };
+        let is_consistent = if work.is_decode() {
+            work.row_count as usize == work.count_sampled_rows()
+        } else {
+            work.draft_tokens.is_empty()
+        };
         let value_count = work.row_count as usize * self.resources.model.get_hidden_size();
-        if !(1..=row_limit).contains(&work.row_count) || activations.len() != value_count {
+        if !is_consistent
+            || !(1..=self.batch_limits.prompt_rows).contains(&work.row_count)
+            || activations.len() != value_count
+        {
             return Err(Violation::WrongSize { row_count: work.row_count, value_count: activations.len() });
         }
         slot.jobs.push_back(Job { work, activations, received_at, compute_time: Duration::ZERO, wake_time });
@@ -194,12 +201,13 @@ impl Executor {
     fn run_batch(&mut self, pool: &mut ComputePool, layer: u32, batch: &[usize]) -> Result<(), Violation> {
         let started_at = Instant::now();
         let mut segments: Vec<Segment> = Vec::with_capacity(batch.len());
-        let (mut decode_policy, mut decode_row_count) = (None, 0);
+        let (mut decode_policy, mut decode_row_count, mut has_prompt_rows) = (None, 0, false);
         for (_, slot) in self.slots.iter_mut().enumerate().filter(|(index, _)| batch.contains(index)) {
             let Job { work, activations, .. } = &mut slot.jobs[0];
             if let WorkKind::Decode { policy, .. } = work.kind {
-                (decode_policy, decode_row_count) = (Some(policy), decode_row_count + 1);
+                (decode_policy, decode_row_count) = (Some(policy), decode_row_count + work.row_count);
             }
+            has_prompt_rows |= !work.is_decode();
             work.next_layer += 1;
             segments.push(Segment { activations, start_position: work.start_position, page_table: &slot.page_table });
         }
@@ -207,7 +215,6 @@ impl Executor {
         let elapsed = started_at.elapsed();
         batch.iter().for_each(|&index| self.slots[index].jobs[0].compute_time += elapsed);
         if let Some(policy) = decode_policy {
-            let has_prompt_rows = batch.len() > decode_row_count as usize;
             self.update_prompt_credit(elapsed.as_secs_f32(), policy.get_time_factor(decode_row_count), has_prompt_rows);
         }
         if layer + 1 < self.layers.end {
@@ -232,7 +239,8 @@ impl Executor {
             self.slots.iter().enumerate().filter_map(|(index, slot)| Some((index, slot.jobs.front()?))).collect();
         candidates.sort_by_key(|(_, job)| (!job.work.is_decode(), job.work.count_remaining_rows(), job.received_at));
         let leader = &candidates.first()?.1.work;
-        let mut free_rows = self.batch_limits;
+        let (mut free_rows, mut free_total_rows) =
+            (self.batch_limits, self.resources.model.get_max_batch_rows() as u32);
         if let WorkKind::Decode { policy, .. } = leader.kind {
             free_rows.decode_rows = policy.row_limit.clamp(1, free_rows.decode_rows);
             if self.prompt_credit_seconds <= 0.0 {
@@ -241,9 +249,12 @@ impl Executor {
         }
         candidates.retain(|(_, Job { work, .. })| {
             let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
-            let is_selected = work.next_layer == leader.next_layer && work.row_count <= *free_rows;
+            let certain_row_count = work.row_count - work.draft_tokens.len() as u32;
+            let fits = certain_row_count <= *free_rows && work.row_count <= free_total_rows;
+            let is_selected = fits && work.next_layer == leader.next_layer;
             if is_selected {
-                *free_rows -= work.row_count;
+                *free_rows -= certain_row_count;
+                free_total_rows -= work.row_count;
             }
             is_selected
         });
@@ -267,21 +278,24 @@ impl Executor {
         Duration::from_secs_f32(self.solo_layer_seconds * self.layers.len() as f32)
     }
 
-    fn complete_jobs(&mut self, pool: &mut ComputePool, fence: Fence, mut jobs: Vec<Job>) -> Result<(), Violation> {
+    fn complete_jobs(&mut self, pool: &mut ComputePool, fence: Fence, jobs: Vec<Job>) -> Result<(), Violation> {
         let started_at = Instant::now();
-        // The jobs that sample come first, so that a row's index is its job's.
-        jobs.sort_by_key(|job| job.work.count_remaining_rows());
         let hidden_size = self.resources.model.get_hidden_size();
-        let sampled_jobs = jobs.iter().take_while(|job| job.work.count_remaining_rows() == 0);
-        let rows: Vec<&[f32]> =
-            sampled_jobs.map(|job| &job.activations[job.activations.len() - hidden_size..]).collect();
-        let mut tokens = vec![None; jobs.len()];
-        self.resources.model.compute_logits(pool, &rows, |index, logits| {
-            let work = &jobs[index].work;
-            let sampler = self.slots[work.slot as usize].sampler.as_mut();
-            tokens[index] = sampler.map(|sampler| sampler.sample_token(logits, work.get_end_position()));
+        let (mut job_indexes, mut rows) = (Vec::new(), Vec::new());
+        for (job_index, Job { work, activations, .. }) in jobs.iter().enumerate() {
+            rows.extend(activations.chunks(hidden_size).skip(work.row_count as usize - work.count_sampled_rows()));
+            job_indexes.resize(rows.len(), job_index);
+        }
+        let mut tokens: Vec<Vec<SampledToken>> = vec![Vec::new(); jobs.len()];
+        self.resources.model.compute_logits(pool, &rows, |row_index, logits| {
+            let (work, tokens) = (&jobs[job_indexes[row_index]].work, &mut tokens[job_indexes[row_index]]);
+            // The sampler never sees a row after a rejected one, so its penalties count delivered tokens only.
+            let is_accepted = tokens.iter().zip(&work.draft_tokens).all(|(token, &draft)| token.id == draft);
+            if is_accepted && let Some(sampler) = &mut self.slots[work.slot as usize].sampler {
+                tokens.push(sampler.sample_token(logits, work.get_certain_end_position() + tokens.len() as u32));
+            }
         })?;
-        for (mut job, token) in jobs.into_iter().zip(tokens) {
+        for (mut job, tokens) in jobs.into_iter().zip(tokens) {
             job.compute_time += started_at.elapsed();
             job.record_timing(self.estimate_solo_time() + started_at.elapsed());
             let Work { slot, timing, .. } = job.work;
@@ -289,7 +303,7 @@ impl Executor {
                 slot,
                 end_position: job.work.get_end_position(),
                 decode_serial: job.work.get_decode_serial(),
-                token,
+                tokens,
                 timing,
             };
             self.outbound.send_frame(Frame::Completion(fence, completion));

@@ -63,6 +63,8 @@ pub struct Work {
     pub start_position: u32,
     pub row_count: u32,
     pub kind: WorkKind,
+    /// The tokens of a decode step's rows after the first. They are predictions, which the last stage verifies.
+    pub draft_tokens: Vec<u32>,
     /// Present on the first work of a session, which replaces the slot's previous session.
     pub opening: Option<Box<Opening>>,
     /// Appended to the slot's page table.
@@ -95,6 +97,16 @@ impl Work {
     pub fn get_end_position(&self) -> u32 {
         self.start_position.saturating_add(self.row_count)
     }
+
+    /// The end of the rows that are not drafts.
+    pub fn get_certain_end_position(&self) -> u32 {
+        self.get_end_position().saturating_sub(self.draft_tokens.len() as u32)
+    }
+
+    /// The last stage needs the logits of this many rows, which are the last ones.
+    pub fn count_sampled_rows(&self) -> usize {
+        if self.count_remaining_rows() == 0 { 1 + self.draft_tokens.len() } else { 0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,6 +124,7 @@ pub enum WorkKind {
 /// How stages batch a decode row with others.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BatchPolicy {
+    /// Draft rows do not count.
     pub row_limit: u32,
     /// The time that each further row adds, as a fraction of one row's time alone.
     pub marginal_cost: f32,
@@ -137,13 +150,14 @@ pub struct PageCopy {
     pub destination: u32,
 }
 
-/// Confirms that every layer holds the slot's KV up to `end_position`.
+/// Confirms that every layer holds the slot's KV up to `end_position`. That of rejected draft rows is overwritten later.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Completion {
     pub slot: u32,
     pub end_position: u32,
     pub decode_serial: Option<u64>,
-    pub token: Option<SampledToken>,
+    /// Empty while prompt rows remain. Otherwise one token, and one more for each accepted draft row.
+    pub tokens: Vec<SampledToken>,
     pub timing: Timing,
 }
 

@@ -40,6 +40,7 @@ pub struct StageHost {
     statistics: Arc<Statistics>,
     stages: Mutex<HashMap<StageAddress, Registration>>,
     next_id: AtomicU64,
+    is_speculation_enabled: bool,
 }
 
 /// A running stage. Dropping it ends its streams, and the compute thread then frees its memory.
@@ -53,8 +54,13 @@ pub struct RunningStage {
 }
 
 impl StageHost {
-    /// Starts to accept chain links and requests.
-    pub fn start(transport: Transport, compute: ComputeThread, estimate_hop: HopEstimator) -> Arc<Self> {
+    /// Starts to accept chain links and requests. `is_speculation_enabled` applies to the chains that begin on this node.
+    pub fn start(
+        transport: Transport,
+        compute: ComputeThread,
+        estimate_hop: HopEstimator,
+        is_speculation_enabled: bool,
+    ) -> Arc<Self> {
         let (datagram_relay, relay) = DatagramRelay::create(transport.clone(), estimate_hop);
         let (mut links, mut requests) = (transport.listen(Service::ChainLink), transport.listen(Service::Requests));
         let host = Arc::new(Self {
@@ -64,6 +70,7 @@ impl StageHost {
             statistics: Arc::default(),
             stages: Mutex::default(),
             next_id: AtomicU64::new(0),
+            is_speculation_enabled,
         });
         let receiver = host.clone();
         tokio::spawn(datagram_relay.relay_frames(move |sender, address, frame, acknowledgement| {
@@ -113,6 +120,7 @@ impl StageHost {
                     .max(limits.prompt_rows),
                 session_chunk_count: stage_count + 1,
                 decode_cost: DecodeCost::from_profile(profile),
+                is_speculation_enabled: self.is_speculation_enabled,
             })
         });
 

@@ -2,16 +2,20 @@
 //!
 //! Inputs are the `handle_*` methods. After each, call `poll_output` until it returns `None`.
 
+mod speculation;
+
 use crate::{
     batch_sizing::{DecodeCost, RingTimes},
     fair_queue::FairQueue,
     frame::{Audit, BatchPolicy, Completion, Opening, Timing, Work, WorkKind},
     prefix_cache::{PageTable, PrefixCache},
+    statistics::DecodeStep,
 };
 use layerpool_types::{
     FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, SampledToken, count_pages,
 };
 use serde::{Deserialize, Serialize};
+use speculation::{AcceptanceRates, Drafter, MAX_DRAFT_ROWS};
 use std::{collections::VecDeque, time::Instant};
 
 /// Requests that may wait for a slot of one chain.
@@ -27,11 +31,12 @@ pub struct SchedulerConfig {
     pub vocabulary_size: u32,
     /// The most prompt rows in one work.
     pub chunk_rows: u32,
-    /// The most prompt rows in flight, which bounds every stage's buffers.
+    /// The most prompt and draft rows in flight, which bounds every stage's buffers.
     pub window_rows: u32,
     /// The most chunks of one session in flight: enough to occupy every stage.
     pub session_chunk_count: usize,
     pub decode_cost: DecodeCost,
+    pub is_speculation_enabled: bool,
 }
 
 #[derive(Debug)]
@@ -39,11 +44,7 @@ pub enum Output {
     /// Enters layer 0 with these tokens.
     Work(Work, Vec<u32>),
     Event(RequestId, GenerationEvent),
-    /// The round trip of one decode step.
-    DecodeTiming {
-        round_trip_nanoseconds: u64,
-        timing: Timing,
-    },
+    DecodeStep(DecodeStep),
 }
 
 /// What a chain can do for one prompt.
@@ -75,6 +76,7 @@ struct WaitingRequest {
 struct WorkInFlight {
     end_position: usize,
     row_count: u32,
+    draft_row_count: u32,
     issued_at: Instant,
 }
 
@@ -85,13 +87,14 @@ struct Session {
     prompt_length: usize,
     cached_tokens: usize,
     table: PageTable,
-    /// Positions that were cached or sent into the chain.
+    /// Positions that were cached or sent into the chain, without drafts that are in flight or were rejected.
     issued_count: usize,
     /// Entries of `table` that were sent into the chain.
     announced_page_count: usize,
     in_flight: VecDeque<WorkInFlight>,
     /// The session issues nothing more, and frees its slot once nothing is in flight.
     has_ended: bool,
+    drafter: Option<Drafter>,
 }
 
 pub struct Scheduler {
@@ -99,9 +102,11 @@ pub struct Scheduler {
     cache: PrefixCache,
     queue: FairQueue<WaitingRequest>,
     slots: Vec<Option<Session>>,
-    prompt_rows_in_flight: u32,
-    work_count: u64,
+    /// Prompt and draft rows in flight.
+    window_row_count: u32,
+    decode_step_count: u64,
     ring_times: RingTimes,
+    acceptance_rates: AcceptanceRates,
     outputs: VecDeque<Output>,
 }
 
@@ -112,9 +117,10 @@ impl Scheduler {
             cache: PrefixCache::new(count_pages(config.slot_count, config.context_tokens)),
             queue: FairQueue::default(),
             slots: (0..config.slot_count).map(|_| None).collect(),
-            prompt_rows_in_flight: 0,
-            work_count: 0,
+            window_row_count: 0,
+            decode_step_count: 0,
             ring_times: RingTimes::default(),
+            acceptance_rates: AcceptanceRates::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -175,26 +181,42 @@ impl Scheduler {
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Instant) -> Result<(), UnexpectedCompletion> {
-        let Completion { slot, end_position, token, timing, .. } = completion;
+        let Completion { slot, end_position, tokens, timing, .. } = completion;
         let error = || UnexpectedCompletion { slot, end_position };
         let session = self.slots.get_mut(slot as usize).and_then(Option::as_mut).ok_or_else(error)?;
         let work = session.in_flight.pop_front().ok_or_else(error)?;
-        let is_sampled = work.end_position >= session.prompt_length;
-        if work.end_position != end_position as usize || is_sampled != token.is_some() {
+        let WorkInFlight { draft_row_count, .. } = work;
+        let token_counts =
+            if work.end_position < session.prompt_length { 0..=0 } else { 1..=1 + draft_row_count as usize };
+        if work.end_position != end_position as usize || !token_counts.contains(&tokens.len()) {
             return Err(error());
         }
-        let GenerationRequest { prompt, conversation_key, .. } = &session.request;
-        self.cache.confirm_tokens(&mut session.table, &prompt[..work.end_position], *conversation_key);
         if work.end_position <= session.prompt_length {
-            self.prompt_rows_in_flight -= work.row_count;
+            self.window_row_count -= work.row_count;
         } else {
+            self.window_row_count -= draft_row_count;
             let round_trip_nanoseconds = (now - work.issued_at).as_nanos() as u64;
-            self.ring_times.record_step(round_trip_nanoseconds, timing);
-            self.outputs.push_back(Output::DecodeTiming { round_trip_nanoseconds, timing });
+            let step = DecodeStep { round_trip_nanoseconds, timing, draft_row_count, token_count: tokens.len() as u32 };
+            self.ring_times.record_step(&step);
+            self.outputs.push_back(Output::DecodeStep(step));
         }
-        if let Some(token) = token.filter(|_| !session.has_ended) {
+        let mut confirmed_count = work.end_position - draft_row_count as usize;
+        for (index, token) in tokens.into_iter().enumerate() {
+            if session.has_ended {
+                break;
+            }
+            if index > 0 {
+                // The previous token equalled its draft, so that row's KV is valid.
+                confirmed_count += 1;
+                session.issued_count += 1;
+            }
             session.deliver_token(token, self.config.epoch, &mut self.outputs);
+            if let Some(drafter) = &mut session.drafter {
+                drafter.record_token(&session.request.prompt, &mut self.acceptance_rates);
+            }
         }
+        let GenerationRequest { prompt, conversation_key, .. } = &session.request;
+        self.cache.confirm_tokens(&mut session.table, &prompt[..confirmed_count], *conversation_key);
         self.advance_sessions(now);
         Ok(())
     }
@@ -232,16 +254,26 @@ impl Scheduler {
                 self.slots[slot] = Some(self.admit_request(waiting));
                 has_admitted = true;
             }
-            if self.slots[slot].as_ref().is_some_and(Session::can_decode) {
-                self.issue_work(slot, 1, now);
+            if let Some(session) = self.slots[slot].as_ref().filter(|session| session.can_decode()) {
+                let (policy, draft_row_cost) = self.plan_decode_step();
+                let draft_tokens = self.select_draft(session, draft_row_cost);
+                self.window_row_count += draft_tokens.len() as u32;
+                self.decode_step_count += 1;
+                self.issue_work(
+                    slot,
+                    1,
+                    WorkKind::Decode { serial: self.decode_step_count, policy },
+                    draft_tokens,
+                    now,
+                );
             }
         }
         if has_admitted {
             self.report_queue_positions();
         }
-        while let Some((slot, row_count)) = self.select_prompt_chunk() {
-            self.prompt_rows_in_flight += row_count;
-            self.issue_work(slot, row_count, now);
+        while let Some((slot, row_count, remaining_rows)) = self.select_prompt_chunk() {
+            self.window_row_count += row_count;
+            self.issue_work(slot, row_count, WorkKind::Prompt { remaining_rows }, Vec::new(), now);
         }
     }
 
@@ -262,6 +294,7 @@ impl Scheduler {
             announced_page_count: 0,
             in_flight: VecDeque::new(),
             has_ended: false,
+            drafter: self.config.is_speculation_enabled.then(|| Drafter::new(self.acceptance_rates)),
         }
     }
 
@@ -271,8 +304,9 @@ impl Scheduler {
         }
     }
 
-    /// Picks the session with the fewest prompt rows left, and splits those rows into chunks of equal size.
-    fn select_prompt_chunk(&self) -> Option<(usize, u32)> {
+    /// Picks the session with the fewest prompt rows left, and splits those rows into chunks of equal size. Returns
+    /// the slot, the rows of the chunk and the rows after it.
+    fn select_prompt_chunk(&self) -> Option<(usize, u32, u32)> {
         let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
         let (remaining_rows, slot) = sessions
             .filter(|(_, session)| !session.has_ended && session.in_flight.len() < self.config.session_chunk_count)
@@ -280,23 +314,40 @@ impl Scheduler {
             .filter(|&(remaining_rows, _)| remaining_rows > 0)
             .min()?;
         let row_count = remaining_rows.div_ceil(remaining_rows.div_ceil(self.config.chunk_rows));
-        (self.prompt_rows_in_flight + row_count <= self.config.window_rows).then_some((slot, row_count))
+        (self.window_row_count + row_count <= self.config.window_rows).then_some((
+            slot,
+            row_count,
+            remaining_rows - row_count,
+        ))
     }
 
-    fn select_batch_policy(&self) -> BatchPolicy {
+    /// Returns the batch policy, and the fraction that one draft row adds to a step's time under it.
+    fn plan_decode_step(&self) -> (BatchPolicy, f32) {
         let decoding =
             self.slots.iter().flatten().filter(|session| session.request.prompt.len() > session.prompt_length);
         let (count, position_sum) =
             decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));
-        self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count.max(1) as f32)
+        let policy = self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count as f32);
+        (policy, self.ring_times.estimate_draft_row_cost(policy, count))
     }
 
-    fn issue_work(&mut self, slot: usize, row_count: u32, now: Instant) {
-        let policy = self.select_batch_policy();
-        self.work_count += 1;
+    fn select_draft(&self, session: &Session, row_cost: f32) -> Vec<u32> {
+        let Some(drafter) = &session.drafter else { return Vec::new() };
+        let GenerationRequest { prompt, max_tokens, .. } = &session.request;
+        // No row exceeds `max_tokens`, and so none the slot's reservation of pages.
+        let later_token_count = max_tokens - (prompt.len() - session.prompt_length) as u32 - 1;
+        // Drafts leave room for a chunk, so that they cannot starve prompts.
+        let free_row_count = self.config.window_rows.saturating_sub(self.window_row_count + self.config.chunk_rows);
+        drafter.create_draft(prompt, MAX_DRAFT_ROWS.min(later_token_count).min(free_row_count), row_cost)
+    }
+
+    /// Issues the next `token_count` tokens of the session, followed by `draft_tokens`.
+    fn issue_work(&mut self, slot: usize, token_count: u32, kind: WorkKind, draft_tokens: Vec<u32>, now: Instant) {
         let session = self.slots[slot].as_mut().expect("work is issued for occupied slots only");
         let start_position = session.issued_count;
-        let end_position = start_position + row_count as usize;
+        session.issued_count += token_count as usize;
+        let tokens = [&session.request.prompt[start_position..session.issued_count], &draft_tokens].concat();
+        let (end_position, row_count) = (start_position + tokens.len(), tokens.len() as u32);
         self.cache.extend_table(&mut session.table, end_position);
         let opening = (session.announced_page_count == 0).then(|| {
             Box::new(Opening { sampling: session.request.sampling.clone(), page_copy: session.table.page_copy })
@@ -305,19 +356,17 @@ impl Scheduler {
             slot: slot as u32,
             start_position: start_position as u32,
             row_count,
-            kind: match session.prompt_length.checked_sub(end_position) {
-                Some(remaining_rows) => WorkKind::Prompt { remaining_rows: remaining_rows as u32 },
-                None => WorkKind::Decode { serial: self.work_count, policy },
-            },
+            kind,
+            draft_tokens,
             opening,
             new_pages: session.table.pages[session.announced_page_count..].to_vec(),
             next_layer: 0,
             timing: Timing::default(),
         };
         session.announced_page_count = session.table.pages.len();
-        session.issued_count = end_position;
-        session.in_flight.push_back(WorkInFlight { end_position, row_count, issued_at: now });
-        self.outputs.push_back(Output::Work(work, session.request.prompt[start_position..end_position].to_vec()));
+        let draft_row_count = row_count - token_count;
+        session.in_flight.push_back(WorkInFlight { end_position, row_count, draft_row_count, issued_at: now });
+        self.outputs.push_back(Output::Work(work, tokens));
     }
 }
 

@@ -41,10 +41,20 @@ impl Cluster {
             let lossy_link = LinkEstimate { bits_per_second: 1 << 30, round_trip_microseconds: 1, loss_per_million: 1 };
             let link = random.random_bool(0.5).then_some(lossy_link);
             let compute = ComputeThread::start(random.random_range(1..=3), isa).unwrap();
-            StageHost::start(transport.clone(), compute, Arc::new(move |_| link))
+            StageHost::start(transport.clone(), compute, Arc::new(move |_| link), true)
         };
         let hosts = transports.iter().map(start_host).collect();
         Self { model, shards, reference, transports, hosts, table: watch::Sender::default() }
+    }
+
+    /// Entries are (node index, first layer).
+    fn create_random_placement(random: &mut ChaCha8Rng) -> Vec<(usize, u32)> {
+        let cut_count = random.random_range(0..5);
+        let mut cuts: Vec<u32> =
+            sample(random, LAYER_COUNT as usize - 1, cut_count).iter().map(|cut| cut as u32 + 1).collect();
+        cuts.push(0);
+        cuts.sort();
+        cuts.into_iter().map(|cut| (random.random_range(0..HOST_COUNT), cut)).collect()
     }
 
     /// `placement` lists (node index, first layer).
@@ -155,12 +165,7 @@ async fn random_placements_equal_the_reference() {
     for seed in 0..24 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut cluster = Cluster::start(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
-        let cut_count = random.random_range(0..5);
-        let mut cuts: Vec<u32> =
-            sample(&mut random, LAYER_COUNT as usize - 1, cut_count).iter().map(|cut| cut as u32 + 1).collect();
-        cuts.push(0);
-        cuts.sort();
-        let placement: Vec<_> = cuts.into_iter().map(|cut| (random.random_range(0..HOST_COUNT), cut)).collect();
+        let placement = Cluster::create_random_placement(&mut random);
         let _stages = cluster.start_chain(&cluster.build_chain(seed + 1, &placement));
 
         let document = make_request(&mut random, &[], 620, 1).prompt;
@@ -181,6 +186,38 @@ async fn random_placements_equal_the_reference() {
         let edited = make_request(&mut random, &[&document[..610], &[30]].concat(), 20, 12);
         let outcome = collect_outcome(cluster.submit_request(0, &edited)).await;
         assert_eq!((outcome.cached_tokens, outcome.tokens), (610, cluster.generate_expected(&edited)), "seed {seed}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accepted_and_rejected_drafts_change_neither_output_nor_cache() {
+    for seed in 0..8 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = Cluster::start(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
+        let placement = Cluster::create_random_placement(&mut random);
+        let _stages = cluster.start_chain(&cluster.build_chain(1, &placement));
+        // The bias makes one token likely and a second possible, so predictions often hold and sometimes fail.
+        let requests = [(); 3].map(|()| {
+            let mut request = make_request(&mut random, &[], 50, 200);
+            (request.sampling.temperature, request.sampling.frequency_penalty) = (10.0, 0.05);
+            request.sampling.logit_bias = vec![(50, 200.0), (51, 170.0)];
+            request
+        });
+        let streams = requests.iter().map(|request| collect_outcome(cluster.submit_request(0, request)));
+        for (request, outcome) in requests.iter().zip(futures::future::join_all(streams).await) {
+            assert_eq!(outcome.tokens, cluster.generate_expected(request), "seed {seed}, placement {placement:?}");
+            let output = outcome.tokens.iter().map(|token| token.id);
+            let history: Vec<u32> = request.prompt.iter().copied().chain(output).collect();
+            let follow_up = make_request(&mut random, &history, 5, 5);
+            let outcome = collect_outcome(cluster.submit_request(1, &follow_up)).await;
+            assert_eq!((outcome.cached_tokens, outcome.tokens), (249, cluster.generate_expected(&follow_up)));
+        }
+        let PipelineCounters { draft_token_count, accepted_draft_token_count, .. } =
+            cluster.hosts[placement[0].0].get_counters();
+        assert!(
+            (1..draft_token_count).contains(&accepted_draft_token_count),
+            "seed {seed}: {draft_token_count} drafts"
+        );
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Totals since the node started. The `decode_*` fields cover the chains whose first stage is on this node.
+/// Totals since the node started. All but the first cover the chains whose first stage is on this node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PipelineCounters {
     /// Time that the compute thread spent in batches.
@@ -13,4 +13,7 @@ pub struct PipelineCounters {
     pub decode_wake_nanoseconds: u64,
     /// The rest of each round trip: encryption, system calls and links.
     pub decode_wire_nanoseconds: u64,
+    /// Tokens that speculative decoding predicted and computed.
+    pub draft_token_count: u64,
+    pub accepted_draft_token_count: u64,
 }

@@ -11,7 +11,7 @@ use crate::node::{
     source::{DEFAULT_SESSION_COUNT, format_absolute_source},
 };
 use anyhow::{Context, ensure};
-use clap::value_parser;
+use clap::{builder::BoolishValueParser, value_parser};
 use layerpool_engine::Isa;
 use layerpool_model::ModelSource;
 use layerpool_planner::ForcedStage;
@@ -74,6 +74,9 @@ struct NodeOptions {
     /// Undo an earlier --no-discovery
     #[arg(long, conflicts_with = "no_discovery")]
     discovery: bool,
+    /// Speculative decoding in the chains that begin on this node. It never changes the output [default: on]
+    #[arg(long, value_name = "on|off", env = "LAYERPOOL_SPECULATION", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    speculation: Option<bool>,
     #[command(flatten)]
     compute: ComputeOptions,
     #[command(flatten)]
@@ -217,6 +220,8 @@ impl NodeOptions {
             settings.peers = self.peers.clone();
         }
         settings.is_discovery_disabled = self.no_discovery || (settings.is_discovery_disabled && !self.discovery);
+        settings.is_speculation_disabled =
+            self.speculation.map_or(settings.is_speculation_disabled, |is_enabled| !is_enabled);
     }
 }
 

@@ -28,6 +28,7 @@ pub struct Settings {
     /// The addresses in the join code.
     pub hints: Vec<SocketAddr>,
     pub is_discovery_disabled: bool,
+    pub is_speculation_disabled: bool,
     /// The node that created the cluster, which matters only until the first state is committed.
     pub is_creator: bool,
     /// The latest model that was requested through this node, which keeps serving its shards from that source.

@@ -117,7 +117,12 @@ impl Node {
         let routing_table = watch::Sender::default();
         let node = Arc::new(Self {
             exchange: ShardExchange::start(store.clone(), transport.clone(), directory.clone()),
-            host: StageHost::start(transport.clone(), compute, Arc::new(move |peer| directory.estimate_hop(peer))),
+            host: StageHost::start(
+                transport.clone(),
+                compute,
+                Arc::new(move |peer| directory.estimate_hop(peer)),
+                !settings.is_speculation_disabled,
+            ),
             router: Router::new(transport.clone(), routing_table.subscribe()),
             data_directory,
             transport,

@@ -5,7 +5,7 @@ use super::*;
 use layerpool_types::SamplingParameters;
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 pub const CONFIG: SchedulerConfig = SchedulerConfig {
@@ -16,25 +16,33 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     chunk_rows: 40,
     window_rows: 160,
     session_chunk_count: 3,
-    decode_cost: DecodeCost { per_batch: 1.0, per_row: 1.0, per_row_and_position: 0.0 },
+    decode_cost: DecodeCost { per_batch: 20.0, per_row: 1.0, per_row_and_position: 0.0 },
+    is_speculation_enabled: true,
 };
 
 fn extend_hash(hash: u64, token: u32) -> u64 {
     (hash ^ u64::from(token + 1)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(23)
 }
 
-fn select_token(hash: u64) -> u32 {
-    (hash >> 40) as u32 % CONFIG.vocabulary_size
+/// Mostly predictable from `previous_token`, so that drafts are accepted to every length.
+fn select_token(hash: u64, previous_token: u32) -> u32 {
+    let increment = if (hash >> 50).is_multiple_of(5) { (hash >> 40) as u32 } else { 1 };
+    (previous_token + increment) % CONFIG.vocabulary_size
 }
 
 fn generate_expected(request: &GenerationRequest) -> Vec<u32> {
     let mut hash = request.prompt.iter().fold(0, |hash, &token| extend_hash(hash, token));
-    let generate_token = |_| {
-        let token = select_token(hash);
+    let mut tokens = Vec::new();
+    while tokens.len() < request.max_tokens as usize && !ends_with_stop_token(request, &tokens) {
+        let token = select_token(hash, *tokens.last().or(request.prompt.last()).unwrap());
         hash = extend_hash(hash, token);
-        token
-    };
-    (0..request.max_tokens).map(generate_token).collect()
+        tokens.push(token);
+    }
+    tokens
+}
+
+fn ends_with_stop_token(request: &GenerationRequest, tokens: &[u32]) -> bool {
+    tokens.last().is_some_and(|token| request.stop_tokens.contains(token))
 }
 
 pub fn make_request(prompt: Vec<u32>, max_tokens: u32) -> GenerationRequest {
@@ -56,16 +64,18 @@ struct MockChain {
     tables: BTreeMap<u32, Vec<u32>>,
     pending: BTreeMap<u32, VecDeque<(Work, Vec<u32>)>>,
     events: BTreeMap<RequestId, Vec<GenerationEvent>>,
+    steps: Vec<DecodeStep>,
 }
 
 impl MockChain {
-    fn new() -> Self {
+    fn new(config: SchedulerConfig) -> Self {
         Self {
-            scheduler: Scheduler::new(CONFIG),
+            scheduler: Scheduler::new(config),
             pages: vec![[(0, 0); PAGE_LENGTH]; count_pages(CONFIG.slot_count, CONFIG.context_tokens) as usize],
             tables: BTreeMap::new(),
             pending: BTreeMap::new(),
             events: BTreeMap::new(),
+            steps: Vec::new(),
         }
     }
 
@@ -74,11 +84,11 @@ impl MockChain {
             match output {
                 Output::Work(work, tokens) => self.pending.entry(work.slot).or_default().push_back((work, tokens)),
                 Output::Event(id, event) => self.events.entry(id).or_default().push(event),
-                Output::DecodeTiming { .. } => {}
+                Output::DecodeStep(step) => self.steps.push(step),
             }
         }
-        let prompt_work = self.pending.values().flatten().filter(|(work, _)| !work.is_decode());
-        assert!(prompt_work.map(|(work, _)| work.row_count).sum::<u32>() <= CONFIG.window_rows);
+        let row_counts = self.pending.values().flatten().map(|(work, _)| work.row_count - u32::from(work.is_decode()));
+        assert!(row_counts.sum::<u32>() <= CONFIG.window_rows);
     }
 
     /// Runs the oldest work of a random slot, and returns whether there was any.
@@ -96,7 +106,8 @@ impl MockChain {
             }
         }
         table.extend(&work.new_pages);
-        let mut hash = 0;
+        assert!(work.get_end_position() <= CONFIG.context_tokens && tokens.ends_with(&work.draft_tokens));
+        let (mut hash, mut samples) = (0, Vec::<SampledToken>::new());
         for position in 0..work.get_end_position() as usize {
             let cell = &mut self.pages[table[position / PAGE_LENGTH] as usize][position % PAGE_LENGTH];
             if let Some(row) = position.checked_sub(work.start_position as usize) {
@@ -104,15 +115,17 @@ impl MockChain {
             }
             hash = extend_hash(hash, cell.0);
             assert_eq!(cell.1, hash, "position {position} of slot {} holds KV of another prefix", work.slot);
+            let is_sampled = position + work.count_sampled_rows() >= work.get_end_position() as usize;
+            if is_sampled && samples.iter().zip(&work.draft_tokens).all(|(sample, &draft)| sample.id == draft) {
+                samples.push(SampledToken { id: select_token(hash, cell.0), logprob: None, top_logprobs: Vec::new() });
+            }
         }
-        let token = SampledToken { id: select_token(hash), logprob: None, top_logprobs: Vec::new() };
-        let token = (work.count_remaining_rows() == 0).then_some(token);
         let completion = Completion {
             slot: work.slot,
             end_position: work.get_end_position(),
             decode_serial: None,
-            token,
-            timing: work.timing,
+            tokens: samples,
+            timing: Timing { compute_nanoseconds: 1 << 40, solo_nanoseconds: 1 << 30, ..work.timing },
         };
         self.scheduler.handle_completion(completion, Instant::now()).unwrap();
         true
@@ -133,10 +146,12 @@ impl MockChain {
 }
 
 #[test]
-fn random_traffic_with_shared_prefixes_and_cancellations_is_exact() {
+fn random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact() {
+    let mut draft_outcomes = BTreeSet::new();
     for seed in 0..100 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut chain = MockChain::new();
+        let is_speculation_enabled = seed % 4 > 0;
+        let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled, ..CONFIG });
         let mut requests: Vec<GenerationRequest> = Vec::new();
         let mut cancelled = Vec::new();
         for id in 0..60 {
@@ -148,7 +163,8 @@ fn random_traffic_with_shared_prefixes_and_cancellations_is_exact() {
             prompt.extend((0..random.random_range(1..150)).map(|_| random.random_range(0..CONFIG.vocabulary_size)));
             prompt.truncate(CONFIG.context_tokens as usize - 1);
             let max_tokens = random.random_range(1..40).min(CONFIG.context_tokens - prompt.len() as u32);
-            requests.push(make_request(prompt, max_tokens));
+            let stop_tokens = random.random_bool(0.2).then_some(0).into_iter().collect();
+            requests.push(GenerationRequest { stop_tokens, ..make_request(prompt, max_tokens) });
             chain.scheduler.handle_request(id, requests[id as usize].clone(), Instant::now());
             (0..random.random_range(0..30)).for_each(|_| _ = chain.run_step(&mut random));
             if random.random_bool(0.2) {
@@ -163,15 +179,21 @@ fn random_traffic_with_shared_prefixes_and_cancellations_is_exact() {
             assert!(expected.starts_with(&tokens), "seed {seed}, request {id}");
             if !cancelled.contains(&id) {
                 assert_eq!(tokens, expected, "seed {seed}, request {id}");
-                assert_eq!(chain.events[&id].last(), Some(&GenerationEvent::Finished(FinishReason::Length)));
+                let is_stopped = ends_with_stop_token(request, &tokens);
+                let reason = if is_stopped { FinishReason::StopToken } else { FinishReason::Length };
+                assert_eq!(chain.events[&id].last(), Some(&GenerationEvent::Finished(reason)));
             }
         }
+        assert_eq!(chain.scheduler.window_row_count, 0, "seed {seed}");
+        assert_eq!(chain.steps.iter().any(|step| step.draft_row_count > 0), is_speculation_enabled, "seed {seed}");
+        draft_outcomes.extend(chain.steps.iter().map(|step| (step.draft_row_count, step.token_count - 1)));
     }
+    assert!((0..=5).all(|accepted_count| draft_outcomes.contains(&(5, accepted_count))), "{draft_outcomes:?}");
 }
 
 #[test]
 fn follow_up_and_regeneration_reuse_every_computed_token() {
-    let mut chain = MockChain::new();
+    let mut chain = MockChain::new(CONFIG);
     let first = make_request((0..100).map(|index| index % 3).collect(), 20);
     let follow_up = make_request([first.prompt.clone(), generate_expected(&first), vec![1; 30]].concat(), 5);
     for (id, request, cached_tokens) in [(0, &first, 0), (1, &follow_up, 119), (2, &first, 99)] {
@@ -183,7 +205,7 @@ fn follow_up_and_regeneration_reuse_every_computed_token() {
 
 #[test]
 fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
-    let mut chain = MockChain::new();
+    let mut chain = MockChain::new(CONFIG);
     chain.scheduler.handle_request(0, make_request(vec![0; 300], 1), Instant::now());
     chain.scheduler.handle_request(1, make_request(vec![1; 10], 1), Instant::now());
     chain.collect_outputs();
@@ -193,7 +215,7 @@ fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
 
 #[test]
 fn invalid_and_excess_requests_are_refused() {
-    let mut chain = MockChain::new();
+    let mut chain = MockChain::new(CONFIG);
     for (id, request) in
         [(0, make_request(vec![0; 300], 21)), (1, make_request(vec![4], 1)), (2, make_request(vec![], 1))]
     {

@@ -119,7 +119,11 @@ impl Benchmark<'_> {
 
     async fn run_layerpool(&mut self, server: Server, round: u64, options: &ClusterOptions) -> Result<()> {
         let start = Instant::now();
-        let mut cluster = Cluster::start(self.testbed, options).await?;
+        let mut cluster = Cluster::prepare(self.testbed, options, 0..self.testbed.fleet.machines.len())?;
+        // Generated traffic says nothing about speculation. Unlike an option, a variable suits a baseline without it.
+        cluster.nodes.iter_mut().for_each(|node| node.environment.push(("LAYERPOOL_SPECULATION".into(), "off".into())));
+        cluster.start_creator().await?;
+        cluster.start_remaining_nodes()?;
         self.options.deployment.wait_until_serving(&mut cluster).await?;
         self.add_sample(server, round, Measure::StartTime, start.elapsed().as_secs_f64());
         let endpoints = cluster.list_endpoints();
