@@ -18,6 +18,10 @@ enum Command {
     Bench(Box<commands::bench::BenchOptions>),
     /// Run the scenarios of `bench` against a server that is already running
     Measure(commands::measure::MeasureOptions),
+    /// Measure speculative decoding on real text, off and on in turn
+    Speculation(commands::speculation::SpeculationOptions),
+    /// Kill a stage's node at peak load, and report what users see
+    Failover(commands::failover::FailoverOptions),
     /// Inject random faults under load, and check the record against the promises
     Faults(commands::faults::FaultsOptions),
     /// Compare measured link rates with shaped ones, and count the probes of an idle cluster
@@ -40,6 +44,8 @@ async fn main() -> anyhow::Result<()> {
         Command::Load(options) => commands::load::run_load(options).await,
         Command::Bench(options) => commands::bench::run_bench(*options).await,
         Command::Measure(options) => commands::measure::run_measure(options).await,
+        Command::Speculation(options) => commands::speculation::run_speculation(options).await,
+        Command::Failover(options) => commands::failover::run_failover(options).await,
         Command::Faults(options) => commands::faults::run_faults(options),
         Command::Links(options) => commands::links::run_links(options).await,
         Command::Scale(options) => commands::scale::run_scale(options).await,

@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod exec;
+pub mod failover;
 pub mod faults;
 pub mod links;
 pub mod load;
@@ -9,6 +10,7 @@ pub mod measure;
 pub mod placement;
 pub mod record;
 pub mod scale;
+pub mod speculation;
 pub mod up;
 
 use anyhow::{Context, Result};
