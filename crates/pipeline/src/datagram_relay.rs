@@ -141,7 +141,12 @@ impl DatagramRelay {
         let frame_id = self.next_frame_id;
         self.next_frame_id += 1;
         let message = (outgoing.address, &outgoing.frame, encode_activations(outgoing.frame.get_activations()));
-        for piece in postcard::to_stdvec(&message).ok().and_then(split_message).into_iter().flatten() {
+        let Some(pieces) = postcard::to_stdvec(&message).ok().and_then(split_message) else {
+            // The draft rows of a wide model can exceed the size limit.
+            _ = outgoing.fallback.send(outgoing.frame);
+            return;
+        };
+        for piece in pieces {
             send_message(&self.transport, outgoing.node, &RelayMessage::Piece { frame_id, piece });
         }
         let key = self.timeouts.insert(frame_id, outgoing.timeout);
