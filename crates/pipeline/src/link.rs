@@ -32,6 +32,7 @@ pub struct StageAddress {
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a message exists only while it is encoded or decoded")]
 enum LinkMessage<'a> {
     Heartbeat,
     /// Activations of the next bulk frame.
