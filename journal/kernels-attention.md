@@ -11,8 +11,8 @@ context of about 900 tokens.
 ## 16-bit integers instead of F16
 
 The plan was an F16 cache, converted to `f32` and multiplied there. Its limit is the `f32` peak, which we measured at half of
-the 16-bit integer peak on both AVX2 and AVX-512 (213 against 428 GOP/s). We did not build it: the integer kernel
-already runs above that limit on both. Integer sums are also exact, so their order is free.
+the 16-bit integer peak (213 against 428 GOP/s on AVX-512). We did not build it: the integer kernel
+reaches 55 to 70% of its own peak in prefill, which is above the `f32` limit. Integer sums are also exact, so their order is free.
 
 The work is in not overflowing 32 bits while keeping precision:
 
@@ -51,6 +51,11 @@ joins, gained 30% in a trial with a fake layout; reading all keys of a chunk and
 
 ## What remains
 
-Softmax and the merge take about 29% of the time on AVX-512, and memory is idle meanwhile. The deepseek2 value is a prefix
+With heads of size 64, prefill on AVX-512 stays a few points under our target of 60% of the roofline. Softmax and the
+merge take about 30% of the time, and memory is idle meanwhile; skipping softmax made the kernel 1.29 times faster. Fewer
+prefetch instructions and blocks of 192 queries instead of 96 each gained 1%, and were dropped. Chunks of 512 positions
+would halve the reductions and merges, and are the next thing to try.
+
+The deepseek2 value is a prefix
 of its key, but is stored a second time (2,180 bytes for each position instead of about 1,154), because the two products sum
 over different axes and need different pairings. Sharing it needs a second product kernel with queries in the lanes.

@@ -15,7 +15,7 @@ width.
 **The scalar definition is the one-lane instance of the same code.** Each kernel is generic over the `Simd` trait, and
 an instruction set is a file of about 100 lines of one-line operations. The first run of all 15 types gave equal bits on
 scalar, AVX2 and AVX-512, and so did the first run of NEON under emulation. AVX-VNNI was added later in about 30 lines,
-and gave 1.7 to 2 times the AVX2 rate for batches of Q8_0 and Q4_K.
+and gave about 1.7 times the AVX2 rate for batches of Q8_0 (separate runs).
 
 The weakness of sharing code is that a mistake in the algorithm is the same everywhere. So the tests also compare each
 kernel with plain `f64` arithmetic, and the decoding of all 15 types was compared once with `gguf.quants.dequantize`
@@ -36,12 +36,12 @@ quantized once, and the finer scale is more accurate. The alternative was counte
 - LLVM turned "broadcast from memory, then shift" into "load, shift, broadcast from a register", one more shuffle for each
   row and block. An empty `asm!` on the broadcast value stops it.
 - With `pure` assembly, LLVM reordered the AVX2 attention tile and spilled its sums. Ordered (not `pure`) assembly made
-  AVX2 attention 13 to 24% faster at long contexts.
+  AVX2 attention 14 to 24% faster at long contexts.
 - Removing `pure` from the empty barrier too was a mistake that reached the main branch for a few minutes: its unused
   calls were no longer deleted, and batched products lost 10% on AVX-512 and up to 23% on AVX2.
 - The F16 tile on AVX2 kept six broadcasts live and spilled. Loading the weights first doubled it (43 to about 90 GOP/s).
 - Byte loops were vectorized badly or not at all. Shifting and masking 64-bit words took the packing of Q2_K, Q3_K and
-  Q5_K from 0.3-0.6 to 2.3-5.2 GB/s, and sped up input quantization by 1.4 to 1.5 times.
+  Q5_K from 0.3-0.6 to 2.3-5.2 GB/s, in separate runs, and sped up input quantization by 1.4 to 1.5 times.
 
 ## Measuring on shared cores
 

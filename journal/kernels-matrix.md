@@ -20,10 +20,10 @@ run about as fast as Q8_0. We did not build the usual tile for quantized types.
 
 | Change | Gain by itself |
 | --- | --- |
-| Prefetch to the first-level cache instead of the second | 1 row: 0 to 12% |
-| Then a distance of 8 KiB instead of 4 | 1 row: a further 0 to 11%. 16 KiB lost up to 15% on matrices of 200 KB |
+| Prefetch to the first-level cache instead of the second | 1 row: 2 to 12% |
+| Then a distance of 8 KiB instead of 4 | 1 row: a further -2 to 11%. 16 KiB lost 9 to 15% on matrices of 200 KB |
 | One prefetch beside each load instead of a burst, and one row's sums in registers | 1 row: 5 to 10% on AVX-512, 1 to 12% on AVX2 |
-| Four rows in each iteration instead of two | 0 to 6% on AVX-512, about none on AVX2 |
+| Four rows in each iteration instead of two | 0 to 7% on AVX-512, -6 to 5% on AVX2 |
 | 32 rows in each pass instead of 16 | 256 rows: 4 to 9% on AVX-512, 1 to 5% on AVX2 |
 | Prefetch of the input rows | 256 rows of 5,888 columns: 1.4 to 1.85 times on AVX-512, 1.2 to 1.3 on AVX2 |
 | One unused block after input rows of a multiple of 1,024 columns | 8,192 columns: 1.32 times on AVX-512, 1.15 on AVX2; 4,096 columns: 1.12 and 1.07 |

@@ -115,7 +115,7 @@ mod tests {
     #[test]
     fn every_instruction_set_gives_the_golden_hashes() {
         for isa in Isa::list_supported() {
-            assert_eq!(run_self_test(isa), Ok(()));
+            run_self_test(isa).unwrap_or_else(|error| panic!("{error}"));
             println!("{isa} gives the golden hashes");
         }
     }
