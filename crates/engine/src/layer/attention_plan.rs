@@ -12,11 +12,11 @@ use layerpool_kernels::CHUNK_POSITIONS;
 use std::ops::Range;
 
 /// Several tasks for each thread let work stealing even out the threads.
-const TASKS_PER_THREAD: usize = 4;
+const TASKS_PER_THREAD: usize = 8;
 
 /// The queries (rows times heads) that share each key which a task loads. Fewer make memory the limit; the kernels
 /// gain nothing from more.
-const MIN_TASK_QUERIES: usize = 48;
+const MIN_TASK_QUERIES: usize = 24;
 const MAX_TASK_QUERIES: usize = 192;
 
 /// Below this many pairs of a query and a position, a task takes less time than handing it to another thread.
@@ -54,7 +54,7 @@ pub(crate) struct Job<'a> {
 #[derive(Clone, Copy)]
 pub(crate) enum Division {
     /// Tasks write their rows and heads of the output.
-    Queries { rows_per_task: usize, head_part_count: usize },
+    Queries { row_part_count: usize, head_part_count: usize },
     /// Tasks write partial results of a single row, by KV head and chunk, which a second phase merges.
     Chunks { partial_offset: usize },
 }
@@ -99,8 +99,10 @@ impl<'a> AttentionPlan<'a> {
             let required_count = span.count_pairs().div_ceil((thread_pairs + 1).max(min_pairs));
             let preferred_count = span.count_pairs().div_ceil((thread_pairs / TASKS_PER_THREAD + 1).max(min_pairs));
             let partial_length = kv_head_count * span.count_chunks() * self.geometry.get_partial_length();
-            let round_count = (span.count_chunks() / MIN_TASK_CHUNKS).min(preferred_count) / required_count;
-            let chunk_task_count = (round_count.max(1) * required_count).min(span.count_chunks());
+            // Whole rounds of tasks end at the same time on all threads.
+            let fill_rounds = |task_count: usize| (task_count / required_count).max(1) * required_count;
+            let chunk_task_count =
+                fill_rounds(preferred_count.min(span.count_chunks() / MIN_TASK_CHUNKS)).min(span.count_chunks());
             let divides_chunks = span.row_count == 1
                 && thread_count > 1
                 && chunk_task_count > 1
@@ -111,12 +113,12 @@ impl<'a> AttentionPlan<'a> {
                 self.partial_length += partial_length;
                 (division, chunk_task_count)
             } else {
-                let [min_rows, max_rows] = [MIN_TASK_QUERIES, MAX_TASK_QUERIES].map(|count| count / heads_per_kv_head);
-                let preferred_rows = (span.row_count / preferred_count).clamp(min_rows, max_rows);
-                let rows_per_task = preferred_rows.min(span.row_count / required_count).max(1);
-                let row_part_count = span.row_count.div_ceil(rows_per_task);
+                let query_count = span.row_count * heads_per_kv_head;
+                let part_count =
+                    preferred_count.min(query_count / MIN_TASK_QUERIES).max(query_count / MAX_TASK_QUERIES);
+                let row_part_count = fill_rounds(part_count).min(span.row_count);
                 let head_part_count = required_count.div_ceil(row_part_count).min(heads_per_kv_head);
-                (Division::Queries { rows_per_task, head_part_count }, row_part_count * head_part_count)
+                (Division::Queries { row_part_count, head_part_count }, row_part_count * head_part_count)
             };
             self.jobs.push(Job { span, division, tasks_per_kv_head, first_task: self.task_count });
             self.task_count += kv_head_count * tasks_per_kv_head;
@@ -128,10 +130,10 @@ impl<'a> AttentionPlan<'a> {
         let (index, head_count) = (task_index - job.first_task, self.geometry.heads_per_kv_head);
         let (kv_head, part) = (index / job.tasks_per_kv_head, index % job.tasks_per_kv_head);
         let (rows, heads, chunks) = match job.division {
-            Division::Queries { rows_per_task, head_part_count } => {
-                let first_row = part / head_part_count * rows_per_task;
+            Division::Queries { row_part_count, head_part_count } => {
+                let rows = divide_range(job.span.row_count, row_part_count, part / head_part_count);
                 let heads = divide_range(head_count, head_part_count, part % head_part_count);
-                (first_row..job.span.row_count.min(first_row + rows_per_task), heads, 0..job.span.count_chunks())
+                (rows, heads, 0..job.span.count_chunks())
             }
             Division::Chunks { .. } => {
                 (0..1, 0..head_count, divide_range(job.span.count_chunks(), job.tasks_per_kv_head, part))
