@@ -109,6 +109,13 @@ pub struct ChainStatus {
     pub hops: Vec<Option<LinkEstimate>>,
 }
 
+impl ChainStatus {
+    /// Whether the chain remains once every pending chain has activated.
+    pub fn is_target(&self) -> bool {
+        self.phase != ChainPhase::Draining && self.successors.is_empty()
+    }
+}
+
 /// The planner's findings about the pool as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {

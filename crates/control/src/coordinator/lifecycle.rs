@@ -29,9 +29,8 @@ pub(super) fn is_chain_for(chain: &Chain, workload: &Workload) -> bool {
     chain.model == workload.model && chain.context_tokens == workload.context_tokens
 }
 
-/// The chains that remain once every pending chain has activated.
 pub(super) fn list_target_chains(state: &State) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {
-    state.list_chains().filter(|(_, _, status)| status.phase != ChainPhase::Draining && status.successors.is_empty())
+    state.list_chains().filter(|(_, _, status)| status.is_target())
 }
 
 /// Adds the next numbered plan to the draft, with its chains pending. `replacements` is not empty.

@@ -55,8 +55,12 @@ impl Checker {
                 return Err(format!("epoch {epoch} names two plans"));
             }
         }
-        let mut active_models = BTreeSet::new();
+        let (mut active_models, mut target_chains) = (BTreeSet::new(), BTreeMap::new());
         for (id, chain, status) in state.list_chains() {
+            // Nothing would ever free the memory that one of the two waits for.
+            if status.is_target() && chain.stages.iter().any(|stage| *target_chains.entry(stage.node).or_insert(id) != id) {
+                return Err(format!("a chain of epoch {} shares a node with another that is to remain", id.epoch));
+            }
             if self.known_chains.insert(id) {
                 check_layers(chain)?;
                 chain.stages.iter().try_for_each(|stage| check_budget(state, stage.node))?;
@@ -82,8 +86,7 @@ fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
     let profile = build_workload(0).profile;
     let mut assigned_bytes = 0;
     for (_, chain, status) in state.list_chains() {
-        let is_target = status.phase != ChainPhase::Draining && status.successors.is_empty();
-        for stage in chain.stages.iter().filter(|stage| is_target && stage.node == node) {
+        for stage in chain.stages.iter().filter(|stage| status.is_target() && stage.node == node) {
             assigned_bytes +=
                 stage.list_shards(LAYER_COUNT).map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>();
             assigned_bytes +=

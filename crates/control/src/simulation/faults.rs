@@ -28,15 +28,18 @@ struct Run {
 
 fn run_seed(seed: u64, defect: Option<Defect>) -> Result<(), String> {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
-    let machine_count: u32 = random.random_range(1..=8);
+    // The larger fleets run several chains.
+    let machine_count: u32 = if random.random_bool(0.1) { random.random_range(14..=18) } else { random.random_range(1..=8) };
     let wireless_probability = [0.0, 0.3, 1.0][random.random_range(0..3)];
     let least_layer_count = LAYER_COUNT.div_ceil(machine_count);
     let draw_machine = |_| {
         let link = if random.random_bool(wireless_probability) { WIRELESS_LINK } else { WIRED_LINK };
-        (random.random_range(least_layer_count..=LAYER_COUNT.min(4 * least_layer_count)), link)
+        (random.random_range(least_layer_count..=LAYER_COUNT.min(4 * least_layer_count.max(2))), link)
     };
     let fleet: Vec<_> = (0..machine_count).map(draw_machine).collect();
     let mut world = World::new(seed, &fleet, defect);
+    // Slow transfers keep chains pending while further faults arrive.
+    world.ticks_per_shard = [1, 1, 20][random.random_range(0..3)];
     // Spares that have every layer are used without a grace period.
     (1..fleet.len()).filter(|_| random.random_bool(0.4)).for_each(|index| world.install_model_files(index));
     let budgets = world.machines.iter().map(|machine| machine.budget_bytes).collect();

@@ -119,7 +119,8 @@ impl World {
         let has_source = |key: &&ShardKey| {
             (0..self.machines.len()).any(|holder| has_shard(holder, **key) && self.can_connect(index, holder))
         };
-        if let Some(key) = missing.iter().find(has_source).filter(|_| !self.machines[index].is_disk_full) {
+        let is_due = !self.machines[index].is_disk_full && self.tick_count.is_multiple_of(self.ticks_per_shard);
+        if let Some(key) = missing.iter().filter(|_| is_due).find(has_source) {
             self.machines[index].shards.entry(model).or_default().insert(*key);
             self.transfer_count += 1;
             self.publish_facts(index);

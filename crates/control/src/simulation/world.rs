@@ -51,13 +51,15 @@ pub struct World {
     /// Added to the links' own: the fraction of datagrams lost, which are also duplicated and delayed by up to a second.
     pub disturbance: f64,
     pub has_backups: bool,
+    /// How long one shard takes to fetch.
+    pub ticks_per_shard: u32,
     pub defect: Option<Defect>,
     pub checker: Checker,
     pub transfer_count: usize,
     pub last_result: Option<Result<(), ControlError>>,
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
-    tick_count: u32,
+    pub tick_count: u32,
 }
 
 impl World {
@@ -72,6 +74,7 @@ impl World {
             blocked_pairs: BTreeSet::new(),
             disturbance: 0.0,
             has_backups: true,
+            ticks_per_shard: 1,
             defect,
             checker: Checker::default(),
             transfer_count: 0,
