@@ -9,7 +9,7 @@ use layerpool_planner::{
     CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode,
     Workload, assess_failure, assign_backups, explain_nodes,
 };
-use layerpool_types::{Chain, ChainId, ChainPhase, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardSet};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -40,6 +40,8 @@ pub struct PlanJob {
     pub(super) present_nodes: BTreeSet<NodeId>,
     pub(super) hops: BTreeMap<Hop, HopMeasurement>,
     pub(super) clock_ms: u64,
+    /// A hash of the chains and the declarations for which backups were last assigned.
+    pub(super) backup_key: Option<ContentHash>,
 }
 
 pub struct PlanOutcome {
@@ -66,7 +68,8 @@ pub(super) struct Proposal {
 pub(super) struct Survey {
     reasons: BTreeMap<NodeId, String>,
     /// `None` while a chain is loading or faulty, since the copies would compete with its transfers.
-    backups: Option<BTreeMap<NodeId, ShardSet>>,
+    /// Also `None` if the key is unchanged, so that noise in link estimates moves no copies.
+    backups: Option<(ContentHash, BTreeMap<NodeId, ShardSet>)>,
     indispensable_nodes: Vec<NodeId>,
 }
 
@@ -118,13 +121,27 @@ impl PlanJob {
     fn build_survey(&self, policy: &PolicyState, chains: &[CurrentChain]) -> Survey {
         let workload = self.get_current_workload(chains);
         let inputs = Inputs { workload, pool: &self.build_pool(workload), chains };
-        let is_stable = chains.iter().all(|current| current.phase == ChainPhase::Active && !current.is_broken);
+        let is_stable = chains.iter().all(|current| current.phase == ChainPhase::Active && !current.is_broken)
+            && self.state.statuses.iter().all(|(_, status)| !status.is_broken);
+        let present_nodes = inputs.pool.nodes.iter().filter(|(_, node)| node.is_present);
+        let declarations: Vec<_> = present_nodes
+            .map(|(id, node)| {
+                (
+                    id,
+                    node.availability,
+                    node.budget_bytes,
+                    node.disk_budget_bytes,
+                    node.speed.and(node.uplink).is_some(),
+                )
+            })
+            .collect();
+        let backup_key = ContentHash::hash_value(&(&self.basis.chains, declarations));
         let is_assessed = is_stable && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
         let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
         let nodes: BTreeSet<NodeId> = stages.map(|stage| stage.node).collect();
         Survey {
             reasons: explain_nodes(policy, self.clock_ms, inputs),
-            backups: is_stable.then(|| assign_backups(inputs)),
+            backups: (is_stable && self.backup_key != Some(backup_key)).then(|| (backup_key, assign_backups(inputs))),
             indispensable_nodes: nodes
                 .into_iter()
                 .filter(|node| assess_failure(inputs, *node).slot_count == 0)
@@ -166,14 +183,15 @@ impl PlanJob {
 }
 
 impl Survey {
-    pub fn record_findings(self, state: &mut State) {
+    pub fn record_findings(self, state: &mut State, backup_key: &mut Option<ContentHash>) {
         state.update_summary(|summary| summary.indispensable_nodes = self.indispensable_nodes);
         for (node, reason) in self.reasons {
             if state.is_admitted(&node) {
                 state.nodes.update(node, |record| record.reason = reason);
             }
         }
-        let Some(backups) = self.backups else { return };
+        let Some((key, backups)) = self.backups else { return };
+        *backup_key = Some(key);
         for (node, _) in state.backups.clone().iter().filter(|(node, _)| !backups.contains_key(node)) {
             state.backups.remove(&node);
         }

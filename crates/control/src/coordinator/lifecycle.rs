@@ -63,6 +63,7 @@ pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Ve
             record.chains.push(chain);
             ids.push(id);
         }
+        claim_superseded_nodes(state, &ids);
         for old_id in replaced {
             supersede_chain(state, old_id, &ids);
         }
@@ -73,13 +74,26 @@ pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Ve
     expired_epoch.inspect(|epoch| state.plans.remove(epoch));
 }
 
-fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
-    let Some(old_chain) = state.chains.get(&old_id) else { return };
+/// The planner does not see superseded chains, and may give their nodes away. Such a chain gains the new owners as
+/// successors, so that the abort of its own replacement cannot bring it back to compete for their memory.
+fn claim_superseded_nodes(state: &mut State, added: &[ChainId]) {
+    for (id, chain, _) in state.clone().list_chains().filter(|(_, _, status)| !status.successors.is_empty()) {
+        let new_owners = list_overlapping_chains(state, chain, added);
+        state.statuses.update(id, |status| status.successors.extend(new_owners));
+    }
+}
+
+fn list_overlapping_chains(state: &State, old_chain: &Chain, added: &[ChainId]) -> Vec<ChainId> {
     let old_nodes: BTreeSet<NodeId> = old_chain.stages.iter().map(|stage| stage.node).collect();
     let shares_node = |id: &&ChainId| {
         state.chains.get(id).is_some_and(|chain| chain.stages.iter().any(|stage| old_nodes.contains(&stage.node)))
     };
-    let mut successors: Vec<ChainId> = added.iter().filter(shares_node).copied().collect();
+    added.iter().filter(shares_node).copied().collect()
+}
+
+fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
+    let Some(old_chain) = state.chains.get(&old_id) else { return };
+    let mut successors = list_overlapping_chains(state, old_chain, added);
     if successors.is_empty() {
         successors.extend(added.first());
     }
@@ -134,7 +148,9 @@ fn find_abort_reason(state: &State, id: ChainId, chain: &Chain, diagnosis: &Diag
     } else if diagnosis.is_faulty() {
         Some("a node refused, stalled or failed")
     } else {
-        let has_recovered = is_repair && predecessors.all(|(_, status)| !status.is_broken);
+        let can_stay =
+            |status: &ChainStatus| !status.is_broken && status.successors.iter().all(|other| other.epoch == id.epoch);
+        let has_recovered = is_repair && predecessors.all(|(_, status)| can_stay(status));
         (has_recovered && !diagnosis.is_linked).then_some("the broken chain recovered")
     }
 }
@@ -166,16 +182,21 @@ fn update_served_workload(state: &mut State) {
 }
 
 /// A superseded chain serves until its successors have activated, or until they need nothing more than its memory.
+/// A broken one serves nobody, so it goes as soon as any chain needs nothing more than its memory.
 fn retire_superseded_chains(state: &mut State, diagnoses: &Diagnoses) {
     let previous = state.clone();
     let is_pending = |id: &ChainId| get_phase(&previous, id) == Some(ChainPhase::Pending);
-    let pending_ids = previous.chains.iter().map(|(id, _)| id).filter(is_pending);
-    let waiting_nodes: BTreeSet<&NodeId> =
-        pending_ids.filter_map(|id| diagnoses.get(&id)).flat_map(|diagnosis| &diagnosis.waiting_nodes).collect();
+    let pending_diagnoses =
+        previous.chains.iter().filter(|(id, _)| is_pending(id)).filter_map(|(id, _)| diagnoses.get(&id));
+    let waiting_nodes: BTreeSet<&NodeId> = pending_diagnoses
+        .filter(|diagnosis| diagnosis.is_fetched)
+        .flat_map(|diagnosis| &diagnosis.waiting_nodes)
+        .collect();
     for (id, chain, status) in previous.list_chains().filter(|(_, _, status)| !status.successors.is_empty()) {
         let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
-        let is_fetched = |id: &ChainId| diagnoses.get(id).is_some_and(|diagnosis| diagnosis.is_fetched);
-        if status.successors.iter().all(|id| !is_pending(id) || is_memory_needed && is_fetched(id)) {
+        let is_ready =
+            |id: &ChainId| status.is_broken || diagnoses.get(id).is_some_and(|diagnosis| diagnosis.is_fetched);
+        if status.successors.iter().all(|id| !is_pending(id) || is_memory_needed && is_ready(id)) {
             retire_chain(state, id);
         }
     }

@@ -58,7 +58,9 @@ impl Checker {
         let (mut active_models, mut target_chains) = (BTreeSet::new(), BTreeMap::new());
         for (id, chain, status) in state.list_chains() {
             // Nothing would ever free the memory that one of the two waits for.
-            if status.is_target() && chain.stages.iter().any(|stage| *target_chains.entry(stage.node).or_insert(id) != id) {
+            if status.is_target()
+                && chain.stages.iter().any(|stage| *target_chains.entry(stage.node).or_insert(id) != id)
+            {
                 return Err(format!("a chain of epoch {} shares a node with another that is to remain", id.epoch));
             }
             if self.known_chains.insert(id) {

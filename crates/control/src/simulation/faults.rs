@@ -29,7 +29,8 @@ struct Run {
 fn run_seed(seed: u64, defect: Option<Defect>) -> Result<(), String> {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     // The larger fleets run several chains.
-    let machine_count: u32 = if random.random_bool(0.1) { random.random_range(14..=18) } else { random.random_range(1..=8) };
+    let machine_count: u32 =
+        if random.random_bool(0.1) { random.random_range(14..=18) } else { random.random_range(1..=8) };
     let wireless_probability = [0.0, 0.3, 1.0][random.random_range(0..3)];
     let least_layer_count = LAYER_COUNT.div_ceil(machine_count);
     let draw_machine = |_| {
