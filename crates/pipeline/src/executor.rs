@@ -1,6 +1,7 @@
 //! Runs one stage's work, one layer at a time, so that decode rows never wait for a whole prompt chunk.
 
 use crate::{
+    batch_sizing::PromptLoad,
     frame::{Audit, Completion, Fence, Frame, Work, WorkKind},
     link::FrameSender,
     statistics::Statistics,
@@ -82,6 +83,7 @@ pub struct Executor {
     solo_layer_seconds: f32,
     /// The time that prompt rows may still take from waiting decode rows.
     prompt_credit_seconds: f32,
+    prompt_load: PromptLoad,
 }
 
 /// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
@@ -113,6 +115,7 @@ impl Executor {
             statistics,
             solo_layer_seconds: 0.0,
             prompt_credit_seconds: 0.0,
+            prompt_load: PromptLoad::new(Instant::now()),
         }
     }
 
@@ -214,6 +217,10 @@ impl Executor {
         self.resources.model.run_layers(pool, layer..layer + 1, &mut segments)?;
         let elapsed = started_at.elapsed();
         batch.iter().for_each(|&index| self.slots[index].jobs[0].compute_time += elapsed);
+        let decode_seconds =
+            decode_policy.map_or(0.0, |policy| self.solo_layer_seconds * policy.get_time_factor(decode_row_count));
+        let prompt_seconds = if has_prompt_rows { elapsed.as_secs_f32() - decode_seconds } else { 0.0 };
+        self.prompt_load.record_batch(prompt_seconds, started_at + elapsed);
         if let Some(policy) = decode_policy {
             self.update_prompt_credit(elapsed.as_secs_f32(), policy.get_time_factor(decode_row_count), has_prompt_rows);
         }
@@ -226,7 +233,7 @@ impl Executor {
             return self.complete_jobs(pool, fence, jobs);
         }
         for mut job in jobs {
-            job.record_timing(self.estimate_solo_time());
+            job.record_timing(self.estimate_solo_time(), &self.prompt_load);
             self.outbound.send_frame(Frame::Work(fence, job.work, job.activations));
         }
         Ok(())
@@ -297,7 +304,7 @@ impl Executor {
         })?;
         for (mut job, tokens) in jobs.into_iter().zip(tokens) {
             job.compute_time += started_at.elapsed();
-            job.record_timing(self.estimate_solo_time() + started_at.elapsed());
+            job.record_timing(self.estimate_solo_time() + started_at.elapsed(), &self.prompt_load);
             let Work { slot, timing, .. } = job.work;
             let completion = Completion {
                 slot,
@@ -313,13 +320,13 @@ impl Executor {
 }
 
 impl Job {
-    fn record_timing(&mut self, solo_time: Duration) {
+    fn record_timing(&mut self, solo_time: Duration, prompt_load: &PromptLoad) {
         let queue_time = self.received_at.elapsed().saturating_sub(self.compute_time + self.wake_time);
         self.work.timing.compute_nanoseconds += self.compute_time.as_nanos() as u64;
         self.work.timing.wake_nanoseconds += self.wake_time.as_nanos() as u64;
         self.work.timing.queue_nanoseconds += queue_time.as_nanos() as u64;
         self.work.timing.solo_nanoseconds += solo_time.as_nanos() as u64;
         self.work.timing.slowest_solo_nanoseconds =
-            self.work.timing.slowest_solo_nanoseconds.max(solo_time.as_nanos() as u64);
+            self.work.timing.slowest_solo_nanoseconds.max(prompt_load.stretch_time(solo_time).as_nanos() as u64);
     }
 }
