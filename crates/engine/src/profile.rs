@@ -17,6 +17,9 @@ pub const MAX_CONCURRENT_LOAD_COUNT: usize = 4;
 /// The heap memory that describes one tensor: its name, shape and offset, and its share of a `Layer`.
 const TENSOR_DESCRIPTOR_BYTES: usize = 256;
 
+/// An operation on float weights takes 2.6 times as long as one on Q8_0 weights with AVX-512, and 1.4 times with AVX2.
+const FLOAT_OPERATION_COST: usize = 2;
+
 /// A prefill chunk and the decoding rows beside it.
 pub(crate) const MAX_BATCH_ROWS: usize = 256 + DECODE_ROWS;
 const DECODE_ROWS: usize = 32;
@@ -82,8 +85,9 @@ fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {
             _ => (&mut profile.shared_read_bytes, matrix.count),
         };
         *read_bytes += (matrix.count * matrix.shape.get_packed_bytes()) as u64;
+        let cost = if info.tensor_type.is_quantized() { 1 } else { FLOAT_OPERATION_COST };
         profile.matrix_operations +=
-            (2 * used_count * matrix.shape.get_row_count() * matrix.shape.get_column_count()) as u64;
+            (2 * cost * used_count * matrix.shape.get_row_count() * matrix.shape.get_column_count()) as u64;
     }
     profile
 }

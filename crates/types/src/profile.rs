@@ -17,7 +17,7 @@ pub struct ShardProfile {
     pub shared_read_bytes: u64,
     /// Weight bytes of all routed experts together; a batch reads only those that its rows select.
     pub expert_bytes: u64,
-    /// Multiplications plus additions in the matrix products of one token.
+    /// Multiplications plus additions in the matrix products of one token. Those on float weights count twice.
     pub matrix_operations: u64,
     /// Multiplications plus additions in attention, for one token and one cached position.
     pub attention_operations: u64,
