@@ -13,10 +13,13 @@ use std::{
 
 /// The uncached tokens of a mean request.
 const MEAN_PROMPT_TOKENS: f64 = 180.0;
-/// The mean part of a running batch that an arriving row waits for.
-const BATCH_WAIT_FRACTION: f64 = 0.25;
-/// Encryption, system calls and thread wake-ups on both ends of a hop.
-const HOP_OVERHEAD_SECONDS: f64 = 100e-6;
+/// The part of a batch's time that a row loses at a busy stage of a long chain. In a chain of one stage all rows move
+/// together and lose none. This and the next two constants are fitted to measurements.
+const BATCH_WAIT_FRACTION: f64 = 0.7;
+/// Encryption, system calls and the wake-up of idle cores on both ends of a hop.
+const HOP_OVERHEAD_SECONDS: f64 = 700e-6;
+/// Each selected expert's matrices start cold, which costs as much time as reading this many further bytes.
+const EXPERT_STARTUP_BYTES: f64 = 400e3;
 const PACKET_BYTES: f64 = 1400.0;
 /// The mean stall for a lost packet, beyond one round trip. Forward error correction hides most losses of decode rows.
 const LOSS_RECOVERY_SECONDS: f64 = 0.03;
@@ -77,7 +80,8 @@ impl Load {
     pub fn get_residence_seconds(self, arrival_rate: f64) -> f64 {
         let busy_fraction = (arrival_rate * (self.batch_seconds + self.token_seconds)).min(1.0);
         let idle_fraction = (1.0 - arrival_rate * self.token_seconds).max(MIN_IDLE_FRACTION);
-        let batch_seconds = self.batch_seconds * (1.0 + BATCH_WAIT_FRACTION * busy_fraction);
+        let batch_seconds =
+            self.batch_seconds * (1.0 + BATCH_WAIT_FRACTION * busy_fraction * (1.0 - self.layer_fraction));
         let hidden_seconds = self.parallel_seconds * (1.0 - self.layer_fraction);
         (batch_seconds + self.token_seconds) / idle_fraction - hidden_seconds
     }
@@ -258,6 +262,8 @@ impl<'a> CostModel<'a> {
         let operation_rate = speed.matrix_operations_per_second.max(1) as f64;
         let active_expert_bytes = shard.expert_bytes as f64 * self.single.expert_fraction;
         let expert_share = active_expert_bytes / (active_expert_bytes + shard.shared_read_bytes as f64).max(1.0);
+        let startup_bytes =
+            (f64::from(self.profile.expert_count) * EXPERT_STARTUP_BYTES).min(shard.expert_bytes as f64);
         let compute_batch_seconds = |batch: Batch| {
             // Reads and arithmetic overlap within a matrix, though not perfectly where they take equally long.
             let compute_product_seconds = |byte_count: f64, operation_share: f64| {
@@ -266,7 +272,10 @@ impl<'a> CostModel<'a> {
             };
             speed.layer_overhead_nanoseconds as f64 * 1e-9
                 + compute_product_seconds(shard.shared_read_bytes as f64, 1.0 - expert_share)
-                + compute_product_seconds(shard.expert_bytes as f64 * batch.expert_fraction, expert_share)
+                + compute_product_seconds(
+                    (shard.expert_bytes as f64 + startup_bytes) * batch.expert_fraction,
+                    expert_share,
+                )
         };
         let context_tokens = self.traffic.mean_context_tokens;
         let attention_seconds =

@@ -66,8 +66,8 @@ pub async fn check_worth(options: &PlacementOptions) -> Result<()> {
     let splits: [(&str, Option<&[f64]>); 5] = [
         ("planner", None),
         ("memory-proportional", Some(&budgets)),
-        ("wired, by memory", Some(&budgets[..6])),
-        ("wired, by cores", Some(&[26.0, 26.0, 11.0, 11.0, 11.0, 11.0])),
+        ("wired, workstations full", Some(&[33.0, 33.0, 8.0, 8.0, 7.0, 7.0])),
+        ("wired, desktops full", Some(&[28.0, 28.0, 10.0, 10.0, 10.0, 10.0])),
         ("five machines", Some(&[33.0, 33.0, 10.0, 10.0, 10.0])),
     ];
     let mut speeds = Vec::new();
