@@ -5,7 +5,7 @@
 //! enough to notice a collapse and too short to disturb a stream.
 
 use super::estimate::{PingHistory, RateHistory, Rates, is_significant_change};
-use super::{Direction, FULL_PROBE_BYTES, Prober, Request};
+use super::{Direction, Prober, Request};
 use crate::driver::PingSample;
 use crate::{AccessLink, Member, MemberState};
 use layerpool_transport::{Interface, Path, Service};
@@ -32,9 +32,7 @@ const URGENT_BUDGET_FACTOR: f64 = 20.0;
 const MIN_FULL_INTERVAL: Duration = Duration::from_secs(60);
 /// Serving or shard traffic above this, within one tick, makes routine full probes wait.
 const BUSY_BYTES_PER_TICK: u64 = 64 * 1024;
-/// Up to this size each probe uses two peers, and the first probe is confirmed by a second. In a larger cluster one
-/// underestimated node costs little, and the bytes on shared links matter more.
-const SMALL_CLUSTER_SIZE: usize = 32;
+/// In a small cluster a second probe confirms the first, after this time.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(3);
 /// Full probes that may be repeated early because a faster peer appeared.
 const MAX_EARLY_REPEAT_COUNT: u32 = 3;
@@ -162,10 +160,6 @@ impl AccessProber {
         byte_count - std::mem::replace(&mut self.foreground_bytes, byte_count) > BUSY_BYTES_PER_TICK
     }
 
-    fn is_small_cluster(&self) -> bool {
-        self.prober.driver.count_live() <= SMALL_CLUSTER_SIZE
-    }
-
     /// The fastest members with their rates, fastest first. They are at least two and an eighth of the cluster, so that
     /// no member receives the probes of more than a few others.
     fn list_fastest_members(&self) -> Vec<(NodeId, u64)> {
@@ -193,7 +187,7 @@ impl AccessProber {
     }
 
     fn select_probe_peers(&self) -> Vec<(NodeId, u64)> {
-        self.select_peers(if self.is_small_cluster() { 2 } else { 1 })
+        self.select_peers(if self.prober.is_small_cluster() { 2 } else { 1 })
     }
 
     /// The first peers were chosen knowing little. Returns better ones if the first seem to have been the bottleneck.
@@ -201,7 +195,7 @@ impl AccessProber {
         let is_first_interface =
             self.published.uplink.is_some_and(|link| link.bits_per_second <= estimate.uplink * 3 / 2);
         if is_first_interface
-            && self.is_small_cluster()
+            && self.prober.is_small_cluster()
             && let Some((rate, peer)) = self.prober.fastest_transfer.lock().take()
             && rate > estimate.get_faster() * 3 / 2
         {
@@ -213,7 +207,7 @@ impl AccessProber {
             return None;
         }
         let available_rate = self.list_fastest_members().last()?.1;
-        let min_gain_percent = if self.is_small_cluster() { 150 } else { 400 };
+        let min_gain_percent = if self.prober.is_small_cluster() { 150 } else { 400 };
         (available_rate > used_rate.max(estimate.get_slower()) * min_gain_percent / 100)
             .then(|| self.select_probe_peers())
     }
@@ -226,7 +220,7 @@ impl AccessProber {
             }
             return;
         };
-        if state.early_repeat_count < if self.is_small_cluster() { MAX_EARLY_REPEAT_COUNT } else { 1 }
+        if state.early_repeat_count < if self.prober.is_small_cluster() { MAX_EARLY_REPEAT_COUNT } else { 1 }
             && now < state.early_repeat_deadline
             && let Some(peers) = self.find_faster_peers(state, estimate)
         {
@@ -268,7 +262,7 @@ impl AccessProber {
         let mut best: Option<(Rates, Duration)> = None;
         let (mut byte_count, mut is_limited_by_peers) = (0, true);
         for &(peer, peer_rate) in &peers {
-            match self.measure_peer(interface, peer, FULL_PROBE_BYTES).await {
+            match self.measure_peer(interface, peer, self.prober.get_full_probe_bytes()).await {
                 Ok((rates, round_trip, bytes)) => {
                     byte_count += bytes;
                     best = Some(
@@ -306,8 +300,13 @@ impl AccessProber {
         let compute_interval =
             |cluster_share: f64| Duration::from_secs_f64((byte_count as f64 / cluster_share.min(link_share)).min(1e6));
         state.earliest_urgent_time = now
-            + compute_interval(if self.is_small_cluster() { link_share } else { cluster_share * URGENT_BUDGET_FACTOR });
-        let needs_confirmation = state.history.count_samples() == 1 && !is_replacement && self.is_small_cluster();
+            + compute_interval(if self.prober.is_small_cluster() {
+                link_share
+            } else {
+                cluster_share * URGENT_BUDGET_FACTOR
+            });
+        let needs_confirmation =
+            state.history.count_samples() == 1 && !is_replacement && self.prober.is_small_cluster();
         state.next_full_time = now
             + if needs_confirmation {
                 CONFIRMATION_DELAY
@@ -368,8 +367,11 @@ impl AccessProber {
             is_inbound_blocked: self.is_inbound_blocked,
         };
         if is_significant_change(&self.published, &link, Instant::now() >= self.next_latency_time) {
-            let interval =
-                if self.is_small_cluster() { SMALL_CLUSTER_LATENCY_INTERVAL } else { LARGE_CLUSTER_LATENCY_INTERVAL };
+            let interval = if self.prober.is_small_cluster() {
+                SMALL_CLUSTER_LATENCY_INTERVAL
+            } else {
+                LARGE_CLUSTER_LATENCY_INTERVAL
+            };
             self.next_latency_time = Instant::now() + interval * driver.count_live() as u32;
             self.published = link;
             driver.update_local_member(|member| member.link = link);

@@ -23,6 +23,11 @@ use transfer::{Measurement, receive_filler, send_filler};
 
 /// 10 Gbit/s for 25 ms.
 const FULL_PROBE_BYTES: u64 = 32 << 20;
+/// Up to this size, accuracy matters most. In a larger cluster one underestimated node costs little, and the bytes on
+/// shared links matter more.
+const SMALL_CLUSTER_SIZE: usize = 32;
+/// 1 Gbit/s for 12 ms. Faster paths are still in slow start by then, and are underestimated.
+const LARGE_CLUSTER_PROBE_BYTES: u64 = 1536 << 10;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Covers the attempts of a hop measurement.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -86,6 +91,14 @@ impl Prober {
     /// The transfers that this node started.
     pub fn get_probe_count(&self) -> u64 {
         self.probe_count.load(Ordering::Relaxed)
+    }
+
+    fn is_small_cluster(&self) -> bool {
+        self.driver.count_live() <= SMALL_CLUSTER_SIZE
+    }
+
+    fn get_full_probe_bytes(&self) -> u64 {
+        if self.is_small_cluster() { FULL_PROBE_BYTES } else { LARGE_CLUSTER_PROBE_BYTES }
     }
 
     pub async fn serve_requests(self: Arc<Self>) {
@@ -152,9 +165,10 @@ impl Prober {
                 return Err(io::Error::new(io::ErrorKind::ResourceBusy, format!("node {to:?} is not a live member")));
             }
             match self.driver.transport.connect(to, Service::Probe).await {
-                Ok(connection) => {
-                    self.measure_connection(connection, Direction::FromDialer, FULL_PROBE_BYTES).await.map(Ok)
-                }
+                Ok(connection) => self
+                    .measure_connection(connection, Direction::FromDialer, self.get_full_probe_bytes())
+                    .await
+                    .map(Ok),
                 Err(error) => Ok(Err(HopError::Blocked(error.to_string()))),
             }
         });
