@@ -213,3 +213,40 @@ fn retire_chain(state: &mut State, id: ChainId) {
 fn get_phase(state: &State, id: &ChainId) -> Option<ChainPhase> {
     state.statuses.get(id).map(|status| status.phase)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{message::Outbox, simulation::build_workload};
+    use layerpool_types::{Stage, StageMemory};
+
+    /// Commits one chain on `nodes` in place of `replaced`.
+    fn commit_chain(step: &mut Step, nodes: [u8; 2], replaced: &[ChainId]) -> ChainId {
+        let build_stage = |(node, first_layer)| Stage {
+            node: NodeId([node; 32]),
+            first_layer,
+            layer_count: 1,
+            memory: StageMemory::default(),
+        };
+        let added = vec![ChainLayout { slot_count: 1, stages: nodes.into_iter().zip(0..).map(build_stage).collect() }];
+        let replacement = Replacement { replaced: replaced.to_vec(), added, reason: String::new() };
+        commit_plan(step, &build_workload(0), vec![replacement], &Hops::default());
+        step.draft.chains.iter().next_back().unwrap().0
+    }
+
+    #[test]
+    fn abort_does_not_revive_a_chain_whose_node_was_given_away() {
+        let (members, outbox) = (&Arc::default(), &mut Outbox::default());
+        let mut step =
+            Step { now: Duration::ZERO, clock_ms: 0, unix_seconds: 0, members, draft: State::default(), outbox };
+        let list_targets = |step: &Step| list_target_chains(&step.draft).map(|(id, _, _)| id).collect::<Vec<_>>();
+        let old = commit_chain(&mut step, [0, 1], &[]);
+        step.draft.statuses.update(old, |status| status.phase = ChainPhase::Active);
+        let repair = commit_chain(&mut step, [2, 1], &[old]);
+        let other = commit_chain(&mut step, [0, 3], &[]);
+        remove_pending_chain(&mut step.draft, repair, &[]);
+        assert_eq!(list_targets(&step), [other]);
+        remove_pending_chain(&mut step.draft, other, &[]);
+        assert_eq!(list_targets(&step), [old]);
+    }
+}

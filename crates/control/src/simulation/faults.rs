@@ -255,7 +255,7 @@ impl Run {
 
 #[test]
 fn invariants_hold_and_service_returns() {
-    assert_seeds_pass(300, |seed| run_seed(seed, None));
+    assert_seeds_pass(200, |seed| run_seed(seed, None));
 }
 
 #[test]

@@ -10,3 +10,5 @@ mod scenarios;
 pub mod seeds;
 mod worker;
 mod world;
+
+pub use machine::build_workload;
