@@ -46,7 +46,7 @@ def run_node(name: str, *arguments: str) -> Iterator[Path]:
     """Yields the node's data directory once its cluster serves."""
     node, deadline = ROOT / name, time.monotonic() + TIMEOUT_SECONDS
     command = [BINARY, "up", f"--data-dir={node}", f"--name={name}", *LOOPBACK_OPTIONS, *arguments]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         try:
             while True:
                 try:
@@ -128,13 +128,13 @@ def prepare_plan(machine_count: int) -> Callable[[], str]:
 
 
 def time_model_files() -> None:
-    rows: dict[str, list[str]] = {"`model synth`": [], "First `up`": [], "`up` again": []}
+    rows: dict[str, list[str]] = {"`model synth`": [], "First `up` to the first token": [], "Later `up`": []}
     for preset in ["tiny", "moe"]:
         path = ROOT / f"{preset}.gguf"
 
         def start_node(name: str = preset, model_path: Path = path) -> None:
-            with run_node(name, "--new", f"--model={model_path}", "--context=512", "--memory=6GB"):
-                pass
+            with run_node(name, "--new", f"--model={model_path}", "--context=512", "--memory=6GB") as node:
+                send_request(node, CHAT_PATH, format_chat(["x"]))
 
         write_model = partial(run_command, "model", "synth", preset, f"--output={path}")
         actions: list[Callable[[], object]] = [write_model, start_node, start_node]

@@ -2,8 +2,8 @@
 
 use super::Node;
 use layerpool_api::{AdminCommand, AdminError, Backend, ClusterStatus, PlanRecord, ServedModel};
-use layerpool_control::ClusterCondition;
-use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest};
+use layerpool_control::{ChainView, ClusterCondition};
+use layerpool_types::{ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -20,7 +20,15 @@ impl Backend for NodeBackend {
     }
 
     fn is_serving(&self) -> bool {
-        self.0.get_view().condition == ClusterCondition::Serving && self.get_model().is_ok()
+        let view = self.0.get_view();
+        let is_usable = |chain: &ChainView| {
+            // The committed state lags behind this node's own stages, most of all after a restart.
+            let is_linked =
+                matches!(self.0.reports.borrow().get(&chain.id), Some(ChainReport::Loaded { is_linked: true, .. }));
+            let is_member = self.0.list_own_stages(&chain.chain).next().is_some();
+            chain.phase == ChainPhase::Active && !chain.is_broken && (is_linked || !is_member)
+        };
+        view.condition == ClusterCondition::Serving && view.chains.iter().any(is_usable) && self.get_model().is_ok()
     }
 
     fn get_status(&self) -> ClusterStatus {
