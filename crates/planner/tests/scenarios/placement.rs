@@ -54,6 +54,9 @@ fn a_chain_stays_on_one_side_of_a_thin_uplink_after_few_probes() {
 fn nodes_that_measured_their_links_across_a_thin_uplink_are_still_found_to_be_fast() {
     let mut simulation =
         build_simulation(&["near 3 1.8 50 CABLE", r#"far 2 1.8 55 { to = "annex", rate = "1 Gbit/s" }"#]);
+    // At 20 Mbit/s two further machines would be worth the crossing.
+    let uplink = simulation.fleet.segments[1].uplink.as_mut().unwrap();
+    (uplink.upload_bits_per_second, uplink.download_bits_per_second) = (3_000_000, 3_000_000);
     simulation.probe_peer_index = Some(4);
     simulation.set_presence("", false);
     simulation.run_seconds(30);
