@@ -1,0 +1,58 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulator checks the control plane, but not sockets, disks, the pipeline or HTTP. The promises are about what a
+client sees, so they need a checker that knows only the CLI and HTTP, and enough faults to reach rare interleavings.
+
+## Choices
+
+**The model.** With `micro`, KV is 35 times the weights, so one node could hold all layers for fewer slots and there need
+be no chain to break. `tiny` reads 420 MB a token, too much for many clusters at once. `sparse` was added for this: 128 MB
+of experts, of which a token reads little. One millisecond of link delay bounds the token rate. Five clusters then run on
+8 cores, and three such machines inject 1,000 faults in about 18 minutes, reference included.
+
+**Disks.** SIGKILL keeps the page cache, so it cannot reveal a missing sync. Each node has an ext4 image, and power loss is
+`EXT4_IOC_SHUTDOWN` without a log flush. The same image gives a full disk.
+
+**Phases.** A fault during loading needs a plan to be loading, so the campaign first kills a stage and polls the leader.
+These double faults found the deadlock below.
+
+## What it found in the product
+
+| Symptom | Cause | Seen |
+| --- | --- | --- |
+| Requests waited on keep-alives with no error | A pending chain counted as loading although no leader could activate it | In the first 105 faults |
+| All streams stopped mid-text, and later requests hung, while status said `serving` | Decode frames had just moved to datagrams, and the *process* acknowledged them. A copy of the node, with no layers loaded, acknowledged and dropped them while the real TCP link stayed healthy | In 9 of 18 clusters, each time after a copied data directory; in none of 18 on an earlier build |
+| Total outage with four idle spares | A repair used a node that a broken chain still held, because that chain's replacement was pending. The replacement was aborted, and every later repair was refused for lack of memory | Once in 1,024 faults, with two chains, a kill and an erased disk |
+| A node could not start on a full disk | It rewrote an unchanged file | Once, through a harness bug |
+| 18 requests went to one chain while its twin was idle for 21 s | The idle chain offered a stale speed | `killed-stage`, which needs all slots full |
+
+No run showed a wrong token, a mixed epoch, a lost plan or an exceeded budget. Every product defect was one of liveness.
+
+Wrong guess about the hang: debug logs showed the copy and the original taking a link from each other every 45 ms, and
+that was reported as the cause. It was harmless. The clue was that in the failing runs the copy had not loaded anything.
+
+## What was wrong in the checks
+
+| Mistake | Correction |
+| --- | --- |
+| A restored snapshot was not synced, so a later power loss emptied its files and the node refused to start | Sync after restoring |
+| A deleted filler file came back after a power loss | Sync after deleting |
+| Unaided recovery was required when one of three voters was erased and another restarted, which the design rules out | Run `recover` in exactly that case, and count it |
+| All slots were required although a penalty keeps a failing node out. The first correction accepted one slot after *any* recent failure, which hardly checked slots at all | Status now tells repeated failures apart, and only they excuse missing slots |
+| With 1 ms of delay on every link, all decode frames travelled as datagrams | Two fleets have 0.3 ms, which keeps them on TCP |
+| The quorum case killed voters one by one, and the cluster replaced them in time | Kill them at once |
+| The quick restart had no spare, yet background copies let the other stages take over; later, a resumed background copy counted as a refetch | Small disks and a slow spare; only bytes beyond new files count |
+| The stalled client's output fitted in the socket buffers, so the timeout never started | Small buffers and a slow link; the stream must end with `client_stalled` |
+| On separate machines seven requests timed out, each to a node that had lost power | The client sends TCP keep-alives |
+
+Two planted defects were missed at first. Letting the router continue a stream on a new chain changed nothing, because the
+API refuses a second start as well, so the defect has to remove both guards. Never syncing the database made nodes refuse
+to start, which fails the run but says nothing about the epoch checks; the defect now skips only the later syncs.
+
+## The soak
+
+The first 30-minute soak had no failed request, no false failure and no growth (1.7 MB at most), but it failed its
+requirement of an unchanged plan. With 14 nodes starting on 4 cores, the first plan used a Wi-Fi laptop and left a desktop
+out, and one voluntary replan corrected that after seven minutes.
