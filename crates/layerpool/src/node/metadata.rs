@@ -8,6 +8,7 @@ use layerpool_types::{ContentHash, ShardKey};
 use std::{io::Read, sync::Arc};
 
 pub async fn fetch_metadata(node: &Node, model: ContentHash) -> anyhow::Result<ModelMetadata> {
+    node.wait_for_source().await;
     loop {
         node.exchange.fetch_shards(model, &[ShardKey::Metadata].into(), Priority::Foreground, |_, _| {}).await?;
         let mut reader = node.store.open_shard(model, ShardKey::Metadata)?;

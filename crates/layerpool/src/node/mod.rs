@@ -34,7 +34,10 @@ use layerpool_types::{Availability, Chain, ChainPhase, NodeFacts, NodeId, ShardS
 use ledger::MemoryLedger;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 /// The delay after a background task has failed for a local reason, such as a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -64,6 +67,8 @@ pub struct Node {
     /// The error says why there is none.
     served_model: Mutex<Result<Arc<ServedModel>, String>>,
     source_progress: Mutex<Option<Progress>>,
+    /// Until then, or until it is `None`, the source of an earlier run may still appear in the store.
+    source_deadline: watch::Sender<Option<Instant>>,
     download_shortfall: Mutex<Option<download_check::DownloadShortfall>>,
     peer_progress: Mutex<progress::PeerProgress>,
     conditions: Mutex<owner::Conditions>,
@@ -137,6 +142,7 @@ impl Node {
             reports,
             served_model: Mutex::new(Err("the cluster has no model yet".into())),
             source_progress: Mutex::default(),
+            source_deadline: watch::Sender::new(Some(Instant::now() + source::REOPEN_TIMEOUT)),
             download_shortfall: Mutex::default(),
             peer_progress: Mutex::default(),
             conditions: Mutex::default(),
@@ -246,6 +252,7 @@ impl Node {
         let select_shards = |view: &ControlView| {
             Some((view.workload.as_ref().filter(|_| view.is_confirmed)?.model, view.backup_shards.clone()))
         };
+        self.wait_for_source().await;
         self.follow_view(select_shards, async |(model, keys)| {
             self.exchange
                 .fetch_shards(model, &keys, Priority::Background, |_, _| {})

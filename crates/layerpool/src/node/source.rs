@@ -14,6 +14,8 @@ use layerpool_types::{ContentHash, ModelProfile};
 use std::{sync::Arc, time::Duration};
 
 pub const DEFAULT_SESSION_COUNT: u32 = 6;
+/// How long after its start a node waits for its own source, before it fetches that source's shards from peers.
+pub(super) const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl ModelRequest {
@@ -84,6 +86,13 @@ impl Node {
         self.serve_source(request, workload).await
     }
 
+    /// Waits until the source is open again, has failed to open, or is overdue.
+    pub(super) async fn wait_for_source(&self) {
+        let mut deadlines = self.source_deadline.subscribe();
+        let Some(deadline) = *deadlines.borrow() else { return };
+        _ = tokio::time::timeout_at(deadline, deadlines.wait_for(Option::is_none)).await.is_ok();
+    }
+
     /// Waits for the confirmed state, and returns whether the cluster has been asked for a model.
     async fn check_for_model(&self) -> anyhow::Result<bool> {
         Ok(self.control.watch_view().wait_for(|view| view.is_confirmed).await?.requested_workload.is_some())
@@ -115,10 +124,14 @@ impl Node {
     /// request is new or the cluster has no model: repeating the first command must not undo a later change of model.
     pub async fn resume_source(self: Arc<Self>, new_request: Option<ModelRequest>) -> anyhow::Result<()> {
         let stored_request = self.data_directory.get_settings().model;
-        let Some(request) = new_request.or(stored_request.clone()) else { return Ok(()) };
+        let Some(request) = new_request.or(stored_request.clone()) else {
+            self.source_deadline.send_replace(None);
+            return Ok(());
+        };
         let is_new = stored_request.as_ref() != Some(&request);
         let opened =
             self.reopen_source(&request, is_new).await.with_context(|| format!("cannot open {}", request.source));
+        self.source_deadline.send_replace(None);
         loop {
             if self.check_for_model().await? && !is_new {
                 if let Err(error) = opened {
