@@ -113,15 +113,6 @@ impl Cluster {
         self.nodes.iter_mut().filter(|node| !node.is_started()).try_for_each(Node::start_process)
     }
 
-    /// Kills every node and deletes its data, so that a new cluster can start on the same hosts.
-    pub fn erase_nodes(mut self) -> Result<()> {
-        for node in &mut self.nodes {
-            node.kill_process();
-            std::fs::remove_dir_all(&node.data_directory)?;
-        }
-        Ok(())
-    }
-
     pub fn find_node(&self, name: &str) -> Result<usize> {
         self.nodes.iter().position(|node| node.name == name).with_context(|| format!("no node is named {name:?}"))
     }

@@ -129,7 +129,10 @@ impl Benchmark<'_> {
         let endpoints = cluster.list_endpoints();
         let records = self.run_scenarios(server, round, &endpoints, &endpoints).await?;
         cluster.check_processes()?;
-        cluster.erase_nodes()?;
+        for node in &mut cluster.nodes {
+            node.kill_process();
+            std::fs::remove_dir_all(&node.data_directory)?;
+        }
         // Threads of one process synchronize at every layer, so several small processes finish sooner.
         let process_count = self.testbed.merge_wired_cores().get_indices().len().div_ceil(4);
         Reference::start(self.testbed, options, process_count).await?.verify_records(&records).await?;

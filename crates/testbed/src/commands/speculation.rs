@@ -6,6 +6,7 @@ use futures::future::{join_all, try_join_all};
 use layerpool_testbed::load::{
     ChatClient, Distribution, LoadSummary, Outcome, RequestRecord, create_chat_request, create_message,
 };
+use layerpool_testbed::status::{ChainStatus, StageStatus};
 use layerpool_testbed::{Cluster, Endpoint, Reference};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -40,7 +41,7 @@ pub struct SpeculationOptions {
     /// Source code, from which the tasks take random excerpts
     #[arg(long = "code", value_name = "FILE")]
     code_path: PathBuf,
-    /// Each round starts the cluster twice, and sends both the same new requests
+    /// Each round sends the same new requests with speculation off and on
     #[arg(long = "rounds", value_name = "N", default_value_t = 3)]
     round_count: u64,
 }
@@ -56,34 +57,50 @@ struct Sample {
 
 pub async fn run_speculation(options: SpeculationOptions) -> Result<()> {
     let (prose, code) = (read_text(&options.prose_path)?, read_text(&options.code_path)?);
-    let testbed = options.deployment.create_testbed()?;
+    // Both clusters stay up, on the same cores and with the same placement, so that they can alternate within seconds.
+    let mut plain = start_cluster(&options.deployment, "off", None).await?;
+    let status = plain.nodes[0].endpoint.fetch_status().await?;
+    ensure!(status.chains.len() == 1, "expected one chain: {}", status.describe_state());
+    let mut speculative = start_cluster(&options.deployment, "on", status.chains.first()).await?;
+    let mut random = ChaCha8Rng::seed_from_u64(plain.testbed.seed);
     let mut samples: BTreeMap<(Task, usize), [Vec<Sample>; 2]> = BTreeMap::new();
     let mut all_records = Vec::new();
-    for round in 0..options.round_count {
-        for (setting_index, setting) in ["off", "on"].into_iter().enumerate() {
-            let mut cluster_options = options.deployment.cluster.clone();
-            cluster_options.node_arguments.push(format!("--speculation={setting}"));
-            let mut cluster = Cluster::start(&testbed, &cluster_options).await?;
-            options.deployment.wait_until_serving(&mut cluster).await?;
-            let mut random = ChaCha8Rng::seed_from_u64(testbed.seed.wrapping_add(round));
-            for task in [Task::Quote, Task::Rewrite, Task::CodeEdit, Task::FreeChat] {
-                for (user_count, turn_count) in
-                    [(1, SEQUENTIAL_REQUEST_COUNT), (cluster_options.session_count as usize, 1)]
-                {
-                    let mut create_request = |_| task.create_request(&prose, &code, &mut random);
-                    let users = (0..user_count).map(|_| (0..turn_count).map(&mut create_request).collect()).collect();
-                    let (sample, records) = measure_users(&cluster.list_endpoints(), users).await?;
-                    samples.entry((task, user_count)).or_default()[setting_index].push(sample);
-                    all_records.extend(records.into_iter().filter(|_| setting == "on"));
-                }
+    for _ in 0..options.round_count {
+        for task in [Task::Quote, Task::Rewrite, Task::CodeEdit, Task::FreeChat] {
+            for (user_count, turn_count) in [(1, SEQUENTIAL_REQUEST_COUNT), (plain.options.session_count as usize, 1)] {
+                let mut create_request = |_| task.create_request(&prose, &code, &mut random);
+                let users: Vec<_> =
+                    (0..user_count).map(|_| (0..turn_count).map(&mut create_request).collect()).collect();
+                let [off, on] = samples.entry((task, user_count)).or_default();
+                off.push(measure_users(&plain.list_endpoints(), users.clone()).await?.0);
+                let (sample, records) = measure_users(&speculative.list_endpoints(), users).await?;
+                on.push(sample);
+                all_records.extend(records);
             }
-            cluster.erase_nodes()?;
         }
     }
+    plain.check_processes().and(speculative.check_processes())?;
     print_table(&samples);
-    Reference::start(&testbed, &options.deployment.cluster, 2).await?.verify_records(&all_records).await?;
+    Reference::start(&plain.testbed, &plain.options, 2).await?.verify_records(&all_records).await?;
     println!("all {} requests with speculation equal the reference", all_records.len());
     Ok(())
+}
+
+/// Starts a cluster on hosts of its own, with `--speculation setting` and the placement of `chain`.
+async fn start_cluster(deployment: &DeploymentOptions, setting: &str, chain: Option<&ChainStatus>) -> Result<Cluster> {
+    let testbed = deployment.create_testbed()?;
+    let mut options = deployment.cluster.clone();
+    options.node_arguments.push(format!("--speculation={setting}"));
+    if let Some(chain) = chain {
+        let path = testbed.get_directory().join("placement.toml");
+        let format_stage =
+            |stage: &StageStatus| format!("[[stage]]\nnode = {:?}\nlayer_count = {}\n", stage.node, stage.layer_count);
+        std::fs::write(&path, chain.stages.iter().map(format_stage).collect::<String>())?;
+        options.creator_arguments.push(format!("--placement={}", path.display()));
+    }
+    let mut cluster = Cluster::start(&testbed, &options).await?;
+    deployment.wait_until_serving(&mut cluster).await?;
+    Ok(cluster)
 }
 
 impl Task {
