@@ -49,6 +49,7 @@ fn get_member_rate(member: &Member) -> u64 {
 /// Times at which the work for one interface is due.
 struct InterfaceState {
     history: RateHistory,
+    pings: PingHistory,
     /// The peers of the last full probe.
     peers: Vec<NodeId>,
     next_check_time: Instant,
@@ -64,6 +65,7 @@ impl InterfaceState {
         let now = Instant::now();
         Self {
             history: RateHistory::default(),
+            pings: PingHistory::default(),
             peers: Vec::new(),
             next_check_time: now,
             next_full_time: now,
@@ -79,7 +81,6 @@ pub(crate) struct AccessProber {
     prober: Arc<Prober>,
     ping_samples: mpsc::Receiver<PingSample>,
     states: BTreeMap<IpAddr, InterfaceState>,
-    pings: PingHistory,
     published: AccessLink,
     /// When the round trip and the loss may be published again without a change of rate.
     next_latency_time: Instant,
@@ -94,7 +95,6 @@ impl AccessProber {
             prober,
             ping_samples,
             states: BTreeMap::new(),
-            pings: PingHistory::default(),
             published: AccessLink::default(),
             is_inbound_blocked: false,
             next_latency_time: Instant::now(),
@@ -142,13 +142,15 @@ impl AccessProber {
     /// A ping says something about this node's link only if the peer's link is no worse.
     fn record_pings(&mut self) {
         let members = self.prober.driver.members.borrow().clone();
+        let fastest = self.prober.driver.transport.list_interfaces().first().map(|interface| interface.address);
         while let Ok((peer, round_trip)) = self.ping_samples.try_recv() {
             if let (Some(local), Some(remote)) =
                 (self.published.uplink, members.get(&peer).and_then(|member| member.link.uplink))
                 && remote.bits_per_second >= local.bits_per_second / 2
                 && remote.round_trip_microseconds <= local.round_trip_microseconds.saturating_add(1_000)
+                && let Some(state) = fastest.and_then(|address| self.states.get_mut(&address))
             {
-                self.pings.record_sample(round_trip);
+                state.pings.record_sample(round_trip);
             }
         }
     }
@@ -293,7 +295,7 @@ impl AccessProber {
         }
         state.peers = peers.iter().map(|(peer, _)| *peer).collect();
         state.next_check_time = state.next_check_time.max(now + self.compute_check_interval());
-        self.pings.record_sample(Some(round_trip));
+        state.pings.record_sample(Some(round_trip));
         // Both directions of the link carry half of the bytes each.
         let link_share = rates.get_slower().max(1) as f64 / 4.0 * LINK_SHARE;
         let cluster_share = CLUSTER_BYTES_PER_SECOND / self.prober.driver.count_live() as f64;
@@ -359,11 +361,13 @@ impl AccessProber {
         interfaces.sort_by_key(|interface| {
             std::cmp::Reverse(get_estimate(interface).and_then(|rates| rates.get_slower().checked_ilog2()))
         });
-        let rates = interfaces.first().and_then(get_estimate);
+        let fastest = interfaces
+            .first()
+            .and_then(|interface| Some((get_estimate(interface)?, &self.states[&interface.address].pings)));
         crate::interfaces::publish_interfaces(driver, interfaces);
         let link = AccessLink {
-            uplink: rates.map(|rates| self.pings.build_estimate(rates.uplink)).or(self.published.uplink),
-            downlink: rates.map(|rates| self.pings.build_estimate(rates.downlink)).or(self.published.downlink),
+            uplink: fastest.map(|(rates, pings)| pings.build_estimate(rates.uplink)).or(self.published.uplink),
+            downlink: fastest.map(|(rates, pings)| pings.build_estimate(rates.downlink)).or(self.published.downlink),
             is_inbound_blocked: self.is_inbound_blocked,
         };
         if is_significant_change(&self.published, &link, Instant::now() >= self.next_latency_time) {

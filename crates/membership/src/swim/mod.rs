@@ -142,7 +142,7 @@ impl Swim {
         }
         self.pending_member = Some(member).filter(|member| *member != self.local.member);
         if self.pending_member.is_some() && now >= self.next_publish_time {
-            self.publish_local(now, self.local.incarnation + 1);
+            self.publish_local(now, self.local.incarnation.saturating_add(1));
         }
     }
 
@@ -187,7 +187,7 @@ impl Swim {
 
     pub fn handle_timeout(&mut self, now: Duration) {
         if self.pending_member.is_some() && now >= self.next_publish_time {
-            self.publish_local(now, self.local.incarnation + 1);
+            self.publish_local(now, self.local.incarnation.saturating_add(1));
         }
         self.run_detector(now);
         self.run_sync_schedule(now);
