@@ -3,7 +3,7 @@
 use crate::{
     ControlError, ControlView,
     commands::Request,
-    coordinator::PlanOutcome,
+    coordinator::{PlanJob, PlanOutcome},
     members::Members,
     network::Network,
     node::{ControlNode, Effects},
@@ -22,6 +22,7 @@ use tokio::{
 };
 
 pub type ReplySender = oneshot::Sender<Result<(), ControlError>>;
+type JobSender = std::sync::mpsc::Sender<(PlanJob, oneshot::Sender<PlanOutcome>)>;
 
 enum Completion {
     Write(Storage, Result<(), StorageError>),
@@ -39,6 +40,8 @@ pub struct Driver {
     storage: Option<Storage>,
     has_write_failed: bool,
     tasks: JoinSet<Completion>,
+    /// `None` until this node first leads.
+    planner_jobs: Option<JobSender>,
     replies: BTreeMap<u64, ReplySender>,
     request_count: u64,
     view: watch::Sender<Arc<ControlView>>,
@@ -55,6 +58,7 @@ impl Driver {
             storage: Some(storage),
             has_write_failed: false,
             tasks: JoinSet::new(),
+            planner_jobs: None,
             replies: BTreeMap::new(),
             request_count: 0,
             view: watch::Sender::default(),
@@ -118,7 +122,10 @@ impl Driver {
             });
         }
         for job in plan_jobs {
-            self.tasks.spawn_blocking(|| Completion::Plan(job.run_planner()));
+            let (reply, outcome) = oneshot::channel();
+            let jobs = self.planner_jobs.get_or_insert_with(spawn_planner_thread);
+            jobs.send((job, reply)).expect("the planner thread has panicked");
+            self.tasks.spawn(async { Completion::Plan(outcome.await.expect("the planner thread has panicked")) });
         }
         for (from, to) in hops {
             let membership = self.membership.clone();
@@ -168,4 +175,11 @@ impl Driver {
             Completion::Hop(hop, result) => self.node.handle_hop_result(now, hop, result),
         }
     }
+}
+
+/// All jobs run on one thread, because the allocator keeps the peak memory of each thread that has run one.
+fn spawn_planner_thread() -> JobSender {
+    let (sender, jobs): (JobSender, _) = std::sync::mpsc::channel();
+    std::thread::spawn(move || jobs.into_iter().for_each(|(job, reply)| _ = reply.send(job.run_planner())));
+    sender
 }
