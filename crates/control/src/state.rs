@@ -125,6 +125,8 @@ pub struct Summary {
     pub awaited_nodes: Vec<NodeId>,
     pub shortfall_bytes: u64,
     pub indispensable_nodes: Vec<NodeId>,
+    /// A hash of the chains and the declarations for which backups were last assigned.
+    pub backup_key: Option<ContentHash>,
 }
 
 macro_rules! define_state {

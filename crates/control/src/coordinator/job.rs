@@ -40,8 +40,8 @@ pub struct PlanJob {
     pub(super) present_nodes: BTreeSet<NodeId>,
     pub(super) hops: BTreeMap<Hop, HopMeasurement>,
     pub(super) clock_ms: u64,
-    /// A hash of the chains and the declarations for which backups were last assigned.
-    pub(super) backup_key: Option<ContentHash>,
+    /// The cluster has just started, so absent and unmeasured nodes are no reason to move copies.
+    pub(super) is_starting: bool,
 }
 
 pub struct PlanOutcome {
@@ -124,24 +124,26 @@ impl PlanJob {
         let is_stable = chains.iter().all(|current| current.phase == ChainPhase::Active && !current.is_broken)
             && self.state.statuses.iter().all(|(_, status)| !status.is_broken);
         let present_nodes = inputs.pool.nodes.iter().filter(|(_, node)| node.is_present);
+        // Default budgets differ a little between starts, so only their magnitude counts.
         let declarations: Vec<_> = present_nodes
             .map(|(id, node)| {
                 (
                     id,
                     node.availability,
-                    node.budget_bytes,
-                    node.disk_budget_bytes,
+                    [node.budget_bytes, node.disk_budget_bytes].map(u64::checked_ilog2),
                     node.speed.and(node.uplink).is_some(),
                 )
             })
             .collect();
         let backup_key = ContentHash::hash_value(&(&self.basis.chains, declarations));
+        let old_key = self.state.summary.get(&()).and_then(|summary| summary.backup_key);
+        let is_outdated = old_key.is_none_or(|key| key != backup_key && !self.is_starting);
         let is_assessed = is_stable && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
         let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
         let nodes: BTreeSet<NodeId> = stages.map(|stage| stage.node).collect();
         Survey {
             reasons: explain_nodes(policy, self.clock_ms, inputs),
-            backups: (is_stable && self.backup_key != Some(backup_key)).then(|| (backup_key, assign_backups(inputs))),
+            backups: (is_stable && is_outdated).then(|| (backup_key, assign_backups(inputs))),
             indispensable_nodes: nodes
                 .into_iter()
                 .filter(|node| assess_failure(inputs, *node).slot_count == 0)
@@ -183,7 +185,7 @@ impl PlanJob {
 }
 
 impl Survey {
-    pub fn record_findings(self, state: &mut State, backup_key: &mut Option<ContentHash>) {
+    pub fn record_findings(self, state: &mut State) {
         state.update_summary(|summary| summary.indispensable_nodes = self.indispensable_nodes);
         for (node, reason) in self.reasons {
             if state.is_admitted(&node) {
@@ -191,7 +193,7 @@ impl Survey {
             }
         }
         let Some((key, backups)) = self.backups else { return };
-        *backup_key = Some(key);
+        state.update_summary(|summary| summary.backup_key = Some(key));
         for (node, _) in state.backups.clone().iter().filter(|(node, _)| !backups.contains_key(node)) {
             state.backups.remove(&node);
         }

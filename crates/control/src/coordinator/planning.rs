@@ -12,7 +12,7 @@ use super::{
 use crate::{members::is_reachable, node::Effects};
 use layerpool_membership::HopError;
 use layerpool_planner::{Change, ChangeKind, Hop};
-use layerpool_types::{Availability, ChainId, ChainPhase, ContentHash, LinkEstimate, NodeId};
+use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -70,7 +70,6 @@ pub(super) struct Planning {
     /// When the last survey was recorded; `None` while one runs.
     survey_time: Option<Duration>,
     is_survey_outdated: bool,
-    backup_key: Option<ContentHash>,
     /// When a node last arrived or finished its measurements.
     arrival_time: Duration,
     /// Arrivals since then, which are too few to count.
@@ -96,7 +95,6 @@ impl Planning {
             decision_due: now,
             survey_time: Some(now),
             is_survey_outdated: true,
-            backup_key: None,
             arrival_time: now,
             arrival_count: 0,
             settle_time: None,
@@ -145,7 +143,7 @@ impl Planning {
     pub fn advance(&mut self, step: &mut Step, health: &mut Health, diagnoses: &Diagnoses, effects: &mut Effects) {
         self.update_situation(step, health, diagnoses);
         if let Some(survey) = self.survey.take() {
-            survey.record_findings(&mut step.draft, &mut self.backup_key);
+            survey.record_findings(&mut step.draft);
             self.survey_time = Some(step.now);
         }
         if let Some(proposal) = self.proposal.take().filter(|proposal| proposal.basis == self.situation.basis) {
@@ -213,7 +211,7 @@ impl Planning {
             present_nodes: self.situation.present_nodes.keys().copied().collect(),
             hops: self.hops.collect_measurements(step, diagnoses),
             clock_ms: step.clock_ms,
-            backup_key: self.backup_key,
+            is_starting: self.is_cold_start && step.now < self.start_time + COLD_GRACE_PERIOD,
         };
         if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
             self.decision_due = step.now + DECISION_INTERVAL;

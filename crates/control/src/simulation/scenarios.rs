@@ -163,6 +163,7 @@ fn staggered_restart_of_all_machines_keeps_the_plan() {
         world.run_seconds(4);
     }
     world.wait_until(5, World::has_recovered);
+    world.run_seconds(200);
     assert_eq!((world.list_chain_ids(), world.transfer_count), (chain_ids, transfer_count));
 }
 
