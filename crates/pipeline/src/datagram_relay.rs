@@ -51,7 +51,7 @@ impl Acknowledgement {
 
 fn send_message(transport: &Transport, node: NodeId, message: &RelayMessage) {
     let payload = postcard::to_stdvec(message).expect("plain data always serializes");
-    transport.send_datagram(node, Service::ChainLink, &payload);
+    transport.send_one_way_datagram(node, Service::ChainLink, &payload);
 }
 
 struct OutgoingFrame {

@@ -43,6 +43,8 @@ struct State {
     local_address: SocketAddr,
     handshaker: Handshaker,
     udp_socket: UdpSocket,
+    /// Opened at first use, and never read.
+    interface_sockets: Mutex<Vec<(Interface, std::net::UdpSocket)>>,
     cipher: Mutex<DatagramCipher>,
     book: RwLock<AddressBook>,
     connections: [Inbox<Connection>; SERVICE_COUNT],
@@ -68,6 +70,7 @@ impl Transport {
             local_address: listener.local_addr()?,
             handshaker: Handshaker::new(&identity, AccessControl::new(credentials))?,
             udp_socket,
+            interface_sockets: Mutex::default(),
             cipher: Mutex::new(DatagramCipher::new(identity)),
             book: RwLock::new(book),
             connections: Default::default(),
@@ -133,6 +136,7 @@ impl Transport {
 
     /// Replaces the local interfaces, fastest first.
     pub fn set_interfaces(&self, interfaces: Vec<Interface>) {
+        self.state.interface_sockets.lock().retain(|(interface, _)| interfaces.contains(interface));
         self.state.book.write().interfaces = interfaces;
     }
 
@@ -263,12 +267,29 @@ impl Transport {
         }
     }
 
+    /// Like [`Self::send_datagram`], through the best path's interface even if another has the better route. The source
+    /// port is then not this node's, so the receiver must not answer to the source address.
+    pub fn send_one_way_datagram(&self, node: NodeId, service: Service, payload: &[u8]) {
+        if let Some(path) = self.list_paths(node).first() {
+            self.send_packet(node, path, service, payload);
+        }
+    }
+
     /// Like [`Self::send_datagram`], to one `address` of `node`.
     pub fn send_datagram_to(&self, node: NodeId, address: SocketAddr, service: Service, payload: &[u8]) {
+        self.send_packet(node, &address.into(), service, payload);
+    }
+
+    fn send_packet(&self, node: NodeId, path: &Path, service: Service, payload: &[u8]) {
         assert!(payload.len() <= MAX_DATAGRAM_PAYLOAD_BYTES, "datagram payload of {} bytes", payload.len());
         let state = &self.state;
         let Some(packet) = state.cipher.lock().seal(&state.handshaker.access, node, service, payload) else { return };
-        match state.udp_socket.try_send_to(&packet, address) {
+        let address = path.destination;
+        let result = match &path.interface {
+            Some(interface) => state.send_through_interface(interface, &packet, address),
+            None => state.udp_socket.try_send_to(&packet, address),
+        };
+        match result {
             Ok(byte_count) => state.handshaker.counters[service as usize].add_sent(byte_count),
             Err(error) => tracing::trace!(%address, %error, "datagram dropped"),
         }
@@ -297,6 +318,18 @@ impl Transport {
 }
 
 impl State {
+    fn send_through_interface(&self, interface: &Interface, packet: &[u8], address: SocketAddr) -> io::Result<usize> {
+        let mut sockets = self.interface_sockets.lock();
+        let index = sockets.iter().position(|(other, _)| other == interface).unwrap_or(sockets.len());
+        if index == sockets.len() {
+            let socket = std::net::UdpSocket::bind((interface.address, 0))?;
+            socket.set_nonblocking(true)?;
+            bind_to_interface(SockRef::from(&socket), interface);
+            sockets.push((interface.clone(), socket));
+        }
+        sockets[index].1.send_to(packet, address)
+    }
+
     fn record_incompatible_peer(&self, address: IpAddr, reason: Incompatibility) {
         let mut peers = self.incompatible_peers.lock();
         if !peers.iter().any(|entry| entry.1 == reason) {
