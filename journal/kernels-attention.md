@@ -53,8 +53,8 @@ joins, gained 30% in a trial with a fake layout; reading all keys of a chunk and
 
 With heads of size 64, prefill on AVX-512 stays a few points under our target of 60% of the roofline. Softmax and the
 merge take about 30% of the time, and memory is idle meanwhile; skipping softmax made the kernel 1.29 times faster. Fewer
-prefetch instructions and blocks of 192 queries instead of 96 each gained 1%, and were dropped. Chunks of 512 positions
-would halve the reductions and merges, and are the next thing to try.
+prefetch instructions and blocks of 192 queries instead of 96 each gained 1%, and were dropped. We expected chunks of 512
+positions, with half the reductions and merges, to close the gap. They gained 2% in prefill and nothing in decode.
 
 The deepseek2 value is a prefix
 of its key, but is stored a second time (2,180 bytes for each position instead of about 1,154), because the two products sum

@@ -24,7 +24,12 @@ macro_rules! repeat_instruction {
                     #[cfg(target_arch = "aarch64")]
                     ".arch_extension dotprod\nmovi v\\r\\().4s, 0",
                     ".endr",
-                    ".rept {}", ".irp r,0,1,2,3,4,5,6,7,8,9,10,11", $instruction, ".endr", ".endr",
+                    ".rept {}",
+                    #[cfg(target_arch = "x86_64")]
+                    ".irp r,0,1,2,3,4,5,6,7,8,9,10,11",
+                    #[cfg(target_arch = "aarch64")]
+                    ".irp r,v0.4s,v1.4s,v2.4s,v3.4s,v4.4s,v5.4s,v6.4s,v7.4s,v8.4s,v9.4s,v10.4s,v11.4s",
+                    $instruction, ".endr", ".endr",
                     const REPEAT_COUNT, clobber_abi("C"), options(nomem, nostack)
                 );
             }
@@ -52,9 +57,9 @@ pub fn run_arithmetic_loop(isa: Isa, operand_type: OperandType) -> usize {
     }
     #[cfg(target_arch = "aarch64")]
     match (isa, operand_type) {
-        (Isa::Neon, Integer8) => repeat_instruction!(32, r"sdot v\r\().4s, v12.16b, v13.16b"),
-        (Isa::Neon, Integer16) => repeat_instruction!(8, r"smlal v\r\().4s, v12.4h, v13.4h"),
-        (Isa::Neon, Float32) => repeat_instruction!(8, r"fmla v\r\().4s, v12.4s, v13.4s"),
+        (Isa::Neon, Integer8) => repeat_instruction!(32, r"sdot \r, v12.16b, v13.16b"),
+        (Isa::Neon, Integer16) => repeat_instruction!(8, r"smlal \r, v12.4h, v13.4h"),
+        (Isa::Neon, Float32) => repeat_instruction!(8, r"fmla \r, v12.4s, v13.4s"),
         _ => unreachable!("{isa} has no roofline"),
     }
 }
