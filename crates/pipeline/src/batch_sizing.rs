@@ -138,6 +138,7 @@ impl RingTimes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::frame::Timing;
 
     #[test]
     fn prompt_load_converges_to_the_share_of_time_and_decays() {
@@ -148,7 +149,6 @@ mod tests {
         load.record_batch(0.0, start + Duration::from_secs(600));
         assert!(load.stretch_time(Duration::from_secs(1)).as_secs_f32() < 1.01);
     }
-    use crate::frame::Timing;
 
     #[test]
     fn draft_rows_cost_more_on_slow_links_and_less_on_distant_ones() {

@@ -4,6 +4,7 @@ use crate::{
     batch_sizing::PromptLoad,
     frame::{Audit, Completion, Fence, Frame, Work, WorkKind},
     link::FrameSender,
+    prompt_priority::PromptPriority,
     statistics::Statistics,
 };
 use layerpool_engine::{ComputePool, EngineError, Sampler, Segment, StageModel};
@@ -57,6 +58,8 @@ struct Job {
     /// Of this stage alone.
     compute_time: Duration,
     wake_time: Duration,
+    /// Batches that ran other prompts' rows and not this job, since it became its slot's front job.
+    overtaking_batch_count: u32,
 }
 
 #[derive(Default)]
@@ -197,7 +200,14 @@ impl Executor {
         {
             return Err(Violation::WrongSize { row_count: work.row_count, value_count: activations.len() });
         }
-        slot.jobs.push_back(Job { work, activations, received_at, compute_time: Duration::ZERO, wake_time });
+        slot.jobs.push_back(Job {
+            work,
+            activations,
+            received_at,
+            compute_time: Duration::ZERO,
+            wake_time,
+            overtaking_batch_count: 0,
+        });
         Ok(())
     }
 
@@ -215,6 +225,10 @@ impl Executor {
             segments.push(Segment { activations, start_position: work.start_position, page_table: &slot.page_table });
         }
         self.resources.model.run_layers(pool, layer..layer + 1, &mut segments)?;
+        if has_prompt_rows {
+            let other_slots = self.slots.iter_mut().enumerate().filter(|(index, _)| !batch.contains(index));
+            other_slots.filter_map(|(_, slot)| slot.jobs.front_mut()).for_each(|job| job.overtaking_batch_count += 1);
+        }
         let elapsed = started_at.elapsed();
         batch.iter().for_each(|&index| self.slots[index].jobs[0].compute_time += elapsed);
         let decode_seconds =
@@ -239,12 +253,16 @@ impl Executor {
         Ok(())
     }
 
-    /// The oldest decode work chooses the layer, or else the prompt with the fewest rows left. Whatever else waits at
+    /// The oldest decode work chooses the layer, or else the first prompt by `PromptPriority`. Whatever else waits at
     /// that layer joins it and shares the weight reads. Returns the layer and the slots.
     fn select_batch(&self) -> Option<(u32, Vec<usize>)> {
         let mut candidates: Vec<(usize, &Job)> =
             self.slots.iter().enumerate().filter_map(|(index, slot)| Some((index, slot.jobs.front()?))).collect();
-        candidates.sort_by_key(|(_, job)| (!job.work.is_decode(), job.work.count_remaining_rows(), job.received_at));
+        candidates.sort_by_key(|(_, Job { work, overtaking_batch_count, received_at, .. })| {
+            let priority =
+                PromptPriority::new(work.count_remaining_rows(), *overtaking_batch_count, self.layers.len() as u32);
+            ((!work.is_decode()).then_some(priority), *received_at)
+        });
         let leader = &candidates.first()?.1.work;
         let (mut free_rows, mut free_total_rows) =
             (self.batch_limits, self.resources.model.get_max_batch_rows() as u32);

@@ -16,6 +16,7 @@ mod heartbeat;
 mod host;
 mod link;
 mod prefix_cache;
+mod prompt_priority;
 mod request_server;
 mod router;
 mod scheduler;

@@ -9,6 +9,7 @@ use crate::{
     fair_queue::FairQueue,
     frame::{Audit, BatchPolicy, Completion, Opening, Timing, Work, WorkKind},
     prefix_cache::{PageTable, PrefixCache},
+    prompt_priority::PromptPriority,
     statistics::DecodeStep,
 };
 use layerpool_types::{
@@ -91,6 +92,8 @@ struct Session {
     issued_count: usize,
     /// Entries of `table` that were sent into the chain.
     announced_page_count: usize,
+    /// Prompt rows that other sessions have issued since this one's admission or latest work.
+    overtaking_row_count: u32,
     in_flight: VecDeque<WorkInFlight>,
     /// The session issues nothing more, and frees its slot once nothing is in flight.
     has_ended: bool,
@@ -273,6 +276,9 @@ impl Scheduler {
         }
         while let Some((slot, row_count, remaining_rows)) = self.select_prompt_chunk() {
             self.window_row_count += row_count;
+            self.slots.iter_mut().flatten().for_each(|session| {
+                session.overtaking_row_count = session.overtaking_row_count.saturating_add(row_count)
+            });
             self.issue_work(slot, row_count, WorkKind::Prompt { remaining_rows }, Vec::new(), now);
         }
     }
@@ -292,6 +298,7 @@ impl Scheduler {
             issued_count: table.confirmed_count,
             table,
             announced_page_count: 0,
+            overtaking_row_count: 0,
             in_flight: VecDeque::new(),
             has_ended: false,
             drafter: self.config.is_speculation_enabled.then(|| Drafter::new(self.acceptance_rates)),
@@ -304,14 +311,21 @@ impl Scheduler {
         }
     }
 
-    /// Picks the session with the fewest prompt rows left, and splits those rows into chunks of equal size. Returns
+    /// Picks a session by `PromptPriority`, and splits its remaining prompt rows into chunks of equal size. Returns
     /// the slot, the rows of the chunk and the rows after it.
     fn select_prompt_chunk(&self) -> Option<(usize, u32, u32)> {
         let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
-        let (remaining_rows, slot) = sessions
+        let (_, remaining_rows, slot) = sessions
             .filter(|(_, session)| !session.has_ended && session.in_flight.len() < self.config.session_chunk_count)
-            .map(|(slot, session)| (session.prompt_length.saturating_sub(session.issued_count) as u32, slot))
-            .filter(|&(remaining_rows, _)| remaining_rows > 0)
+            .filter(|(_, session)| session.issued_count < session.prompt_length)
+            .map(|(slot, session)| {
+                let remaining_rows = (session.prompt_length - session.issued_count) as u32;
+                (
+                    PromptPriority::new(remaining_rows, session.overtaking_row_count, self.config.chunk_rows),
+                    remaining_rows,
+                    slot,
+                )
+            })
             .min()?;
         let row_count = remaining_rows.div_ceil(remaining_rows.div_ceil(self.config.chunk_rows));
         (self.window_row_count + row_count <= self.config.window_rows).then_some((
@@ -364,6 +378,7 @@ impl Scheduler {
             timing: Timing::default(),
         };
         session.announced_page_count = session.table.pages.len();
+        session.overtaking_row_count = 0;
         let draft_row_count = row_count - token_count;
         session.in_flight.push_back(WorkInFlight { end_position, row_count, draft_row_count, issued_at: now });
         self.outputs.push_back(Output::Work(work, tokens));

@@ -214,6 +214,20 @@ fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
 }
 
 #[test]
+fn long_prompt_is_not_starved_by_a_stream_of_short_ones() {
+    let mut chain = MockChain::new(SchedulerConfig { window_rows: CONFIG.chunk_rows, ..CONFIG });
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    for id in 0..100 {
+        let prompt = (0..if id == 2 { 300 } else { 40 }).map(|_| random.random_range(0..CONFIG.vocabulary_size));
+        chain.scheduler.handle_request(id, make_request(prompt.collect(), 1), Instant::now());
+    }
+    for _ in 0..60 {
+        assert!(chain.run_step(&mut random));
+    }
+    assert_eq!(chain.list_tokens(2).len(), 1);
+}
+
+#[test]
 fn invalid_and_excess_requests_are_refused() {
     let mut chain = MockChain::new(CONFIG);
     for (id, request) in
