@@ -23,7 +23,7 @@ const SEQUENTIAL_REQUEST_COUNT: usize = 4;
 const CHAT_TOPICS: [&str; 8] =
     ["tides", "sourdough", "the printing press", "jazz", "glaciers", "inflation", "beekeeping", "chess openings"];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 enum Task {
     Quote,
     Rewrite,
@@ -41,6 +41,9 @@ pub struct SpeculationOptions {
     /// Source code, from which the tasks take random excerpts
     #[arg(long = "code", value_name = "FILE")]
     code_path: PathBuf,
+    /// The tasks to run, separated by commas
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "quote,rewrite,code-edit,free-chat")]
+    tasks: Vec<Task>,
     /// Each round sends the same new requests with speculation off and on
     #[arg(long = "rounds", value_name = "N", default_value_t = 3)]
     round_count: u64,
@@ -66,7 +69,7 @@ pub async fn run_speculation(options: SpeculationOptions) -> Result<()> {
     let mut samples: BTreeMap<(Task, usize), [Vec<Sample>; 2]> = BTreeMap::new();
     let mut all_records = Vec::new();
     for _ in 0..options.round_count {
-        for task in [Task::Quote, Task::Rewrite, Task::CodeEdit, Task::FreeChat] {
+        for &task in &options.tasks {
             for (user_count, turn_count) in [(1, SEQUENTIAL_REQUEST_COUNT), (plain.options.session_count as usize, 1)] {
                 let mut create_request = |_| task.create_request(&prose, &code, &mut random);
                 let users: Vec<_> =
