@@ -1,0 +1,65 @@
+//! This release opens the data directory that the first one wrote, and refuses files of an unknown version.
+//!
+//! `fixtures/data-directory-1` holds a cluster of one node whose keys protect nothing. It must never be regenerated:
+//! a release that changes a format migrates it, and adds a fixture of its own.
+
+use anyhow::Result;
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Reference, Testbed,
+    load::{ChatClient, Outcome, create_single_turn_request},
+    run_to_completion, wait_until,
+};
+use serde_json::Value;
+use std::{fs, path::Path, process::Command, time::Duration};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-1");
+
+/// The node is not started, and resumes from a copy of the fixture.
+fn prepare_cluster() -> Result<Cluster> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 256);
+    let mut cluster = Cluster::prepare(&Testbed::create_uniform(1, "100 MB", Isolation::Loopback)?, &options, [0])?;
+    let node = &mut cluster.nodes[0];
+    node.role_arguments.clear();
+    fs::create_dir_all(&node.data_directory)?;
+    run_to_completion(
+        Command::new("cp").arg("-R").arg(format!("{FIXTURE_DIRECTORY}/data/.")).arg(&node.data_directory),
+    )?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_release_directory_serves_its_plan() -> Result<()> {
+    let mut cluster = prepare_cluster()?;
+    cluster.start_remaining_nodes()?;
+    let status = cluster.wait_until_serving(TIMEOUT).await?;
+    let endpoint = &cluster.nodes[0].endpoint;
+    let expected_plans: Value = serde_json::from_slice(&fs::read(Path::new(FIXTURE_DIRECTORY).join("plans.json"))?)?;
+    let plans: Vec<Value> = endpoint.fetch_json("/cluster/plans").await?;
+    assert_eq!((status.epoch, plans.len()), (1, 1));
+    for field in ["epoch", "unix_seconds", "reason"] {
+        assert_eq!(plans[0].get(field).expect(field), &expected_plans[0][field]);
+    }
+
+    let record = ChatClient::new(endpoint, TIMEOUT).record_request(create_single_turn_request(40, 8, 1)).await;
+    assert_eq!(record.outcome, Outcome::Completed);
+    Reference::start(&cluster.testbed, &cluster.options, 1).await?.verify_records(&[record]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_of_an_unknown_version_stops_the_node_and_is_kept() -> Result<()> {
+    for file_name in ["cluster", "identity"] {
+        let mut cluster = prepare_cluster()?;
+        let path = cluster.nodes[0].data_directory.join(file_name);
+        let mut bytes = fs::read(&path)?;
+        bytes[0] = 200;
+        fs::write(&path, &bytes)?;
+        cluster.start_remaining_nodes()?;
+        let check_exited = async || cluster.check_processes().err().ok_or(anyhow::anyhow!("it is running"));
+        wait_until("the node exits", TIMEOUT, check_exited).await?;
+        let log = cluster.nodes[0].read_log()?;
+        assert!(log.contains(&format!("{file_name}: format version 200 is not supported")), "{log}");
+        assert_eq!(fs::read(&path)?, bytes);
+    }
+    Ok(())
+}
