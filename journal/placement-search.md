@@ -22,8 +22,8 @@ From reading their sources; none was run.
 
 The [cost model](cost-model.md) was chosen so that, at a fixed arrival rate, the cycle is a sum of terms that each depend
 on one stage or one hop. One dynamic program over (position in an order, layer) then finds the best cuts *and the best
-subset*, because it may skip a node. The rate comes from the best chain so far, and repeating the program converges in two
-to four rounds. Only the order is heuristic: three seeds, then relocations, swaps, reversals and rotations.
+subset*, because it may skip a node. The rate comes from the best chain so far, and repeating the program converges,
+in at most eight rounds. Only the order is heuristic: three seeds, then relocations, swaps, reversals and rotations.
 
 ## Against exhaustive search
 
@@ -41,14 +41,14 @@ asymmetric links and, in one fleet of five, failed connections. Each row adds to
 | + every sampled feasible order is evaluated | from 100,000 | 1,025 | 1 | 4.1% |
 | + orders enumerated without repetition | from 100,000 | 1,025 | 0 | 0.1% |
 | The same on new fleets | from 300,000 | 1,039 | 1 | no plan found |
-| + the surcharge of a failed hop raised from 10^4 to 10^9 | see [placement](../docs/placement.md) | | | |
+| + the surcharge of a failed hop raised from 10^4 to 10^9 | from 500,000 (new) | 1,039 | 0 | 0.6% |
 
 What went wrong on the way:
 
 - **The return hop.** It depends on the first and the last stage, which the program does not know together. A stand-in
   for it lost up to 12% on tiny fleets. Fixing the first stage makes it exact, and the moves supply every first stage.
-- **A clean result on the tuning fleets meant little.** New seeds showed six misses at once. The one that was examined
-  earlier had tight memory and unequal layers: few orders hold the model, and no single move leads from one to another.
+- **A clean result on the tuning fleets meant little.** New seeds showed six misses at once. A miss that was
+  examined had tight memory: few orders hold the model, and no single move leads from one to another.
   Infeasible orders are rejected without running the program, so sampling thousands is cheap.
 - **An overloaded server could cost more than a failed hop,** so the only working chain lost to an impossible one.
 - **Measuring on demand** stopped searching when the hops confirmed 97% of the prediction, which allowed gaps of 2.3%.
@@ -69,6 +69,6 @@ does not see that they fragment the prefix cache. That limit is a judgment and w
 ## Load time belongs in the objective
 
 At full scale the fastest plan for the studio used four laptops: 0.70 against 0.61 tokens/s, but 76 minutes of loading
-instead of 5, on machines that leave at night. Speed is now divided by `1 + transfer time / 4 h`. With 8 h the two plans
-were within rounding of each other. The comparison with exhaustive search puts the model on every disk, so that speed
+instead of 5, on machines that leave at night. Speed is now divided by `1 + transfer time / 4 h`. With 8 h a small
+change of the cost model tipped the choice back to the laptops. The comparison with exhaustive search puts the model on every disk, so that speed
 alone counts.

@@ -19,6 +19,9 @@ see the true links every 30 s.
 | The margin in 6 checks in a row | 0 | 0 |
 | **A trial of 150 s (shipped)** | 0 | 0 |
 
+These counts are from a cost model that charged 100 ms for each lost packet. Forward error correction later cut that to 30 ms;
+the first row then became 2,586 and 1,578, and every other rule gave 0. How much hysteresis is needed depends on that cost.
+
 With all wired machines present no rule replans, so that case proves nothing; the first version of the test had only such cases.
 
 Six checks in a row do as well here. The trial was kept for two reasons that this simulation does not measure. It follows
