@@ -11,9 +11,9 @@ use std::time::Duration;
 pub struct FailoverOptions {
     #[command(flatten)]
     deployment: DeploymentOptions,
-    /// The stage of the first chain whose node is killed [default: the last]
-    #[arg(long = "stage", value_name = "INDEX")]
-    stage_index: Option<usize>,
+    /// The machine whose node is killed
+    #[arg(long = "node", value_name = "NAME")]
+    node_name: String,
     /// Restart the node after this time [default: never]
     #[arg(long = "restart-after", value_name = "SECONDS")]
     restart_seconds: Option<u64>,
@@ -30,11 +30,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<()> {
     let testbed = options.deployment.create_testbed()?;
     let mut cluster = Cluster::start(&testbed, cluster_options).await?;
     options.deployment.wait_until_serving(&mut cluster).await?;
-    let status = cluster.nodes[0].endpoint.fetch_status().await?;
-    let stages = &status.list_serving_chains().next().context("no chain serves")?.stages;
-    let stage_index = options.stage_index.unwrap_or(stages.len() - 1);
-    let stage = stages.get(stage_index).with_context(|| format!("the chain has no --stage {stage_index}"))?;
-    let node_index = cluster.find_node(&stage.node)?;
+    let node_index = cluster.find_node(&options.node_name)?;
     let mut endpoints = cluster.list_endpoints();
     endpoints.remove(node_index);
     let observer = endpoints.first().context("the fleet must have a second machine")?;
@@ -50,7 +46,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<()> {
         cluster.nodes[node_index].start_process()?;
     }
     let records = load.wait_for_limit().await;
-    println!("killed {} at 0 s; at the end: {}", stage.node, observer.fetch_status().await?.describe_state());
+    println!("killed {} at 0 s; at the end: {}", options.node_name, observer.fetch_status().await?.describe_state());
     print_recovery(&records, kill_time);
     println!("| Period, s | Tokens/s, all users | Requests sent | Of these, failed | Longest TTFT, s |");
     println!("| --- | --- | --- | --- | --- |");
@@ -70,8 +66,8 @@ fn print_recovery(records: &[RequestRecord], kill_time: f64) {
     let later = records.iter().filter(|record| record.start_time > kill_time);
     let first_tokens: Distribution = later.filter_map(|record| Some(record.chunk_times.first()? - kill_time)).collect();
     println!(
-        "{} open requests failed within {:.2} s; a later request had its first token at {:.1} s",
-        errors.count, errors.max, first_tokens.min
+        "{} open requests failed after {:.2} to {:.2} s; a later request had its first token at {:.1} s",
+        errors.count, errors.min, errors.max, first_tokens.min
     );
 }
 
