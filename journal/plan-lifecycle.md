@@ -71,3 +71,10 @@ of the program's own time into rebuilding maps of all nodes. Longer timeouts do 
 At 600 nodes the idle leader used 5.5% of a core and sent 34 kB/s. After 60 deaths that included the leader, all slots
 served again in 29.6 s. A single repair took 14.3 s, of which 10 s is the grace
 period for a transfer.
+
+The leader's memory was 91 MB at 1,000 nodes, above the documented overhead. Planner jobs ran on whichever blocking thread
+was free. With one planner thread, a leader of 400 nodes has 5 threads and 44 to 46 MB (two runs). Before, it had 13 threads
+and 63 MB in one run, and 9 threads and 26 MB in another, so the gain is uncertain. It was not measured again at 1,000.
+
+Backup copies used to be reassigned at every survey, from noisy link estimates. They now move only when the chains or the
+present nodes change, and not in the first 120 s after a cold start.
