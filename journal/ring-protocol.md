@@ -53,3 +53,11 @@ attempts were wrong:
   template matched. Pages now record the conversation that wrote them, and only that counts as holding the prefix.
 - A chain's speed was a moving average that began with its first, cold sample. An idle chain with a bad sample was never
   chosen and so never measured again: 18 of 18 requests went to the other chain. An idle chain now offers no speed.
+
+## Prompts age
+
+The scheduler and every stage first ran the prompt with the fewest rows left, which minimizes the mean wait. A soak at
+full CPU load showed its cost: while short prompts kept arriving, one of 500 tokens got no token for 120 s. A deadline for
+the whole prompt would end that, but an overdue document would then block all short prompts until its end. Instead a
+*chunk* goes next once four chunks of other prompts have overtaken it, so a long prompt keeps about a fifth of the prompt
+time. The effect on the main number was not measured by itself.
