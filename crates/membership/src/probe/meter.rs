@@ -1,7 +1,7 @@
 //! Derives a path's rate from the arrival times of a TCP stream, and decides when to stop. No I/O.
 //!
 //! Arrivals are cut into slices of at least one round trip. Once the rate of the slices has stopped growing, slow start
-//! is over and the result is the median of the last three.
+//! is over. The measurement ends when the last three slices agree, which they do not around a loss or a stalled thread.
 
 use std::time::Duration;
 
@@ -11,6 +11,9 @@ const MIN_SLICE_BYTES: u64 = 16 * 1024;
 const PLATEAU_SLICE_COUNT: usize = 3;
 /// A slice that exceeds all earlier ones by this factor shows that the sender is still accelerating.
 const GROWTH_FACTOR: f64 = 1.25;
+const AGREEMENT_FACTOR: f64 = 1.15;
+/// On a path whose slices never agree, the result is the mean over the second half of this many.
+const MAX_SLICE_COUNT: usize = 20;
 const MAX_DURATION: Duration = Duration::from_millis(400);
 
 pub(super) struct RateMeter {
@@ -21,8 +24,8 @@ pub(super) struct RateMeter {
     last_time: Duration,
     slice_start_time: Duration,
     slice_bytes: u64,
-    /// In bits per second.
-    slice_rates: Vec<f64>,
+    /// The bytes and the duration of each complete slice.
+    slices: Vec<(u64, Duration)>,
     plateau_length: usize,
 }
 
@@ -36,7 +39,7 @@ impl RateMeter {
             last_time: Duration::ZERO,
             slice_start_time: Duration::ZERO,
             slice_bytes: 0,
-            slice_rates: Vec::new(),
+            slices: Vec::new(),
             plateau_length: 0,
         }
     }
@@ -51,19 +54,22 @@ impl RateMeter {
         };
         self.slice_bytes += byte_count;
         if time - self.slice_start_time >= self.slice_duration && self.slice_bytes >= MIN_SLICE_BYTES {
-            let rate = self.compute_slice_rate();
-            let is_growing = self.slice_rates.iter().all(|earlier| rate > earlier * GROWTH_FACTOR);
+            let slice = (self.slice_bytes, time - self.slice_start_time);
+            let is_growing =
+                self.slices.iter().all(|earlier| compute_rate(&slice) > compute_rate(earlier) * GROWTH_FACTOR);
             self.plateau_length = if is_growing { 1 } else { self.plateau_length + 1 };
-            self.slice_rates.push(rate);
+            self.slices.push(slice);
             (self.slice_start_time, self.slice_bytes) = (time, 0);
         }
-        self.plateau_length > PLATEAU_SLICE_COUNT
+        self.plateau_length > PLATEAU_SLICE_COUNT && self.is_steady()
+            || self.slices.len() >= MAX_SLICE_COUNT
             || self.total_bytes >= self.byte_limit
             || time - first_time >= MAX_DURATION
     }
 
-    fn compute_slice_rate(&self) -> f64 {
-        8.0 * self.slice_bytes as f64 / (self.last_time - self.slice_start_time).as_secs_f64().max(1e-6)
+    fn is_steady(&self) -> bool {
+        let rates = || self.slices.iter().rev().take(PLATEAU_SLICE_COUNT).map(compute_rate);
+        rates().fold(0.0, f64::max) <= rates().fold(f64::MAX, f64::min) * AGREEMENT_FACTOR
     }
 
     pub fn get_total_bytes(&self) -> u64 {
@@ -71,10 +77,18 @@ impl RateMeter {
     }
 
     pub fn compute_bits_per_second(&self) -> u64 {
-        let mut rates: Vec<_> = self.slice_rates.iter().rev().take(PLATEAU_SLICE_COUNT).copied().collect();
-        rates.sort_by(f64::total_cmp);
-        rates.get(rates.len() / 2).copied().unwrap_or_else(|| self.compute_slice_rate()) as u64
+        if self.slices.is_empty() {
+            return compute_rate(&(self.slice_bytes, self.last_time - self.slice_start_time)) as u64;
+        }
+        let slice_count = if self.is_steady() { PLATEAU_SLICE_COUNT } else { self.slices.len().div_ceil(2) };
+        let slices = || self.slices.iter().rev().take(slice_count);
+        compute_rate(&(slices().map(|slice| slice.0).sum(), slices().map(|slice| slice.1).sum())) as u64
     }
+}
+
+/// In bits per second.
+fn compute_rate((byte_count, duration): &(u64, Duration)) -> f64 {
+    8.0 * *byte_count as f64 / duration.as_secs_f64().max(1e-6)
 }
 
 #[cfg(test)]
@@ -103,6 +117,15 @@ mod tests {
                 assert!((0.95..1.05).contains(&ratio), "{rate} bit/s, {round_trip:?}: ratio {ratio}");
             }
         }
+    }
+
+    #[test]
+    fn slow_period_in_mid_transfer_does_not_lower_the_result() {
+        let (mut meter, mut time) = (RateMeter::new(Duration::ZERO, u64::MAX), Duration::ZERO);
+        while !meter.record_arrival(time, 12_500) {
+            time += Duration::from_micros(if (5..11).contains(&time.as_millis()) { 300 } else { 100 });
+        }
+        assert!((950_000_000..1_050_000_000).contains(&meter.compute_bits_per_second()));
     }
 
     #[test]

@@ -159,7 +159,21 @@ impl Prober {
         self.call_peer(from, Request::MeasureHop(to)).await.map_err(|error| HopError::NotMeasured(error.to_string()))?
     }
 
+    /// A result well below the two access links is a shared uplink or a disturbed transfer. A second one tells which.
     async fn measure_outgoing_hop(&self, to: NodeId) -> Result<LinkEstimate, HopError> {
+        let members = self.driver.members.borrow().clone();
+        let uplink = members.get(&self.driver.transport.get_node_id()).and_then(|member| member.link.uplink);
+        let downlink = members.get(&to).and_then(|member| member.link.downlink);
+        let expected_rate = uplink.zip(downlink).map_or(0, |(up, down)| up.bits_per_second.min(down.bits_per_second));
+        let first = self.sample_outgoing_hop(to).await?;
+        if first.bits_per_second >= expected_rate / 8 * 7 || !self.is_small_cluster() {
+            return Ok(first);
+        }
+        let second = self.sample_outgoing_hop(to).await.unwrap_or(first);
+        Ok(std::cmp::max_by_key(first, second, |estimate| estimate.bits_per_second))
+    }
+
+    async fn sample_outgoing_hop(&self, to: NodeId) -> Result<LinkEstimate, HopError> {
         let result = retry_while_busy(|| async {
             if !self.driver.is_live(to) {
                 return Err(io::Error::new(io::ErrorKind::ResourceBusy, format!("node {to:?} is not a live member")));

@@ -126,7 +126,7 @@ fn partition_heals_without_evicting_the_majority() {
 }
 
 #[test]
-#[ignore = "a measurement: set SIMULATED_NODES and SEED; 10,000 nodes take 12 GB"]
+#[ignore = "a measurement: set SIMULATED_NODES and SEED; 10,000 nodes take 13 GB and 40 minutes"]
 fn measure_large_cluster() {
     let read_number = |name, default: usize| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let node_count = read_number("SIMULATED_NODES", 1000);

@@ -1,0 +1,49 @@
+# Link probing
+
+## The problem
+
+The planner needs each hop's rate within 20%, from 20 Mbit/s to 10 Gbit/s. All pairs of 1,000 nodes are 499,500
+measurements, and even one of a second for each node would fill a shared uplink.
+
+None of the tools that we read measures bandwidth between its nodes: exo ranks interfaces by name, prima.cpp sets the cost
+to zero, and Parallax and mesh-llm use round trips only. From Petals we took measuring a handful of likely successors.
+Vivaldi coordinates, as in Serf, predict no bandwidth.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A UDP packet train | Not built. A few packets take microseconds at 10 Gbit/s, which needs kernel timestamps, and they pass inside a shaper's burst |
+| `TCP_INFO` | Not built: Linux only |
+| A fixed size over TCP | Too long on slow links or too short on fast ones. The 64 KiB check reads a 10 Gbit/s link as 10-16 and a 1 Gbit/s link as 1.0-1.3, so it serves only to detect a collapse |
+| TCP until the rate stops growing, timed by the receiver | Chosen. 80 kB at 20 Mbit/s, 1.5 MB at 1 Gbit/s, 14 MB at 10 Gbit/s. The first run gave 0.93-0.98 of the shaped rate for access links and 0.83-1.00 for hops |
+
+The stopping rule began as that of BBR's start-up. Slices last at least a round trip, so the gaps of slow start do not count.
+
+## What went wrong
+
+- **"Busy" counted as a failure.** A peer takes one measurement at a time. On six separate machines with 1-3 ms between them
+  everyone chose the same two peers, each refusal doubled the backoff, and one node had no estimate after 45 s. A refusal is
+  now retried within about 100 ms. We found this by reading the code, and did not repeat that run.
+- **The lower quartile of few samples is their minimum,** so one probe spoiled by a busy CPU stayed for minutes. It is now never
+  the lowest of several, and small clusters take a second sample after 3 s.
+- **Every desktop eventually probed a workstation,** to learn whether 1 Gbit/s was its limit or its peer's. With the rest of the
+  probes that cost 6-8 kB/s for each of 300 idle nodes. A first correction, which repeated a probe after any faster
+  transfer, made it 17 kB/s, because CPU noise then triggered it. In a large cluster a node now repeats once at most, and
+  only if the whole fastest class is four times faster than what it saw.
+- **The rest was not ours.** Spares fell to 2 kB/s and stages stayed at 7-13. A breakdown by service showed the planner
+  measuring the hops of a trial every 10 s. With 16 times that interval for plans of over eight chains, stages fell to 1.4.
+- **A probe sends more than it times.** By the time the receiver stops it, the sender has filled the bottleneck's queue: the
+  mean was 2.8 MB. A cap of 1.5 MiB in large clusters made it 1.5 MB, and the busiest uplink of 300 nodes 7.6% full where it
+  had been 10.0-12.1%. The price is that such clusters cannot tell 2.5 from 10 Gbit/s.
+- **One good run proved nothing.** A later run read 0.47 of a 300 Mbit/s hop. We guessed at a single disturbed transfer, and
+  repeated any hop that read an eighth below its access links. Four runs then had only 23 of 32 hops within 20%, some at 0.43.
+  The low results were from a fast sender to a slower link, where the rate dips for a few slices, probably around a loss or
+  while both ends share a core, and a dip also satisfies "stopped growing". Now the last three slices must agree within 15%
+  too. Seven runs had 54 of 56 within 20%, the lowest at 0.75.
+- **One ping history for all interfaces** gave a cable the round trip of the Wi-Fi beside it.
+
+## Not done
+
+Real traffic does not refresh the estimates. A decode frame is too small to show a rate, and a shard transfer is limited by
+disks and by other transfers. The effect of a check on the gap between tokens was not measured.

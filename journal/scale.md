@@ -1,0 +1,40 @@
+# 1,000 nodes, and what would break at 10,000
+
+## How the first runs went
+
+100 and 300 nodes formed, served exactly and recovered from every failure on their first run. What failed was cost: 1,000
+nodes on 8 cores never formed. That overloaded machine was the most useful instrument, since it showed feedback loops that 32
+cores would have hidden. [gossip.md](gossip.md), [transport.md](transport.md) and [link-probing.md](link-probing.md) have the
+causes. Single runs of 300 nodes on 8 cores:
+
+| After | First chain | Probes | Gossip for each node | Idle spare; stage |
+| --- | --- | --- | --- | --- |
+| The first version | 23.4 s | 1,297 | 1,101 kB | 6.5; 8.5 kB/s |
+| Retrying busy peers, more early repeats, tighter budgets | 27.7 s | 1,443 | 1,352 kB | 17.2; 17.9 kB/s |
+| X25519, fewer link updates and repeats, slower rumors in a burst | 16.1 s | 890 | 396 kB | 2.2; 10.2 kB/s |
+| Rarer hop measurements, capped probes, and the planner's changes meanwhile | 25.0 s | 1,644 | 421 kB | 0.4; 1.4 kB/s |
+
+The last row is slower to serve and has more probes. In a run of 400 nodes about 1,300 hops were measured for a plan with
+322: each batch of results changes the proposal, which then has new unmeasured hops, until the leader's timeout ends that.
+Keeping the proposal's nodes once their hops are measured should save several seconds. It was not tried.
+
+Goodput on separate machines was first measured with budgets that needed all 48 machines for 12 chains. The planner keeps 15%
+as spares, so it made six chains of eight sessions on 32 machines, and delivered 526 tokens/s against 731 for twelve
+independent clusters on all 48. That compared different machine counts, so the run was repeated with spares to keep,
+and gave 671 against 684.
+
+## At 10,000 nodes
+
+Gossip holds in simulation. The simulator has no CPU or bandwidth limit, and the figures below extrapolate those of
+[docs/scale.md](../docs/scale.md) linearly. In the order in which we expect trouble:
+
+1. **Every change reaches every node.** An update costs each member 2.2 kB, so one a second in the whole cluster uses the idle
+   budget. If 1% of the nodes restart each minute, with a suspicion, a death and three new records each, that is 18 kB/s.
+   Holdings would have to leave gossip, and deaths be told only to those who need them.
+2. **Memory.** At 7 kB for each member, an idle node needs 70 MB, and the leader several hundred.
+3. **The leader's reports.** Every node reports every 3 s: 590 kB/s and half a core.
+4. **Time to the first plan.** First probes are spread over 16 ms for each member, which is 160 s, so the plan would rest on
+   priors. A search takes 4.4 s.
+5. **The whole-cluster status** is built for each request, and a dashboard polls it.
+
+Simulating 10,000 nodes takes 13 GB, since each holds the whole list.
