@@ -3,7 +3,7 @@
 use super::harness::{CONTEXT_TOKENS, Harness};
 use super::injection::{ActiveFault, FaultKind};
 use crate::status::{ChainStatus, ClusterStatus};
-use crate::{Node, wait_until};
+use crate::wait_until;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rand::Rng;
@@ -213,22 +213,21 @@ fn is_within_guarantee(harness: &Harness, status: &ClusterStatus, kind: FaultKin
 /// A restarted voter needs answers from `n - majority + 1` of the `n` voters besides itself. If erased disks leave
 /// too few for that, and there is no leader, the documented way out is `layerpool recover`. Returns whether it was run.
 async fn recover_if_required(harness: &mut Harness) -> Result<bool> {
-    let has_first_disk = |node: &Node| node.name == node.endpoint.name;
-    if harness.cluster.nodes.iter().all(has_first_disk) {
-        return Ok(false);
-    }
-    let endpoints = harness.cluster.list_endpoints();
-    let check_leader = async || {
-        for endpoint in &endpoints {
-            ensure!(endpoint.fetch_status().await?.leader.is_some(), "{} has no leader", endpoint.name);
-        }
+    let endpoint = &harness.cluster.nodes[0].endpoint;
+    let has_enough_voters = |status: &ClusterStatus| {
+        let intact_count = count_intact_voters(harness, status);
+        intact_count == status.voters.len() || intact_count > status.voters.len().div_ceil(2)
+    };
+    // A leader that has lost its quorum stays in status for some seconds, so its presence proves nothing.
+    let check_voters = async || {
+        let status = endpoint.fetch_status().await?;
+        ensure!(!status.voters.is_empty() && has_enough_voters(&status), "the voters are {:?}", status.voters);
         Ok(())
     };
-    if wait_until("there is a leader", ELECTION_LIMIT, check_leader).await.is_ok() {
-        return Ok(false);
-    }
-    let status = endpoints[0].fetch_status().await?;
-    let is_required = count_intact_voters(harness, &status) <= status.voters.len().div_ceil(2);
+    let is_required = wait_until("erased voters are replaced", ELECTION_LIMIT, check_voters).await.is_err() && {
+        let status = endpoint.fetch_status().await?;
+        status.leader.is_none() && !has_enough_voters(&status)
+    };
     if is_required {
         harness.add_note("recover");
         harness.cluster.nodes[0].run_cli(&["recover"])?;
