@@ -32,7 +32,7 @@ longest stages had 37 and 36 layers.
 
 ## Decision
 
-`f32` stays. The planner avoids Wi-Fi where it can, and there the gain is nil.
+`f32` stays. Most chains are wired, and there the gain is nil.
 
 The cost is larger than measured where a wide model must cross lossy Wi-Fi. At the 4 to 17 Mbit/s that TCP reaches on the
 studio's laptops, a row of 28 kB limits prefill to between 17 and 74 tokens/s (computed), and 16 bits would double that.

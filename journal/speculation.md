@@ -4,7 +4,7 @@
 
 A token needs one trip around the ring, in which every stage reads its weights for a single row. Answers that quote or
 edit their prompt are predictable from it, and further rows in the same trip are cheap: by the cost model about 7% each
-for a dense model, and 65% for `moe`, whose rows select different experts.
+for a dense model, and about 65% for `moe`, whose rows select different experts.
 
 ## Design
 
@@ -27,12 +27,13 @@ works would use the idle stages, so that a row costs the slowest stage's time ra
 
 ## Results
 
-The tables are in [docs/workloads.md](../docs/workloads.md#speculative-decoding). Quotation runs 3 times as fast on a dense
-model and 1.6 times on a mixture of experts, code edits on the dense model 1.7 times, and free chat about the same. Behind
-Wi-Fi the gain in decoding is larger, since the delay is paid once per step. Speculation is therefore on by default.
+The tables are in [docs/workloads.md](../docs/workloads.md#speculative-decoding). For one session, quotation runs 2.8 times as fast on a
+dense model and 1.6 times on a mixture of experts, code edits on the dense model 1.6 times, and free chat about the same. Behind
+Wi-Fi a quotation decodes 4.5 times as fast, against 3.3 on wires, since the delay is paid once per step. Speculation is therefore on by default.
 
 Two cells of the first three rounds were below 1, both with six sessions, and were repeated with nine rounds. SmolLM2's
-free chat went from 0.74 to 1.03.
+free chat went from 0.74 to 1.03, and Granite's rewriting from 0.90 to 1.01. On a busy mixture of experts, such text only
+breaks even.
 
 ## What misled us
 
