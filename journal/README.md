@@ -1,0 +1,64 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Figures here are those of
+the day; `docs/` has the current ones.
+
+## Foundations
+
+- [What was taken from existing tools, and what was not](prior-art.md)
+- [The baseline](baseline.md)
+- [What an independent check of the finished code found](independent-check.md)
+
+## Arithmetic and engine
+
+- [One algorithm for every instruction set](kernels-lanes.md)
+- [Matrix products](kernels-matrix.md)
+- [Attention and the KV cache](kernels-attention.md)
+- [The compute pool](engine-pool.md)
+- [The forward pass: phases, prefetching and memory](engine-decode.md)
+
+## Models
+
+- [One description for every model format](model-formats.md)
+- [Synthetic models that behave like real ones](synthetic-models.md)
+- [Tokenizer, chat templates and output parsing](tokenizer-and-chat.md)
+
+## Pipeline
+
+- [Keeping a chain's stages in step](ring-protocol.md)
+- [Batching, prompt chunks and waiting](batching.md)
+- [Decode frames on lossy hops](lossy-hops.md)
+- [Speculative decoding from n-grams](speculation.md)
+- [The width of activations on the wire](activation-width.md)
+
+## Placement and shards
+
+- [Predicting the main number](cost-model.md)
+- [The search for subset, order and cuts](placement-search.md)
+- [When to replan](replan-policy.md)
+- [Repairs and second copies](repair.md)
+- [Shard storage and transfer](shard-transfer.md)
+
+## Plans
+
+- [Consensus: a small Raft of our own, with no log](consensus.md)
+- [Plan lifecycle: acting on failures quickly without replanning needlessly](plan-lifecycle.md)
+- [Simulating the control plane](simulation.md)
+
+## Network
+
+- [Transport and identity](transport.md)
+- [Gossip and discovery](gossip.md)
+- [Link probing](link-probing.md)
+- [1,000 nodes, and what would break at 10,000](scale.md)
+
+## Users
+
+- [The HTTP edge: ending streams, slow clients and long waits](http-edge.md)
+- [The dashboard and the chat page](dashboard.md)
+- [Pause, drain and changes of model](owner-controls.md)
+
+## Testing
+
+- [The testbed: cleanup, shaping and traffic](testbed.md)
+- [Checking the promises on real processes](fault-checks.md)
