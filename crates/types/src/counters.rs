@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 /// Totals since the node started. All but the first cover the chains whose first stage is on this node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-#[serde(default)]
 pub struct PipelineCounters {
     /// Time that the compute thread spent in batches.
     pub busy_nanoseconds: u64,
