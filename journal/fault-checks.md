@@ -27,6 +27,8 @@ These double faults found the deadlock below.
 | Total outage with four idle spares | A repair used a node that a broken chain still held, because that chain's replacement was pending. The replacement was aborted, and every later repair was refused for lack of memory | Once in 1,024 faults, with two chains, a kill and an erased disk |
 | A node could not start on a full disk | It rewrote an unchanged file | Once, through a harness bug |
 | 18 requests went to one chain while its twin was idle for 21 s | The idle chain offered a stale speed | `killed-stage`, which needs all slots full |
+| A 500-token prompt got no token for 120 s while five other users were served | Prompts ran shortest first with no aging | The second soak |
+| Four or five of six slots although every machine was back (**not fixed**) | Unconfirmed: probably a node that measured itself as slow on busy cores | In 2 of the last 42 clusters, both without spare memory |
 
 No run showed a wrong token, a mixed epoch, a lost plan or an exceeded budget. Every product defect was one of liveness.
 
@@ -45,6 +47,7 @@ that was reported as the cause. It was harmless. The clue was that in the failin
 | The quorum case killed voters one by one, and the cluster replaced them in time | Kill them at once |
 | The quick restart had no spare, yet background copies let the other stages take over; later, a resumed background copy counted as a refetch | Small disks and a slow spare; only bytes beyond new files count |
 | The stalled client's output fitted in the socket buffers, so the timeout never started | Small buffers and a slow link; the stream must end with `client_stalled` |
+| `recover` was skipped while a leader that had lost its quorum still stood in status | Decide by the voters |
 | On separate machines seven requests timed out, each to a node that had lost power | The client sends TCP keep-alives |
 
 Two planted defects were missed at first. Letting the router continue a stream on a new chain changed nothing, because the
@@ -56,3 +59,15 @@ to start, which fails the run but says nothing about the epoch checks; the defec
 The first 30-minute soak had no failed request, no false failure and no growth (1.7 MB at most), but it failed its
 requirement of an unchanged plan. With 14 nodes starting on 4 cores, the first plan used a Wi-Fi laptop and left a desktop
 out, and one voluntary replan corrected that after seven minutes.
+
+The second started with the same mistake, corrected it after three minutes, and found the prompt without aging. The third
+passed for 30 minutes on a build that did not have aging yet, so that defect is rare. With aging there was time only for an
+18-minute soak, which passed.
+
+## Campaigns
+
+| Build | Faults | Clusters that failed | Promises broken |
+| --- | --- | --- | --- |
+| With the datagram fix; slots hardly checked | 1,024 | 1 of 30: the deadlock | Hung requests in that cluster |
+| With the deadlock fix, and slots checked | 1,003 | 2 of 30: missing slots, and the skipped `recover` | None |
+| With aging, and new seeds | 203 | 1 of 12: missing slots | None |
