@@ -24,7 +24,7 @@ The baseline's first plan put two layers on a laptop, which added 15 to 20 ms to
 
 On this kind of machine the main number has not moved beyond the noise: `49219a6` gave 13.5, 13.5 and 13.9 in shorter runs
 on another such VM. That comparison is not side by side, because the benchmark could not parse the baseline's status
-at the time; it can again. The p99 gap fell by a fifth in the side-by-side runs. On separate machines the batch limit of `batching.md` alone gains
+at the time. The p99 gap fell by a fifth in the side-by-side runs. On separate machines the batch limit of `batching.md` alone gains
 about a quarter.
 
 The numerics version changed after the baseline, so each build is compared with its own reference.
