@@ -14,7 +14,7 @@ const QUEUE_POSITION: u32 = 2;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> std::io::Result<()> {
-    let (backend, mut jobs) = ScriptedBackend::create();
+    let (backend, mut jobs) = ScriptedBackend::create_with_job_queue();
     let server = layerpool_api::start_api(([127, 0, 0, 1], 0).into(), None, backend).await?;
     println!("http://{}", server.get_address());
     while let Some(job) = jobs.recv().await {

@@ -16,7 +16,7 @@ pub trait Backend: Send + Sync + 'static {
     ///
     /// The response's status line waits for the first event, so a first `Failed` becomes an HTTP error. The
     /// receiver is always drained promptly, however slowly the client reads; dropping it cancels the request.
-    fn generate(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent>;
+    fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent>;
 
     /// Whether a complete chain is serving.
     fn is_serving(&self) -> bool;

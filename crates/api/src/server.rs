@@ -45,7 +45,7 @@ pub async fn start_api(
         files,
     });
     let exposure = if listen.ip().is_loopback() { Exposure::Loopback } else { Exposure::Network };
-    let server = ApiServer { listener: Listener::bind(listen, exposure, &state)?, state };
+    let server = ApiServer { listener: Listener::bind_address(listen, exposure, &state)?, state };
     let state = &server.state;
     let address = server.get_address().to_string();
     // A node whose disk is full must still restart and serve.
@@ -117,7 +117,7 @@ impl ApiState {
         match listen {
             Some(listen) if shared_listener.as_ref().is_some_and(|listener| listener.address == listen) => {}
             Some(listen) => {
-                let listener = Listener::bind(listen, Exposure::Shared, self)?;
+                let listener = Listener::bind_address(listen, Exposure::Shared, self)?;
                 self.files.write_value(SHARE_FILE_NAME, &listener.address.to_string())?;
                 *shared_listener = Some(listener);
             }
@@ -141,7 +141,7 @@ struct Listener {
 }
 
 impl Listener {
-    fn bind(listen: SocketAddr, exposure: Exposure, state: &Arc<ApiState>) -> io::Result<Self> {
+    fn bind_address(listen: SocketAddr, exposure: Exposure, state: &Arc<ApiState>) -> io::Result<Self> {
         let listener = std::net::TcpListener::bind(listen)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen for HTTP on {listen}: {error}")))?;
         listener.set_nonblocking(true)?;

@@ -49,7 +49,7 @@ pub struct Commands {
 
 /// The value that `Command::SetWorkload::replaced` is compared with.
 pub fn hash_requested_workload(state: &State) -> ContentHash {
-    ContentHash::hash_value(&state.workloads.get(&WorkloadRole::Requested))
+    ContentHash::hash_value(&state.workloads.get_row(&WorkloadRole::Requested))
 }
 
 impl Commands {
@@ -80,7 +80,7 @@ impl Commands {
     }
 
     /// `leader` is the leader that currently answers this node.
-    pub fn advance(&mut self, now: Duration, leader: Option<NodeId>, consensus: &mut Consensus) {
+    pub fn advance_commands(&mut self, now: Duration, leader: Option<NodeId>, consensus: &mut Consensus) {
         for mut pending in std::mem::take(&mut self.pending) {
             match self.advance_request(now, leader, consensus, &mut pending) {
                 Some(result) => self.results.push((pending.request_id, result)),
@@ -103,7 +103,7 @@ impl Commands {
             pending.retry_due = now + RETRY_INTERVAL;
         }
         let command = match &pending.request {
-            Request::SetWorkload(workload) if state.workloads.get(&WorkloadRole::Requested) == Some(workload) => {
+            Request::SetWorkload(workload) if state.workloads.get_row(&WorkloadRole::Requested) == Some(workload) => {
                 return leader.map(|_| Ok(())).or_else(|| check_timeout(now, pending));
             }
             Request::SetWorkload(_) if !is_due => return None,
@@ -116,14 +116,16 @@ impl Commands {
             Request::RemoveNode(node) if !state.is_admitted(node) => {
                 return refuse(format!("node {node} is not a member of this cluster"));
             }
-            Request::RemoveNode(node) if state.nodes.iter().all(|(id, record)| id == *node || record.is_removed) => {
+            Request::RemoveNode(node)
+                if state.nodes.iter_rows().all(|(id, record)| id == *node || record.is_removed) =>
+            {
                 return refuse(format!("{} is the cluster's only member", state.get_node_name(node)));
             }
             Request::RemoveNode(node) => Command::RemoveNode(*node),
             Request::Recover => return advance_recovery(now, leader, consensus, pending),
         };
         if let Some(recipient) = state.header.leader.filter(|_| is_due) {
-            consensus.outbox.send(recipient, Message::Command(command));
+            consensus.outbox.send_message(recipient, Message::Command(command));
         }
         check_timeout(now, pending)
     }

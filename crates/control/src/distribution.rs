@@ -80,7 +80,7 @@ impl Fetcher {
             let known_source = self.holder.take().or(leader);
             self.source = known_source.or_else(|| list_live_peers(members, self.id).choose(&mut self.random));
             if let Some(source) = self.source {
-                outbox.send(source, Message::Fetch { start_id: self.start_id, base });
+                outbox.send_message(source, Message::Fetch { start_id: self.start_id, base });
             }
         }
     }
@@ -88,7 +88,8 @@ impl Fetcher {
 
 /// The nodes to which `id` announces `state`. The parent of a dead node takes over its children.
 pub fn list_tree_children(id: NodeId, state: &State, members: &Members) -> Vec<NodeId> {
-    let mut nodes: Vec<NodeId> = state.nodes.iter().filter(|(_, node)| !node.is_removed).map(|(id, _)| id).collect();
+    let mut nodes: Vec<NodeId> =
+        state.nodes.iter_rows().filter(|(_, node)| !node.is_removed).map(|(id, _)| id).collect();
     let root_index = nodes.iter().position(|node| Some(*node) == state.header.leader).unwrap_or(0);
     nodes.rotate_left(root_index);
     let mut parents: Vec<usize> = nodes.iter().position(|node| *node == id).into_iter().collect();

@@ -110,7 +110,7 @@ impl Driver {
     pub fn advance_node(&mut self) -> Instant {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
         let Effects { messages, write, plan_jobs, hops, committed, view, results, deadline } =
-            self.node.advance(self.start_time.elapsed(), unix_seconds);
+            self.node.advance_time(self.start_time.elapsed(), unix_seconds);
         for (to, message) in messages {
             self.network.send_message(to, message);
         }
@@ -151,7 +151,7 @@ impl Driver {
     fn publish_state(&self, state: &State) {
         self.membership.set_beacon(state.version.into());
         let select_nodes = |is_removed| {
-            state.nodes.iter().filter(|(_, record)| record.is_removed == is_removed).map(|(id, _)| id).collect()
+            state.nodes.iter_rows().filter(|(_, record)| record.is_removed == is_removed).map(|(id, _)| id).collect()
         };
         let secret = state.header.rotated_secret.unwrap_or(self.transport.get_credentials().secret);
         self.transport.set_admission(Admission { admitted: select_nodes(false), revoked: select_nodes(true), secret });

@@ -65,7 +65,11 @@ pub struct Control {
 
 impl Control {
     /// Must be called inside a tokio runtime. On return, the view and the transport's admission are those on disk.
-    pub fn start(transport: Transport, membership: Membership, options: ControlOptions) -> Result<Self, ControlError> {
+    pub fn start_service(
+        transport: Transport,
+        membership: Membership,
+        options: ControlOptions,
+    ) -> Result<Self, ControlError> {
         let id = transport.get_node_id();
         let mut storage = Storage::new(&options.data_directory);
         let path = storage.get_path().to_owned();
@@ -99,7 +103,7 @@ impl Control {
     }
 
     /// Makes this node the only voter of a new generation. Refused while a leader is alive.
-    pub async fn recover(&self) -> Result<(), ControlError> {
+    pub async fn recover_quorum(&self) -> Result<(), ControlError> {
         self.submit_request(Request::Recover).await
     }
 

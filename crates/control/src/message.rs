@@ -70,7 +70,7 @@ pub enum Command {
 pub struct Outbox(Vec<(NodeId, Message)>);
 
 impl Outbox {
-    pub fn send(&mut self, to: NodeId, message: Message) {
+    pub fn send_message(&mut self, to: NodeId, message: Message) {
         self.0.push((to, message));
     }
 

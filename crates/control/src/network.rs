@@ -37,7 +37,7 @@ impl Network {
         Self {
             is_inbound_blocked: false,
             datagrams: transport.listen_datagrams(Service::Control),
-            connections: transport.listen(Service::Control),
+            connections: transport.listen_for_service(Service::Control),
             incoming: JoinSet::new(),
             outgoing: JoinSet::new(),
             fetch_connection: None,
@@ -65,7 +65,7 @@ impl Network {
             let _counter = counter;
             let mut connection = match connection {
                 Some(connection) => connection,
-                None => transport.connect(to, Service::Control).await.map_err(io::Error::other)?,
+                None => transport.connect_to_node(to, Service::Control).await.map_err(io::Error::other)?,
             };
             write_message(&mut connection, &message).await?;
             // The transfer counts against the limits until the peer replies or, usually, closes its end.

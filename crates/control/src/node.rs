@@ -1,7 +1,7 @@
 //! One node's control plane as a state machine without I/O.
 //!
-//! The caller passes inputs to the `handle_*` and `set_*` methods and then calls [`ControlNode::advance`], which it
-//! also does at the deadline that the previous call returned. Time is the monotonic time since the process started.
+//! The caller passes inputs to the `handle_*` and `set_*` methods and then calls [`ControlNode::advance_time`], which
+//! it also does at the deadline that the previous call returned. Time is the monotonic time since the process started.
 
 use crate::{
     ControlView,
@@ -22,7 +22,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{sync::Arc, time::Duration};
 
-/// What the caller must do after [`ControlNode::advance`].
+/// What the caller must do after [`ControlNode::advance_time`].
 #[derive(Default)]
 pub struct Effects {
     pub messages: Vec<(NodeId, Message)>,
@@ -158,18 +158,18 @@ impl ControlNode {
                     Some(coordinator) => coordinator.handle_message(now, from, message, &mut self.consensus),
                     // The sender's state may name a former leader.
                     None if from != self.id && committed.header.leader != Some(self.id) => {
-                        self.consensus.outbox.send(from, Message::Announce { version: committed.version });
+                        self.consensus.outbox.send_message(from, Message::Announce { version: committed.version });
                     }
                     None => {}
                 }
                 return;
             }
         };
-        self.consensus.outbox.send(from, reply);
+        self.consensus.outbox.send_message(from, reply);
     }
 
     /// `unix_seconds` only dates the plan history.
-    pub fn advance(&mut self, now: Duration, unix_seconds: u64) -> Effects {
+    pub fn advance_time(&mut self, now: Duration, unix_seconds: u64) -> Effects {
         let mut effects = Effects::default();
         loop {
             self.run_components(now, unix_seconds, &mut effects);
@@ -203,7 +203,7 @@ impl ControlNode {
 
     fn run_components(&mut self, now: Duration, unix_seconds: u64, effects: &mut Effects) {
         self.consensus.handle_tick(now, list_live_peers(&self.members, self.id));
-        self.commands.advance(now, self.get_leader(now), &mut self.consensus);
+        self.commands.advance_commands(now, self.get_leader(now), &mut self.consensus);
         let leader_term = self.consensus.get_leader_term();
         self.coordinator.take_if(|coordinator| Some(coordinator.get_term()) != leader_term);
         let (committed, base) = (self.consensus.get_committed().clone(), self.consensus.get_delta_base());
@@ -211,18 +211,18 @@ impl ControlNode {
             let coordinator = self.coordinator.get_or_insert_with(|| {
                 Coordinator::new(now, &committed, self.is_cold_start, ChaCha8Rng::from_rng(&mut self.random))
             });
-            coordinator.advance(now, unix_seconds, &self.members, &mut self.consensus, effects);
+            coordinator.advance_coordination(now, unix_seconds, &self.members, &mut self.consensus, effects);
         }
         let outbox = &mut self.consensus.outbox;
         if self.published_version.replace(committed.version) != Some(committed.version) {
             for child in list_tree_children(self.id, &committed, &self.members) {
-                outbox.send(child, Message::Announce { version: committed.version });
+                outbox.send_message(child, Message::Announce { version: committed.version });
             }
             effects.committed = Some(committed.clone());
             self.published_view = None;
         }
         self.fetcher.send_fetch(now, &committed, base, &self.members, outbox);
-        self.reporter.advance(now, &committed, &self.members, outbox);
+        self.reporter.advance_reporting(now, &committed, &self.members, outbox);
     }
 
     fn get_leader(&self, now: Duration) -> Option<NodeId> {

@@ -98,7 +98,7 @@ impl Reporter {
         }
     }
 
-    pub fn advance(&mut self, now: Duration, state: &State, members: &Members, outbox: &mut Outbox) {
+    pub fn advance_reporting(&mut self, now: Duration, state: &State, members: &Members, outbox: &mut Outbox) {
         self.is_confirmed |= self.required_version.is_some_and(|version| version <= state.version);
         let recipient = state.header.leader.map(|leader| (leader, state.version.term));
         if std::mem::replace(&mut self.recipient, recipient) != recipient {
@@ -111,7 +111,7 @@ impl Reporter {
         self.send_due =
             now + (RETRY_INTERVAL * self.unanswered_count).min(MAX_RETRY_INTERVAL) * state.get_timeout_factor();
         if let Some((leader, _)) = recipient {
-            outbox.send(leader, self.build_report());
+            outbox.send_message(leader, self.build_report());
         }
         if !self.is_confirmed && self.required_version.is_none() && now >= STARTUP_PERIOD {
             self.confirm_with_stages(state, members, outbox);
@@ -126,7 +126,7 @@ impl Reporter {
         let Some(nodes) = live_sets.max_by_key(|nodes| nodes.contains(&self.id)) else { return };
         self.is_confirmed = nodes.is_subset(&self.witnesses);
         for node in nodes.difference(&self.witnesses) {
-            outbox.send(*node, Message::Fetch { start_id: self.start_id, base: state.version });
+            outbox.send_message(*node, Message::Fetch { start_id: self.start_id, base: state.version });
         }
     }
 }

@@ -55,11 +55,11 @@ pub struct VoterSet {
 }
 
 impl VoterSet {
-    pub fn contains(&self, node: &NodeId) -> bool {
+    pub fn contains_node(&self, node: &NodeId) -> bool {
         self.current.contains(node) || self.outgoing.contains(node)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = NodeId> {
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.current.union(&self.outgoing).copied()
     }
 
@@ -70,7 +70,7 @@ impl VoterSet {
     }
 
     pub fn is_only_voter(&self, node: NodeId) -> bool {
-        self.iter().eq([node])
+        self.iter_nodes().eq([node])
     }
 }
 
@@ -209,37 +209,37 @@ pub enum DeltaError {
 
 impl State {
     pub fn list_chains(&self) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {
-        self.chains.iter().zip(self.statuses.iter()).map(|((id, chain), (_, status))| (id, chain, status))
+        self.chains.iter_rows().zip(self.statuses.iter_rows()).map(|((id, chain), (_, status))| (id, chain, status))
     }
 
     /// Multiplies timeouts and retry intervals. In a large cluster some node is always slow, every retry is sent a
     /// thousandfold, and a change of leader makes every node report again.
     pub fn get_timeout_factor(&self) -> u32 {
-        1 + (self.nodes.iter().len() / NODES_PER_TIMEOUT_STEP).min(MAX_TIMEOUT_STEP_COUNT) as u32
+        1 + (self.nodes.iter_rows().len() / NODES_PER_TIMEOUT_STEP).min(MAX_TIMEOUT_STEP_COUNT) as u32
     }
 
     pub fn remove_chain(&mut self, id: &ChainId) {
-        self.chains.remove(id);
-        self.statuses.remove(id);
+        self.chains.remove_row(id);
+        self.statuses.remove_row(id);
     }
 
     pub fn update_summary(&mut self, change: impl FnOnce(&mut Summary)) {
-        let mut summary = self.summary.get(&()).map(|summary| Summary::clone(summary)).unwrap_or_default();
+        let mut summary = self.summary.get_row(&()).map(|summary| Summary::clone(summary)).unwrap_or_default();
         change(&mut summary);
-        self.summary.insert((), summary);
+        self.summary.insert_row((), summary);
     }
 
     pub fn is_admitted(&self, node: &NodeId) -> bool {
-        self.nodes.get(node).is_some_and(|record| !record.is_removed)
+        self.nodes.get_row(node).is_some_and(|record| !record.is_removed)
     }
 
     pub fn is_removed(&self, node: &NodeId) -> bool {
-        self.nodes.get(node).is_some_and(|record| record.is_removed)
+        self.nodes.get_row(node).is_some_and(|record| record.is_removed)
     }
 
     /// The node's name, or the start of its id if it has no record.
     pub fn get_node_name(&self, node: &NodeId) -> String {
-        self.nodes.get(node).map_or_else(|| format!("{node:?}"), |record| record.name.clone())
+        self.nodes.get_row(node).map_or_else(|| format!("{node:?}"), |record| record.name.clone())
     }
 
     pub fn join_node_names<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> String {
@@ -302,7 +302,9 @@ mod tests {
 
     fn add_node(entry: &Entry, index: u8) -> Entry {
         let mut draft = State::clone(entry);
-        draft.nodes.insert(NodeId([index; 32]), NodeRecord { name: format!("node-{index}"), ..NodeRecord::default() });
+        draft
+            .nodes
+            .insert_row(NodeId([index; 32]), NodeRecord { name: format!("node-{index}"), ..NodeRecord::default() });
         entry.build_successor(draft, 1)
     }
 

@@ -126,7 +126,7 @@ mod tests {
         let node = NodeId([7; 32]);
         let mut expected = DurableState::create_cluster(node);
         let mut draft = State::clone(&expected.committed);
-        draft.nodes.insert(node, NodeRecord { name: "desktop".into(), ..NodeRecord::default() });
+        draft.nodes.insert_row(node, NodeRecord { name: "desktop".into(), ..NodeRecord::default() });
         expected.accepted = expected.committed.build_successor(draft, 3);
         (expected.term, expected.voted_for) = (4, Some(node));
         Storage::new(directory.path()).save_state(&expected).unwrap();

@@ -42,35 +42,35 @@ impl<K: Ord, V> Default for Table<K, V> {
 }
 
 impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
-    pub fn get(&self, key: &K) -> Option<&Arc<V>> {
+    pub fn get_row(&self, key: &K) -> Option<&Arc<V>> {
         self.rows.get(key).map(|row| &row.value)
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (K, &Arc<V>)> + ExactSizeIterator {
+    pub fn iter_rows(&self) -> impl DoubleEndedIterator<Item = (K, &Arc<V>)> + ExactSizeIterator {
         self.rows.iter().map(|(key, row)| (*key, &row.value))
     }
 
     /// Storing an equal value is not a change.
-    pub fn insert(&mut self, key: K, value: impl Into<Arc<V>>) {
+    pub fn insert_row(&mut self, key: K, value: impl Into<Arc<V>>) {
         let value = value.into();
-        if self.get(&key) != Some(&value) {
+        if self.get_row(&key) != Some(&value) {
             Arc::make_mut(&mut self.rows).insert(key, Row { changed_index: UNSTAMPED, value });
             self.changed_index = UNSTAMPED;
         }
     }
 
     /// Applies `change` to the value of `key`, if there is one.
-    pub fn update(&mut self, key: K, change: impl FnOnce(&mut V))
+    pub fn update_row(&mut self, key: K, change: impl FnOnce(&mut V))
     where
         V: Clone,
     {
-        if let Some(mut value) = self.get(&key).map(|value| V::clone(value)) {
+        if let Some(mut value) = self.get_row(&key).map(|value| V::clone(value)) {
             change(&mut value);
-            self.insert(key, value);
+            self.insert_row(key, value);
         }
     }
 
-    pub fn remove(&mut self, key: &K) {
+    pub fn remove_row(&mut self, key: &K) {
         if self.rows.contains_key(key) {
             Arc::make_mut(&mut self.rows).remove(key);
             (self.changed_index, self.removal_index) = (UNSTAMPED, UNSTAMPED);
@@ -129,8 +129,8 @@ mod tests {
             for (key, value) in changes {
                 let mut table = history[history.len() - 1].clone();
                 match value {
-                    Some(value) => table.insert(key, value),
-                    None => table.remove(&key),
+                    Some(value) => table.insert_row(key, value),
+                    None => table.remove_row(&key),
                 }
                 table.stamp_changes(history.len() as u64);
                 history.push(table);

@@ -121,23 +121,23 @@ pub(crate) fn build_view(
         let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage };
         ChainView { id, chain: chain.clone(), phase: status.phase, is_broken, hops: status.hops.clone() }
     });
-    let requested_workload = state.workloads.get(&WorkloadRole::Requested).cloned();
-    let summary = state.summary.get(&()).cloned().unwrap_or_default();
+    let requested_workload = state.workloads.get_row(&WorkloadRole::Requested).cloned();
+    let summary = state.summary.get_row(&()).cloned().unwrap_or_default();
     let mut view = ControlView {
         is_confirmed,
         leader,
-        voters: state.header.voters.iter().collect(),
-        missing_voters: list_absent(&mut state.header.voters.iter()),
+        voters: state.header.voters.iter_nodes().collect(),
+        missing_voters: list_absent(&mut state.header.voters.iter_nodes()),
         active_epoch: state.header.active_epoch,
-        workload: state.workloads.get(&WorkloadRole::Served).cloned().or(requested_workload.clone()),
+        workload: state.workloads.get_row(&WorkloadRole::Served).cloned().or(requested_workload.clone()),
         requested_workload,
         chains: chains.collect(),
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,
         indispensable_nodes: summary.indispensable_nodes.clone(),
-        nodes: state.nodes.iter().map(|(id, record)| (id, record.clone())).collect(),
-        backup_shards: state.backups.get(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
-        plans: state.plans.iter().map(|(_, plan)| plan.clone()).collect(),
+        nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
+        backup_shards: state.backups.get_row(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
+        plans: state.plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
         ..ControlView::default()
     };
     let (condition, activity) = describe_activity(&view, state);

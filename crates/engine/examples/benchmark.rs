@@ -192,7 +192,7 @@ fn main() -> Result<()> {
     let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0 };
     first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, random)?;
     (1..page_count).try_for_each(|page| stage.copy_page(0, page))?;
-    let mut memory = HugePageBuffer::allocate(2 << 30)?;
+    let mut memory = HugePageBuffer::allocate_bytes(2 << 30)?;
     memory.fill(1);
     let mut cold_memory = memory.chunks(512 << 20).cycle();
 

@@ -16,7 +16,7 @@ pub(crate) fn count_resident_bytes(byte_count: usize) -> u64 {
 }
 
 pub(crate) fn allocate_buffer(byte_count: usize) -> Result<HugePageBuffer, EngineError> {
-    HugePageBuffer::allocate(byte_count).map_err(|source| EngineError::Allocation { byte_count, source })
+    HugePageBuffer::allocate_bytes(byte_count).map_err(|source| EngineError::Allocation { byte_count, source })
 }
 
 /// Allocates a buffer and faults it in, so that a request never waits for the memory or fails to get it.

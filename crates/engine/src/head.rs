@@ -21,7 +21,7 @@ impl Head {
     }
 
     fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> (InputRows<'a>, Rows<'a, f32>) {
-        let input = InputRows::take(arena, row_count, self.norm.length);
+        let input = InputRows::take_from_arena(arena, row_count, self.norm.length);
         (input, arena.take_rows(row_count, self.output.shape.get_row_count()))
     }
 

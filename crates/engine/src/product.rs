@@ -28,7 +28,7 @@ pub(crate) struct InputRows<'a> {
 }
 
 impl<'a> InputRows<'a> {
-    pub fn take(arena: &mut Arena<'a>, row_count: usize, width: usize) -> Self {
+    pub fn take_from_arena(arena: &mut Arena<'a>, row_count: usize, width: usize) -> Self {
         Self::take_with_stride(arena, row_count, width, choose_block_stride(width))
     }
 

@@ -30,7 +30,12 @@ pub fn load_all_shards(model: &ModelFile, pool: &mut ComputePool) -> Result<Vec<
 }
 
 impl Reference {
-    pub fn load(model: &ModelFile, context_tokens: u32, thread_count: usize, isa: Isa) -> Result<Self, EngineError> {
+    pub fn load_model(
+        model: &ModelFile,
+        context_tokens: u32,
+        thread_count: usize,
+        isa: Isa,
+    ) -> Result<Self, EngineError> {
         let header = model.get_header();
         let mut pool = ComputePool::new(thread_count, isa)?;
         let page_count = context_tokens.div_ceil(PAGE_TOKENS);
@@ -40,7 +45,7 @@ impl Reference {
     }
 
     /// Emits `Started` (with epoch 0), the tokens and `Finished`, or `Failed`. Stops when `emit` returns false.
-    pub fn generate(&mut self, request: &GenerationRequest, mut emit: impl FnMut(GenerationEvent) -> bool) {
+    pub fn generate_tokens(&mut self, request: &GenerationRequest, mut emit: impl FnMut(GenerationEvent) -> bool) {
         if let Err(error) = self.run_request(request, &mut emit) {
             emit(GenerationEvent::Failed(GenerationError::Invalid(error.to_string())));
         }

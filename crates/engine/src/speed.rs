@@ -118,7 +118,10 @@ impl Product {
 }
 
 fn take_operands<'a>(arena: &mut Arena<'a>, shape: &MatrixShape, row_count: usize) -> (InputRows<'a>, Rows<'a, f32>) {
-    (InputRows::take(arena, row_count, shape.get_column_count()), arena.take_rows(row_count, shape.get_row_count()))
+    (
+        InputRows::take_from_arena(arena, row_count, shape.get_column_count()),
+        arena.take_rows(row_count, shape.get_row_count()),
+    )
 }
 
 /// The last rows of a prompt, whose heads share one KV head.

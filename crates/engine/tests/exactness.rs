@@ -34,7 +34,7 @@ impl Fixture {
     }
 
     fn compute_reference_logits(&self, tokens: &[u32]) -> Vec<Vec<u32>> {
-        let mut reference = Reference::load(&self.model, tokens.len() as u32, 1, Isa::detect_best()).unwrap();
+        let mut reference = Reference::load_model(&self.model, tokens.len() as u32, 1, Isa::detect_best()).unwrap();
         let mut rows = Vec::new();
         reference.evaluate_tokens(tokens, |_, logits| rows.push(convert_to_bits(logits))).unwrap();
         rows
@@ -200,7 +200,7 @@ fn a_sequence_continues_exactly_from_a_copied_page() {
 #[test]
 fn the_reference_ends_at_the_length_or_a_stop_token() {
     let model = SyntheticSpec::build_small("llama").open_model().unwrap();
-    let mut reference = Reference::load(&model, 64, 2, Isa::detect_best()).unwrap();
+    let mut reference = Reference::load_model(&model, 64, 2, Isa::detect_best()).unwrap();
     let mut generate = |max_tokens, stop_tokens| {
         let sampling = SamplingParameters::default();
         let request = GenerationRequest {
@@ -213,7 +213,7 @@ fn the_reference_ends_at_the_length_or_a_stop_token() {
             is_follow_up: false,
         };
         let mut events = Vec::new();
-        reference.generate(&request, |event| {
+        reference.generate_tokens(&request, |event| {
             events.push(event);
             true
         });

@@ -57,7 +57,7 @@ fn run_peer(peer_directory: &Path, model_path: &Path, text_path: &Path, chunk_co
 /// chunk it then has one row per token: a scale and a minimum as `f32`, and 16-bit codes padded to an even count.
 fn compare_with_peer(peer_directory: &Path, model_path: &Path, text_path: &Path, chunk_count: usize) -> Comparison {
     let file = run_peer(peer_directory, model_path, text_path, chunk_count);
-    let model = ModelFile::open(model_path).unwrap();
+    let model = ModelFile::open_path(model_path).unwrap();
     let vocabulary_size = model.get_header().config.vocabulary_size;
     let (words, rows) = file[8..].split_at(4 * (3 + chunk_count * CONTEXT_TOKENS));
     let mut words: Vec<u32> = bytemuck::pod_collect_to_vec(words);
@@ -66,7 +66,7 @@ fn compare_with_peer(peer_directory: &Path, model_path: &Path, text_path: &Path,
     let row_count = rows.len() as f64;
 
     let start_tokens = Tokenizer::new(&model.get_metadata().vocabulary).unwrap().encode_prompt("");
-    let mut reference = Reference::load(&model, CONTEXT_TOKENS as u32, THREAD_COUNT, Isa::detect_best()).unwrap();
+    let mut reference = Reference::load_model(&model, CONTEXT_TOKENS as u32, THREAD_COUNT, Isa::detect_best()).unwrap();
     let (mut loss, mut peer_loss, mut divergences) = (0.0, 0.0, Vec::new());
     for tokens in words[3..].chunks_exact_mut(CONTEXT_TOKENS) {
         tokens[..start_tokens.len()].copy_from_slice(&start_tokens);

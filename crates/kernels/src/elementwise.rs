@@ -42,8 +42,11 @@ pub fn normalize_heads(isa: Isa, heads: &mut [f32], weights: &[f32], epsilon: f3
                 for (lanes, weights) in
                     head.chunks_exact_mut(count_lanes(simd)).zip(weights.chunks_exact(count_lanes(simd)))
                 {
-                    simd.store(
-                        simd.multiply(simd.multiply(simd.load(lanes), simd.splat(factor)), simd.load(weights)),
+                    simd.store_floats(
+                        simd.multiply_floats(
+                            simd.multiply_floats(simd.load_floats(lanes), simd.splat_floats(factor)),
+                            simd.load_floats(weights),
+                        ),
                         lanes,
                     );
                 }
@@ -71,8 +74,8 @@ pub fn apply_silu_gate(isa: Isa, gate: &mut [f32], up: &[f32]) {
             gate,
             #[inline(always)]
             |x| {
-                let exponential = math::compute_exp(simd, simd.subtract(simd.splat(0.0), x));
-                simd.divide(x, simd.add(simd.splat(1.0), exponential))
+                let exponential = math::compute_exp(simd, simd.subtract_floats(simd.splat_floats(0.0), x));
+                simd.divide_floats(x, simd.add_floats(simd.splat_floats(1.0), exponential))
             },
         );
         for index in 0..gate.len() {
@@ -94,7 +97,7 @@ pub fn apply_softmax(isa: Isa, values: &mut [f32]) {
             simd,
             values,
             #[inline(always)]
-            |x| math::compute_exp(simd, simd.subtract(x, simd.splat(maximum))),
+            |x| math::compute_exp(simd, simd.subtract_floats(x, simd.splat_floats(maximum))),
         );
         let factor = 1.0 / Sum::reduce_slice(simd, values, identity);
         for value in values.iter_mut() {
@@ -117,12 +120,12 @@ pub fn add_scaled(isa: Isa, sums: &mut [f32], values: &[f32], scale: f32) {
 fn update_vectors<S: Simd>(simd: S, values: &mut [f32], transform: impl Fn(S::Floats) -> S::Floats) {
     let mut vectors = values.chunks_exact_mut(S::LANES);
     for vector in &mut vectors {
-        simd.store(transform(simd.load(vector)), vector);
+        simd.store_floats(transform(simd.load_floats(vector)), vector);
     }
     let tail = vectors.into_remainder();
     if !tail.is_empty() {
         let mut tile = pad_tile(tail, 0.0);
-        simd.store(transform(simd.load(&tile)), &mut tile);
+        simd.store_floats(transform(simd.load_floats(&tile)), &mut tile);
         tail.copy_from_slice(&tile[..tail.len()]);
     }
 }

@@ -103,13 +103,13 @@ fn find_code_bound<S: Simd>(simd: S, values: &[f32; INPUT_BLOCK_COLUMNS]) -> f32
     let mut magnitudes = [0.0; INPUT_BLOCK_COLUMNS];
     for vector in 0..INPUT_BLOCK_COLUMNS / S::LANES {
         let offset = vector * S::LANES;
-        let own = simd.load(&values[offset..]);
-        let adjacent = if S::LANES == 1 { simd.load(&values[offset ^ 1..]) } else { simd.swap_lanes(own, 1) };
-        let pair = simd.add(own, adjacent);
+        let own = simd.load_floats(&values[offset..]);
+        let adjacent = if S::LANES == 1 { simd.load_floats(&values[offset ^ 1..]) } else { simd.swap_lanes(own, 1) };
+        let pair = simd.add_floats(own, adjacent);
         let (own, pair) = (simd.mask_words(cast(own), u32::MAX >> 1), simd.mask_words(cast(pair), u32::MAX >> 1));
         // The lower bound keeps the reciprocal finite. The order of the operands preserves NaN.
-        let own = simd.select_maximum(simd.splat(1e-30), cast(own));
-        simd.store(simd.select_maximum(own, cast(pair)), &mut magnitudes[offset..]);
+        let own = simd.select_maximum(simd.splat_floats(1e-30), cast(own));
+        simd.store_floats(simd.select_maximum(own, cast(pair)), &mut magnitudes[offset..]);
     }
     find_largest_magnitude(&magnitudes)
 }

@@ -19,14 +19,14 @@ fn evaluate_scaled<S: Simd, const N: usize>(
     x: [S::Floats; N],
     biased_exponents: [S::Floats; N],
 ) -> [S::Floats; N] {
-    let mut values = [simd.splat(coefficients[0]); N];
+    let mut values = [simd.splat_floats(coefficients[0]); N];
     for &coefficient in &coefficients[1..] {
         for index in 0..N {
-            values[index] = simd.multiply_add(values[index], x[index], simd.splat(coefficient));
+            values[index] = simd.multiply_add(values[index], x[index], simd.splat_floats(coefficient));
         }
     }
     for index in 0..N {
-        values[index] = simd.multiply(values[index], cast(simd.shift_left(cast(biased_exponents[index]), 23)));
+        values[index] = simd.multiply_floats(values[index], cast(simd.shift_left(cast(biased_exponents[index]), 23)));
     }
     values
 }
@@ -36,11 +36,11 @@ fn evaluate_scaled<S: Simd, const N: usize>(
 pub fn compute_exp<S: Simd>(simd: S, x: S::Floats) -> S::Floats {
     const TAYLOR_SERIES: [f32; 7] = [1.0 / 720.0, 1.0 / 120.0, 1.0 / 24.0, 1.0 / 6.0, 0.5, 1.0, 1.0];
     const LN_2_PARTS: [f32; 2] = [355.0 / 512.0, -2.121_944_4e-4];
-    let mut x = simd.select_minimum(simd.splat(89.0), simd.select_maximum(simd.splat(-88.0), x));
-    let biased_exponent = simd.multiply_add(x, simd.splat(LOG2_E), simd.splat(EXPONENT_BIAS));
-    let exponent = simd.subtract(biased_exponent, simd.splat(EXPONENT_BIAS));
+    let mut x = simd.select_minimum(simd.splat_floats(89.0), simd.select_maximum(simd.splat_floats(-88.0), x));
+    let biased_exponent = simd.multiply_add(x, simd.splat_floats(LOG2_E), simd.splat_floats(EXPONENT_BIAS));
+    let exponent = simd.subtract_floats(biased_exponent, simd.splat_floats(EXPONENT_BIAS));
     for part in LN_2_PARTS {
-        x = simd.multiply_add(exponent, simd.splat(-part), x);
+        x = simd.multiply_add(exponent, simd.splat_floats(-part), x);
     }
     evaluate_scaled(simd, &TAYLOR_SERIES, [x], [biased_exponent])[0]
 }
@@ -51,9 +51,10 @@ pub fn approximate_exp2<S: Simd, const N: usize>(simd: S, exponents: [S::Floats;
     const CHEBYSHEV_FIT: [f32; 5] = [0.009_666_368, 0.055_921_976, 0.240_223_5, 0.693_121, 1.0];
     let (mut fractions, mut biased_exponents) = (exponents, exponents);
     for index in 0..N {
-        let x = simd.select_maximum(simd.splat(-127.0), exponents[index]);
-        biased_exponents[index] = simd.add(x, simd.splat(EXPONENT_BIAS));
-        fractions[index] = simd.subtract(x, simd.subtract(biased_exponents[index], simd.splat(EXPONENT_BIAS)));
+        let x = simd.select_maximum(simd.splat_floats(-127.0), exponents[index]);
+        biased_exponents[index] = simd.add_floats(x, simd.splat_floats(EXPONENT_BIAS));
+        fractions[index] =
+            simd.subtract_floats(x, simd.subtract_floats(biased_exponents[index], simd.splat_floats(EXPONENT_BIAS)));
     }
     evaluate_scaled(simd, &CHEBYSHEV_FIT, fractions, biased_exponents)
 }
@@ -77,30 +78,32 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
 
     #[inline(always)]
     pub fn new(simd: S) -> Self {
-        Reduction { simd, partials: [simd.splat(Self::IDENTITY); MAX_LANES] }
+        Reduction { simd, partials: [simd.splat_floats(Self::IDENTITY); MAX_LANES] }
     }
 
     /// Includes `values` in the partial results from `vector * S::LANES`.
     #[inline(always)]
-    fn include(&mut self, vector: usize, values: S::Floats) {
-        self.partials[vector] = self.combine(values, self.partials[vector]);
+    fn include_values(&mut self, vector: usize, values: S::Floats) {
+        self.partials[vector] = self.combine_vectors(values, self.partials[vector]);
     }
 
     /// Combines four vectors as a tree, and includes the result.
     #[inline(always)]
     pub fn include_four(&mut self, vector: usize, [a, b, c, d]: [S::Floats; 4]) {
-        self.include(vector, self.combine(self.combine(a, b), self.combine(c, d)));
+        self.include_values(vector, self.combine_vectors(self.combine_vectors(a, b), self.combine_vectors(c, d)));
     }
 
     #[inline(always)]
-    pub fn finish(mut self) -> f32 {
+    pub fn finish_reduction(mut self) -> f32 {
         for level in (0..MAX_LANES.ilog2()).rev() {
             let vector_distance = (1 << level) / S::LANES;
             for index in 0..vector_distance {
-                self.partials[index] = self.combine(self.partials[index], self.partials[index + vector_distance]);
+                self.partials[index] =
+                    self.combine_vectors(self.partials[index], self.partials[index + vector_distance]);
             }
             if vector_distance == 0 {
-                self.partials[0] = self.combine(self.partials[0], self.simd.swap_lanes(self.partials[0], 1 << level));
+                self.partials[0] =
+                    self.combine_vectors(self.partials[0], self.simd.swap_lanes(self.partials[0], 1 << level));
             }
         }
         get_first_lane::<S>(self.partials[0])
@@ -117,19 +120,19 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
         if !tail.is_empty() {
             reduction.include_tile(&pad_tile(tail, Self::IDENTITY), &transform);
         }
-        reduction.finish()
+        reduction.finish_reduction()
     }
 
     #[inline(always)]
     fn include_tile(&mut self, tile: &[f32; MAX_LANES], transform: &impl Fn(S::Floats) -> S::Floats) {
         for index in 0..Self::VECTOR_COUNT {
-            self.include(index, transform(self.simd.load(&tile[index * S::LANES..])));
+            self.include_values(index, transform(self.simd.load_floats(&tile[index * S::LANES..])));
         }
     }
 
     #[inline(always)]
-    fn combine(&self, a: S::Floats, b: S::Floats) -> S::Floats {
-        if IS_SUM { self.simd.add(a, b) } else { self.simd.select_maximum(a, b) }
+    fn combine_vectors(&self, a: S::Floats, b: S::Floats) -> S::Floats {
+        if IS_SUM { self.simd.add_floats(a, b) } else { self.simd.select_maximum(a, b) }
     }
 }
 
@@ -139,7 +142,7 @@ pub fn sum_squares<S: Simd>(simd: S, values: &[f32]) -> f32 {
         simd,
         values,
         #[inline(always)]
-        |x| simd.multiply(x, x),
+        |x| simd.multiply_floats(x, x),
     )
 }
 

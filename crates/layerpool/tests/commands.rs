@@ -65,7 +65,7 @@ fn service_is_installed_and_removed_through_systemd() {
     expect_error(home, &["service", "install"], "no cluster");
     let data_directory = home.join(".local/share/layerpool");
     fs::create_dir_all(&data_directory).unwrap();
-    ClusterCredentials::generate().save(&data_directory).unwrap();
+    ClusterCredentials::generate_random().save_to_directory(&data_directory).unwrap();
 
     assert!(create_command(home, &["service", "install"]).output().unwrap().status.success());
     let unit_path = home.join(".config/systemd/user/layerpool.service");

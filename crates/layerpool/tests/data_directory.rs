@@ -18,7 +18,8 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixt
 /// The node is not started, and resumes from a copy of the fixture.
 fn prepare_cluster() -> Result<Cluster> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 256);
-    let mut cluster = Cluster::prepare(&Testbed::create_uniform(1, "100 MB", Isolation::Loopback)?, &options, [0])?;
+    let mut cluster =
+        Cluster::prepare_nodes(&Testbed::create_uniform(1, "100 MB", Isolation::Loopback)?, &options, [0])?;
     let node = &mut cluster.nodes[0];
     node.role_arguments.clear();
     fs::create_dir_all(&node.data_directory)?;
@@ -43,7 +44,7 @@ async fn first_release_directory_serves_its_plan() -> Result<()> {
 
     let record = ChatClient::new(endpoint, TIMEOUT).record_request(create_single_turn_request(40, 8, 1)).await;
     assert_eq!(record.outcome, Outcome::Completed);
-    Reference::start(&cluster.testbed, &cluster.options, 1).await?.verify_records(&[record]).await
+    Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?.verify_records(&[record]).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

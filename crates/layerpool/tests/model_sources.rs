@@ -23,7 +23,7 @@ fn skip_unless_downloading(test_name: &str) -> bool {
 fn prepare_cluster(source: &str, node_count: usize, budget: &str) -> Result<(Arc<Testbed>, Cluster)> {
     let testbed = Testbed::create_uniform(node_count, budget, Isolation::Loopback)?;
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), source, 2, 256);
-    let mut cluster = Cluster::prepare(&testbed, &options, 0..node_count)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..node_count)?;
     let cache_directory = cluster.nodes[0].host_directory.join("cache");
     cluster.nodes[0].environment.push(("LAYERPOOL_CACHE_DIR".into(), cache_directory.display().to_string()));
     Ok((testbed, cluster))
@@ -53,7 +53,7 @@ async fn ask_question(cluster: &Cluster) -> RequestRecord {
 }
 
 async fn verify_record(testbed: &Testbed, cluster: &Cluster, record: &RequestRecord) -> Result<()> {
-    Reference::start(testbed, &cluster.options, 1).await?.verify_records(std::slice::from_ref(record)).await
+    Reference::start_processes(testbed, &cluster.options, 1).await?.verify_records(std::slice::from_ref(record)).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -21,11 +21,11 @@ fn create_testbed(links: &[&str]) -> Result<Arc<Testbed>> {
     for (index, links) in links.iter().enumerate() {
         fleet += &format!("[[machine]]\nname = 'host-{index}'\nbudget = '14 MB'\ncores = 1\nlinks = [{links}]\n");
     }
-    Testbed::create(fleet.parse()?, &TestbedOptions::new(Isolation::Namespaces))
+    Testbed::create_for_fleet(fleet.parse()?, &TestbedOptions::new(Isolation::Namespaces))
 }
 
 fn prepare_cluster(testbed: &Arc<Testbed>, host_indices: std::ops::Range<usize>) -> Result<Cluster> {
-    Cluster::prepare(
+    Cluster::prepare_nodes(
         testbed,
         &ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512),
         host_indices,
@@ -159,7 +159,7 @@ async fn traffic_returns_to_a_replugged_cable_with_no_failed_stream() -> Result<
     let network = testbed.get_network()?;
     let mut cluster = start_cluster(&testbed, 0..2).await?;
     let start_load =
-        |cluster: &Cluster| RunningLoad::start(&cluster.list_endpoints()[..1], &LoadOptions::new(1, 300), 512, 1);
+        |cluster: &Cluster| RunningLoad::start_users(&cluster.list_endpoints()[..1], &LoadOptions::new(1, 300), 512, 1);
     let wait_for_device = async |load: &RunningLoad, device: &str| {
         let start = Instant::now();
         wait_until(&format!("{device} carries the chain"), TIMEOUT, async || {

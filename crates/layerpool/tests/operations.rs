@@ -20,7 +20,8 @@ async fn start_cluster(node_count: usize) -> Result<(Cluster, ClusterStatus)> {
     let options =
         ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", SESSION_COUNT, CONTEXT_TOKENS);
     let mut cluster =
-        Cluster::start(&Testbed::create_uniform(node_count, BUDGET, Isolation::Loopback)?, &options).await?;
+        Cluster::start_on_all_hosts(&Testbed::create_uniform(node_count, BUDGET, Isolation::Loopback)?, &options)
+            .await?;
     let status = cluster.wait_until_serving(TIMEOUT).await?;
     Ok((cluster, status))
 }
@@ -83,7 +84,7 @@ async fn pause_frees_memory_outlasts_a_restart_and_keeps_the_placement() -> Resu
 async fn drain_interrupt_lower_limit_and_leave_fail_no_stream() -> Result<()> {
     let (mut cluster, status) = start_cluster(5).await?;
     let load_options = LoadOptions::new(SESSION_COUNT as usize, TIMEOUT.as_secs());
-    let load = RunningLoad::start(&cluster.list_endpoints()[..1], &load_options, CONTEXT_TOKENS, 1);
+    let load = RunningLoad::start_users(&cluster.list_endpoints()[..1], &load_options, CONTEXT_TOKENS, 1);
 
     let node = &cluster.nodes[find_chain_member(&cluster, &status)?];
     node.run_cli(&["drain"])?;
@@ -113,7 +114,7 @@ async fn drain_interrupt_lower_limit_and_leave_fail_no_stream() -> Result<()> {
     assert!(records.iter().any(|record| record.get_epoch() > records[0].get_epoch()));
     records.iter().for_each(|record| assert_eq!(record.outcome, Outcome::Completed));
     let last_records = &records[records.len().saturating_sub(8)..];
-    Reference::start(&cluster.testbed, &cluster.options, 2).await?.verify_records(last_records).await
+    Reference::start_processes(&cluster.testbed, &cluster.options, 2).await?.verify_records(last_records).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -152,7 +153,8 @@ async fn model_change_takes_effect_or_leaves_the_old_model_serving() -> Result<(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
-    let mut cluster = Cluster::prepare(&Testbed::create_uniform(4, BUDGET, Isolation::Loopback)?, &options, 0..4)?;
+    let mut cluster =
+        Cluster::prepare_nodes(&Testbed::create_uniform(4, BUDGET, Isolation::Loopback)?, &options, 0..4)?;
     let old_code = cluster.start_creator().await?;
     cluster.nodes[1..3].iter_mut().try_for_each(Node::start_process)?;
     cluster.wait_until_serving(TIMEOUT).await?;
@@ -187,7 +189,7 @@ async fn model_in_a_read_only_directory_with_spaces_and_accents_serves_a_termina
     let directory = testbed.get_directory().join("Modèles de l'atelier");
     let path = directory.join("modèle 1.gguf").display().to_string();
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), &path, 1, CONTEXT_TOKENS);
-    let mut cluster = Cluster::prepare(&testbed, &options, 0..2)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2)?;
     fs::create_dir(&directory)?;
     cluster.nodes[0].run_cli(&["model", "synth", "micro", "--output", &path])?;
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o555))?;
@@ -240,7 +242,8 @@ async fn chain_member_blocks_idle_sleep_until_it_is_paused() -> Result<()> {
         return Ok(());
     }
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
-    let mut cluster = Cluster::prepare(&Testbed::create_uniform(1, BUDGET, Isolation::Namespaces)?, &options, 0..1)?;
+    let mut cluster =
+        Cluster::prepare_nodes(&Testbed::create_uniform(1, BUDGET, Isolation::Namespaces)?, &options, 0..1)?;
     let directory = cluster.nodes[0].host_directory.clone();
     let (program_path, record_path) = (directory.join("systemd-inhibit"), directory.join("inhibitor"));
     fs::write(&program_path, format!("#!/bin/sh\necho $$ \"$1\" >'{}'\nread -r line\n", record_path.display()))?;

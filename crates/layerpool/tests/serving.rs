@@ -38,7 +38,7 @@ async fn run_requests(cluster: &Cluster, request_count: u32, seed: u32) -> Vec<R
 }
 
 async fn verify_records(testbed: &Testbed, records: &[RequestRecord]) -> Result<()> {
-    Reference::start(testbed, &create_options(), 2).await?.verify_records(records).await
+    Reference::start_processes(testbed, &create_options(), 2).await?.verify_records(records).await
 }
 
 async fn run_random_placement(seed: u32) -> Result<Vec<RequestRecord>> {
@@ -62,7 +62,7 @@ async fn run_random_placement(seed: u32) -> Result<Vec<RequestRecord>> {
 
     let mut options = create_options();
     options.creator_arguments.push(format!("--placement={}", placement_path.display()));
-    let mut cluster = Cluster::prepare(&testbed, &options, 0..3)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..3)?;
     let instruction_sets: Vec<Isa> = Isa::list_supported().collect();
     for node in &mut cluster.nodes {
         node.thread_count = random.random_range(1..=3);
@@ -88,7 +88,7 @@ async fn twenty_random_placements_equal_the_reference() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Result<()> {
     let testbed = Testbed::create_uniform(5, "130 MB", Isolation::Loopback)?;
-    let mut cluster = Cluster::start(&testbed, &create_options()).await?;
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &create_options()).await?;
     let before = cluster.wait_until_serving(TIMEOUT).await?;
     let chain = before.chains.iter().max_by_key(|chain| chain.stages.len()).unwrap();
     let victim = chain.stages.iter().map(|stage| stage.node.clone()).find(|name| name != "node-0").unwrap();
@@ -120,7 +120,7 @@ async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Res
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restart_of_all_nodes_restores_the_plan_without_transfer() -> Result<()> {
     let testbed = Testbed::create_uniform(3, "130 MB", Isolation::Loopback)?;
-    let mut cluster = Cluster::start(&testbed, &create_options()).await?;
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &create_options()).await?;
     let before = cluster.wait_until_serving(TIMEOUT).await?;
     // Background copies are transfers too, so they have to end first.
     let count_received_bytes = async |cluster: &Cluster| {
@@ -147,7 +147,7 @@ async fn restart_of_all_nodes_restores_the_plan_without_transfer() -> Result<()>
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pool_that_is_too_small_waits_and_reports_the_missing_bytes() -> Result<()> {
     let testbed = Testbed::create_uniform(3, "130 MB", Isolation::Loopback)?;
-    let mut cluster = Cluster::prepare(&testbed, &create_options(), 0..3)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &create_options(), 0..3)?;
     cluster.start_creator().await?;
     cluster.nodes[1].start_process()?;
     let is_short =

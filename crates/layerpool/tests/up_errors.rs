@@ -22,7 +22,8 @@ fn bad_options_and_files_create_no_cluster() {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("text.gguf"), "This is not a model file at all.").unwrap();
     fs::write(directory.path().join("short.toml"), "\u{feff}[[stage]]\r\nnode = 'a'\r\nlayer_count = 95\r\n").unwrap();
-    let mut damaged_code = JoinCode { credentials: ClusterCredentials::generate(), hints: Vec::new() }.to_string();
+    let mut damaged_code =
+        JoinCode { credentials: ClusterCredentials::generate_random(), hints: Vec::new() }.to_string();
     damaged_code.truncate(damaged_code.len() - 3);
     let cases: &[(&[&str], &str)] = &[
         (&["--memory=plenty"], "plenty"),
@@ -41,7 +42,11 @@ fn bad_options_and_files_create_no_cluster() {
     ];
     for (arguments, expected) in cases {
         expect_error(directory.path(), arguments, expected);
-        assert_eq!(ClusterCredentials::load(&directory.path().join("data")).unwrap(), None, "{arguments:?}");
+        assert_eq!(
+            ClusterCredentials::load_from_directory(&directory.path().join("data")).unwrap(),
+            None,
+            "{arguments:?}"
+        );
     }
 }
 
@@ -49,8 +54,8 @@ fn bad_options_and_files_create_no_cluster() {
 fn data_directory_of_another_cluster_process_or_release_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let data_directory = directory.path().join("data");
-    ClusterCredentials::generate().save(&data_directory).unwrap();
-    let code = JoinCode { credentials: ClusterCredentials::generate(), hints: Vec::new() }.to_string();
+    ClusterCredentials::generate_random().save_to_directory(&data_directory).unwrap();
+    let code = JoinCode { credentials: ClusterCredentials::generate_random(), hints: Vec::new() }.to_string();
     let (first_half, second_half) = code.split_at(20);
     expect_error(directory.path(), &["--join", first_half, second_half], "belongs to cluster");
 

@@ -28,7 +28,7 @@ pub(crate) struct RememberedPeers {
 
 impl RememberedPeers {
     /// The file is a cache, so an unreadable one counts as empty.
-    pub fn load(data_directory: &Path) -> Self {
+    pub fn load_from_directory(data_directory: &Path) -> Self {
         let result = read_state_file(&data_directory.join(FILE_NAME));
         result
             .inspect_err(|error| tracing::warn!(%error, "cannot read the remembered peers"))

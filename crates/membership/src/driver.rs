@@ -38,7 +38,7 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn start(
+    pub fn start_tasks(
         transport: Transport,
         facts: NodeFacts,
         ping_samples: mpsc::Sender<PingSample>,
@@ -166,7 +166,7 @@ impl Driver {
     }
 
     async fn run_syncs(self: Arc<Self>, mut requests: mpsc::Receiver<NodeId>) {
-        let mut connections = self.transport.listen(Service::Gossip);
+        let mut connections = self.transport.listen_for_service(Service::Gossip);
         let (mut incoming, mut outgoing) = (JoinSet::new(), JoinSet::new());
         loop {
             let driver = self.clone();
@@ -192,7 +192,7 @@ impl Driver {
     async fn run_requested_sync(&self, peer: NodeId) -> io::Result<()> {
         let start_time = Instant::now();
         if start_time >= *self.earliest_sync_time.lock() {
-            self.start_sync(self.transport.connect(peer, Service::Gossip).await?).await?;
+            self.start_sync(self.transport.connect_to_node(peer, Service::Gossip).await?).await?;
             *self.earliest_sync_time.lock() = start_time + MAX_SYNC_PAUSE.min(start_time.elapsed() * SYNC_PAUSE_FACTOR);
         }
         Ok(())

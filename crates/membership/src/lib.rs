@@ -61,11 +61,11 @@ pub struct Membership {
 
 impl Membership {
     /// Must be called within a tokio runtime.
-    pub fn start(transport: Transport, config: MembershipConfig, facts: NodeFacts) -> io::Result<Self> {
+    pub fn start_service(transport: Transport, config: MembershipConfig, facts: NodeFacts) -> io::Result<Self> {
         let mut tasks = JoinSet::new();
         let (ping_sender, ping_samples) = mpsc::channel(64);
-        let driver = Driver::start(transport.clone(), facts, ping_sender, &mut tasks);
-        let remembered = config.data_directory.as_deref().map(RememberedPeers::load).unwrap_or_default();
+        let driver = Driver::start_tasks(transport.clone(), facts, ping_sender, &mut tasks);
+        let remembered = config.data_directory.as_deref().map(RememberedPeers::load_from_directory).unwrap_or_default();
         tasks.spawn(contacts::detect_duplicate(driver.clone(), remembered.clone()));
         if let Some(data_directory) = &config.data_directory {
             tasks.spawn(contacts::remember_peers(driver.clone(), data_directory.clone(), remembered.clone()));
@@ -77,18 +77,20 @@ impl Membership {
         let discovery = Arc::<DiscoveryState>::default();
         let uses_discovery = config.is_discovery_enabled && !transport.get_local_address().ip().is_loopback();
         if uses_discovery {
-            let socket = DiscoverySocket::bind().map_err(|error| {
+            let socket = DiscoverySocket::bind_multicast_port().map_err(|error| {
                 io::Error::new(error.kind(), format!("cannot open the mDNS port, which --no-discovery avoids: {error}"))
             })?;
             let known_cluster_size = remembered.cluster_size.max(config.is_founder.into());
             let (driver, state) = (driver.clone(), discovery.clone());
-            tasks.spawn(Discovery { state, driver, socket, interfaces, discovered, known_cluster_size }.run());
+            tasks.spawn(
+                Discovery { state, driver, socket, interfaces, discovered, known_cluster_size }.run_event_loop(),
+            );
         }
         tasks.spawn(contacts::contact_peers(driver.clone(), config, remembered, discovered_receiver));
 
         let prober = Arc::new(Prober::new(driver.clone(), uses_discovery.then(|| discovery.clone())));
         tasks.spawn(prober.clone().serve_requests());
-        tasks.spawn(AccessProber::new(prober.clone(), ping_samples).run());
+        tasks.spawn(AccessProber::new(prober.clone(), ping_samples).run_event_loop());
         Ok(Self { driver, prober, discovery, _tasks: Arc::new(tasks) })
     }
 

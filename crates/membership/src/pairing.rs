@@ -41,7 +41,7 @@ pub async fn wait_for_approval(
     let listener = TcpListener::bind(listen_address).await?;
     let announcement = Announcement::Candidate { slot: code.slot, name: name.to_owned() };
     let response = DiscoveryPacket::Response { announcement, port: listener.local_addr()?.port() };
-    let mut socket = DiscoverySocket::bind()?;
+    let mut socket = DiscoverySocket::bind_multicast_port()?;
     let mut ticks = tokio::time::interval(ANNOUNCE_INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let (mut clusters, mut attempt_count) = (BTreeSet::new(), 0);

@@ -9,7 +9,7 @@ use std::time::Duration;
 const TIMEOUT: Duration = Duration::from_secs(25);
 
 fn start_membership(transport: &Transport, config: MembershipConfig) -> Membership {
-    Membership::start(transport.clone(), config, NodeFacts::default()).unwrap()
+    Membership::start_service(transport.clone(), config, NodeFacts::default()).unwrap()
 }
 
 fn build_config(hint: &Transport) -> MembershipConfig {
@@ -17,7 +17,7 @@ fn build_config(hint: &Transport) -> MembershipConfig {
 }
 
 async fn start_cluster(node_count: usize) -> (Vec<Transport>, Vec<Membership>) {
-    let credentials = ClusterCredentials::generate();
+    let credentials = ClusterCredentials::generate_random();
     let transports = futures::future::join_all((0..node_count).map(|_| bind_loopback(credentials))).await;
     let nodes: Vec<_> =
         transports.iter().map(|transport| start_membership(transport, build_config(&transports[0]))).collect();
@@ -70,8 +70,9 @@ async fn restarted_node_finds_remembered_peers_from_a_new_port() {
     let peers = vec![format!("localhost:{}", transports[0].get_local_address().port())];
     for peers in [peers, vec![], vec![]] {
         let identity = Identity::load_or_create(directory.path()).unwrap();
-        let transport =
-            Transport::bind(identity, transports[0].get_credentials(), ([127, 0, 0, 1], 0).into()).await.unwrap();
+        let transport = Transport::bind_address(identity, transports[0].get_credentials(), ([127, 0, 0, 1], 0).into())
+            .await
+            .unwrap();
         let config = MembershipConfig { peers, data_directory: Some(directory.path().into()), ..Default::default() };
         let _node = start_membership(&transport, config);
         let has_address = |member: &Member| member.addresses[..] == [transport.get_local_address()];
@@ -83,8 +84,9 @@ async fn restarted_node_finds_remembered_peers_from_a_new_port() {
 #[tokio::test]
 async fn later_copy_of_an_identity_gives_way() {
     let (transports, nodes) = start_cluster(2).await;
-    let identity = Identity::generate();
-    let bind_copy = || Transport::bind(identity.clone(), transports[0].get_credentials(), ([127, 0, 0, 1], 0).into());
+    let identity = Identity::generate_random();
+    let bind_copy =
+        || Transport::bind_address(identity.clone(), transports[0].get_credentials(), ([127, 0, 0, 1], 0).into());
     let original = bind_copy().await.unwrap();
     let _original_node = start_membership(&original, build_config(&transports[0]));
     wait_for_members(&nodes[0], |members| members.len() == 3).await;
@@ -113,10 +115,10 @@ async fn revoked_node_leaves_the_member_list() {
 
 #[tokio::test]
 async fn copy_of_a_data_directory_finds_its_original_without_any_peer() {
-    let (directory, credentials) = (tempfile::tempdir().unwrap(), ClusterCredentials::generate());
+    let (directory, credentials) = (tempfile::tempdir().unwrap(), ClusterCredentials::generate_random());
     let start_node = async || {
         let identity = Identity::load_or_create(directory.path()).unwrap();
-        let transport = Transport::bind(identity, credentials, ([127, 0, 0, 1], 0).into()).await.unwrap();
+        let transport = Transport::bind_address(identity, credentials, ([127, 0, 0, 1], 0).into()).await.unwrap();
         start_membership(
             &transport,
             MembershipConfig { data_directory: Some(directory.path().into()), ..Default::default() },

@@ -24,7 +24,7 @@ fn answer_request(model: &ModelFile, tokenizer: &Tokenizer, request: Request) ->
         }
         Request::Logits { tokens } => {
             let mut rows = vec![Vec::new(); tokens.len()];
-            let mut reference = Reference::load(model, tokens.len() as u32, 1, Isa::detect_best())?;
+            let mut reference = Reference::load_model(model, tokens.len() as u32, 1, Isa::detect_best())?;
             reference.evaluate_tokens(&tokens, |position, logits| rows[position] = logits.to_vec())?;
             json!({"logits": rows})
         }
@@ -33,7 +33,7 @@ fn answer_request(model: &ModelFile, tokenizer: &Tokenizer, request: Request) ->
 
 fn main() -> anyhow::Result<()> {
     let path = std::env::args_os().nth(1).ok_or_else(|| anyhow::anyhow!("usage: evaluate MODEL_PATH"))?;
-    let model = ModelFile::open(path.as_ref())?;
+    let model = ModelFile::open_path(path.as_ref())?;
     let tokenizer = Tokenizer::new(&model.get_metadata().vocabulary)?;
     for line in std::io::stdin().lines() {
         let request = serde_json::from_str(&line?)?;

@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             let texts = ["config.json", "tokenizer.json", "tokenizer_config.json"].map(|name| (name, take_part()));
             open_files(&[&[("model.safetensors", &weights[..])], &texts[..]].concat());
         }
-        2 => drop(ModelMetadata::decode(data).map(|metadata| use_vocabulary(&metadata.vocabulary))),
+        2 => drop(ModelMetadata::decode_bytes(data).map(|metadata| use_vocabulary(&metadata.vocabulary))),
         _ => parse_chat(&String::from_utf8_lossy(take_part()), &String::from_utf8_lossy(take_part())),
     }
 });
@@ -43,7 +43,7 @@ fn open_files(files: &[(&str, &[u8])]) {
     files.iter().for_each(|(name, bytes)| std::fs::write(directory.path().join(name), bytes).unwrap());
     let weight_file = std::fs::File::options().write(true).open(directory.path().join(files[0].0)).unwrap();
     weight_file.set_len(files[0].1.len() as u64 + WEIGHT_BYTES).unwrap();
-    let Ok(model) = ModelFile::open(directory.path()) else { return };
+    let Ok(model) = ModelFile::open_path(directory.path()) else { return };
     for &key in model.get_header().shards.keys() {
         let byte_count = model.open_shard(key).read_to_end(&mut Vec::new()).unwrap();
         assert_eq!(byte_count as u64, model.get_header().count_shard_bytes(key));

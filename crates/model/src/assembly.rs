@@ -79,7 +79,7 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
             parts.push(tensor.data);
         }
         shards.insert(key, infos);
-        extents.insert(key, Extent::concatenate(parts));
+        extents.insert(key, Extent::concatenate_parts(parts));
     }
     // Ignoring a tensor would compute a different model.
     if let Some((name, _)) = tensors.pop_first() {
@@ -89,8 +89,8 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
     // The largest value has the longest encoding, which makes the measured size an upper bound.
     let header = ModelHeader { name, config, shards, metadata_bytes: u64::MAX };
     let mut metadata = ModelMetadata { header, vocabulary, chat_template };
-    metadata.header.metadata_bytes = metadata.encode().len() as u64;
-    extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode()));
+    metadata.header.metadata_bytes = metadata.encode_bytes().len() as u64;
+    extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
     Ok(ModelFile::new(metadata, extents))
 }
 
@@ -125,8 +125,9 @@ fn split_latent_projection(config: &ModelConfig, key: ShardKey, tensors: &mut St
     let key_bytes = count_tensor_bytes(&key_name, tensor_type, &[kv_rank, plain_size])?;
 
     let slice_values = |head| data.slice_range(head * head_bytes + key_bytes, head_bytes - key_bytes);
-    let values =
-        Extent::concatenate((0..head_count as u64).map(|head| slice_values(head).expect("the shape was checked")));
+    let values = Extent::concatenate_parts(
+        (0..head_count as u64).map(|head| slice_values(head).expect("the shape was checked")),
+    );
     let shape = vec![kv_rank, value_size, head_count];
     count_tensor_bytes(&value_name, tensor_type, &shape)?;
     tensors.insert(value_name, StoredTensor { tensor_type, shape, data: values });

@@ -39,7 +39,7 @@ impl Extent {
         Self::new(Records { record_bytes, produce }, record_bytes as u64 * record_count as u64)
     }
 
-    pub fn concatenate(parts: impl IntoIterator<Item = Extent>) -> Self {
+    pub fn concatenate_parts(parts: impl IntoIterator<Item = Extent>) -> Self {
         let mut length = 0;
         let with_ends = parts.into_iter().map(|part| {
             length += part.length;
@@ -166,7 +166,8 @@ mod tests {
                 record.iter_mut().zip(index as u8 * 9..).for_each(|(byte, value)| *byte = value);
                 Ok(())
             });
-            let extent = Extent::concatenate([Extent::from_bytes(prefix.clone()), Extent::from_bytes(vec![]), records]);
+            let extent =
+                Extent::concatenate_parts([Extent::from_bytes(prefix.clone()), Extent::from_bytes(vec![]), records]);
             let mut expected = prefix;
             expected.extend((0..20).flat_map(|index| (index * 9..).take(record_bytes)));
             let actual = extent.slice_range(start as u64, length as u64).map(|slice| slice.read_all("slice", 200).unwrap());

@@ -57,11 +57,11 @@ pub struct ModelMetadata {
 }
 
 impl ModelMetadata {
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("plain data always serializes")
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
+    pub fn decode_bytes(bytes: &[u8]) -> Result<Self> {
         postcard::from_bytes(bytes).map_err(|error| ModelError::Invalid(format!("metadata shard: {error}")))
     }
 }

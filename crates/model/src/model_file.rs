@@ -23,7 +23,7 @@ impl ModelFile {
     }
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open_path(path: &Path) -> Result<Self> {
         Ok(read_local_model(path)?.0)
     }
 

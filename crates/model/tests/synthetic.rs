@@ -23,7 +23,7 @@ fn generate_tokens(reference: &mut Reference, prompt: &str, max_tokens: usize, t
         is_follow_up: false,
     };
     let mut tokens = Vec::new();
-    reference.generate(&request, |event| {
+    reference.generate_tokens(&request, |event| {
         if let GenerationEvent::Token(token) = event {
             tokens.push(token.id);
         }
@@ -39,7 +39,7 @@ fn output_is_printable_varied_and_depends_on_distant_context() {
         ["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2"].map(SyntheticSpec::build_small);
     for spec in small_specs.into_iter().chain([Preset::Micro.get_spec()]) {
         let mut reference =
-            Reference::load(&spec.open_model().unwrap(), 1024, THREAD_COUNT, Isa::detect_best()).unwrap();
+            Reference::load_model(&spec.open_model().unwrap(), 1024, THREAD_COUNT, Isa::detect_best()).unwrap();
         let tokens = generate_tokens(&mut reference, "Hello", 300, 2.0);
         assert!(tokens.iter().all(|token| (0x20..0x7f).contains(token)), "{}: {tokens:?}", spec.name);
         assert!(BTreeSet::from_iter(&tokens).len() > 60, "{}: {tokens:?}", spec.name);
@@ -92,7 +92,7 @@ fn read_floats(model: &ModelFile, key: ShardKey, name: &str) -> Vec<f32> {
 /// Six sessions sample `token_count` tokens each, and each layer routes the tokens at equal positions.
 fn check_scale_and_routing(spec: &SyntheticSpec, token_count: usize) {
     let model = spec.open_model().unwrap();
-    let mut reference = Reference::load(&model, 1024, THREAD_COUNT, Isa::detect_best()).unwrap();
+    let mut reference = Reference::load_model(&model, 1024, THREAD_COUNT, Isa::detect_best()).unwrap();
     let mut pool = ComputePool::new(THREAD_COUNT, Isa::detect_best()).unwrap();
     let embedding =
         load_shard(model.get_header(), ShardKey::Embedding, pool.get_isa(), &mut model.open_shard(ShardKey::Embedding));

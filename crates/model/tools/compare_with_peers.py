@@ -120,11 +120,11 @@ def generate_texts(count: int) -> list[str]:
 def compare_tokens(options: argparse.Namespace) -> Outcomes:
     if options.model.is_dir():
         # This class applies tokenizer.json as it is.
-        encode = transformers.PreTrainedTokenizerFast.from_pretrained(options.model).encode
+        encode_text = transformers.PreTrainedTokenizerFast.from_pretrained(options.model).encode
         texts = generate_texts(5000)
     else:
 
-        def encode(text: str) -> list[int]:
+        def encode_text(text: str) -> list[int]:
             command = [options.llama_cpp / "llama-tokenize", "-m", options.model, "--ids", "--stdin", "--no-escape"]
             output = subprocess.run(command, input=text.encode(), capture_output=True, check=True).stdout
             return list(json.loads(output))
@@ -133,7 +133,7 @@ def compare_tokens(options: argparse.Namespace) -> Outcomes:
         texts = [*SAMPLES, "".join(generate_texts(5000))]
     answers = evaluate_requests(options.model, [{"text": text} for text in texts])
     for text, answer in zip(texts, answers, strict=True):
-        yield repr(text[:60]), describe_difference(answer, encode(text))
+        yield repr(text[:60]), describe_difference(answer, encode_text(text))
 
 
 def compare_templates(options: argparse.Namespace) -> Outcomes:

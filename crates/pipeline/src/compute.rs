@@ -40,7 +40,7 @@ pub struct ComputeThread {
 impl ComputeThread {
     /// Starts `thread_count` compute threads at the lowest priority, so that they delay neither heartbeats nor the
     /// machine's owner.
-    pub fn start(thread_count: usize, isa: Isa) -> Result<Self, EngineError> {
+    pub fn start_threads(thread_count: usize, isa: Isa) -> Result<Self, EngineError> {
         let (commands, receiver) = mpsc::channel();
         let (result_sender, result) = mpsc::channel();
         let step_started_at = Arc::<Mutex<Option<Instant>>>::default();

@@ -102,7 +102,7 @@ pub struct DatagramRelay {
 }
 
 impl DatagramRelay {
-    pub fn create(transport: Transport, estimate_hop: HopEstimator) -> (Self, RelaySender) {
+    pub fn create_with_sender(transport: Transport, estimate_hop: HopEstimator) -> (Self, RelaySender) {
         let (sender, frames) = mpsc::unbounded_channel();
         let relay = Self {
             transport,

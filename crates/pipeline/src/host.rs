@@ -55,14 +55,15 @@ pub struct RunningStage {
 
 impl StageHost {
     /// Starts to accept chain links and requests. `is_speculation_enabled` applies to the chains that begin on this node.
-    pub fn start(
+    pub fn start_service(
         transport: Transport,
         compute: ComputeThread,
         estimate_hop: HopEstimator,
         is_speculation_enabled: bool,
     ) -> Arc<Self> {
-        let (datagram_relay, relay) = DatagramRelay::create(transport.clone(), estimate_hop);
-        let (mut links, mut requests) = (transport.listen(Service::ChainLink), transport.listen(Service::Requests));
+        let (datagram_relay, relay) = DatagramRelay::create_with_sender(transport.clone(), estimate_hop);
+        let (mut links, mut requests) =
+            (transport.listen_for_service(Service::ChainLink), transport.listen_for_service(Service::Requests));
         let host = Arc::new(Self {
             transport,
             compute,
@@ -125,7 +126,7 @@ impl StageHost {
         });
 
         let next_node = chain.stages[next_address.stage_index].node;
-        let (outbound, queues) = FrameSender::create(next_node, next_address, self.relay.clone());
+        let (outbound, queues) = FrameSender::create_with_queues(next_node, next_address, self.relay.clone());
         let (event_sender, outbound_events) = mpsc::unbounded_channel();
         let (violation_sender, violations) = mpsc::unbounded_channel();
         let (command_sender, commands) = mpsc::unbounded_channel();

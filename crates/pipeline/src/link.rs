@@ -59,7 +59,7 @@ pub struct FrameQueues {
 }
 
 impl FrameSender {
-    pub fn create(node: NodeId, address: StageAddress, relay: RelaySender) -> (Self, FrameQueues) {
+    pub fn create_with_queues(node: NodeId, address: StageAddress, relay: RelaySender) -> (Self, FrameQueues) {
         let (interactive, interactive_receiver) = mpsc::unbounded_channel();
         let (bulk, bulk_receiver) = mpsc::unbounded_channel();
         let queues = FrameQueues { interactive: interactive_receiver, bulk: bulk_receiver };
@@ -116,7 +116,7 @@ impl OutboundLink {
     }
 
     async fn open_connection(&self) -> io::Result<Option<Connection>> {
-        request_link(self.transport.connect(self.node, Service::ChainLink).await?, self.address).await
+        request_link(self.transport.connect_to_node(self.node, Service::ChainLink).await?, self.address).await
     }
 
     /// Moves to a better path when one appears, between two frames, so that no stream fails.

@@ -174,7 +174,7 @@ impl Router {
     }
 
     async fn connect_route(&self, route: Route) -> io::Result<Connection> {
-        limit_time(SILENCE_TIMEOUT, self.transport.connect(route.first_node, Service::Requests)).await
+        limit_time(SILENCE_TIMEOUT, self.transport.connect_to_node(route.first_node, Service::Requests)).await
     }
 
     async fn request_offer(

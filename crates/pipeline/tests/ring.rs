@@ -25,7 +25,7 @@ struct Cluster {
 }
 
 impl Cluster {
-    async fn start(architecture: &str, random: &mut ChaCha8Rng) -> Self {
+    async fn start_nodes(architecture: &str, random: &mut ChaCha8Rng) -> Self {
         let spec = SyntheticSpec {
             layer_count: LAYER_COUNT as usize,
             context_limit: CONTEXT_TOKENS,
@@ -33,15 +33,15 @@ impl Cluster {
         };
         let model = spec.open_model().unwrap();
         let shards = load_all_shards(&model, &mut ComputePool::new(1, Isa::detect_best()).unwrap()).unwrap();
-        let reference = Reference::load(&model, CONTEXT_TOKENS, 1, Isa::detect_best()).unwrap();
+        let reference = Reference::load_model(&model, CONTEXT_TOKENS, 1, Isa::detect_best()).unwrap();
         let transports = create_loopback_cluster(HOST_COUNT).await;
         let start_host = |transport: &Transport| {
             let isa = *Isa::list_supported().collect::<Vec<_>>().choose(random).unwrap();
             // Half of the nodes send datagrams. With so short a round trip, some frames also follow on the connection.
             let lossy_link = LinkEstimate { bits_per_second: 1 << 30, round_trip_microseconds: 1, loss_per_million: 1 };
             let link = random.random_bool(0.5).then_some(lossy_link);
-            let compute = ComputeThread::start(random.random_range(1..=3), isa).unwrap();
-            StageHost::start(transport.clone(), compute, Arc::new(move |_| link), true)
+            let compute = ComputeThread::start_threads(random.random_range(1..=3), isa).unwrap();
+            StageHost::start_service(transport.clone(), compute, Arc::new(move |_| link), true)
         };
         let hosts = transports.iter().map(start_host).collect();
         Self { model, shards, reference, transports, hosts, table: watch::Sender::default() }
@@ -98,7 +98,7 @@ impl Cluster {
 
     fn generate_expected(&mut self, request: &GenerationRequest) -> Vec<SampledToken> {
         let mut outcome = Outcome::default();
-        self.reference.generate(request, |event| {
+        self.reference.generate_tokens(request, |event| {
             outcome.record_event(event);
             true
         });
@@ -164,7 +164,7 @@ fn make_request(random: &mut ChaCha8Rng, prefix: &[u32], added_count: usize, max
 async fn random_placements_equal_the_reference() {
     for seed in 0..24 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut cluster = Cluster::start(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
+        let mut cluster = Cluster::start_nodes(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
         let placement = Cluster::create_random_placement(&mut random);
         let _stages = cluster.start_chain(&cluster.build_chain(seed + 1, &placement));
 
@@ -194,7 +194,7 @@ async fn accepted_and_rejected_drafts_change_neither_output_nor_cache() {
     let (mut draft_count, mut accepted_count) = (0, 0);
     for seed in 0..8 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut cluster = Cluster::start(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
+        let mut cluster = Cluster::start_nodes(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
         let placement = Cluster::create_random_placement(&mut random);
         let _stages = cluster.start_chain(&cluster.build_chain(1, &placement));
         // The bias makes one token likely and a second possible, so predictions often hold and sometimes fail.
@@ -223,7 +223,7 @@ async fn accepted_and_rejected_drafts_change_neither_output_nor_cache() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restarted_stage_fails_open_streams_and_leaves_no_stale_cache() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
-    let mut cluster = Cluster::start("llama", &mut random).await;
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
     let chain = cluster.build_chain(1, &[(0, 0), (1, 3), (2, 6)]);
     let mut stages = cluster.start_chain(&chain);
     let request = make_request(&mut random, &[], 100, 1900);
@@ -248,7 +248,7 @@ async fn restarted_stage_fails_open_streams_and_leaves_no_stale_cache() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn chain_that_skips_a_layer_delivers_no_token() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
-    let cluster = Cluster::start("llama", &mut random).await;
+    let cluster = Cluster::start_nodes("llama", &mut random).await;
     let mut chain = cluster.build_chain(1, &[(0, 0), (1, 4)]);
     Arc::make_mut(&mut chain).stages[0].layer_count -= 1;
     let _stages = cluster.start_chain(&chain);
@@ -262,7 +262,7 @@ async fn chain_that_skips_a_layer_delivers_no_token() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn draining_chain_finishes_its_streams_and_follow_ups_find_their_prefix() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
-    let mut cluster = Cluster::start("llama", &mut random).await;
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
     let chains =
         [0, 1, 2].map(|index| cluster.start_chain(&cluster.build_chain(index as u64 + 1, &[(index, 0), (3, 4)])));
     let first = make_request(&mut random, &[], 100, 1);

@@ -29,7 +29,7 @@ impl<'a, 'b> Capacity<'a, 'b> {
             context,
             cost_model: context.build_cost_model(slot_count),
             overhead_bytes,
-            memory_sums: accumulate((0..context.layer_count as u32).map(get_layer_bytes)),
+            memory_sums: compute_prefix_sums((0..context.layer_count as u32).map(get_layer_bytes)),
             model_disk_bytes: sum_model_disk_bytes(&workload.profile),
         }
     }
@@ -47,7 +47,7 @@ impl<'a, 'b> Capacity<'a, 'b> {
         let layer_count = self.context.layer_count;
         let disk_sums = (host.disk_bytes < self.model_disk_bytes).then(|| {
             let is_assigned = |key| self.context.is_assigned(host.id, key);
-            accumulate((0..layer_count).map(|layer| self.context.sum_layer_disk_bytes(layer, is_assigned)))
+            compute_prefix_sums((0..layer_count).map(|layer| self.context.sum_layer_disk_bytes(layer, is_assigned)))
         });
         let can_extend = |start: usize, end: usize| {
             end < layer_count
@@ -104,7 +104,9 @@ impl<'a, 'b> Capacity<'a, 'b> {
 }
 
 /// The running sums of `values`, starting with zero.
-pub(crate) fn accumulate<T: Copy + Default + std::ops::Add<Output = T>>(values: impl Iterator<Item = T>) -> Vec<T> {
+pub(crate) fn compute_prefix_sums<T: Copy + Default + std::ops::Add<Output = T>>(
+    values: impl Iterator<Item = T>,
+) -> Vec<T> {
     let mut sum = T::default();
     let add_value = |value| {
         sum = sum + value;

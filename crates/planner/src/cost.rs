@@ -87,7 +87,7 @@ impl Load {
     }
 
     #[inline]
-    fn combine(self, other: Self, operation: impl Fn(f64, f64) -> f64) -> Self {
+    fn combine_fields(self, other: Self, operation: impl Fn(f64, f64) -> f64) -> Self {
         Self {
             batch_seconds: operation(self.batch_seconds, other.batch_seconds),
             token_seconds: operation(self.token_seconds, other.token_seconds),
@@ -101,7 +101,7 @@ impl Add for Load {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        self.combine(other, f64::add)
+        self.combine_fields(other, f64::add)
     }
 }
 
@@ -110,7 +110,7 @@ impl Sub for Load {
 
     #[inline]
     fn sub(self, other: Self) -> Self {
-        self.combine(other, f64::sub)
+        self.combine_fields(other, f64::sub)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     ChainLayout,
-    capacity::{Capacity, accumulate},
+    capacity::{Capacity, compute_prefix_sums},
     context::Host,
     cost::{Cycle, HopCost, Load},
     search::SearchOptions,
@@ -62,10 +62,10 @@ impl<'a, 'b> Problem<'a, 'b> {
                 byte_surcharge * context.sum_layer_disk_bytes(layer, |key| host.node.shards.contains(&key)) as f64
             };
             HostTable {
-                load_sums: accumulate(
+                load_sums: compute_prefix_sums(
                     (0..context.layer_count).map(|layer| cost_model.compute_layer_load(&host.speed, layer)),
                 ),
-                movement_sums: accumulate((0..context.layer_count).map(get_movement)),
+                movement_sums: compute_prefix_sums((0..context.layer_count).map(get_movement)),
                 stage_surcharge: STAGE_SURCHARGE + NODE_PENALTY_SURCHARGE * host.penalty,
             }
         };

@@ -67,7 +67,7 @@ pub fn plan_formation(
     let (mut planner, state) = (Planner::default(), PolicyState::default());
     let mut round_count = 0;
     loop {
-        let mut decision = planner.decide(&state, 0, Inputs { workload, pool, chains: &[] });
+        let mut decision = planner.decide_changes(&state, 0, Inputs { workload, pool, chains: &[] });
         let change = decision.changes.pop().ok_or(decision.error.unwrap_or(PlacementError::Unreachable))?;
         round_count += 1;
         if change.unmeasured_hops.is_empty() || round_count == MAX_ROUND_COUNT {

@@ -163,7 +163,7 @@ impl Case {
         let list_loads = |node: usize, start: usize| -> Vec<Load> {
             let speed = self.pool.nodes[&build_node_id(node)].speed.unwrap();
             let layers = (start..layer_count).take_while(|layer| self.build_stage(node, start..layer + 1).is_some());
-            capacity::accumulate(layers.map(|layer| cost_model.compute_layer_load(&speed, layer)))
+            capacity::compute_prefix_sums(layers.map(|layer| cost_model.compute_layer_load(&speed, layer)))
         };
         let loads: Vec<Vec<_>> =
             (0..node_count).map(|node| (0..layer_count).map(|start| list_loads(node, start)).collect()).collect();

@@ -66,7 +66,7 @@ impl ImprovementSearch {
     }
 
     /// Requires intact chains that have all slots.
-    pub fn decide(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
+    pub fn decide_improvement(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
         let build_context = || Context::new(state, now_ms, inputs).with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT);
         let chain_ids: Vec<ChainId> = inputs.chains.iter().map(|current| current.chain.compute_id()).collect();
         if chain_ids != self.chain_ids {
@@ -82,7 +82,7 @@ impl ImprovementSearch {
         }
         if now_ms >= self.next_search_ms {
             self.next_search_ms = now_ms + SEARCH_INTERVAL_MS;
-            self.search(
+            self.search_layouts(
                 &build_context().with_measurements_since(now_ms.saturating_sub(HOP_LIFETIME_MS)),
                 now_ms,
                 inputs,
@@ -109,7 +109,7 @@ impl ImprovementSearch {
         Decision { changes, stale_hops, error: None }
     }
 
-    fn search(&mut self, context: &Context, now_ms: u64, inputs: Inputs) {
+    fn search_layouts(&mut self, context: &Context, now_ms: u64, inputs: Inputs) {
         let considered_nodes = list_measured_nodes(context);
         let replaced = match &self.trial {
             // Only a node that arrived during the trial can displace it. Machines that are switched on one after

@@ -48,7 +48,7 @@ pub struct PoolNode {
 pub struct HopMeasurement {
     /// `None` if the connection failed.
     pub link: Option<LinkEstimate>,
-    /// On the clock that `Planner::decide` is given.
+    /// On the clock that `Planner::decide_changes` is given.
     pub measured_at_ms: u64,
 }
 

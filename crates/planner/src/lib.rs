@@ -1,8 +1,9 @@
-//! Memory accounting, the cost model, placement search and the replan policy. Nothing here performs I/O or reads a clock.
+//! Memory accounting, the cost model, placement search and the replan policy. Nothing here performs I/O or reads a
+//! clock.
 //!
-//! [`Planner::decide`] is the entry point. `policy` and `improvement` decide when to search; `replicas` and `repair`
-//! choose the hosts of a chain; `search` orders them; `cuts` picks the subset and the layer ranges; `cost` predicts
-//! the speed. `docs/placement.md` describes the behavior.
+//! [`Planner::decide_changes`] is the entry point. `policy` and `improvement` decide when to search; `replicas` and
+//! `repair` choose the hosts of a chain; `search` orders them; `cuts` picks the subset and the layer ranges; `cost`
+//! predicts the speed. `docs/placement.md` describes the behavior.
 
 mod backup;
 mod capacity;

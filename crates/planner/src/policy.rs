@@ -80,14 +80,14 @@ enum Health {
 
 impl Planner {
     /// Proposes changes. It is cheap while `inputs` are unchanged, and repeats a proposal until it is committed.
-    pub fn decide(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
+    pub fn decide_changes(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
         let Inputs { workload, chains, .. } = inputs;
         let healths: Vec<Health> = chains.iter().map(|current| get_health(inputs, current)).collect();
         let is_intact = healths.iter().all(|&health| health == Health::Intact);
         let is_complete = is_intact && !is_outdated(inputs) && sum_slots(chains.iter()) == workload.session_count;
         if is_complete && workload.forced_placement.is_none() {
             (self.cache, self.incomplete_since_ms) = (None, None);
-            return self.improvement.decide(state, now_ms, inputs);
+            return self.improvement.decide_improvement(state, now_ms, inputs);
         }
         self.improvement.cancel_trial();
         let context = Context::new(state, now_ms, inputs);

@@ -17,7 +17,7 @@ pub struct HugePageBuffer {
 }
 
 impl HugePageBuffer {
-    pub fn allocate(length: usize) -> io::Result<Self> {
+    pub fn allocate_bytes(length: usize) -> io::Result<Self> {
         let has_huge_pages = cfg!(target_os = "linux") && length >= HUGE_PAGE_BYTES;
         // The alignment padding is never touched, so it occupies address space only.
         let mapping = MmapMut::map_anon(length.saturating_add(if has_huge_pages { HUGE_PAGE_BYTES } else { 0 }))?;
@@ -53,7 +53,7 @@ mod tests {
     #[test]
     fn buffers_are_zeroed_aligned_and_writable() {
         for length in [0, 1, 5000, HUGE_PAGE_BYTES, 2 * HUGE_PAGE_BYTES + 1] {
-            let mut buffer = HugePageBuffer::allocate(length).unwrap();
+            let mut buffer = HugePageBuffer::allocate_bytes(length).unwrap();
             assert_eq!(buffer.len(), length);
             assert_eq!(buffer.as_ptr().align_offset(4096), 0);
             assert!(buffer.iter().all(|&byte| byte == 0));
@@ -63,6 +63,6 @@ mod tests {
 
     #[test]
     fn an_impossible_length_is_an_error() {
-        assert!(HugePageBuffer::allocate(usize::MAX).is_err());
+        assert!(HugePageBuffer::allocate_bytes(usize::MAX).is_err());
     }
 }

@@ -41,7 +41,7 @@ pub struct IdleSleepBlock(std::process::Child);
 
 #[cfg(unix)]
 impl IdleSleepBlock {
-    pub fn acquire() -> io::Result<Self> {
+    pub fn acquire_block() -> io::Result<Self> {
         use std::os::unix::process::CommandExt;
         use std::process::{Command, Stdio};
         let (program, arguments): (_, &[_]) = match cfg!(target_os = "macos") {
@@ -72,7 +72,7 @@ pub struct IdleSleepBlock {
 
 #[cfg(windows)]
 impl IdleSleepBlock {
-    pub fn acquire() -> io::Result<Self> {
+    pub fn acquire_block() -> io::Result<Self> {
         use std::os::windows::io::{AsRawHandle, HandleOrInvalid, OwnedHandle};
         use windows_sys::Win32::System::Power::{PowerCreateRequest, PowerRequestSystemRequired, PowerSetRequest};
         use windows_sys::Win32::System::Threading::{

@@ -112,7 +112,7 @@ impl Downloader<'_> {
         route: &mut Route,
     ) -> Result<bool, StoreError> {
         let (model, key) = (shard.model.hash, shard.get_key());
-        let mut partial = run_blocking(|| PartialShard::open(reservation)).await??;
+        let mut partial = run_blocking(|| PartialShard::open_reservation(reservation)).await??;
         while partial.get_missing_bytes() > 0 {
             if self.must_yield() {
                 return Ok(false);
@@ -157,7 +157,7 @@ impl Downloader<'_> {
                 _ => route.reject_peer(peer),
             }
         }
-        run_blocking(|| partial.finish()).await??;
+        run_blocking(|| partial.finish_download()).await??;
         Ok(true)
     }
 

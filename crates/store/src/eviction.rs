@@ -32,7 +32,7 @@ impl ShardExchange {
         let backups = list_backups(&self.store.lock_index(), requested);
         let mut is_contended = false;
         for shard in backups {
-            let Some(_mark) = EvictionMark::set(&self.store, shard.get_hash()) else {
+            let Some(_mark) = EvictionMark::mark_shard(&self.store, shard.get_hash()) else {
                 is_contended = true;
                 continue;
             };
@@ -95,7 +95,7 @@ struct EvictionMark<'a>(&'a Store, ContentHash);
 
 impl<'a> EvictionMark<'a> {
     /// `None` if the shard is already marked.
-    fn set(store: &'a Store, hash: ContentHash) -> Option<Self> {
+    fn mark_shard(store: &'a Store, hash: ContentHash) -> Option<Self> {
         let is_new = store.lock_index().evicting.insert(hash);
         is_new.then(|| Self(store, hash))
     }

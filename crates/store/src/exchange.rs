@@ -57,10 +57,10 @@ pub struct ShardExchange {
 
 impl ShardExchange {
     /// Starts serving `store` to peers. Requires a tokio runtime.
-    pub fn start(store: Store, transport: Transport, peers: Arc<dyn PeerDirectory>) -> Self {
+    pub fn start_service(store: Store, transport: Transport, peers: Arc<dyn PeerDirectory>) -> Self {
         let download_permits = Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT));
         let mut server = JoinSet::new();
-        server.spawn(Uploader::new(store.clone()).serve_connections(transport.listen(Service::Shards)));
+        server.spawn(Uploader::new(store.clone()).serve_connections(transport.listen_for_service(Service::Shards)));
         Self { store, peers, download_permits, transport, _server: Arc::new(server) }
     }
 
@@ -174,7 +174,7 @@ impl ConnectionCache {
                 Err(_) => {}
             }
         }
-        let mut connection = exchange.transport.connect(peer, Service::Shards).await?;
+        let mut connection = exchange.transport.connect_to_node(peer, Service::Shards).await?;
         Ok((send_request(&mut connection, request, timeout).await?, connection))
     }
 

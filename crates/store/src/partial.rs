@@ -66,7 +66,7 @@ pub(crate) struct PartialShard {
 
 impl PartialShard {
     /// Continues after what an earlier download wrote, up to its first bad chunk.
-    pub fn open(reservation: Reservation) -> Result<Self, StoreError> {
+    pub fn open_reservation(reservation: Reservation) -> Result<Self, StoreError> {
         let shard = &reservation.shard;
         let path = reservation.store.get_path(shard.get_hash(), FileState::Partial);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
@@ -101,7 +101,7 @@ impl PartialShard {
     }
 
     /// Requires that no byte is missing.
-    pub fn finish(self) -> Result<(), StoreError> {
+    pub fn finish_download(self) -> Result<(), StoreError> {
         let Reservation { store, shard } = &self.reservation;
         let final_path = store.get_path(shard.get_hash(), FileState::Complete);
         let publish_file = || {

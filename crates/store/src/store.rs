@@ -82,7 +82,7 @@ pub(crate) enum ShardData {
 
 impl Store {
     /// Indexes the manifests and shards in `directory`, without reading shard contents.
-    pub fn open(directory: &Path, disk_budget_bytes: u64) -> Result<Self, StoreError> {
+    pub fn open_directory(directory: &Path, disk_budget_bytes: u64) -> Result<Self, StoreError> {
         let mut index = Index { disk_budget_bytes, ..Index::default() };
         for (hash, path, _) in list_files(&directory.join(MANIFEST_DIRECTORY))? {
             match read_state_file(&path).map(|manifest| manifest.map(|manifest| Model::new(Arc::new(manifest)))) {

@@ -29,7 +29,7 @@ struct TestModel {
 }
 
 impl TestModel {
-    fn generate(seed: u64, layer_count: u32) -> Arc<Self> {
+    fn generate_random(seed: u64, layer_count: u32) -> Arc<Self> {
         Self::generate_sized(seed, layer_count, LAYER_BYTES)
     }
 
@@ -96,7 +96,7 @@ struct Node {
 }
 
 impl Node {
-    fn announce(&self) {
+    fn announce_shards(&self) {
         self.announced.lock().push((self.transport.get_node_id(), self.store.clone()));
     }
 
@@ -104,10 +104,10 @@ impl Node {
         self.store.add_source(Arc::new(model.build_manifest()), model.clone()).unwrap();
     }
 
-    fn restart(&mut self) {
-        self.store = Store::open(self.directory.path(), u64::MAX).unwrap();
+    fn restart_exchange(&mut self) {
+        self.store = Store::open_directory(self.directory.path(), u64::MAX).unwrap();
         let peers = Arc::new(TestDirectory(self.transport.get_node_id(), self.announced.clone()));
-        self.exchange = ShardExchange::start(self.store.clone(), self.transport.clone(), peers);
+        self.exchange = ShardExchange::start_service(self.store.clone(), self.transport.clone(), peers);
     }
 
     async fn fetch_layers(&self, model: &TestModel, layers: &[u32]) -> Result<(), StoreError> {
@@ -152,20 +152,20 @@ async fn start_nodes(node_count: usize, model: &Arc<TestModel>) -> Vec<Node> {
     let announced = Announced::default();
     let start_node = |transport: Transport| {
         let directory = tempfile::tempdir().unwrap();
-        let store = Store::open(directory.path(), u64::MAX).unwrap();
+        let store = Store::open_directory(directory.path(), u64::MAX).unwrap();
         let peers = Arc::new(TestDirectory(transport.get_node_id(), announced.clone()));
-        let exchange = ShardExchange::start(store.clone(), transport.clone(), peers);
+        let exchange = ShardExchange::start_service(store.clone(), transport.clone(), peers);
         Node { directory, store, exchange, transport, announced: announced.clone() }
     };
     let nodes: Vec<Node> = create_loopback_cluster(node_count).await.into_iter().map(start_node).collect();
     nodes[0].add_source(model);
-    nodes[0].announce();
+    nodes[0].announce_shards();
     nodes
 }
 
 #[tokio::test]
 async fn fetched_shards_survive_a_restart_and_the_source_is_not_copied() {
-    let model = TestModel::generate(1, 4);
+    let model = TestModel::generate_random(1, 4);
     let mut nodes = start_nodes(2, &model).await;
     let (keys, reports) = (to_keys(&[1, 2]), Mutex::new(Vec::new()));
     let record_progress = |done_bytes, total_bytes| reports.lock().push((done_bytes, total_bytes));
@@ -173,7 +173,7 @@ async fn fetched_shards_survive_a_restart_and_the_source_is_not_copied() {
     assert!(reports.lock().is_sorted());
     assert_eq!(reports.lock().last(), Some(&(2 * LAYER_BYTES, 2 * LAYER_BYTES)));
 
-    nodes[1].restart();
+    nodes[1].restart_exchange();
     nodes[1].fetch_layers(&model, &[1, 2]).await.unwrap();
     assert_eq!(nodes[1].store.get_received_bytes(), 0);
     assert_eq!(list_keys(&nodes[1].store, model.get_hash()), keys);
@@ -184,7 +184,7 @@ async fn fetched_shards_survive_a_restart_and_the_source_is_not_copied() {
 
 #[tokio::test]
 async fn an_interrupted_download_resumes_after_its_last_good_chunk() {
-    let model = TestModel::generate(2, 1);
+    let model = TestModel::generate_random(2, 1);
     let mut nodes = start_nodes(2, &model).await;
     *model.readable_bytes.lock() = 4 * CHUNK_BYTES as u64;
     let partial_path = nodes[1].get_layer_path(&model, 0).with_extension("part");
@@ -202,7 +202,7 @@ async fn an_interrupted_download_resumes_after_its_last_good_chunk() {
     fs::write(&partial_path, bytes).unwrap();
 
     *model.readable_bytes.lock() = u64::MAX;
-    nodes[1].restart();
+    nodes[1].restart_exchange();
     nodes[1].fetch_layers(&model, &[0]).await.unwrap();
     assert_eq!(nodes[1].store.get_received_bytes(), LAYER_BYTES - 3 * CHUNK_BYTES as u64);
     assert_eq!(nodes[1].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
@@ -210,7 +210,7 @@ async fn an_interrupted_download_resumes_after_its_last_good_chunk() {
 
 #[tokio::test]
 async fn a_corrupt_or_truncated_file_is_dropped_and_fetched_again() {
-    let model = TestModel::generate(3, 2);
+    let model = TestModel::generate_random(3, 2);
     let nodes = start_nodes(2, &model).await;
     nodes[1].fetch_layers(&model, &[0, 1]).await.unwrap();
     nodes[1].corrupt_layer(&model, 0);
@@ -225,16 +225,16 @@ async fn a_corrupt_or_truncated_file_is_dropped_and_fetched_again() {
 
 #[tokio::test]
 async fn a_peer_that_sends_a_bad_chunk_drops_its_copy() {
-    let model = TestModel::generate(4, 1);
+    let model = TestModel::generate_random(4, 1);
     let nodes = start_nodes(3, &model).await;
     nodes[1].fetch_layers(&model, &[0]).await.unwrap();
     nodes[2].exchange.fetch_manifest(model.get_hash()).await.unwrap();
     nodes[1].corrupt_layer(&model, 0);
     nodes[0].announced.lock().clear();
-    nodes[1].announce();
+    nodes[1].announce_shards();
     let announce_source_after_drop = async {
         nodes[1].store.watch_holdings().wait_for(Vec::is_empty).await.unwrap();
-        nodes[0].announce();
+        nodes[0].announce_shards();
     };
     tokio::join!(nodes[2].fetch_layers(&model, &[0]), announce_source_after_drop).0.unwrap();
     assert_eq!(nodes[2].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
@@ -242,7 +242,7 @@ async fn a_peer_that_sends_a_bad_chunk_drops_its_copy() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_source_sends_each_shard_twice_to_forty_nodes_without_gossip() {
-    let model = TestModel::generate(5, 3);
+    let model = TestModel::generate_random(5, 3);
     let nodes = start_nodes(41, &model).await;
     for result in join_all(nodes[1..].iter().map(|node| node.fetch_layers(&model, &[0, 1, 2]))).await {
         result.unwrap();
@@ -253,7 +253,7 @@ async fn the_source_sends_each_shard_twice_to_forty_nodes_without_gossip() {
 
 #[tokio::test]
 async fn a_redirect_to_dead_nodes_returns_to_the_source() {
-    let model = TestModel::generate(6, 1);
+    let model = TestModel::generate_random(6, 1);
     let mut nodes = start_nodes(4, &model).await;
     for _ in 0..2 {
         nodes.pop().unwrap().fetch_layers(&model, &[0]).await.unwrap();
@@ -272,7 +272,7 @@ async fn a_download_leaves_a_peer_that_is_far_slower_than_estimated() {
         while nodes[2].store.get_received_bytes() == 0 {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        nodes[1].announce();
+        nodes[1].announce_shards();
     };
     tokio::join!(nodes[2].fetch_layers(&slow, &[0]), announce_during_download).0.unwrap();
     assert_eq!(nodes[2].store.get_received_bytes(), 4_000_000);
@@ -280,7 +280,7 @@ async fn a_download_leaves_a_peer_that_is_far_slower_than_estimated() {
 
 #[tokio::test]
 async fn eviction_takes_former_models_then_backups_and_never_pins() {
-    let (former, model) = (TestModel::generate(7, 1), TestModel::generate(8, 5));
+    let (former, model) = (TestModel::generate_random(7, 1), TestModel::generate_random(8, 5));
     let nodes = start_nodes(2, &model).await;
     nodes[0].add_source(&former);
     nodes[1].store.set_disk_budget(3 * LAYER_BYTES);
@@ -299,7 +299,7 @@ async fn eviction_takes_former_models_then_backups_and_never_pins() {
 #[tokio::test(flavor = "multi_thread")]
 async fn two_nodes_that_evict_at_once_keep_one_copy() {
     for seed in 0..20 {
-        let model = TestModel::generate(seed, 2);
+        let model = TestModel::generate_random(seed, 2);
         let nodes = start_nodes(3, &model).await;
         for node in &nodes[1..] {
             node.store.set_disk_budget(LAYER_BYTES);
@@ -307,7 +307,7 @@ async fn two_nodes_that_evict_at_once_keep_one_copy() {
         }
         // With the source unannounced, layer 0 has two copies and layer 1 cannot arrive.
         nodes[0].announced.lock().clear();
-        nodes[1..].iter().for_each(Node::announce);
+        nodes[1..].iter().for_each(Node::announce_shards);
         let (first, second) = (nodes[1].fetch_layers(&model, &[1]), nodes[2].fetch_layers(&model, &[1]));
         let result = futures::future::select(Box::pin(first), Box::pin(second)).await.factor_first().0;
         assert!(matches!(result, Err(StoreError::DiskBudget { .. })));
@@ -317,7 +317,7 @@ async fn two_nodes_that_evict_at_once_keep_one_copy() {
 
 #[tokio::test]
 async fn an_unwritable_file_is_an_error_and_the_fetch_succeeds_later() {
-    let model = TestModel::generate(9, 1);
+    let model = TestModel::generate_random(9, 1);
     let nodes = start_nodes(2, &model).await;
     let partial_path = nodes[1].get_layer_path(&model, 0).with_extension("part");
     fs::create_dir(&partial_path).unwrap();

@@ -14,7 +14,7 @@ pub struct MemoryCgroup {
 
 impl MemoryCgroup {
     /// Creates the cgroup `name`, and a link to it in `host_directory`, by which the sandbox removes it.
-    pub fn create(name: &str, host_directory: &Path) -> Result<Self> {
+    pub fn create_cgroup(name: &str, host_directory: &Path) -> Result<Self> {
         let membership = std::fs::read_to_string("/proc/self/cgroup")?;
         // Version 2 allows no controllers below a cgroup that has processes, so there the parent is the root.
         let (parent, limit_file_name) = match membership.lines().find_map(|line| line.split_once(":memory:")) {

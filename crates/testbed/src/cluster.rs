@@ -62,20 +62,20 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts a node on every host of `testbed`. They may not be serving yet.
-    pub async fn start(testbed: &Arc<Testbed>, options: &ClusterOptions) -> Result<Self> {
-        let mut cluster = Self::prepare(testbed, options, 0..testbed.fleet.machines.len())?;
+    pub async fn start_on_all_hosts(testbed: &Arc<Testbed>, options: &ClusterOptions) -> Result<Self> {
+        let mut cluster = Self::prepare_nodes(testbed, options, 0..testbed.fleet.machines.len())?;
         cluster.start_creator().await?;
         cluster.start_remaining_nodes()?;
         Ok(cluster)
     }
 
     /// Prepares nodes on the hosts `host_indices`, so that the caller can adjust them before it starts them.
-    pub fn prepare(
+    pub fn prepare_nodes(
         testbed: &Arc<Testbed>,
         options: &ClusterOptions,
         host_indices: impl IntoIterator<Item = usize>,
     ) -> Result<Self> {
-        let nodes = host_indices.into_iter().map(|host_index| Node::create(testbed, host_index, options));
+        let nodes = host_indices.into_iter().map(|host_index| Node::prepare_on_host(testbed, host_index, options));
         let mut nodes = nodes.collect::<Result<Vec<_>>>()?;
         let creator = nodes.first_mut().context("a cluster needs at least one host")?;
         creator.role_arguments = vec![

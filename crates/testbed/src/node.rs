@@ -50,7 +50,7 @@ pub struct ResourceUsage {
 
 impl Node {
     /// Prepares a node on a host, without starting it.
-    pub fn create(testbed: &Arc<Testbed>, host_index: usize, options: &ClusterOptions) -> Result<Self> {
+    pub fn prepare_on_host(testbed: &Arc<Testbed>, host_index: usize, options: &ClusterOptions) -> Result<Self> {
         let machine = &testbed.fleet.machines[host_index];
         let host_directory = testbed.get_directory().join(&machine.name);
         std::fs::create_dir_all(&host_directory)?;
@@ -89,7 +89,8 @@ impl Node {
         command.args(&self.role_arguments).args(&self.extra_arguments).envs(self.environment.clone());
         if let Some(overhead_bytes) = self.memory_overhead_limit {
             let sandbox_name = self.testbed.get_directory().file_name().unwrap_or_default().display();
-            let cgroup = MemoryCgroup::create(&format!("{sandbox_name}-{}", self.host_index), &self.host_directory)?;
+            let cgroup =
+                MemoryCgroup::create_cgroup(&format!("{sandbox_name}-{}", self.host_index), &self.host_directory)?;
             cgroup.apply_to_command(&mut command, self.budget_bytes + overhead_bytes)?;
         }
         self.process = Some(self.testbed.spawn_process(&mut command, &self.endpoint.name)?);

@@ -24,7 +24,7 @@ pub struct Reference {
 
 impl Reference {
     /// Starts `process_count` processes, which share the cores of all hosts.
-    pub async fn start(testbed: &Testbed, options: &ClusterOptions, process_count: usize) -> Result<Self> {
+    pub async fn start_processes(testbed: &Testbed, options: &ClusterOptions, process_count: usize) -> Result<Self> {
         let cores = CoreList::merge_lists((0..testbed.fleet.machines.len()).map(|index| testbed.get_cores(index)));
         let thread_count = (cores.get_indices().len() / process_count).max(1);
         let mut servers = Vec::new();

@@ -35,7 +35,7 @@ pub struct Sandbox {
 
 impl Sandbox {
     /// Creates a uniquely named directory under `parent_directory`.
-    pub fn create(parent_directory: &Path) -> Result<Self> {
+    pub fn create_in_directory(parent_directory: &Path) -> Result<Self> {
         let context = || format!("cannot create a directory under {}", parent_directory.display());
         std::fs::create_dir_all(parent_directory).with_context(context)?;
         let parent_directory = parent_directory.canonicalize()?;

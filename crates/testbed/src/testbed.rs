@@ -66,13 +66,13 @@ pub struct Testbed {
 }
 
 impl Testbed {
-    pub fn create(fleet: Fleet, options: &TestbedOptions) -> Result<Arc<Self>> {
-        let sandbox = Sandbox::create(&options.work_directory)?;
+    pub fn create_for_fleet(fleet: Fleet, options: &TestbedOptions) -> Result<Arc<Self>> {
+        let sandbox = Sandbox::create_in_directory(&options.work_directory)?;
         let log_directory = options.log_directory.as_ref().unwrap_or(&sandbox.directory).clone();
         std::fs::create_dir_all(&log_directory)
             .with_context(|| format!("cannot create {}", log_directory.display()))?;
         let network = match options.isolation {
-            Isolation::Namespaces => Some(Network::create(&fleet, options.seed)?),
+            Isolation::Namespaces => Some(Network::create_for_fleet(&fleet, options.seed)?),
             Isolation::Loopback => None,
         };
         let host_cores = options.cores.clone().map_or_else(CoreList::read_affinity, Ok)?.assign_to_machines(&fleet);
@@ -85,7 +85,7 @@ impl Testbed {
             "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {host_count}\nbudget = '{budget}'\ncores = 1\n\
              links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
         );
-        Self::create(fleet.parse()?, &TestbedOptions::new(isolation))
+        Self::create_for_fleet(fleet.parse()?, &TestbedOptions::new(isolation))
     }
 
     pub fn get_isolation(&self) -> Isolation {

@@ -30,7 +30,7 @@ fn links_delay_packets_and_partitions_drop_one_direction() {
         return;
     }
     let fleet: Fleet = FLEET.parse().unwrap();
-    let testbed = Testbed::create(fleet, &TestbedOptions::new(Isolation::Namespaces)).unwrap();
+    let testbed = Testbed::create_for_fleet(fleet, &TestbedOptions::new(Isolation::Namespaces)).unwrap();
     let network = testbed.get_network().unwrap();
     network.block_traffic(&[0], &[1]).unwrap();
     assert!(time_datagram(network, 1, 0).is_some());
@@ -60,7 +60,7 @@ async fn killed_testbed_leaves_no_files() {
 
 #[test]
 fn dropped_testbed_ends_its_processes() {
-    let testbed = Testbed::create(FLEET.parse().unwrap(), &TestbedOptions::new(Isolation::Loopback)).unwrap();
+    let testbed = Testbed::create_for_fleet(FLEET.parse().unwrap(), &TestbedOptions::new(Isolation::Loopback)).unwrap();
     let mut process = testbed.spawn_process(testbed.create_command(0, "sleep").arg("60"), "sleep").unwrap();
     drop(testbed);
     let deadline = Instant::now() + Duration::from_secs(20);

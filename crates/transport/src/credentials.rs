@@ -12,7 +12,7 @@ const FILE_NAME: &str = "cluster";
 pub struct ClusterSecret(pub [u8; 16]);
 
 impl ClusterSecret {
-    pub fn generate() -> Self {
+    pub fn generate_random() -> Self {
         Self(rand::random())
     }
 }
@@ -34,16 +34,16 @@ pub struct ClusterCredentials {
 
 impl ClusterCredentials {
     /// The credentials of a new cluster.
-    pub fn generate() -> Self {
-        Self { cluster_id: ClusterId(rand::random()), secret: ClusterSecret::generate() }
+    pub fn generate_random() -> Self {
+        Self { cluster_id: ClusterId(rand::random()), secret: ClusterSecret::generate_random() }
     }
 
     /// Returns `None` if `data_directory` belongs to no cluster yet.
-    pub fn load(data_directory: &Path) -> io::Result<Option<Self>> {
+    pub fn load_from_directory(data_directory: &Path) -> io::Result<Option<Self>> {
         read_state_file(&data_directory.join(FILE_NAME))
     }
 
-    pub fn save(&self, data_directory: &Path) -> io::Result<()> {
+    pub fn save_to_directory(&self, data_directory: &Path) -> io::Result<()> {
         write_state_file(&data_directory.join(FILE_NAME), self)
     }
 

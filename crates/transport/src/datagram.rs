@@ -99,7 +99,7 @@ impl DatagramCipher {
     }
 
     /// Returns `None` if `recipient` is not a public key.
-    pub fn seal(
+    pub fn seal_datagram(
         &mut self,
         access: &AccessControl,
         recipient: NodeId,
@@ -119,7 +119,7 @@ impl DatagramCipher {
     }
 
     /// Returns `None` unless a member sealed `packet` for this node and it is not a replay.
-    pub fn open(&mut self, access: &AccessControl, packet: &[u8]) -> Option<(NodeId, Service, Vec<u8>)> {
+    pub fn open_datagram(&mut self, access: &AccessControl, packet: &[u8]) -> Option<(NodeId, Service, Vec<u8>)> {
         let (header, ciphertext) = postcard::take_from_bytes::<Header>(packet).ok()?;
         if header.wire_version != WIRE_VERSION || access.check_member(header.sender, &header.token).is_err() {
             return None;
@@ -150,20 +150,23 @@ mod tests {
     proptest! {
         #[test]
         fn only_the_recipient_opens_an_intact_packet_once(payload: Vec<u8>, position: prop::sample::Index, bit in 0..8u8) {
-            let access = AccessControl::new(ClusterCredentials::generate());
-            let [mut sender, mut recipient, mut other] = [(); 3].map(|()| DatagramCipher::new(Identity::generate()));
-            let packet = sender.seal(&access, recipient.identity.get_node_id(), Service::Control, &payload).unwrap();
+            let access = AccessControl::new(ClusterCredentials::generate_random());
+            let [mut sender, mut recipient, mut other] =
+                [(); 3].map(|()| DatagramCipher::new(Identity::generate_random()));
+            let packet =
+                sender.seal_datagram(&access, recipient.identity.get_node_id(), Service::Control, &payload).unwrap();
             let mut corrupt = packet.clone();
             corrupt[position.index(packet.len())] ^= 1u8 << bit;
 
-            prop_assert_eq!(recipient.open(&access, &corrupt), None);
-            prop_assert_eq!(recipient.open(&access, &packet[..position.index(packet.len())]), None);
-            prop_assert_eq!(recipient.open(&AccessControl::new(ClusterCredentials::generate()), &packet), None);
-            prop_assert_eq!(other.open(&access, &packet), None);
-            prop_assert_eq!(sender.open(&access, &packet), None);
+            prop_assert_eq!(recipient.open_datagram(&access, &corrupt), None);
+            prop_assert_eq!(recipient.open_datagram(&access, &packet[..position.index(packet.len())]), None);
+            let foreign_access = AccessControl::new(ClusterCredentials::generate_random());
+            prop_assert_eq!(recipient.open_datagram(&foreign_access, &packet), None);
+            prop_assert_eq!(other.open_datagram(&access, &packet), None);
+            prop_assert_eq!(sender.open_datagram(&access, &packet), None);
             let expected = (sender.identity.get_node_id(), Service::Control, payload);
-            prop_assert_eq!(recipient.open(&access, &packet), Some(expected));
-            prop_assert_eq!(recipient.open(&access, &packet), None);
+            prop_assert_eq!(recipient.open_datagram(&access, &packet), Some(expected));
+            prop_assert_eq!(recipient.open_datagram(&access, &packet), None);
         }
 
         #[test]

@@ -55,7 +55,7 @@ struct State {
 
 impl Transport {
     /// Listens on `listen_address`. Port 0 picks a port that is free for both protocols.
-    pub async fn bind(
+    pub async fn bind_address(
         identity: Identity,
         credentials: ClusterCredentials,
         listen_address: SocketAddr,
@@ -144,7 +144,7 @@ impl Transport {
         self.state.book.read().interfaces.clone()
     }
 
-    /// The paths that [`Self::connect`] tries, in order.
+    /// The paths that [`Self::connect_to_node`] tries, in order.
     pub fn list_paths(&self, node: NodeId) -> Vec<Path> {
         if node != self.state.node_id {
             return self.state.book.read().list_paths(node);
@@ -157,7 +157,7 @@ impl Transport {
     }
 
     /// Connects to `node`, which may be this one, over the best path that answers. Each path has a timeout of 5 s.
-    pub async fn connect(&self, node: NodeId, service: Service) -> Result<Connection, ConnectError> {
+    pub async fn connect_to_node(&self, node: NodeId, service: Service) -> Result<Connection, ConnectError> {
         let mut paths = self.list_paths(node).into_iter().peekable();
         let mut attempts = FuturesUnordered::new();
         let mut first_error = None;
@@ -223,7 +223,7 @@ impl Transport {
         let address = path.destination;
         let attempt = async {
             let socket = self.open_socket(&path).await.map_err(|error| ConnectError::Io { address, error })?;
-            self.state.handshaker.initiate(socket, address, expected, purpose).await
+            self.state.handshaker.initiate_handshake(socket, address, expected, purpose).await
         };
         let result = timeout(CONNECT_TIMEOUT, Box::pin(attempt)).await;
         let result =
@@ -247,8 +247,8 @@ impl Transport {
         socket.connect(path.destination).await
     }
 
-    /// Incoming connections of `service`, including those since `bind`. A second call closes the first receiver.
-    pub fn listen(&self, service: Service) -> mpsc::Receiver<Connection> {
+    /// Incoming connections of `service`, including those since binding. A second call closes the first receiver.
+    pub fn listen_for_service(&self, service: Service) -> mpsc::Receiver<Connection> {
         self.state.connections[service as usize].take_receiver()
     }
 
@@ -283,7 +283,9 @@ impl Transport {
     fn send_packet(&self, node: NodeId, path: &Path, service: Service, payload: &[u8]) {
         assert!(payload.len() <= MAX_DATAGRAM_PAYLOAD_BYTES, "datagram payload of {} bytes", payload.len());
         let state = &self.state;
-        let Some(packet) = state.cipher.lock().seal(&state.handshaker.access, node, service, payload) else { return };
+        let Some(packet) = state.cipher.lock().seal_datagram(&state.handshaker.access, node, service, payload) else {
+            return;
+        };
         let address = path.destination;
         let result = match &path.interface {
             Some(interface) => state.send_through_interface(interface, &packet, address),
@@ -395,10 +397,13 @@ async fn accept_connection(state: Arc<State>, socket: TcpStream, address: Socket
     {
         bind_to_interface(SockRef::from(&socket), interface);
     }
-    match timeout(CONNECT_TIMEOUT, state.handshaker.respond(socket)).await.unwrap_or_else(|error| Err(error.into())) {
+    match timeout(CONNECT_TIMEOUT, state.handshaker.accept_handshake(socket))
+        .await
+        .unwrap_or_else(|error| Err(error.into()))
+    {
         Ok(Ok(connection)) => {
             state.has_accepted_connection.fetch_or(connection.peer != state.node_id, Ordering::Relaxed);
-            state.connections[connection.purpose.service as usize].push(connection);
+            state.connections[connection.purpose.service as usize].push_item(connection);
         }
         Ok(Err(reason)) => state.record_incompatible_peer(address.ip(), reason),
         Err(error) => tracing::debug!(%address, %error, "handshake failed"),
@@ -410,10 +415,10 @@ async fn receive_datagrams(state: Arc<State>) {
     loop {
         // An error concerns one packet: some systems report an earlier send's ICMP reply here.
         let Ok((length, source_address)) = state.udp_socket.recv_from(&mut buffer).await else { continue };
-        let opened = state.cipher.lock().open(&state.handshaker.access, &buffer[..length]);
+        let opened = state.cipher.lock().open_datagram(&state.handshaker.access, &buffer[..length]);
         if let Some((sender, service, payload)) = opened {
             state.handshaker.counters[service as usize].add_received(length);
-            state.datagrams[service as usize].push(Datagram { sender, source_address, payload });
+            state.datagrams[service as usize].push_item(Datagram { sender, source_address, payload });
         }
     }
 }

@@ -63,7 +63,7 @@ impl Handshaker {
     }
 
     /// The dialer's side. With `expected`, another node at `address` is an error, and its service sees nothing.
-    pub async fn initiate(
+    pub async fn initiate_handshake(
         &self,
         socket: TcpStream,
         address: SocketAddr,
@@ -93,7 +93,7 @@ impl Handshaker {
     }
 
     /// The acceptor's side.
-    pub async fn respond(&self, socket: TcpStream) -> io::Result<Result<Connection, Incompatibility>> {
+    pub async fn accept_handshake(&self, socket: TcpStream) -> io::Result<Result<Connection, Incompatibility>> {
         let mut stream = TlsStream::from(self.acceptor.accept(prepare_socket(socket)?).await?);
         let peer = get_peer_id(stream.get_ref().1)?;
         let hello: Hello = read_message(&mut stream, MAX_HELLO_BYTES).await?;
@@ -165,9 +165,9 @@ mod tests {
 
     #[test]
     fn member_with_another_wire_version_is_named() {
-        let credentials = ClusterCredentials::generate();
-        let handshaker = Handshaker::new(&Identity::generate(), AccessControl::new(credentials)).unwrap();
-        let peer = Identity::generate().get_node_id();
+        let credentials = ClusterCredentials::generate_random();
+        let handshaker = Handshaker::new(&Identity::generate_random(), AccessControl::new(credentials)).unwrap();
+        let peer = Identity::generate_random().get_node_id();
         let token = credentials.compute_token(peer);
         let hello = Hello {
             wire_version: WIRE_VERSION + 1,

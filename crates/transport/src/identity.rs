@@ -13,7 +13,7 @@ pub struct Identity {
 }
 
 impl Identity {
-    pub fn generate() -> Self {
+    pub fn generate_random() -> Self {
         Self { key: SigningKey::from_bytes(&rand::random()) }
     }
 
@@ -23,7 +23,7 @@ impl Identity {
         if let Some(seed) = read_state_file(&path)? {
             return Ok(Self { key: SigningKey::from_bytes(&seed) });
         }
-        let identity = Self::generate();
+        let identity = Self::generate_random();
         write_state_file(&path, identity.key.as_bytes())?;
         Ok(identity)
     }

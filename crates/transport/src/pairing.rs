@@ -51,7 +51,7 @@ struct SessionKeys {
 }
 
 impl PairingCode {
-    pub fn generate() -> Self {
+    pub fn generate_random() -> Self {
         Self { slot: rand::random_range(0..100), secret: rand::random_range(0..SECRET_RANGE) }
     }
 
@@ -114,7 +114,7 @@ mod tests {
 
     #[tokio::test]
     async fn only_the_right_code_delivers_the_join_code() {
-        let join_code = JoinCode { credentials: ClusterCredentials::generate(), hints: Vec::new() };
+        let join_code = JoinCode { credentials: ClusterCredentials::generate_random(), hints: Vec::new() };
         let shown = PairingCode { slot: 7, secret: 123_456 };
         for (secret, is_right) in [(123_456, true), (123_457, false)] {
             let (mut member, mut candidate) = tokio::io::duplex(1024);

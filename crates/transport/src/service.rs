@@ -64,7 +64,7 @@ impl<T> Default for Inbox<T> {
 
 impl<T> Inbox<T> {
     /// Drops `item` if the queue is full or its receiver is gone.
-    pub fn push(&self, item: T) {
+    pub fn push_item(&self, item: T) {
         let _ = self.0.lock().0.try_send(item);
     }
 

@@ -17,8 +17,8 @@ async fn connect_by_address(from: &Transport, to: &Transport) -> Result<Connecti
 async fn members_exchange_messages_and_datagrams() {
     let nodes = create_loopback_cluster(2).await;
     for peer in &nodes {
-        let mut dialer = nodes[0].connect(peer.get_node_id(), Service::Shards).await.unwrap();
-        let mut acceptor = peer.listen(Service::Shards).recv().await.unwrap();
+        let mut dialer = nodes[0].connect_to_node(peer.get_node_id(), Service::Shards).await.unwrap();
+        let mut acceptor = peer.listen_for_service(Service::Shards).recv().await.unwrap();
         assert_eq!((dialer.get_peer(), acceptor.get_peer()), (peer.get_node_id(), nodes[0].get_node_id()));
         let message = vec![7u8; 1 << 20];
         let (written, read) = tokio::join!(write_message(&mut dialer, &message), read_message(&mut acceptor, 2 << 20));
@@ -38,20 +38,20 @@ async fn connect_skips_an_address_that_another_node_took() {
     let nodes = create_loopback_cluster(3).await;
     let target = nodes[1].get_node_id();
     nodes[0].set_addresses(target, vec![nodes[2].get_local_address()]);
-    assert!(matches!(nodes[0].connect(target, Service::Control).await, Err(ConnectError::WrongNode { .. })));
+    assert!(matches!(nodes[0].connect_to_node(target, Service::Control).await, Err(ConnectError::WrongNode { .. })));
     nodes[0].set_addresses(target, vec![nodes[2].get_local_address(), nodes[1].get_local_address()]);
-    assert_eq!(nodes[0].connect(target, Service::Control).await.unwrap().get_peer(), target);
-    assert!(nodes[2].listen(Service::Control).try_recv().is_err());
+    assert_eq!(nodes[0].connect_to_node(target, Service::Control).await.unwrap().get_peer(), target);
+    assert!(nodes[2].listen_for_service(Service::Control).try_recv().is_err());
 }
 
 #[tokio::test]
 async fn another_cluster_is_refused_and_named() {
-    let first = bind_loopback(ClusterCredentials::generate()).await;
-    let second = bind_loopback(ClusterCredentials::generate()).await;
+    let first = bind_loopback(ClusterCredentials::generate_random()).await;
+    let second = bind_loopback(ClusterCredentials::generate_random()).await;
     let expected = Incompatibility::Cluster(second.get_cluster_id());
     assert_eq!(get_reason(connect_by_address(&first, &second).await), expected);
     assert_eq!(first.list_incompatible_peers()[0].1, expected);
-    assert!(second.listen(Service::Control).try_recv().is_err());
+    assert!(second.listen_for_service(Service::Control).try_recv().is_err());
 }
 
 #[tokio::test]
@@ -65,7 +65,7 @@ async fn removal_ends_connections_and_invalidates_the_old_join_code() {
     member.set_admission(Admission {
         admitted,
         revoked: [removed.get_node_id()].into(),
-        secret: ClusterSecret::generate(),
+        secret: ClusterSecret::generate_random(),
     });
 
     assert_eq!(write_message(&mut open_connection, &1).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
@@ -73,7 +73,7 @@ async fn removal_ends_connections_and_invalidates_the_old_join_code() {
     assert!(connect_by_address(removed, member).await.is_err());
     let with_old_code = bind_loopback(old_credentials).await;
     assert_eq!(get_reason(connect_by_address(&with_old_code, member).await), Incompatibility::Secret);
-    assert!(member.listen(Service::Control).try_recv().is_err());
+    assert!(member.listen_for_service(Service::Control).try_recv().is_err());
 
     connect_by_address(absent, member).await.unwrap();
     connect_by_address(&bind_loopback(member.create_join_code().credentials).await, member).await.unwrap();
@@ -84,10 +84,10 @@ fn identity_and_credentials_survive_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let load_id = || Identity::load_or_create(directory.path()).map(|identity| identity.get_node_id());
     assert_eq!(load_id().unwrap(), load_id().unwrap());
-    assert_eq!(ClusterCredentials::load(directory.path()).unwrap(), None);
-    let credentials = ClusterCredentials::generate();
-    credentials.save(directory.path()).unwrap();
-    assert_eq!(ClusterCredentials::load(directory.path()).unwrap(), Some(credentials));
+    assert_eq!(ClusterCredentials::load_from_directory(directory.path()).unwrap(), None);
+    let credentials = ClusterCredentials::generate_random();
+    credentials.save_to_directory(directory.path()).unwrap();
+    assert_eq!(ClusterCredentials::load_from_directory(directory.path()).unwrap(), Some(credentials));
 
     std::fs::write(directory.path().join("identity"), [9, 9]).unwrap();
     assert!(load_id().unwrap_err().to_string().contains("format version 9"));

@@ -64,7 +64,7 @@ async fn create_completion(
         ApiError::new(StatusCode::TOO_MANY_REQUESTS, "queue_full", message)
     })?;
     let request = read_request(state, endpoint, peer, body).await.inspect_err(|error| tracker.outcome = error.code)?;
-    let events = state.backend.generate(request.model.hash, request.generation.clone());
+    let events = state.backend.start_generation(request.model.hash, request.generation.clone());
     response::build_response(Completion::new(request, events, tracker)).await
 }
 

@@ -16,7 +16,7 @@ async fn set_sharing(fixture: &Fixture, listen: Value) -> ShareReply {
 
 #[tokio::test]
 async fn loopback_refuses_other_hosts_and_origins() {
-    let fixture = Fixture::start(None).await;
+    let fixture = Fixture::start_server(None).await;
     let own_origin = format!("http://{}", fixture.server.get_address());
     for (name, value, expected) in [
         ("host", "localhost:1", 200),
@@ -32,7 +32,7 @@ async fn loopback_refuses_other_hosts_and_origins() {
 
 #[tokio::test]
 async fn administration_needs_the_admin_key_even_on_loopback() {
-    let fixture = Fixture::start(None).await;
+    let fixture = Fixture::start_server(None).await;
     let chat_key = set_sharing(&fixture, Value::Null).await.chat_key;
     let build_invite = || fixture.build_request(Method::POST, "/admin/command").json(&json!({"command": "invite"}));
     assert_eq!(fetch_status_code(build_invite()).await, 401);
@@ -43,7 +43,7 @@ async fn administration_needs_the_admin_key_even_on_loopback() {
 
 #[tokio::test]
 async fn shared_listener_needs_the_chat_key_and_cannot_administer() {
-    let fixture = Fixture::start(None).await;
+    let fixture = Fixture::start_server(None).await;
     let reply = set_sharing(&fixture, json!("127.0.0.1:0")).await;
     let build_shared = |method, path| build_request(reply.address.unwrap(), method, path);
     for path in ["/v1/models", "/cluster/status", "/cluster/plans", "/cluster/activity", "/metrics"] {
@@ -62,13 +62,13 @@ async fn shared_listener_needs_the_chat_key_and_cannot_administer() {
 #[tokio::test]
 async fn keys_and_sharing_survive_a_restart_until_sharing_stops() {
     let directory = tempfile::tempdir().unwrap();
-    let first = Fixture::start(Some(directory.path())).await;
+    let first = Fixture::start_server(Some(directory.path())).await;
     let shared = set_sharing(&first, json!("127.0.0.1:0")).await;
     let admin_key = first.server.get_admin_key().to_owned();
     drop(first);
     tokio::task::yield_now().await;
 
-    let second = Fixture::start(Some(directory.path())).await;
+    let second = Fixture::start_server(Some(directory.path())).await;
     let published_address = std::fs::read_to_string(directory.path().join(ADDRESS_FILE_NAME)).unwrap();
     assert_eq!(published_address.trim(), second.server.get_address().to_string());
     assert_eq!(second.server.get_admin_key(), admin_key);

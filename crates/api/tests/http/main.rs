@@ -22,8 +22,8 @@ struct Fixture {
 }
 
 impl Fixture {
-    async fn start(data_directory: Option<&Path>) -> Self {
-        let (backend, jobs) = ScriptedBackend::create();
+    async fn start_server(data_directory: Option<&Path>) -> Self {
+        let (backend, jobs) = ScriptedBackend::create_with_job_queue();
         Self { server: start_api(([127, 0, 0, 1], 0).into(), data_directory, backend).await.unwrap(), jobs }
     }
 

@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 #[tokio::test]
 async fn sampling_parameters_reach_the_backend() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let body = build_chat(json!({
         "seed": u64::MAX, "temperature": 0.5, "top_k": 40, "top_p": 0.75, "min_p": 0.125, "presence_penalty": -1,
         "frequency_penalty": 2, "logit_bias": {"70": -100, "65": 1.5}, "logprobs": true, "top_logprobs": 3,
@@ -34,7 +34,7 @@ async fn sampling_parameters_reach_the_backend() {
 
 #[tokio::test]
 async fn spellings_of_one_conversation_give_one_prompt() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let calls = json!([{"id": "1", "type": "function", "function": {"name": "f", "arguments": "{}"}}]);
     let plain = json!([
         {"role": "system", "content": "Be brief"},
@@ -58,7 +58,7 @@ async fn spellings_of_one_conversation_give_one_prompt() {
 
 #[tokio::test]
 async fn special_token_text_in_a_message_stays_text() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let mut count_tokens = async |content: &str| {
         let body = build_chat(json!({"messages": [{"role": "user", "content": content}]}));
         fixture.start_job(CHAT_PATH, body).await.0.request.prompt.len()
@@ -68,7 +68,7 @@ async fn special_token_text_in_a_message_stays_text() {
 
 #[tokio::test]
 async fn each_thinking_switch_reaches_the_template() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     for (fields, is_off) in [
         (json!({}), false),
         (json!({"enable_thinking": true}), false),
@@ -83,7 +83,7 @@ async fn each_thinking_switch_reaches_the_template() {
 
 #[tokio::test]
 async fn output_is_limited_to_the_context_and_a_longer_prompt_is_refused() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let mut prompt = vec![65; CONTEXT_TOKENS as usize - 1];
     let (job, _) = fixture.start_job(TEXT_PATH, json!({"prompt": [prompt], "max_tokens": 100})).await;
     assert_eq!((&job.request.prompt, job.request.max_tokens), (&prompt, 1));
@@ -94,7 +94,7 @@ async fn output_is_limited_to_the_context_and_a_longer_prompt_is_refused() {
 
 #[tokio::test]
 async fn refusals_name_the_field() {
-    let fixture = Fixture::start(None).await;
+    let fixture = Fixture::start_server(None).await;
     let tool = |function| json!([{"type": "function", "function": function}]);
     let user_message = json!({"role": "user", "content": ""});
     let chat_cases = [
@@ -143,7 +143,7 @@ async fn refusals_name_the_field() {
 
 #[tokio::test]
 async fn malformed_nested_and_oversized_bodies_are_refused() {
-    let fixture = Fixture::start(None).await;
+    let fixture = Fixture::start_server(None).await;
     for (body, status, code) in [
         ("{".to_owned(), 400, "invalid_json"),
         ("[".repeat(100_000), 400, "invalid_json"),
@@ -158,7 +158,7 @@ async fn malformed_nested_and_oversized_bodies_are_refused() {
 
 #[tokio::test]
 async fn client_that_writes_before_it_reads_gets_the_413() {
-    let fixture = Fixture::start(None).await;
+    let fixture = Fixture::start_server(None).await;
     let mut stream = tokio::net::TcpStream::connect(fixture.server.get_address()).await.unwrap();
     let body = " ".repeat(20 << 20);
     let head = format!("POST {CHAT_PATH} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
@@ -204,7 +204,7 @@ async fn arbitrary_values_are_answered_or_refused() {
         let array = prop::collection::vec(inner.clone(), 0..4).prop_map(Value::from);
         prop_oneof![array, prop::collection::vec((name(), inner), 0..4).prop_map(Value::from_iter)]
     });
-    let Fixture { server, mut jobs } = Fixture::start(None).await;
+    let Fixture { server, mut jobs } = Fixture::start_server(None).await;
     tokio::spawn(async move {
         while let Some(job) = jobs.recv().await {
             job.send_events(job.build_answer("ok")).await;

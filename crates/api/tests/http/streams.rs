@@ -27,7 +27,7 @@ async fn advance_clock(duration: Duration) {
 
 #[tokio::test]
 async fn stream_has_role_whole_characters_finish_reason_usage_and_done() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let body = build_chat(json!({"stream": true, "seed": -5, "stream_options": {"include_usage": true}}));
     let events = read_events(fixture.request_answer(CHAT_PATH, body, "ø🙂").await).await;
     let [role, first, second, finish, usage, done] = &events[..] else { panic!("{events:?}") };
@@ -42,7 +42,7 @@ async fn stream_has_role_whole_characters_finish_reason_usage_and_done() {
 
 #[tokio::test]
 async fn every_incomplete_sequence_of_events_ends_in_an_error() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let failure = GenerationEvent::Failed(GenerationError::ChainFailed("lost".to_owned()));
     let endings = [
         None,
@@ -75,7 +75,7 @@ async fn every_incomplete_sequence_of_events_ends_in_an_error() {
 
 #[tokio::test]
 async fn refusal_before_the_first_event_is_a_status_with_retry_after() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     for (error, status) in [(GenerationError::QueueFull, 429), (GenerationError::Unavailable("x".to_owned()), 503)] {
         let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({"stream": true}))).await;
         job.send_events([GenerationEvent::Failed(error)]).await;
@@ -91,7 +91,7 @@ async fn refusal_before_the_first_event_is_a_status_with_retry_after() {
 
 #[tokio::test]
 async fn queued_stream_gets_only_comments_and_disconnecting_cancels_it() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({"stream": true}))).await;
     job.send_events([GenerationEvent::Queued { position: 4 }]).await;
     let mut response = response.await;
@@ -107,7 +107,7 @@ async fn queued_stream_gets_only_comments_and_disconnecting_cancels_it() {
 
 #[tokio::test]
 async fn disconnecting_cancels_a_whole_response() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let request = tokio::spawn(fixture.build_request(Method::POST, CHAT_PATH).json(&build_chat(json!({}))).send());
     let job = fixture.jobs.recv().await.unwrap();
     request.abort();
@@ -116,7 +116,7 @@ async fn disconnecting_cancels_a_whole_response() {
 
 #[tokio::test]
 async fn client_that_stops_reading_is_cancelled_and_finds_an_error() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let body = build_chat(json!({"stream": true, "logprobs": true, "top_logprobs": 20}));
     let (job, response) = fixture.start_job(CHAT_PATH, body).await;
     job.send_events(job.build_answer(&"x".repeat(10_000)).into_iter().take(9_000)).await;
@@ -129,7 +129,7 @@ async fn client_that_stops_reading_is_cancelled_and_finds_an_error() {
 
 #[tokio::test]
 async fn late_whole_response_is_valid_json_or_a_broken_body() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     for is_complete in [true, false] {
         let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({}))).await;
         advance_clock(Duration::from_secs(240)).await;
@@ -146,7 +146,7 @@ async fn late_whole_response_is_valid_json_or_a_broken_body() {
 
 #[tokio::test]
 async fn stop_string_is_cut_and_cancels_the_rest() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let (job, response) = fixture.start_job(TEXT_PATH, json!({"prompt": "a", "stop": "EN", "logprobs": 1})).await;
     job.send_events(job.build_answer("E ø END").into_iter().take(8)).await;
     let response = read_json(response.await).await;
@@ -159,7 +159,7 @@ async fn stop_string_is_cut_and_cancels_the_rest() {
 
 #[tokio::test]
 async fn token_limit_releases_held_text() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let body = build_chat(json!({"max_completion_tokens": 3, "stop": ["END"]}));
     let response = read_json(fixture.request_answer(CHAT_PATH, body, "aEND").await).await;
     assert_eq!(response["choices"][0]["message"]["content"], "aEN");
@@ -168,7 +168,7 @@ async fn token_limit_releases_held_text() {
 
 #[tokio::test]
 async fn reasoning_and_tool_calls_have_their_own_fields() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     let call = |city| format!(r#"<tool_call>{{"name": "f", "arguments": {{"city": "{city}"}}}}</tool_call>"#);
     let answer = format!("<think>Oslo first</think>{}\n{}", call("Oslo"), call("Bern"));
     let tools = json!([{"type": "function", "function": {"name": "f"}}]);
@@ -189,7 +189,7 @@ async fn reasoning_and_tool_calls_have_their_own_fields() {
 
 #[tokio::test]
 async fn metrics_count_tokens_and_outcomes() {
-    let mut fixture = Fixture::start(None).await;
+    let mut fixture = Fixture::start_server(None).await;
     read_json(fixture.request_answer(CHAT_PATH, build_chat(json!({})), "abc").await).await;
     let metrics = fixture.build_request(Method::GET, "/metrics").send().await.unwrap().text().await.unwrap();
     for line in [

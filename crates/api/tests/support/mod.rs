@@ -26,7 +26,7 @@ pub struct Job {
 }
 
 impl ScriptedBackend {
-    pub fn create() -> (Arc<Self>, mpsc::UnboundedReceiver<Job>) {
+    pub fn create_with_job_queue() -> (Arc<Self>, mpsc::UnboundedReceiver<Job>) {
         let mut metadata = SyntheticSpec::build_small("llama").open_model().unwrap().get_metadata().clone();
         metadata.chat_template.as_mut().unwrap().push_str(THINKING_TEMPLATE);
         let model = Arc::new(ServedModel::new(ContentHash([0; 32]), &metadata, CONTEXT_TOKENS).unwrap());
@@ -73,7 +73,7 @@ impl Backend for ScriptedBackend {
         if self.is_serving() { Ok(self.model.clone()) } else { Err("the script has ended".to_owned()) }
     }
 
-    fn generate(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+    fn start_generation(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
         let (events, receiver) = mpsc::channel(1);
         let _ = self.jobs.send(Job { request, events, tokenizer: self.tokenizer.clone() });
         receiver

@@ -73,7 +73,7 @@ impl Consensus {
             };
             let is_confirmed =
                 !voters.current.is_empty() && is_covered(&voters.current) && is_covered(&voters.outgoing);
-            (voters.iter().filter(is_silent).collect(), is_confirmed)
+            (voters.iter_nodes().filter(is_silent).collect(), is_confirmed)
         };
         if is_confirmed {
             self.confirmation = None;
@@ -84,7 +84,7 @@ impl Consensus {
             confirmation.retry_due = now + RETRY_INTERVAL;
             let (nonce, accepted) = (confirmation.nonce, self.durable.accepted.version);
             for target in targets {
-                self.send(target, ConsensusMessage::Confirm { nonce, accepted, base: self.get_delta_base() });
+                self.send_message(target, ConsensusMessage::Confirm { nonce, accepted, base: self.get_delta_base() });
             }
         }
     }
@@ -94,7 +94,7 @@ impl Consensus {
         self.marker = self.random.random();
         let is_newer = self.durable.accepted.version.get_log_rank() > accepted.get_log_rank();
         let entry = is_newer.then(|| self.durable.accepted.compute_delta(base));
-        self.send(from, ConsensusMessage::ConfirmReply { nonce, term: self.durable.term, entry });
+        self.send_message(from, ConsensusMessage::ConfirmReply { nonce, term: self.durable.term, entry });
     }
 
     pub(super) fn handle_confirm_reply(

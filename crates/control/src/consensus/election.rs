@@ -22,8 +22,11 @@ impl Consensus {
         let term = self.durable.term + 1;
         self.role = Role::Candidate(Campaign { term, markers: BTreeMap::new(), votes: None });
         let accepted = self.durable.accepted.clone();
-        for voter in accepted.header.voters.iter() {
-            self.send(voter, ConsensusMessage::VoteRequest { term, is_pre_vote: true, accepted: accepted.version });
+        for voter in accepted.header.voters.iter_nodes() {
+            self.send_message(
+                voter,
+                ConsensusMessage::VoteRequest { term, is_pre_vote: true, accepted: accepted.version },
+            );
         }
     }
 
@@ -49,7 +52,7 @@ impl Consensus {
             self.become_follower(now);
             self.send_after_write(candidate, reply);
         } else {
-            self.send(candidate, reply);
+            self.send_message(candidate, reply);
         }
     }
 
@@ -81,7 +84,7 @@ impl Consensus {
         (self.durable.term, self.durable.voted_for) = (term, Some(self.id));
         self.last_heartbeat = None;
         let accepted = self.durable.accepted.clone();
-        for voter in accepted.header.voters.iter() {
+        for voter in accepted.header.voters.iter_nodes() {
             let message = if voter == self.id {
                 ConsensusMessage::VoteReply { term, is_pre_vote: false, is_granted: true, marker: self.marker }
             } else {

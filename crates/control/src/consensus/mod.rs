@@ -197,7 +197,7 @@ impl Consensus {
         match message {
             // The sender is stale or has forked from an old disk. Its term must not disturb this node.
             VoteRequest { accepted, .. } | Append { accepted, .. } if accepted < self.durable.committed.version => {
-                self.outbox.send(from, Message::Announce { version: self.durable.committed.version });
+                self.outbox.send_message(from, Message::Announce { version: self.durable.committed.version });
             }
             Confirm { nonce, accepted, base } => self.handle_confirm(from, nonce, accepted, base),
             ConfirmReply { nonce, term, entry } => self.handle_confirm_reply(now, from, nonce, term, entry),
@@ -271,7 +271,7 @@ impl Consensus {
             return;
         }
         for (to, message) in write.messages {
-            self.send(to, message);
+            self.send_message(to, message);
         }
         if std::mem::replace(&mut self.synced, write.accepted) != write.accepted {
             self.acknowledge_synced_entry(now);
@@ -286,7 +286,9 @@ impl Consensus {
 
     /// A node that only an uncommitted entry removes must still campaign, since its log can outrank all others.
     fn may_campaign(&self) -> bool {
-        [&self.durable.accepted, &self.durable.committed].iter().any(|entry| entry.header.voters.contains(&self.id))
+        [&self.durable.accepted, &self.durable.committed]
+            .iter()
+            .any(|entry| entry.header.voters.contains_node(&self.id))
     }
 
     fn observe_term(&mut self, now: Duration, term: u64) {
@@ -308,8 +310,8 @@ impl Consensus {
         self.write_due.get_or_insert(Duration::ZERO);
     }
 
-    fn send(&mut self, to: NodeId, message: ConsensusMessage) {
-        self.outbox.send(to, Message::Consensus(message));
+    fn send_message(&mut self, to: NodeId, message: ConsensusMessage) {
+        self.outbox.send_message(to, Message::Consensus(message));
     }
 
     fn send_after_write(&mut self, to: NodeId, message: ConsensusMessage) {

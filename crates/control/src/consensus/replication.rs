@@ -58,7 +58,7 @@ impl Consensus {
     pub fn set_learners(&mut self, learners: BTreeSet<NodeId>) {
         if let Role::Leader(leadership) = &mut self.role {
             let voters = &self.durable.accepted.header.voters;
-            leadership.followers.retain(|node, _| learners.contains(node) || voters.contains(node));
+            leadership.followers.retain(|node, _| learners.contains(node) || voters.contains_node(node));
             leadership.learners = learners;
         }
     }
@@ -97,7 +97,7 @@ impl Consensus {
     fn broadcast_append(&mut self, now: Duration, entry: Option<Box<Delta>>) {
         let Role::Leader(leadership) = &mut self.role else { return };
         leadership.heartbeat_due = now + HEARTBEAT_INTERVAL;
-        let voters = self.durable.accepted.header.voters.iter();
+        let voters = self.durable.accepted.header.voters.iter_nodes();
         let mut targets: BTreeSet<NodeId> = voters.chain(leadership.learners.iter().copied()).collect();
         targets.remove(&self.id);
         for target in targets {
@@ -113,7 +113,7 @@ impl Consensus {
         }
         let (accepted, committed) = (self.durable.accepted.version, self.durable.committed.version);
         let message = ConsensusMessage::Append { round: leadership.round, accepted, committed, entry };
-        self.send(to, message);
+        self.send_message(to, message);
     }
 
     pub(super) fn handle_append(
@@ -157,7 +157,7 @@ impl Consensus {
             synced: self.synced,
             base: self.get_delta_base(),
         };
-        self.send(leader, reply);
+        self.send_message(leader, reply);
     }
 
     pub(super) fn acknowledge_synced_entry(&mut self, now: Duration) {
@@ -196,7 +196,7 @@ impl Consensus {
         };
         let voters = &self.durable.accepted.header.voters;
         if version != self.durable.committed.version && voters.has_quorum(has_synced) {
-            let is_voter = voters.contains(&self.id);
+            let is_voter = voters.contains_node(&self.id);
             self.commit_accepted_entry(version);
             self.broadcast_append(now, None);
             if !is_voter {

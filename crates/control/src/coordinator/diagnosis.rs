@@ -54,13 +54,13 @@ pub(super) struct Diagnoses(BTreeMap<ChainId, Diagnosis>);
 
 impl Diagnoses {
     /// Returns `None` for a chain that the current step has added.
-    pub fn get(&self, id: &ChainId) -> Option<&Diagnosis> {
+    pub fn get_diagnosis(&self, id: &ChainId) -> Option<&Diagnosis> {
         self.0.get(id)
     }
 
     pub fn update_chains(&mut self, step: &mut Step, health: &mut Health) {
         let state = step.draft.clone();
-        self.0.retain(|id, _| state.chains.get(id).is_some());
+        self.0.retain(|id, _| state.chains.get_row(id).is_some());
         for (id, chain, status) in state.list_chains() {
             let diagnosis = self.0.entry(id).or_default();
             if diagnosis.phase.replace(status.phase) != Some(status.phase) {

@@ -101,7 +101,7 @@ impl Health {
             let is_silent = ping.has_timed_out(step.now, PING_TIMEOUT);
             // A node that gossip has given up on reports by itself when it returns.
             if !is_silent || node.live_start_id.is_some() {
-                step.outbox.send(*id, Message::Ping);
+                step.outbox.send_message(*id, Message::Ping);
                 let interval = if is_silent { SILENT_PING_INTERVAL } else { PING_INTERVAL };
                 ping.retry_due = step.now + interval * ping.timeout_factor;
             }
@@ -118,7 +118,7 @@ impl Health {
                 retry_due: step.now + PING_INTERVAL * timeout_factor,
                 timeout_factor,
             });
-            step.outbox.send(id, Message::Ping);
+            step.outbox.send_message(id, Message::Ping);
         }
     }
 

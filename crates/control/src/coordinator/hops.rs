@@ -49,8 +49,8 @@ impl Hops {
             let lifetime_ms = if measurement.link.is_some() { MEASUREMENT_LIFETIME_MS } else { FAILURE_LIFETIME_MS };
             step.clock_ms < measurement.measured_at_ms + lifetime_ms
         });
-        for (id, chain) in step.draft.chains.iter() {
-            let Some(diagnosis) = diagnoses.get(&id) else { continue };
+        for (id, chain) in step.draft.chains.iter_rows() {
+            let Some(diagnosis) = diagnoses.get_diagnosis(&id) else { continue };
             let failure = HopMeasurement { link: None, measured_at_ms: step.clock_ms };
             self.measurements.extend(diagnosis.failed_hops.iter().map(|hop| (*hop, failure)));
             for hop in list_hops(chain).filter(|_| diagnosis.is_linked) {

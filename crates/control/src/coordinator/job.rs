@@ -75,7 +75,7 @@ pub(super) struct Survey {
 
 impl PlanJob {
     pub fn run_planner(mut self) -> PlanOutcome {
-        let policy = self.state.policy.get(&()).cloned().unwrap_or_default();
+        let policy = self.state.policy.get_row(&()).cloned().unwrap_or_default();
         let chains = self.state.list_chains().filter_map(|(id, chain, status)| {
             let is_broken = *self.basis.chains.get(&id)?;
             Some(CurrentChain { chain: Chain::clone(chain), phase: status.phase, is_broken })
@@ -95,12 +95,12 @@ impl PlanJob {
     fn get_current_workload(&self, chains: &[CurrentChain]) -> &Arc<Workload> {
         let requested = &self.basis.workloads[0];
         let is_adopted = chains.iter().any(|current| is_chain_for(&current.chain, requested));
-        self.state.workloads.get(&WorkloadRole::Served).filter(|_| !is_adopted).unwrap_or(requested)
+        self.state.workloads.get_row(&WorkloadRole::Served).filter(|_| !is_adopted).unwrap_or(requested)
     }
 
     fn build_proposal(&self, planners: &mut Planners, policy: &PolicyState, chains: &[CurrentChain]) -> Proposal {
         let decide = |planner: &mut Planner, workload: &Workload| {
-            planner.decide(policy, self.clock_ms, Inputs { workload, pool: &self.build_pool(workload), chains })
+            planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool: &self.build_pool(workload), chains })
         };
         let mut workload = &self.basis.workloads[0];
         let mut decision = decide(&mut planners[0], workload);
@@ -122,7 +122,7 @@ impl PlanJob {
         let workload = self.get_current_workload(chains);
         let inputs = Inputs { workload, pool: &self.build_pool(workload), chains };
         let is_stable = chains.iter().all(|current| current.phase == ChainPhase::Active && !current.is_broken)
-            && self.state.statuses.iter().all(|(_, status)| !status.is_broken);
+            && self.state.statuses.iter_rows().all(|(_, status)| !status.is_broken);
         let present_nodes = inputs.pool.nodes.iter().filter(|(_, node)| node.is_present);
         // Default budgets differ a little between starts, so only their magnitude counts.
         let declarations: Vec<_> = present_nodes
@@ -136,7 +136,7 @@ impl PlanJob {
             })
             .collect();
         let backup_key = ContentHash::hash_value(&(&self.basis.chains, declarations));
-        let old_key = self.state.summary.get(&()).and_then(|summary| summary.backup_key);
+        let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);
         let is_outdated = old_key.is_none_or(|key| key != backup_key && !self.is_starting);
         let is_assessed = is_stable && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
         let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
@@ -152,7 +152,7 @@ impl PlanJob {
     }
 
     fn build_pool(&self, workload: &Workload) -> Pool {
-        let records = self.state.nodes.iter().filter(|(_, record)| !record.is_removed);
+        let records = self.state.nodes.iter_rows().filter(|(_, record)| !record.is_removed);
         let nodes = records.map(|(id, record)| {
             let member = self.members.get(&id);
             let facts = member.map(|member| &member.facts);
@@ -189,16 +189,16 @@ impl Survey {
         state.update_summary(|summary| summary.indispensable_nodes = self.indispensable_nodes);
         for (node, reason) in self.reasons {
             if state.is_admitted(&node) {
-                state.nodes.update(node, |record| record.reason = reason);
+                state.nodes.update_row(node, |record| record.reason = reason);
             }
         }
         let Some((key, backups)) = self.backups else { return };
         state.update_summary(|summary| summary.backup_key = Some(key));
-        for (node, _) in state.backups.clone().iter().filter(|(node, _)| !backups.contains_key(node)) {
-            state.backups.remove(&node);
+        for (node, _) in state.backups.clone().iter_rows().filter(|(node, _)| !backups.contains_key(node)) {
+            state.backups.remove_row(&node);
         }
         for (node, shards) in backups {
-            state.backups.insert(node, shards);
+            state.backups.insert_row(node, shards);
         }
     }
 }

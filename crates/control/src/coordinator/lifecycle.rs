@@ -46,7 +46,7 @@ pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Ve
     tracing::info!("committing plan {epoch}: {reason}");
     let mut record = PlanRecord { epoch, unix_seconds: step.unix_seconds, reason, chains: Vec::new() };
     for Replacement { replaced, added, .. } in replacements {
-        let is_repair = replaced.iter().any(|id| state.statuses.get(id).is_some_and(|status| status.is_broken));
+        let is_repair = replaced.iter().any(|id| state.statuses.get_row(id).is_some_and(|status| status.is_broken));
         let mut ids = Vec::new();
         for layout in added {
             let chain = Arc::new(layout.into_chain(epoch, workload));
@@ -58,8 +58,8 @@ pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Ve
                 successors: Vec::new(),
                 hops: hops.list_links(&chain),
             };
-            state.chains.insert(id, chain.clone());
-            state.statuses.insert(id, status);
+            state.chains.insert_row(id, chain.clone());
+            state.statuses.insert_row(id, status);
             record.chains.push(chain);
             ids.push(id);
         }
@@ -69,9 +69,9 @@ pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Ve
         }
     }
     record.chains.truncate(RECORDED_CHAIN_COUNT);
-    state.plans.insert(epoch, record);
-    let expired_epoch = state.plans.iter().rev().nth(PLAN_HISTORY_LENGTH).map(|(epoch, _)| epoch);
-    expired_epoch.inspect(|epoch| state.plans.remove(epoch));
+    state.plans.insert_row(epoch, record);
+    let expired_epoch = state.plans.iter_rows().rev().nth(PLAN_HISTORY_LENGTH).map(|(epoch, _)| epoch);
+    expired_epoch.inspect(|epoch| state.plans.remove_row(epoch));
 }
 
 /// The planner does not see superseded chains, and may give their nodes away. Such a chain gains the new owners as
@@ -79,20 +79,20 @@ pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Ve
 fn claim_superseded_nodes(state: &mut State, added: &[ChainId]) {
     for (id, chain, _) in state.clone().list_chains().filter(|(_, _, status)| !status.successors.is_empty()) {
         let new_owners = list_overlapping_chains(state, chain, added);
-        state.statuses.update(id, |status| status.successors.extend(new_owners));
+        state.statuses.update_row(id, |status| status.successors.extend(new_owners));
     }
 }
 
 fn list_overlapping_chains(state: &State, old_chain: &Chain, added: &[ChainId]) -> Vec<ChainId> {
     let old_nodes: BTreeSet<NodeId> = old_chain.stages.iter().map(|stage| stage.node).collect();
     let shares_node = |id: &&ChainId| {
-        state.chains.get(id).is_some_and(|chain| chain.stages.iter().any(|stage| old_nodes.contains(&stage.node)))
+        state.chains.get_row(id).is_some_and(|chain| chain.stages.iter().any(|stage| old_nodes.contains(&stage.node)))
     };
     added.iter().filter(shares_node).copied().collect()
 }
 
 fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
-    let Some(old_chain) = state.chains.get(&old_id) else { return };
+    let Some(old_chain) = state.chains.get_row(&old_id) else { return };
     let mut successors = list_overlapping_chains(state, old_chain, added);
     if successors.is_empty() {
         successors.extend(added.first());
@@ -100,7 +100,7 @@ fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
     if get_phase(state, &old_id) == Some(ChainPhase::Pending) {
         remove_pending_chain(state, old_id, &successors);
     } else {
-        state.statuses.update(old_id, |status| status.successors = successors);
+        state.statuses.update_row(old_id, |status| status.successors = successors);
     }
 }
 
@@ -109,10 +109,10 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
     let previous = state.clone();
     let list_phase = |phase| {
         let chains = previous.list_chains().filter(move |(_, _, status)| status.phase == phase);
-        chains.filter_map(|(id, chain, _)| Some((id, chain, diagnoses.get(&id)?)))
+        chains.filter_map(|(id, chain, _)| Some((id, chain, diagnoses.get_diagnosis(&id)?)))
     };
     for (id, _, diagnosis) in list_phase(ChainPhase::Active) {
-        state.statuses.update(id, |status| {
+        state.statuses.update_row(id, |status| {
             status.is_broken = diagnosis.is_troubled || status.is_broken && !diagnosis.is_linked;
         });
     }
@@ -126,7 +126,7 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
             tracing::info!("aborting a chain of plan {}: {reason}", id.epoch);
             remove_pending_chain(state, id, &[]);
         } else if diagnosis.is_linked && diagnosis.is_fetched {
-            state.statuses.update(id, |status| status.phase = ChainPhase::Active);
+            state.statuses.update_row(id, |status| status.phase = ChainPhase::Active);
             if id.epoch > state.header.active_epoch {
                 tracing::info!("activating plan {}", id.epoch);
                 state.header.active_epoch = id.epoch;
@@ -138,9 +138,9 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
 }
 
 fn find_abort_reason(state: &State, id: ChainId, chain: &Chain, diagnosis: &Diagnosis) -> Option<&'static str> {
-    let mut predecessors = state.statuses.iter().filter(|(_, status)| status.successors.contains(&id)).peekable();
-    let is_repair = state.statuses.get(&id).is_some_and(|status| status.is_repair);
-    if !state.workloads.iter().any(|(_, workload)| is_chain_for(chain, workload)) {
+    let mut predecessors = state.statuses.iter_rows().filter(|(_, status)| status.successors.contains(&id)).peekable();
+    let is_repair = state.statuses.get_row(&id).is_some_and(|status| status.is_repair);
+    if !state.workloads.iter_rows().any(|(_, workload)| is_chain_for(chain, workload)) {
         Some("the model changed")
     } else if predecessors.peek().is_none() {
         // With nothing to fall back to, a faulty pending chain stays as the base of its own repair.
@@ -158,8 +158,8 @@ fn find_abort_reason(state: &State, id: ChainId, chain: &Chain, diagnosis: &Diag
 /// Removes the chain `id`, and gives its predecessors `successors` in its place.
 fn remove_pending_chain(state: &mut State, id: ChainId, successors: &[ChainId]) {
     state.remove_chain(&id);
-    for (predecessor, _) in state.statuses.clone().iter().filter(|(_, status)| status.successors.contains(&id)) {
-        state.statuses.update(predecessor, |status| {
+    for (predecessor, _) in state.statuses.clone().iter_rows().filter(|(_, status)| status.successors.contains(&id)) {
+        state.statuses.update_row(predecessor, |status| {
             status.successors.retain(|successor| *successor != id);
             status.successors.extend(successors);
         });
@@ -168,13 +168,13 @@ fn remove_pending_chain(state: &mut State, id: ChainId, successors: &[ChainId]) 
 
 /// Requests are tokenized for one model, so the first active chain of a new one retires all chains of the old one.
 fn update_served_workload(state: &mut State) {
-    let Some(requested) = state.workloads.get(&WorkloadRole::Requested).cloned() else { return };
+    let Some(requested) = state.workloads.get_row(&WorkloadRole::Requested).cloned() else { return };
     let active_chains = state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active);
     let (current, outdated): (Vec<_>, Vec<_>) = active_chains
         .map(|(id, chain, _)| (id, is_chain_for(chain, &requested)))
         .partition(|(_, is_current)| *is_current);
     if !current.is_empty() {
-        state.workloads.insert(WorkloadRole::Served, requested);
+        state.workloads.insert_row(WorkloadRole::Served, requested);
         for (id, _) in outdated {
             retire_chain(state, id);
         }
@@ -187,15 +187,16 @@ fn retire_superseded_chains(state: &mut State, diagnoses: &Diagnoses) {
     let previous = state.clone();
     let is_pending = |id: &ChainId| get_phase(&previous, id) == Some(ChainPhase::Pending);
     let pending_diagnoses =
-        previous.chains.iter().filter(|(id, _)| is_pending(id)).filter_map(|(id, _)| diagnoses.get(&id));
+        previous.chains.iter_rows().filter(|(id, _)| is_pending(id)).filter_map(|(id, _)| diagnoses.get_diagnosis(&id));
     let waiting_nodes: BTreeSet<&NodeId> = pending_diagnoses
         .filter(|diagnosis| diagnosis.is_fetched)
         .flat_map(|diagnosis| &diagnosis.waiting_nodes)
         .collect();
     for (id, chain, status) in previous.list_chains().filter(|(_, _, status)| !status.successors.is_empty()) {
         let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
-        let is_ready =
-            |id: &ChainId| status.is_broken || diagnoses.get(id).is_some_and(|diagnosis| diagnosis.is_fetched);
+        let is_ready = |id: &ChainId| {
+            status.is_broken || diagnoses.get_diagnosis(id).is_some_and(|diagnosis| diagnosis.is_fetched)
+        };
         if status.successors.iter().all(|id| !is_pending(id) || is_memory_needed && is_ready(id)) {
             retire_chain(state, id);
         }
@@ -203,15 +204,15 @@ fn retire_superseded_chains(state: &mut State, diagnoses: &Diagnoses) {
 }
 
 fn retire_chain(state: &mut State, id: ChainId) {
-    if state.statuses.get(&id).is_some_and(|status| status.is_broken) {
+    if state.statuses.get_row(&id).is_some_and(|status| status.is_broken) {
         state.remove_chain(&id);
     } else {
-        state.statuses.update(id, |status| (status.phase, status.successors) = (ChainPhase::Draining, Vec::new()));
+        state.statuses.update_row(id, |status| (status.phase, status.successors) = (ChainPhase::Draining, Vec::new()));
     }
 }
 
 fn get_phase(state: &State, id: &ChainId) -> Option<ChainPhase> {
-    state.statuses.get(id).map(|status| status.phase)
+    state.statuses.get_row(id).map(|status| status.phase)
 }
 
 #[cfg(test)]
@@ -231,7 +232,7 @@ mod tests {
         let added = vec![ChainLayout { slot_count: 1, stages: nodes.into_iter().zip(0..).map(build_stage).collect() }];
         let replacement = Replacement { replaced: replaced.to_vec(), added, reason: String::new() };
         commit_plan(step, &build_workload(0), vec![replacement], &Hops::default());
-        step.draft.chains.iter().next_back().unwrap().0
+        step.draft.chains.iter_rows().next_back().unwrap().0
     }
 
     #[test]
@@ -241,7 +242,7 @@ mod tests {
             Step { now: Duration::ZERO, clock_ms: 0, unix_seconds: 0, members, draft: State::default(), outbox };
         let list_targets = |step: &Step| list_target_chains(&step.draft).map(|(id, _, _)| id).collect::<Vec<_>>();
         let old = commit_chain(&mut step, [0, 1], &[]);
-        step.draft.statuses.update(old, |status| status.phase = ChainPhase::Active);
+        step.draft.statuses.update_row(old, |status| status.phase = ChainPhase::Active);
         let repair = commit_chain(&mut step, [2, 1], &[old]);
         let other = commit_chain(&mut step, [0, 3], &[]);
         remove_pending_chain(&mut step.draft, repair, &[]);

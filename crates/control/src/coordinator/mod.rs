@@ -62,9 +62,9 @@ struct Step<'a> {
 
 impl Step<'_> {
     fn update_policy(&mut self, change: impl FnOnce(&mut PolicyState, u64)) {
-        let mut policy = self.draft.policy.get(&()).map(|policy| PolicyState::clone(policy)).unwrap_or_default();
+        let mut policy = self.draft.policy.get_row(&()).map(|policy| PolicyState::clone(policy)).unwrap_or_default();
         change(&mut policy, self.clock_ms);
-        self.draft.policy.insert((), policy);
+        self.draft.policy.insert_row((), policy);
     }
 }
 
@@ -118,7 +118,7 @@ impl Coordinator {
         match message {
             Message::Report { start_id, sequence, report } => {
                 let version = consensus.get_committed().version;
-                consensus.outbox.send(from, Message::ReportReply { start_id, sequence, version });
+                consensus.outbox.send_message(from, Message::ReportReply { start_id, sequence, version });
                 if !self.health.handle_report(now, from, start_id, sequence, report) {
                     return;
                 }
@@ -146,7 +146,7 @@ impl Coordinator {
         self.request_step();
     }
 
-    pub fn advance(
+    pub fn advance_coordination(
         &mut self,
         now: Duration,
         unix_seconds: u64,
@@ -174,7 +174,7 @@ impl Coordinator {
         self.health.update_nodes(&mut step);
         self.diagnoses.update_chains(&mut step, &mut self.health);
         lifecycle::advance_chains(&mut step, &self.diagnoses);
-        self.planning.advance(&mut step, &mut self.health, &self.diagnoses, effects);
+        self.planning.advance_planning(&mut step, &mut self.health, &self.diagnoses, effects);
 
         let mut draft = step.draft;
         consensus.outbox = outbox;
@@ -182,7 +182,7 @@ impl Coordinator {
         self.step_due = now + if is_busy { BUSY_STEP_INTERVAL } else { IDLE_STEP_INTERVAL };
         if draft.has_table_changes() || draft.header != committed.header {
             draft.header.clock_milliseconds = clock_ms;
-            let entry_interval = ENTRY_INTERVAL_PER_NODE * draft.nodes.iter().len() as u32;
+            let entry_interval = ENTRY_INTERVAL_PER_NODE * draft.nodes.iter_rows().len() as u32;
             self.earliest_step_time = now + entry_interval.clamp(MIN_STEP_INTERVAL, MAX_ENTRY_INTERVAL);
             self.step_due = self.earliest_step_time;
             consensus.propose_state(now, draft);
@@ -199,18 +199,18 @@ impl Coordinator {
 
     fn apply_commands(&mut self, step: &mut Step) {
         if let Some(workload) = self.requested_workload.take() {
-            step.draft.workloads.insert(WorkloadRole::Requested, workload);
+            step.draft.workloads.insert_row(WorkloadRole::Requested, workload);
             step.draft.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
         }
         self.removals.retain(|node, (time, _)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);
         // A voter is replaced first, since revoking it could cost the quorum.
         for (&node, &(_, sender)) in &self.removals {
-            if !step.draft.header.voters.contains(&node) {
+            if !step.draft.header.voters.contains_node(&node) {
                 let reason = if sender == node { "left the cluster" } else { "removed from the cluster" };
-                step.draft.nodes.update(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
-                step.draft.backups.remove(&node);
+                step.draft.nodes.update_row(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
+                step.draft.backups.remove_row(&node);
                 if sender == node {
-                    step.outbox.send(node, Message::LeaveReply);
+                    step.outbox.send_message(node, Message::LeaveReply);
                 } else {
                     step.draft.header.rotated_secret = Some(ClusterSecret(self.random.random()));
                 }
@@ -226,16 +226,16 @@ impl Coordinator {
         }
         for (id, member) in step.members.iter().filter(|(id, _)| is_alive(step.members, id)) {
             let name = &member.facts.name;
-            match step.draft.nodes.get(id) {
+            match step.draft.nodes.get_row(id) {
                 Some(record) if record.name == *name => continue,
-                Some(_) => step.draft.nodes.update(*id, |record| record.name = name.clone()),
+                Some(_) => step.draft.nodes.update_row(*id, |record| record.name = name.clone()),
                 None if !self.health.has_reported(id) => {
                     self.health.request_report(step, *id, Duration::MAX);
                     continue;
                 }
                 None => {
                     let (name, budget_bytes) = (name.clone(), member.facts.budget_bytes);
-                    step.draft.nodes.insert(*id, NodeRecord { name, budget_bytes, ..NodeRecord::default() });
+                    step.draft.nodes.insert_row(*id, NodeRecord { name, budget_bytes, ..NodeRecord::default() });
                 }
             }
             self.admission_due = step.now + ADMISSION_INTERVAL;

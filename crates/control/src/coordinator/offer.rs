@@ -70,8 +70,10 @@ impl Offer {
             self.retry_due = step.now + RETRY_INTERVAL * step.draft.get_timeout_factor();
             for (node, part) in unanswered {
                 let disk_bytes = part.shards.iter().map(|key| get_shard_disk_bytes(&self.workload.profile, *key)).sum();
-                step.outbox
-                    .send(*node, Message::Offer { offer_id: self.id, memory_bytes: part.memory_bytes, disk_bytes });
+                step.outbox.send_message(
+                    *node,
+                    Message::Offer { offer_id: self.id, memory_bytes: part.memory_bytes, disk_bytes },
+                );
             }
         }
         false
@@ -91,7 +93,7 @@ impl Offer {
         }
         self.replacements.retain(|replacement| list_stages(replacement).all(|stage| budgets.contains_key(&stage.node)));
         for stage in self.replacements.iter().flat_map(list_stages) {
-            step.draft.nodes.update(stage.node, |record| record.budget_bytes = budgets[&stage.node]);
+            step.draft.nodes.update_row(stage.node, |record| record.budget_bytes = budgets[&stage.node]);
         }
         if !self.replacements.is_empty() {
             commit_plan(step, &self.workload, self.replacements, hops);

@@ -140,7 +140,13 @@ impl Planning {
         }
     }
 
-    pub fn advance(&mut self, step: &mut Step, health: &mut Health, diagnoses: &Diagnoses, effects: &mut Effects) {
+    pub fn advance_planning(
+        &mut self,
+        step: &mut Step,
+        health: &mut Health,
+        diagnoses: &Diagnoses,
+        effects: &mut Effects,
+    ) {
         self.update_situation(step, health, diagnoses);
         if let Some(survey) = self.survey.take() {
             survey.record_findings(&mut step.draft);
@@ -165,19 +171,21 @@ impl Planning {
     fn update_situation(&mut self, step: &Step, health: &Health, diagnoses: &Diagnoses) {
         let state = &step.draft;
         let mut situation = Situation::default();
-        situation.basis.workloads.extend(state.workloads.iter().map(|(_, workload)| workload.clone()));
+        situation.basis.workloads.extend(state.workloads.iter_rows().map(|(_, workload)| workload.clone()));
         // The planner takes a chain with an absent node for broken, so the nodes of a working chain are present.
         let mut working_nodes = BTreeSet::new();
         for (id, chain, status) in list_target_chains(state) {
-            let is_faulty = diagnoses.get(&id).is_some_and(Diagnosis::is_faulty);
+            let is_faulty = diagnoses.get_diagnosis(&id).is_some_and(Diagnosis::is_faulty);
             situation.basis.chains.insert(id, is_faulty);
             situation.is_loading |= status.phase == ChainPhase::Pending;
             working_nodes.extend(chain.stages.iter().map(|stage| stage.node).filter(|_| !is_faulty));
         }
         let is_usable =
             |id: &NodeId| is_reachable(step.members, id) && !health.is_silent(step.now, id) && !health.is_excluded(id);
-        for (id, _) in
-            state.nodes.iter().filter(|(id, record)| working_nodes.contains(id) || !record.is_removed && is_usable(id))
+        for (id, _) in state
+            .nodes
+            .iter_rows()
+            .filter(|(id, record)| working_nodes.contains(id) || !record.is_removed && is_usable(id))
         {
             let declaration = step.members.get(&id).map(|member| Declaration {
                 availability: member.facts.availability,
@@ -239,14 +247,14 @@ impl Planning {
         let (mut replacements, mut awaited_nodes) = (Vec::new(), BTreeSet::<&NodeId>::new());
         for change in decision.changes {
             let replaced: Vec<ChainId> = change.replaced.iter().map(|index| chain_ids[*index]).collect();
-            let replaced_diagnoses = replaced.iter().filter_map(|id| diagnoses.get(id));
+            let replaced_diagnoses = replaced.iter().filter_map(|id| diagnoses.get_diagnosis(id));
             let old_slot_count: u32 =
-                replaced.iter().filter_map(|id| step.draft.chains.get(id)).map(|chain| chain.slot_count).sum();
+                replaced.iter().filter_map(|id| step.draft.chains.get_row(id)).map(|chain| chain.slot_count).sum();
             let loses_slots = change.added.iter().map(|layout| layout.slot_count).sum::<u32>() < old_slot_count;
             let get_grace_end = |chain| self.get_grace_end(health, chain, &change, loses_slots);
             let grace_end = replaced_diagnoses.clone().filter_map(get_grace_end).max();
             // More slots can wait until the repair has brought service back.
-            let mut statuses = replaced.iter().filter_map(|id| step.draft.statuses.get(id));
+            let mut statuses = replaced.iter().filter_map(|id| step.draft.statuses.get_row(id));
             if change.kind == ChangeKind::Restoration && statuses.any(|status| status.phase == ChainPhase::Pending) {
                 continue;
             }

@@ -69,7 +69,7 @@ impl VoterSelector {
             let is_available = is_reachable(step.members, node) && !self.excluded_until.contains_key(node);
             (is_available || current.contains(node)) && !lagging.contains(node) && !is_leaving(node)
         };
-        let admitted = step.draft.nodes.iter().filter(|(node, record)| !record.is_removed && is_candidate(node));
+        let admitted = step.draft.nodes.iter_rows().filter(|(node, record)| !record.is_removed && is_candidate(node));
         let leader = step.draft.header.leader;
         let rate_node = |node: NodeId| match step.members.get(&node) {
             _ if keeps_leader && leader == Some(node) => Suitability::Wired,
@@ -78,7 +78,7 @@ impl VoterSelector {
             _ => Suitability::Wired,
         };
         let candidates = admitted.map(|(node, _)| (rate_node(node), node)).collect();
-        let node_count = step.draft.nodes.iter().len();
+        let node_count = step.draft.nodes.iter_rows().len();
         let drawn_node_count = *self.drawn_node_count.get_or_insert(node_count);
         let is_redraw = node_count >= REDRAW_MIN_MEMBER_COUNT.max(REDRAW_GROWTH_FACTOR * drawn_node_count);
         let chosen = choose_voters(candidates, |node| current.contains(node) && (!is_redraw || leader == Some(*node)));

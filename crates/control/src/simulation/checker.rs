@@ -49,7 +49,7 @@ impl Checker {
     }
 
     fn check_new_state(&mut self, state: &State) -> Result<(), String> {
-        for (epoch, plan) in state.plans.iter().rev().take(2) {
+        for (epoch, plan) in state.plans.iter_rows().rev().take(2) {
             let hash = ContentHash::hash_value(plan);
             if *self.plans.entry(epoch).or_insert(hash) != hash {
                 return Err(format!("epoch {epoch} names two plans"));
@@ -95,7 +95,7 @@ fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
                 u64::from(stage.layer_count * chain.slot_count * chain.context_tokens) * KV_BYTES_PER_TOKEN;
         }
     }
-    match state.nodes.get(&node).map_or(0, |record| record.budget_bytes) {
+    match state.nodes.get_row(&node).map_or(0, |record| record.budget_bytes) {
         budget_bytes if assigned_bytes <= budget_bytes => Ok(()),
         budget_bytes => Err(format!("a plan assigns {assigned_bytes} bytes, over the budget of {budget_bytes}")),
     }
@@ -122,7 +122,7 @@ impl World {
         self.checker
             .newest
             .chains
-            .iter()
+            .iter_rows()
             .filter(|(id, chain)| is_serving(id, chain))
             .map(|(_, chain)| chain.slot_count)
             .sum()
@@ -135,7 +135,7 @@ impl World {
         self.list_views().all(|view| view.is_confirmed && view.leader.is_some())
             && running.all(|machine| machine.disks.last().is_some_and(|disk| disk.committed.version == newest.version))
             && newest.header.voters.outgoing.is_empty()
-            && newest.header.voters.iter().all(|voter| self.find_process(voter).is_some())
+            && newest.header.voters.iter_nodes().all(|voter| self.find_process(voter).is_some())
     }
 
     /// Whether the requested model is served, and no chain is pending, draining or broken.

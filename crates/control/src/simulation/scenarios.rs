@@ -48,16 +48,16 @@ impl World {
     }
 
     fn list_chain_ids(&self) -> Vec<ChainId> {
-        self.checker.newest.chains.iter().map(|(id, _)| id).collect()
+        self.checker.newest.chains.iter_rows().map(|(id, _)| id).collect()
     }
 
     fn list_stage_machines(&self) -> Vec<usize> {
-        let stages = self.checker.newest.chains.iter().flat_map(|(_, chain)| &chain.stages);
+        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
         stages.map(|stage| get_machine_index(stage.node)).collect()
     }
 
     fn list_voter_machines(&self) -> BTreeSet<usize> {
-        self.checker.newest.header.voters.iter().map(get_machine_index).collect()
+        self.checker.newest.header.voters.iter_nodes().map(get_machine_index).collect()
     }
 
     /// A stage's machine other than the one with the model files.
@@ -76,7 +76,7 @@ impl World {
 
     fn get_penalty(&self, node: NodeId) -> f64 {
         let state = &self.checker.newest;
-        state.policy.get(&()).map_or(0.0, |policy| policy.get_node_penalty(node, state.header.clock_milliseconds))
+        state.policy.get_row(&()).map_or(0.0, |policy| policy.get_node_penalty(node, state.header.clock_milliseconds))
     }
 
     #[track_caller]
@@ -310,5 +310,5 @@ fn removing_the_leader_rotates_the_secret_and_leaving_does_not() {
     assert_eq!(world.checker.newest.header.rotated_secret, None);
     world.run_request(requester, Request::RemoveNode(leader)).unwrap();
     let header = &world.checker.newest.header;
-    assert!(header.rotated_secret.is_some() && !header.voters.contains(&leader));
+    assert!(header.rotated_secret.is_some() && !header.voters.contains_node(&leader));
 }

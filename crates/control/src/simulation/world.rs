@@ -245,7 +245,7 @@ impl World {
             process.control.set_members(process.swim.build_member_map().into());
         }
         process.control.handle_beacon(now, process.swim.get_beacon().into());
-        let effects = process.control.advance(now, 0);
+        let effects = process.control.advance_time(now, 0);
         let deadline = effects.deadline;
         self.apply_effects(index, effects);
         let process = self.get_process(index);
@@ -291,7 +291,7 @@ impl World {
         }
         if let Some(entry) = effects.committed {
             self.checker.check_committed(&entry);
-            let revoked = entry.nodes.iter().filter(|(_, record)| record.is_removed).map(|(id, _)| id).collect();
+            let revoked = entry.nodes.iter_rows().filter(|(_, record)| record.is_removed).map(|(id, _)| id).collect();
             let swim = &mut self.get_process(index).swim;
             swim.set_beacon(entry.version.into());
             swim.set_revoked(revoked);

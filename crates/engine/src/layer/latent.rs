@@ -64,7 +64,7 @@ impl LatentAttention {
             self.query_expansion.map_or((0, 0), |(norm, matrix)| (norm.length, matrix.shape.get_row_count()));
         LatentBuffers {
             projected_queries: arena.take_rows(row_count, self.query.shape.get_row_count()),
-            normalized_queries: InputRows::take(arena, row_count, query_rank),
+            normalized_queries: InputRows::take_from_arena(arena, row_count, query_rank),
             expanded_queries: arena.take_rows(row_count, expanded_width),
             plain_queries: InputRows::take_unpadded(
                 arena,

@@ -98,8 +98,8 @@ impl Layer {
     fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> LayerBuffers<'a> {
         let shape = self.attention_output.shape;
         LayerBuffers {
-            normalized: InputRows::take(arena, row_count, shape.get_row_count()),
-            attended: InputRows::take(arena, row_count, shape.get_column_count()),
+            normalized: InputRows::take_from_arena(arena, row_count, shape.get_row_count()),
+            attended: InputRows::take_from_arena(arena, row_count, shape.get_column_count()),
             update: arena.take_rows(row_count, shape.get_row_count()),
         }
     }

@@ -75,7 +75,7 @@ fn take_largest(isa: Isa, values: &mut [f32]) -> usize {
 mod tests {
     use super::*;
 
-    fn select(config: &ExpertConfig, bias: Option<&[f32]>, mut logits: [f32; 6]) -> [(u32, f32); 2] {
+    fn select_two_experts(config: &ExpertConfig, bias: Option<&[f32]>, mut logits: [f32; 6]) -> [(u32, f32); 2] {
         let mut selections = [Selection::zeroed(); 2];
         let mut temporary = vec![0.0; count_temporary_values(config)];
         select_experts(Isa::Scalar, config, bias, &mut logits, &mut temporary, &mut selections);
@@ -97,19 +97,19 @@ mod tests {
 
     #[test]
     fn ties_select_the_lower_index_and_weights_are_normalized_then_scaled() {
-        assert_eq!(select(&CONFIG, None, [0.0, 2.0, 0.0, 2.0, 2.0, 1.0]), [(1, 1.5), (3, 1.5)]);
+        assert_eq!(select_two_experts(&CONFIG, None, [0.0, 2.0, 0.0, 2.0, 2.0, 1.0]), [(1, 1.5), (3, 1.5)]);
     }
 
     #[test]
     fn the_bias_changes_the_selection_and_not_the_weights() {
         let config = ExpertConfig { gating: ExpertGating::Sigmoid, normalizes_weights: false, ..CONFIG };
         let bias = [0.0, 0.0, 0.0, 0.0, 0.8, 0.9];
-        assert_eq!(select(&config, Some(&bias), [3.0, 3.0, 0.0, 0.0, 0.0, 0.0]), [(5, 1.5), (4, 1.5)]);
+        assert_eq!(select_two_experts(&config, Some(&bias), [3.0, 3.0, 0.0, 0.0, 0.0, 0.0]), [(5, 1.5), (4, 1.5)]);
     }
 
     #[test]
     fn the_best_expert_is_excluded_with_its_group() {
         let config = ExpertConfig { gating: ExpertGating::Sigmoid, group_count: 2, ..CONFIG };
-        assert_eq!(select(&config, None, [9.0, -9.0, -9.0, 1.0, -9.0, 1.0]), [(3, 1.5), (5, 1.5)]);
+        assert_eq!(select_two_experts(&config, None, [9.0, -9.0, -9.0, 1.0, -9.0, 1.0]), [(3, 1.5), (5, 1.5)]);
     }
 }

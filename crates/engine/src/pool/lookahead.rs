@@ -52,7 +52,7 @@ impl LookaheadCursor {
     }
 
     /// Prefetches a few lines, or pauses if none remain.
-    pub fn advance(&mut self) {
+    pub fn prefetch_lines(&mut self) {
         match self.0.iter_mut().find(|range| range.prefetched_bytes < range.length) {
             Some(range) => {
                 let start = std::ptr::without_provenance(range.address + range.prefetched_bytes);

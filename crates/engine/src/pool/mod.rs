@@ -149,7 +149,7 @@ impl ComputePool {
         }
         shared.pending_task_count.store(task_count, Ordering::Relaxed);
         for (worker_index, queue) in shared.queues.iter().enumerate() {
-            queue.fill(Share { worker_index, thread_count }.select_tasks(task_count));
+            queue.assign_tasks(Share { worker_index, thread_count }.select_tasks(task_count));
         }
         shared.work_signal.notify_waiters();
         shared.drain_queues(0);

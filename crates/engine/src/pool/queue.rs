@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub(super) struct TaskQueue(AtomicU64);
 
 impl TaskQueue {
-    pub fn fill(&self, tasks: Range<usize>) {
+    pub fn assign_tasks(&self, tasks: Range<usize>) {
         assert!(tasks.end <= u32::MAX as usize, "task count {} exceeds 32 bits", tasks.end);
         self.0.store(((tasks.end as u64) << 32) | tasks.start as u64, Ordering::Release);
     }

@@ -31,7 +31,7 @@ impl Signal {
                 if condition() {
                     return true;
                 }
-                cursor.advance();
+                cursor.prefetch_lines();
             }
             let elapsed = start_time.get_or_insert_with(Instant::now).elapsed();
             if elapsed >= spin_duration {

@@ -176,7 +176,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let is_selected =
         |name: &str| options.only.is_empty() || options.only.iter().any(|only| only.eq_ignore_ascii_case(name));
-    let mut memory = HugePageBuffer::allocate(options.memory_mib << 20)?;
+    let mut memory = HugePageBuffer::allocate_bytes(options.memory_mib << 20)?;
     memory.fill(1);
     let (kernel_memory, read_memory) = memory.split_at_mut(options.memory_mib << 19);
     for &isa in &options.kernels {

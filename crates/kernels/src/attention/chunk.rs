@@ -90,8 +90,9 @@ impl<'a> Chunk<'a> {
                 for vector in 0..PAGE_POSITIONS / S::LANES {
                     let offset = vector * S::LANES;
                     // Unwritten positions hold any bits, and masking needs scales that are positive and finite.
-                    let scale = simd.select_maximum(simd.load_bf16(&section[2 * offset..]), simd.splat(MIN_SCALE));
-                    simd.store(simd.select_minimum(scale, simd.splat(f32::MAX)), &mut scales[offset..]);
+                    let scale =
+                        simd.select_maximum(simd.load_bf16(&section[2 * offset..]), simd.splat_floats(MIN_SCALE));
+                    simd.store_floats(simd.select_minimum(scale, simd.splat_floats(f32::MAX)), &mut scales[offset..]);
                 }
             }
         }
@@ -130,7 +131,7 @@ impl<'a> Chunk<'a> {
                 output_stride: self.score_stride,
                 is_added: false,
             }
-            .compute(simd);
+            .compute_products(simd);
         }
     }
 
@@ -174,7 +175,7 @@ impl<'a> Chunk<'a> {
                     output_stride: value_width,
                     is_added: slot > 0,
                 }
-                .compute(simd);
+                .compute_products(simd);
             }
         }
     }

@@ -254,7 +254,7 @@ fn merge_chunk<S: Simd>(
         total_sums.fill(0.0);
     }
     let difference = softmax.maximum - total.maximum;
-    let ratio = get_first_lane::<S>(approximate_exp2(simd, [simd.splat(-difference.abs())])[0]);
+    let ratio = get_first_lane::<S>(approximate_exp2(simd, [simd.splat_floats(-difference.abs())])[0]);
     let (maximum, mut total_factor, factor) =
         if difference > 0.0 { (softmax.maximum, ratio, 1.0) } else { (total.maximum, 1.0, ratio) };
     total.maximum = maximum;
@@ -264,7 +264,7 @@ fn merge_chunk<S: Simd>(
         (total_factor, factor) = (total_factor / total.weight_sum, factor / total.weight_sum);
     }
     for (total_lanes, lanes) in total_sums.chunks_exact_mut(S::LANES).zip(sums.chunks_exact(S::LANES)) {
-        let previous = simd.multiply(simd.load(total_lanes), simd.splat(total_factor));
-        simd.store(simd.multiply_add(simd.load(lanes), simd.splat(factor), previous), total_lanes);
+        let previous = simd.multiply_floats(simd.load_floats(total_lanes), simd.splat_floats(total_factor));
+        simd.store_floats(simd.multiply_add(simd.load_floats(lanes), simd.splat_floats(factor), previous), total_lanes);
     }
 }

@@ -32,7 +32,7 @@ pub struct PairProduct<'a> {
 
 impl PairProduct<'_> {
     #[inline(always)]
-    pub fn compute<S: Simd>(mut self, simd: S) {
+    pub fn compute_products<S: Simd>(mut self, simd: S) {
         let tiles = split_evenly(self.row_count, REGISTER_TILE_ROWS);
         let mut prefetcher = Prefetcher::new(self.later_bytes.as_ptr(), tiles.len());
         for rows in tiles {
@@ -117,7 +117,7 @@ fn write_sums<S: Simd, const ROWS: usize, const VECTORS: usize, const IS_ADDED: 
         for vector in 0..VECTORS {
             let lanes = &mut output[vector * S::LANES..];
             let sum = simd.convert_integers(simd.finish_pair_sum(sums[row][vector]));
-            simd.store(if IS_ADDED { simd.add(simd.load(lanes), sum) } else { sum }, lanes);
+            simd.store_floats(if IS_ADDED { simd.add_floats(simd.load_floats(lanes), sum) } else { sum }, lanes);
         }
     }
 }

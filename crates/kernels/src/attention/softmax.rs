@@ -37,7 +37,7 @@ pub fn scale_scores<S: Simd>(simd: S, scores: &mut [PageValues], key_scales: &[P
             store_vectors(simd, scaled, scores, vector);
         }
     }
-    maximum.finish()
+    maximum.finish_reduction()
 }
 
 /// Replaces `scores` with their weights times `value_scales`. A score of negative infinity changes no bit of the result.
@@ -54,7 +54,10 @@ pub fn compute_weights<S: Simd>(
         for vector in 0..MAX_LANES / S::LANES {
             let mut exponents = load_vectors(simd, scores, vector);
             for exponent in &mut exponents {
-                *exponent = simd.multiply(simd.subtract(*exponent, simd.splat(maximum)), simd.splat(query_scale));
+                *exponent = simd.multiply_floats(
+                    simd.subtract_floats(*exponent, simd.splat_floats(maximum)),
+                    simd.splat_floats(query_scale),
+                );
             }
             let weights = approximate_exp2(simd, exponents);
             weight_sum.include_four(vector, weights);
@@ -64,21 +67,21 @@ pub fn compute_weights<S: Simd>(
             store_vectors(simd, scaled, scores, vector);
         }
     }
-    let scale_for_maximum = scaled_maximum.finish() * (1.0 / f32::from(i16::MAX));
-    let value_scale = scale_for_maximum.max(scaled_sum.finish() * (1.0 / MAX_WEIGHT_CODE_SUM));
-    Softmax { maximum: maximum * query_scale, weight_sum: weight_sum.finish(), value_scale }
+    let scale_for_maximum = scaled_maximum.finish_reduction() * (1.0 / f32::from(i16::MAX));
+    let value_scale = scale_for_maximum.max(scaled_sum.finish_reduction() * (1.0 / MAX_WEIGHT_CODE_SUM));
+    Softmax { maximum: maximum * query_scale, weight_sum: weight_sum.finish_reduction(), value_scale }
 }
 
 /// Quantizes `weights` in place: the first half receives words that pair the positions as a value panel does.
 #[inline(always)]
 pub fn quantize_weights<S: Simd>(simd: S, weights: &mut [f32], scale: f32) {
-    let (factor, bias) = (simd.splat(1.0 / scale), simd.splat(ROUNDING_BIAS));
+    let (factor, bias) = (simd.splat_floats(1.0 / scale), simd.splat_floats(ROUNDING_BIAS));
     for span in 0..weights.len() / SPAN_POSITIONS {
         for vector in 0..MAX_LANES / S::LANES {
             let offset = vector * S::LANES;
             let source = &weights[span * SPAN_POSITIONS..][..SPAN_POSITIONS];
-            let low = cast(simd.multiply_add(simd.load(&source[offset..]), factor, bias));
-            let high = cast(simd.multiply_add(simd.load(&source[offset + MAX_LANES..]), factor, bias));
+            let low = cast(simd.multiply_add(simd.load_floats(&source[offset..]), factor, bias));
+            let high = cast(simd.multiply_add(simd.load_floats(&source[offset + MAX_LANES..]), factor, bias));
             let pairs = simd.or_words(simd.mask_words(low, 0xFFFF), simd.shift_left(high, 16));
             write_prefix(pairs, &mut weights[span * MAX_LANES + offset..]);
         }
@@ -87,9 +90,9 @@ pub fn quantize_weights<S: Simd>(simd: S, weights: &mut [f32], scale: f32) {
 
 #[inline(always)]
 fn load_vectors<S: Simd>(simd: S, values: &PageValues, vector: usize) -> [S::Floats; INTERLEAVED] {
-    let mut vectors = [simd.splat(0.0); INTERLEAVED];
+    let mut vectors = [simd.splat_floats(0.0); INTERLEAVED];
     for index in 0..INTERLEAVED {
-        vectors[index] = simd.load(&values[index * MAX_LANES + vector * S::LANES..]);
+        vectors[index] = simd.load_floats(&values[index * MAX_LANES + vector * S::LANES..]);
     }
     vectors
 }
@@ -97,7 +100,7 @@ fn load_vectors<S: Simd>(simd: S, values: &PageValues, vector: usize) -> [S::Flo
 #[inline(always)]
 fn store_vectors<S: Simd>(simd: S, vectors: [S::Floats; INTERLEAVED], values: &mut PageValues, vector: usize) {
     for index in 0..INTERLEAVED {
-        simd.store(vectors[index], &mut values[index * MAX_LANES + vector * S::LANES..]);
+        simd.store_floats(vectors[index], &mut values[index * MAX_LANES + vector * S::LANES..]);
     }
 }
 
@@ -110,7 +113,7 @@ fn multiply_vectors<S: Simd>(
 ) -> [S::Floats; INTERLEAVED] {
     let factors = load_vectors(simd, factors, vector);
     for index in 0..INTERLEAVED {
-        vectors[index] = simd.multiply(vectors[index], factors[index]);
+        vectors[index] = simd.multiply_floats(vectors[index], factors[index]);
     }
     vectors
 }

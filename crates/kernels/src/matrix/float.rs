@@ -74,23 +74,23 @@ fn multiply_tile<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usi
                 }
                 for slice in 0..GROUP_ROWS / tile_width {
                     let first_lane = slice * tile_width;
-                    let mut sums = [[simd.splat(0.0); VECTORS]; ROWS];
+                    let mut sums = [[simd.splat_floats(0.0); VECTORS]; ROWS];
                     for row in 0..ROWS {
                         for vector in 0..VECTORS {
-                            sums[row][vector] = simd.load(&output[row][first_lane + vector * S::LANES..]);
+                            sums[row][vector] = simd.load_floats(&output[row][first_lane + vector * S::LANES..]);
                         }
                     }
                     for (column, bytes) in (0..column_count).zip(strip.chunks_exact(column_bytes)) {
                         if slice == 0 {
                             prefetcher.prefetch_bytes(column_bytes);
                         }
-                        let mut weights = [simd.splat(0.0); VECTORS];
+                        let mut weights = [simd.splat_floats(0.0); VECTORS];
                         for vector in 0..VECTORS {
                             let offset = (first_lane + vector * S::LANES) * value_bytes;
                             weights[vector] = load_floats::<S, TYPE>(simd, &bytes[offset..]);
                         }
                         for row in 0..ROWS {
-                            let input = simd.splat(inputs[row][column]);
+                            let input = simd.splat_floats(inputs[row][column]);
                             for vector in 0..VECTORS {
                                 sums[row][vector] = simd.multiply_add(weights[vector], input, sums[row][vector]);
                             }
@@ -98,7 +98,7 @@ fn multiply_tile<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usi
                     }
                     for row in 0..ROWS {
                         for vector in 0..VECTORS {
-                            simd.store(sums[row][vector], &mut output[row][first_lane + vector * S::LANES..]);
+                            simd.store_floats(sums[row][vector], &mut output[row][first_lane + vector * S::LANES..]);
                         }
                     }
                 }

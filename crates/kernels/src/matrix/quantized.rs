@@ -210,7 +210,7 @@ fn load_scale<S: Simd, const TYPE: u32>(
     }
     let stored = simd.load_i8(&subscales.0[index * GROUP_ROWS + lane..]);
     let subscale = simd.subtract_words(stored, simd.splat_word(format.subscale_offset.into()));
-    simd.multiply(scale, simd.convert_integers(subscale))
+    simd.multiply_floats(scale, simd.convert_integers(subscale))
 }
 
 /// Input rows and their running sums.
@@ -254,7 +254,7 @@ fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usiz
         }
     }
     let mut dots = [[simd.splat_word(0); VECTORS]; ROWS];
-    let mut terms = [[simd.splat(0.0); VECTORS]; ROWS];
+    let mut terms = [[simd.splat_floats(0.0); VECTORS]; ROWS];
     unroll_eight!(|step| {
         let part = step / steps_per_part;
         for row in 0..ROWS {
@@ -269,7 +269,8 @@ fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usiz
                 if (step + 1).is_multiple_of(steps_per_part) {
                     let (dot, scale) =
                         (simd.convert_integers(simd.finish_code_sum(range, *dot, negated_sum)), weights.scales[part]);
-                    *term = if part == 0 { simd.multiply(dot, scale) } else { simd.multiply_add(dot, scale, *term) };
+                    *term =
+                        if part == 0 { simd.multiply_floats(dot, scale) } else { simd.multiply_add(dot, scale, *term) };
                     if format.has_minimum && format.part_columns < INPUT_BLOCK_COLUMNS {
                         let input_sum = simd.convert_integers(simd.subtract_words(Zeroable::zeroed(), negated_sum));
                         *term = simd.multiply_add(weights.minimums[part], input_sum, *term);
@@ -279,14 +280,14 @@ fn add_products<S: Simd, const TYPE: u32, const VECTORS: usize, const ROWS: usiz
         }
     });
     for row in 0..ROWS {
-        let (scale, scaled_sum) = (simd.splat(inputs[row].scale), simd.splat(inputs[row].scaled_sum));
+        let (scale, scaled_sum) = (simd.splat_floats(inputs[row].scale), simd.splat_floats(inputs[row].scaled_sum));
         for vector in 0..VECTORS {
             let lanes = &mut sums[row].0[first_lane + vector * S::LANES..];
-            let mut sum = simd.multiply_add(terms[row][vector], scale, simd.load(lanes));
+            let mut sum = simd.multiply_add(terms[row][vector], scale, simd.load_floats(lanes));
             if format.has_minimum && format.part_columns == INPUT_BLOCK_COLUMNS {
                 sum = simd.multiply_add(weights[vector].minimums[0], scaled_sum, sum);
             }
-            simd.store(sum, lanes);
+            simd.store_floats(sum, lanes);
         }
     }
 }

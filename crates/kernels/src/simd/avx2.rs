@@ -25,11 +25,11 @@ where
     type PairSum = __m256i;
 
     define_operations! {
-        fn splat(value: f32) -> __m256 { _mm256_set1_ps(value) }
-        fn add(a: __m256, b: __m256) -> __m256 { _mm256_add_ps(a, b) }
-        fn subtract(a: __m256, b: __m256) -> __m256 { _mm256_sub_ps(a, b) }
-        fn multiply(a: __m256, b: __m256) -> __m256 { _mm256_mul_ps(a, b) }
-        fn divide(a: __m256, b: __m256) -> __m256 { _mm256_div_ps(a, b) }
+        fn splat_floats(value: f32) -> __m256 { _mm256_set1_ps(value) }
+        fn add_floats(a: __m256, b: __m256) -> __m256 { _mm256_add_ps(a, b) }
+        fn subtract_floats(a: __m256, b: __m256) -> __m256 { _mm256_sub_ps(a, b) }
+        fn multiply_floats(a: __m256, b: __m256) -> __m256 { _mm256_mul_ps(a, b) }
+        fn divide_floats(a: __m256, b: __m256) -> __m256 { _mm256_div_ps(a, b) }
         fn multiply_add(a: __m256, b: __m256, c: __m256) -> __m256 { _mm256_fmadd_ps(a, b, c) }
         fn select_maximum(a: __m256, b: __m256) -> __m256 { _mm256_max_ps(a, b) }
         fn select_minimum(a: __m256, b: __m256) -> __m256 { _mm256_min_ps(a, b) }

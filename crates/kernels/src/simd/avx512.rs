@@ -18,11 +18,11 @@ impl Simd for Avx512 {
     type PairSum = __m512i;
 
     define_operations! {
-        fn splat(value: f32) -> __m512 { _mm512_set1_ps(value) }
-        fn add(a: __m512, b: __m512) -> __m512 { _mm512_add_ps(a, b) }
-        fn subtract(a: __m512, b: __m512) -> __m512 { _mm512_sub_ps(a, b) }
-        fn multiply(a: __m512, b: __m512) -> __m512 { _mm512_mul_ps(a, b) }
-        fn divide(a: __m512, b: __m512) -> __m512 { _mm512_div_ps(a, b) }
+        fn splat_floats(value: f32) -> __m512 { _mm512_set1_ps(value) }
+        fn add_floats(a: __m512, b: __m512) -> __m512 { _mm512_add_ps(a, b) }
+        fn subtract_floats(a: __m512, b: __m512) -> __m512 { _mm512_sub_ps(a, b) }
+        fn multiply_floats(a: __m512, b: __m512) -> __m512 { _mm512_mul_ps(a, b) }
+        fn divide_floats(a: __m512, b: __m512) -> __m512 { _mm512_div_ps(a, b) }
         fn multiply_add(a: __m512, b: __m512, c: __m512) -> __m512 { _mm512_fmadd_ps(a, b, c) }
         fn select_maximum(a: __m512, b: __m512) -> __m512 { _mm512_max_ps(a, b) }
         fn select_minimum(a: __m512, b: __m512) -> __m512 { _mm512_min_ps(a, b) }

@@ -21,7 +21,7 @@ macro_rules! define_instruction_set {
     ($isa:ident, $features:literal) => {
         impl $isa {
             #[inline]
-            pub fn detect() -> Option<$isa> {
+            pub fn detect_support() -> Option<$isa> {
                 crate::Isa::$isa.is_supported().then_some(Self(()))
             }
         }
@@ -31,11 +31,11 @@ macro_rules! define_instruction_set {
             fn call_compiled<R>(self, kernel: impl FnOnce() -> R) -> R {
                 #[target_feature(enable = $features)]
                 #[inline(never)]
-                fn call<R>(kernel: impl FnOnce() -> R) -> R {
+                fn call_kernel<R>(kernel: impl FnOnce() -> R) -> R {
                     kernel()
                 }
-                // SAFETY: `detect`, the only constructor, has checked these target features.
-                unsafe { call(kernel) }
+                // SAFETY: `detect_support`, the only constructor, has checked these target features.
+                unsafe { call_kernel(kernel) }
             }
         }
     };
@@ -76,13 +76,13 @@ macro_rules! dispatch {
         match $isa {
             crate::Isa::Scalar => dispatch!(@call Some(crate::simd::scalar::Scalar), $simd, $body),
             #[cfg(target_arch = "x86_64")]
-            crate::Isa::Avx2 => dispatch!(@call crate::simd::avx2::Avx2::detect(), $simd, $body),
+            crate::Isa::Avx2 => dispatch!(@call crate::simd::avx2::Avx2::detect_support(), $simd, $body),
             #[cfg(target_arch = "x86_64")]
-            crate::Isa::AvxVnni => dispatch!(@call crate::simd::avx2::AvxVnni::detect(), $simd, $body),
+            crate::Isa::AvxVnni => dispatch!(@call crate::simd::avx2::AvxVnni::detect_support(), $simd, $body),
             #[cfg(target_arch = "x86_64")]
-            crate::Isa::Avx512 => dispatch!(@call crate::simd::avx512::Avx512::detect(), $simd, $body),
+            crate::Isa::Avx512 => dispatch!(@call crate::simd::avx512::Avx512::detect_support(), $simd, $body),
             #[cfg(target_arch = "aarch64")]
-            crate::Isa::Neon => dispatch!(@call crate::simd::neon::Neon::detect(), $simd, $body),
+            crate::Isa::Neon => dispatch!(@call crate::simd::neon::Neon::detect_support(), $simd, $body),
             _ => None,
         }
         .unwrap_or_else(|| panic!("{}", crate::IsaError::Unsupported($isa)))
@@ -130,11 +130,11 @@ pub trait Simd: Compile {
     /// A running sum of products of 16-bit integers.
     type PairSum: Pod;
 
-    fn splat(self, value: f32) -> Self::Floats;
-    fn add(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
-    fn subtract(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
-    fn multiply(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
-    fn divide(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    fn splat_floats(self, value: f32) -> Self::Floats;
+    fn add_floats(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    fn subtract_floats(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    fn multiply_floats(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+    fn divide_floats(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
     /// `a * b + c` with one rounding.
     fn multiply_add(self, a: Self::Floats, b: Self::Floats, c: Self::Floats) -> Self::Floats;
     /// `if a > b { a } else { b }`.
@@ -201,12 +201,12 @@ pub trait Simd: Compile {
     fn finish_pair_sum(self, sum: Self::PairSum) -> Self::Words;
 
     #[inline(always)]
-    fn load(self, values: &[f32]) -> Self::Floats {
+    fn load_floats(self, values: &[f32]) -> Self::Floats {
         read_prefix(values)
     }
 
     #[inline(always)]
-    fn store(self, vector: Self::Floats, values: &mut [f32]) {
+    fn store_floats(self, vector: Self::Floats, values: &mut [f32]) {
         write_prefix(vector, values);
     }
 

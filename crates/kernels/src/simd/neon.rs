@@ -19,11 +19,11 @@ impl Simd for Neon {
     type PairSum = [int32x4_t; 2];
 
     define_operations! {
-        fn splat(value: f32) -> float32x4_t { vdupq_n_f32(value) }
-        fn add(a: float32x4_t, b: float32x4_t) -> float32x4_t { vaddq_f32(a, b) }
-        fn subtract(a: float32x4_t, b: float32x4_t) -> float32x4_t { vsubq_f32(a, b) }
-        fn multiply(a: float32x4_t, b: float32x4_t) -> float32x4_t { vmulq_f32(a, b) }
-        fn divide(a: float32x4_t, b: float32x4_t) -> float32x4_t { vdivq_f32(a, b) }
+        fn splat_floats(value: f32) -> float32x4_t { vdupq_n_f32(value) }
+        fn add_floats(a: float32x4_t, b: float32x4_t) -> float32x4_t { vaddq_f32(a, b) }
+        fn subtract_floats(a: float32x4_t, b: float32x4_t) -> float32x4_t { vsubq_f32(a, b) }
+        fn multiply_floats(a: float32x4_t, b: float32x4_t) -> float32x4_t { vmulq_f32(a, b) }
+        fn divide_floats(a: float32x4_t, b: float32x4_t) -> float32x4_t { vdivq_f32(a, b) }
         fn multiply_add(a: float32x4_t, b: float32x4_t, c: float32x4_t) -> float32x4_t { vfmaq_f32(c, a, b) }
         // `fmax` and `fmin` treat NaN and signed zeros differently from the definition.
         fn select_maximum(a: float32x4_t, b: float32x4_t) -> float32x4_t { vbslq_f32(vcgtq_f32(a, b), a, b) }

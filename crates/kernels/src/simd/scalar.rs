@@ -20,23 +20,23 @@ impl Simd for Scalar {
     type Words = u32;
     type PairSum = i32;
 
-    fn splat(self, value: f32) -> f32 {
+    fn splat_floats(self, value: f32) -> f32 {
         value
     }
 
-    fn add(self, a: f32, b: f32) -> f32 {
+    fn add_floats(self, a: f32, b: f32) -> f32 {
         a + b
     }
 
-    fn subtract(self, a: f32, b: f32) -> f32 {
+    fn subtract_floats(self, a: f32, b: f32) -> f32 {
         a - b
     }
 
-    fn multiply(self, a: f32, b: f32) -> f32 {
+    fn multiply_floats(self, a: f32, b: f32) -> f32 {
         a * b
     }
 
-    fn divide(self, a: f32, b: f32) -> f32 {
+    fn divide_floats(self, a: f32, b: f32) -> f32 {
         a / b
     }
 

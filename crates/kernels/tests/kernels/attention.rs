@@ -30,7 +30,7 @@ impl Cache {
 }
 
 impl Sequence {
-    fn generate(widths: (usize, usize), position_count: usize, row_count: usize, head_count: usize) -> Sequence {
+    fn generate_random(widths: (usize, usize), position_count: usize, row_count: usize, head_count: usize) -> Sequence {
         let mut generator = SampleGenerator::new(position_count as u64);
         let mut generate_rows = |width| (0..position_count).map(|_| generator.generate_values(width, 1.0)).collect();
         let (keys, values) = (generate_rows(widths.0), generate_rows(widths.1));
@@ -39,7 +39,7 @@ impl Sequence {
     }
 
     /// Stores `position_count` positions in pages of reverse order, whose other bytes are `stale_byte`.
-    fn store(&self, isa: Isa, position_count: usize, stale_byte: u8) -> Cache {
+    fn store_positions(&self, isa: Isa, position_count: usize, stale_byte: u8) -> Cache {
         let (page_count, page_bytes) = (position_count.div_ceil(PAGE_POSITIONS), self.shape.get_page_bytes());
         let page_table: Vec<u32> = (0..page_count as u32).rev().collect();
         let mut memory = vec![stale_byte; page_count * page_bytes];
@@ -70,7 +70,7 @@ impl Sequence {
         let row_stride = self.head_count * self.shape.get_value_width();
         let mut results = vec![f32::NAN; self.row_count * row_stride];
         let (cache, queries) =
-            (self.store(isa, self.keys.len(), 0), self.select_queries(0..self.row_count, 0..self.head_count));
+            (self.store_positions(isa, self.keys.len(), 0), self.select_queries(0..self.row_count, 0..self.head_count));
         compute_attention(isa, &cache.get_pages(), &queries, OutputRows::new(&mut results, row_stride));
         results
     }
@@ -102,14 +102,14 @@ impl Sequence {
 #[test]
 fn attention_matches_double_precision() {
     for (widths, position_count) in [((64, 64), 5), ((128, 128), 3000), ((80, 80), 258), ((576, 512), 300)] {
-        let relative_error = Sequence::generate(widths, position_count, 4, 3).assert_accurate(3e-3);
+        let relative_error = Sequence::generate_random(widths, position_count, 4, 3).assert_accurate(3e-3);
         assert!(relative_error < 1e-3, "widths {widths:?} have relative error {relative_error}");
     }
 }
 
 #[test]
 fn outlier_channels_and_a_dominant_position_stay_accurate() {
-    let mut sequence = Sequence::generate((128, 128), 700, 2, 4);
+    let mut sequence = Sequence::generate_random((128, 128), 700, 2, 4);
     sequence.keys.iter_mut().for_each(|key| key[3] += 50.0);
     sequence.queries.chunks_mut(128).for_each(|query| query[3] = 10.0);
     sequence.keys[0][3] += 12.0;
@@ -120,7 +120,7 @@ fn outlier_channels_and_a_dominant_position_stay_accurate() {
 #[test]
 fn extreme_codes_do_not_overflow() {
     for fill_value in [1.0, -1.0, 0.0] {
-        let mut sequence = Sequence::generate((1024, 16), 2 * CHUNK_POSITIONS, 1, 1);
+        let mut sequence = Sequence::generate_random((1024, 16), 2 * CHUNK_POSITIONS, 1, 1);
         sequence.keys.iter_mut().chain(&mut sequence.values).for_each(|row| row.fill(fill_value));
         sequence.queries.fill(fill_value);
         sequence.assert_accurate(1e-3);
@@ -146,14 +146,14 @@ proptest! {
         head_count in 1usize..14,
         stale_byte in prop::sample::select(vec![0x7F, 0x80, 0xFF]),
     ) {
-        let sequence = Sequence::generate(widths, first_position + row_count, row_count, head_count);
+        let sequence = Sequence::generate_random(widths, first_position + row_count, row_count, head_count);
         let expected = sequence.attend_all(Isa::Scalar);
         for isa in Isa::list_supported() {
             prop_assert_eq!(get_bits(&sequence.attend_all(isa)), get_bits(&expected), "{}", isa);
 
             // One row and some of its heads, before the later positions are stored, with each chunk computed apart.
             let (row, heads) = (row_count / 2, head_count / 3..head_count);
-            let cache = sequence.store(isa, first_position + row + 1, stale_byte);
+            let cache = sequence.store_positions(isa, first_position + row + 1, stale_byte);
             let queries = sequence.select_queries(row..row + 1, heads.clone());
             let partial_length = sequence.shape.get_partial_length(heads.len());
             let mut partials = vec![f32::NAN; (queries.first_position / CHUNK_POSITIONS + 1) * partial_length];

@@ -13,7 +13,7 @@ struct Product {
 }
 
 impl Product {
-    fn generate(tensor_type: TensorType, row_count: usize, column_count: usize, input_count: usize) -> Product {
+    fn generate_random(tensor_type: TensorType, row_count: usize, column_count: usize, input_count: usize) -> Product {
         let shape = MatrixShape::new(tensor_type, row_count, column_count).unwrap();
         let mut generator = SampleGenerator::new((row_count * column_count + input_count) as u64);
         let source_rows = generator.generate_source_rows(&shape);
@@ -21,7 +21,7 @@ impl Product {
     }
 
     /// Rows of the full width, with NaN in the columns outside `groups`.
-    fn multiply(&self, isa: Isa, groups: Range<usize>, row_indices: Option<&[u32]>) -> Vec<f32> {
+    fn multiply_groups(&self, isa: Isa, groups: Range<usize>, row_indices: Option<&[u32]>) -> Vec<f32> {
         let is_quantized = self.shape.get_tensor_type().is_quantized();
         let blocks =
             if is_quantized { quantize_rows(isa, &self.values, self.shape.get_column_count()) } else { vec![] };
@@ -36,7 +36,7 @@ impl Product {
 
     /// Checks each result within `relative_tolerance` of the product of the two vectors' norms.
     fn assert_accurate(&self, isa: Isa, relative_tolerance: f64) {
-        let results = self.multiply(isa, 0..self.shape.get_group_count(), None);
+        let results = self.multiply_groups(isa, 0..self.shape.get_group_count(), None);
         let mut weights = vec![0.0; self.shape.get_column_count()];
         for (row, source) in self.source_rows.chunks(self.shape.get_source_row_bytes()).enumerate() {
             self.shape.get_tensor_type().dequantize_row(source, &mut weights);
@@ -51,7 +51,7 @@ impl Product {
 #[test]
 fn products_match_dequantized_weights() {
     for tensor_type in TensorType::ALL {
-        let mut product = Product::generate(tensor_type, 37, 1024, 3);
+        let mut product = Product::generate_random(tensor_type, 37, 1024, 3);
         // Six standard deviations of the rounding noise of these inputs.
         product.assert_accurate(Isa::Scalar, 1.5e-3);
         // These integers quantize exactly, which leaves only the rounding of the sums.
@@ -69,7 +69,7 @@ fn extreme_codes_do_not_overflow() {
         // Every byte becomes `code_byte`, except where that would make an F16 scale NaN.
         for (code_byte, input_value) in [(0xFF, 1.0), (0xFF, -1.0), (0x80, -1.0), (0x7F, 1.0), (0x00, 1.0), (0xFF, 0.0)]
         {
-            let mut product = Product::generate(tensor_type, 1, 256, 1);
+            let mut product = Product::generate_random(tensor_type, 1, 256, 1);
             let mut weights = [0.0; 256];
             for index in 0..product.source_rows.len() {
                 let previous = std::mem::replace(&mut product.source_rows[index], code_byte);
@@ -82,7 +82,11 @@ fn extreme_codes_do_not_overflow() {
             product.values.fill(input_value);
             product.assert_accurate(Isa::Scalar, 0.008);
             for isa in Isa::list_supported() {
-                assert_eq!(product.multiply(isa, 0..1, None), product.multiply(Isa::Scalar, 0..1, None), "{isa}");
+                assert_eq!(
+                    product.multiply_groups(isa, 0..1, None),
+                    product.multiply_groups(Isa::Scalar, 0..1, None),
+                    "{isa}"
+                );
             }
         }
     }
@@ -91,9 +95,9 @@ fn extreme_codes_do_not_overflow() {
 #[test]
 fn a_nan_input_reaches_every_output() {
     for isa in Isa::list_supported() {
-        let mut product = Product::generate(TensorType::Q8_0, 3, 64, 1);
+        let mut product = Product::generate_random(TensorType::Q8_0, 3, 64, 1);
         product.values[37] = f32::NAN;
-        assert!(product.multiply(isa, 0..1, None).iter().all(|result| result.is_nan()), "{isa}");
+        assert!(product.multiply_groups(isa, 0..1, None).iter().all(|result| result.is_nan()), "{isa}");
     }
 }
 
@@ -126,10 +130,10 @@ proptest! {
     ) {
         for tensor_type in TensorType::ALL {
             let column_count = minimum_column_count.next_multiple_of(tensor_type.get_block_columns());
-            let product = Product::generate(tensor_type, row_count, column_count, 9);
+            let product = Product::generate_random(tensor_type, row_count, column_count, 9);
             let group_count = product.shape.get_group_count();
             let first_group = first_group % group_count;
-            let all_results = product.multiply(Isa::Scalar, 0..group_count, None);
+            let all_results = product.multiply_groups(Isa::Scalar, 0..group_count, None);
             let mut expected = Vec::new();
             for &index in &row_indices {
                 expected.extend(vec![f32::NAN; first_group * GROUP_ROWS]);
@@ -137,7 +141,8 @@ proptest! {
             }
             for isa in Isa::list_supported() {
                 for input_count in [1, row_indices.len().min(2 + row_count % 5), row_indices.len()] {
-                    let actual = product.multiply(isa, first_group..group_count, Some(&row_indices[..input_count]));
+                    let actual =
+                        product.multiply_groups(isa, first_group..group_count, Some(&row_indices[..input_count]));
                     prop_assert_eq!(get_bits(&actual), get_bits(&expected[..actual.len()]), "{} {}", isa, tensor_type);
                 }
             }

@@ -13,7 +13,7 @@ pub async fn pair_machine(settings: &Settings) -> Result<JoinCode> {
         settings.uses_discovery(),
         "this machine is in no cluster, and pairing needs discovery: pass --model SOURCE to create one, or --join CODE"
     );
-    let code = PairingCode::generate();
+    let code = PairingCode::generate_random();
     write_output(&format!(
         "This machine is in no cluster. To admit it, run this on a machine that is in one:\n\n  \
          layerpool approve {code}\n\n\

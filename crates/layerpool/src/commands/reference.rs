@@ -42,8 +42,12 @@ pub fn run_reference(options: ReferenceOptions) -> anyhow::Result<()> {
     let model_file = run_with_progress_bar(|progress| open_model(&options.model, &cache, progress))?;
     let header = model_file.get_header();
     let context_tokens = resolve_context_tokens(options.context, header.config.context_limit)?;
-    let mut reference =
-        Reference::load(&model_file, context_tokens, options.compute.get_thread_count(), options.compute.get_isa())?;
+    let mut reference = Reference::load_model(
+        &model_file,
+        context_tokens,
+        options.compute.get_thread_count(),
+        options.compute.get_isa(),
+    )?;
 
     let (job_sender, mut jobs) = mpsc::channel(MAX_QUEUE_LENGTH);
     let backend = ReferenceBackend {
@@ -66,7 +70,7 @@ pub fn run_reference(options: ReferenceOptions) -> anyhow::Result<()> {
     }
     while let Some((request, events)) = jobs.blocking_recv() {
         if !events.is_closed() {
-            reference.generate(&request, |event| events.blocking_send(event).is_ok());
+            reference.generate_tokens(&request, |event| events.blocking_send(event).is_ok());
         }
     }
     Ok(())
@@ -84,7 +88,7 @@ impl Backend for ReferenceBackend {
         Ok(self.model.clone())
     }
 
-    fn generate(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+    fn start_generation(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
         let (sender, receiver) = mpsc::channel(EVENT_CAPACITY);
         let position = (MAX_QUEUE_LENGTH - self.jobs.capacity()) as u32;
         let send_first_event = |event| sender.try_send(event).expect("a new channel has room");

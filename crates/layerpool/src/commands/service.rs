@@ -19,7 +19,7 @@ pub fn run_service_command(command: ServiceCommand) -> anyhow::Result<()> {
         ServiceCommand::Install(data_directory) => {
             let (program, directory) = (std::env::current_exe()?, std::path::absolute(data_directory.resolve_path()?)?);
             ensure!(
-                ClusterCredentials::load(&directory)?.is_some(),
+                ClusterCredentials::load_from_directory(&directory)?.is_some(),
                 "{} belongs to no cluster yet; create or join one with `layerpool up` first",
                 directory.display()
             );

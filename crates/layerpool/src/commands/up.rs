@@ -93,7 +93,7 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     // The code is parsed here, because a command-line error would repeat the secret.
     let join_code = (!options.join.is_empty()).then(|| options.join.concat().parse::<JoinCode>()).transpose()?;
     let request = options.build_model_request()?;
-    let directory = DataDirectory::open(options.node.data_directory.resolve_path()?)?;
+    let directory = DataDirectory::open_directory(options.node.data_directory.resolve_path()?)?;
     ensure!(
         !directory.get_settings().has_left,
         "this machine has left its cluster; delete {} to join one again",
@@ -124,7 +124,7 @@ async fn establish_cluster(
     request: &Option<ModelRequest>,
 ) -> anyhow::Result<ClusterCredentials> {
     let path = directory.get_path();
-    let stored = ClusterCredentials::load(path)?;
+    let stored = ClusterCredentials::load_from_directory(path)?;
     let join_code = match (stored, join_code) {
         (None, None) if !options.new && request.is_none() => Some(pair_machine(&directory.get_settings()).await?),
         (_, join_code) => join_code,
@@ -155,10 +155,10 @@ async fn establish_cluster(
                 confirm_new_cluster(&directory.get_settings()).await?;
             }
             directory.update_settings(|settings| (settings.is_creator, settings.model) = (true, request.clone()))?;
-            ClusterCredentials::generate()
+            ClusterCredentials::generate_random()
         }
     };
-    credentials.save(path)?;
+    credentials.save_to_directory(path)?;
     Ok(credentials)
 }
 
@@ -170,7 +170,7 @@ async fn run_node(
 ) -> anyhow::Result<()> {
     let settings = directory.get_settings();
     let api_listen = settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?;
-    let node = Node::start(directory, credentials, isa).await?;
+    let node = Node::start_services(directory, credentials, isa).await?;
     let backend = Arc::new(NodeBackend(node.clone()));
     let server = layerpool_api::start_api(api_listen, Some(node.data_directory.get_path()), backend.clone()).await;
     let server = server.with_context(|| format!("cannot serve the API on {api_listen}; pass another --api-listen"))?;

@@ -74,7 +74,7 @@ impl Node {
     }
 
     async fn recover_quorum(&self) -> anyhow::Result<String> {
-        self.control.recover().await?;
+        self.control.recover_quorum().await?;
         Ok("This machine now leads the cluster, and will choose new voters from the machines that are up.".to_owned())
     }
 }

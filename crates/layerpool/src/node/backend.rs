@@ -15,7 +15,7 @@ impl Backend for NodeBackend {
         self.0.served_model.lock().clone()
     }
 
-    fn generate(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+    fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
         self.0.router.start_request(model, request)
     }
 

@@ -79,7 +79,7 @@ pub struct DataDirectory {
 }
 
 impl DataDirectory {
-    pub fn open(path: PathBuf) -> anyhow::Result<Self> {
+    pub fn open_directory(path: PathBuf) -> anyhow::Result<Self> {
         let describe_error = || format!("cannot use the data directory {}", path.display());
         fs::create_dir_all(&path).with_context(describe_error)?;
         let lock = File::create(path.join("lock")).with_context(describe_error)?;

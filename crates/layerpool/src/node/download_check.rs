@@ -37,7 +37,7 @@ impl Node {
         let workload = Workload { forced_placement: None, ..workload.clone() };
         let name = workload.profile.name.clone();
         let decide = move || {
-            Planner::default().decide(
+            Planner::default().decide_changes(
                 &PolicyState::default(),
                 0,
                 Inputs { workload: &workload, pool: &pool, chains: &[] },

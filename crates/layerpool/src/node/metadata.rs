@@ -19,7 +19,7 @@ pub async fn fetch_metadata(node: &Node, model: ContentHash) -> anyhow::Result<M
         match tokio::task::spawn_blocking(read_bytes).await? {
             // The store has dropped the corrupt shard.
             Err(error) if error.kind() == std::io::ErrorKind::InvalidData => continue,
-            bytes => return Ok(ModelMetadata::decode(&bytes?)?),
+            bytes => return Ok(ModelMetadata::decode_bytes(&bytes?)?),
         }
     }
 }

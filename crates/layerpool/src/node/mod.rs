@@ -77,7 +77,7 @@ pub struct Node {
 
 impl Node {
     /// Starts a node whose tasks run until the process exits.
-    pub async fn start(
+    pub async fn start_services(
         data_directory: DataDirectory,
         credentials: ClusterCredentials,
         isa: Isa,
@@ -86,12 +86,12 @@ impl Node {
         let budget_bytes = settings.memory_bytes.unwrap_or_else(layerpool_platform::get_default_memory_budget);
         let thread_count = settings.thread_count.unwrap_or_else(get_default_thread_count);
         let listen = settings.get_listen_address();
-        let transport = Transport::bind(Identity::load_or_create(&path)?, credentials, listen).await;
+        let transport = Transport::bind_address(Identity::load_or_create(&path)?, credentials, listen).await;
         let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
 
-        let compute = ComputeThread::start(thread_count, isa)?;
+        let compute = ComputeThread::start_threads(thread_count, isa)?;
         let speed = speed::obtain_speed(&compute, &path, (thread_count, isa), get_usable_bytes(budget_bytes)).await;
-        let store = Store::open(&path.join("shards"), 0)?;
+        let store = Store::open_directory(&path.join("shards"), 0)?;
         let get_default_disk = || layerpool_platform::get_default_disk_budget(&path, store.get_used_bytes());
         let disk_budget_bytes = settings.disk_bytes.map_or_else(get_default_disk, Ok)?;
         store.set_disk_budget(disk_budget_bytes);
@@ -111,18 +111,18 @@ impl Node {
             hints: settings.hints,
             data_directory: Some(path.clone()),
         };
-        let membership = Membership::start(transport.clone(), config, facts)?;
+        let membership = Membership::start_service(transport.clone(), config, facts)?;
         let reports = watch::Sender::default();
         let options =
             ControlOptions { data_directory: path, is_creator: settings.is_creator, reports: reports.subscribe() };
-        let control = Control::start(transport.clone(), membership.clone(), options)?;
+        let control = Control::start_service(transport.clone(), membership.clone(), options)?;
         let directory =
             peers::GossipDirectory { node_id: transport.get_node_id(), members: membership.watch_members() };
         let directory = Arc::new(directory);
         let routing_table = watch::Sender::default();
         let node = Arc::new(Self {
-            exchange: ShardExchange::start(store.clone(), transport.clone(), directory.clone()),
-            host: StageHost::start(
+            exchange: ShardExchange::start_service(store.clone(), transport.clone(), directory.clone()),
+            host: StageHost::start_service(
                 transport.clone(),
                 compute,
                 Arc::new(move |peer| directory.estimate_hop(peer)),

@@ -59,7 +59,8 @@ impl Node {
             if is_networked && !is_on_battery && self.has_own_layers() {
                 // A failure is kept too, so that it is not repeated at every sample.
                 sleep_block.get_or_insert_with(|| {
-                    IdleSleepBlock::acquire().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
+                    IdleSleepBlock::acquire_block()
+                        .inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
                 });
             } else {
                 sleep_block = None;

@@ -52,7 +52,7 @@ pub(crate) struct Discovery {
 }
 
 impl Discovery {
-    pub async fn run(mut self) {
+    pub async fn run_event_loop(mut self) {
         let mut last_query_time = Instant::now();
         let mut query_delay_fraction: f64 = rand::random();
         let mut last_response_time = None;
@@ -137,7 +137,7 @@ impl Discovery {
 
 /// Queries the LAN on the interfaces of `listen_address`, and returns the clusters that answer with their sizes.
 pub async fn list_clusters(listen_address: IpAddr) -> io::Result<BTreeMap<ClusterId, usize>> {
-    let mut socket = DiscoverySocket::bind()?;
+    let mut socket = DiscoverySocket::bind_multicast_port()?;
     socket.set_interfaces(&list_interfaces(listen_address)?);
     let mut clusters = BTreeMap::new();
     let browse = async {

@@ -31,7 +31,7 @@ pub(crate) enum DiscoveryPacket {
 
 impl DiscoveryPacket {
     /// `address` is that of the sending interface.
-    pub fn encode(&self, address: Ipv4Addr) -> simple_dns::Result<Vec<u8>> {
+    pub fn encode_packet(&self, address: Ipv4Addr) -> simple_dns::Result<Vec<u8>> {
         let service = Name::new(SERVICE_NAME)?;
         let Self::Response { announcement, port } = self else {
             let mut packet = Packet::new_query(0);
@@ -64,7 +64,7 @@ impl DiscoveryPacket {
     }
 
     /// Returns `None` for malformed packets and those of other services.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    pub fn decode_packet(bytes: &[u8]) -> Option<Self> {
         let (packet, service) = (Packet::parse(bytes).ok()?, Name::new(SERVICE_NAME).ok()?);
         if !packet.has_flags(PacketFlag::RESPONSE) {
             return packet.questions.iter().any(|question| question.qname == service).then_some(Self::Query);
@@ -115,12 +115,12 @@ mod tests {
             address: Ipv4Addr,
             edits: Vec<(prop::sample::Index, u8)>,
         ) {
-            let mut bytes = packet.encode(address).unwrap();
-            prop_assert_eq!(DiscoveryPacket::decode(&bytes), Some(packet));
+            let mut bytes = packet.encode_packet(address).unwrap();
+            prop_assert_eq!(DiscoveryPacket::decode_packet(&bytes), Some(packet));
             for (position, value) in edits {
                 *position.get_mut(&mut bytes) = value;
-                DiscoveryPacket::decode(&bytes);
-                DiscoveryPacket::decode(&bytes[..position.index(bytes.len())]);
+                DiscoveryPacket::decode_packet(&bytes);
+                DiscoveryPacket::decode_packet(&bytes[..position.index(bytes.len())]);
             }
         }
     }

@@ -17,7 +17,7 @@ pub(crate) struct DiscoverySocket {
 
 impl DiscoverySocket {
     /// Shares the port with the system's responder.
-    pub fn bind() -> io::Result<Self> {
+    pub fn bind_multicast_port() -> io::Result<Self> {
         let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
         socket.set_reuse_address(true)?;
         #[cfg(unix)]
@@ -49,7 +49,7 @@ impl DiscoverySocket {
         for address in &self.addresses {
             let send = async {
                 SockRef::from(&self.socket).set_multicast_if_v4(address)?;
-                self.socket.send_to(&packet.encode(*address).map_err(io::Error::other)?, (GROUP, PORT)).await
+                self.socket.send_to(&packet.encode_packet(*address).map_err(io::Error::other)?, (GROUP, PORT)).await
             };
             if let Err(error) = send.await {
                 tracing::debug!(%address, %error, "cannot send an mDNS packet");
@@ -62,7 +62,7 @@ impl DiscoverySocket {
         let mut buffer = [0; 1500];
         loop {
             if let Ok((length, source)) = self.socket.recv_from(&mut buffer).await
-                && let Some(packet) = DiscoveryPacket::decode(&buffer[..length])
+                && let Some(packet) = DiscoveryPacket::decode_packet(&buffer[..length])
             {
                 return (packet, source.ip());
             }

@@ -103,7 +103,7 @@ impl AccessProber {
         }
     }
 
-    pub async fn run(mut self) {
+    pub async fn run_event_loop(mut self) {
         self.wait_for_turn().await;
         loop {
             self.record_pings();

@@ -102,7 +102,7 @@ impl Prober {
     }
 
     pub async fn serve_requests(self: Arc<Self>) {
-        let mut connections = self.driver.transport.listen(Service::Probe);
+        let mut connections = self.driver.transport.listen_for_service(Service::Probe);
         let mut datagrams = self.driver.transport.listen_datagrams(Service::Probe);
         let mut requests = JoinSet::new();
         loop {
@@ -142,7 +142,7 @@ impl Prober {
     }
 
     async fn send_request(&self, peer: NodeId, request: Request) -> io::Result<Connection> {
-        let mut connection = self.driver.transport.connect(peer, Service::Probe).await?;
+        let mut connection = self.driver.transport.connect_to_node(peer, Service::Probe).await?;
         write_message(&mut connection, &request).await?;
         Ok(connection)
     }
@@ -178,7 +178,7 @@ impl Prober {
             if !self.driver.is_live(to) {
                 return Err(io::Error::new(io::ErrorKind::ResourceBusy, format!("node {to:?} is not a live member")));
             }
-            match self.driver.transport.connect(to, Service::Probe).await {
+            match self.driver.transport.connect_to_node(to, Service::Probe).await {
                 Ok(connection) => self
                     .measure_connection(connection, Direction::FromDialer, self.get_full_probe_bytes())
                     .await

@@ -74,7 +74,7 @@ pub(super) struct RumorQueue(Vec<QueuedRumor>);
 
 impl RumorQueue {
     /// Replaces any rumor about the same node. One that no datagram can hold is left to state exchange.
-    pub fn push(&mut self, rumor: Rumor, send_count: usize) {
+    pub fn push_rumor(&mut self, rumor: Rumor, send_count: usize) {
         self.0.retain(|queued| queued.rumor.get_node() != rumor.get_node());
         let byte_count = postcard::experimental::serialized_size(&rumor).unwrap_or(usize::MAX);
         if byte_count <= MAX_RUMOR_BYTES {

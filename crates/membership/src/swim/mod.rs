@@ -235,7 +235,7 @@ impl Swim {
     /// Each node sends a rumor 4 times at 14 members and 7 times at 1,000. State exchange reaches those it misses.
     fn spread_record(&mut self, record: &Arc<Record>) {
         let send_count = 3 + self.count_live().ilog2() as usize / 2;
-        self.rumors.push(Rumor::from_record(record), send_count);
+        self.rumors.push_rumor(Rumor::from_record(record), send_count);
     }
 
     fn publish_local(&mut self, now: Duration, incarnation: u64) {
@@ -340,7 +340,7 @@ impl Swim {
         if std::mem::take(&mut self.are_neighbors_stale) {
             let live = self.table.list_records().filter(|record| record.is_live());
             let ring: Vec<_> = live.map(|record| record.node).collect();
-            self.neighbors.rebuild(&ring, self.local.node, &mut self.rng);
+            self.neighbors.rebuild_from_ring(&ring, self.local.node, &mut self.rng);
         }
     }
 }

@@ -30,7 +30,7 @@ pub(super) struct Neighbors {
 
 impl Neighbors {
     /// `ring` is sorted and contains `local`. Neighbors that stay keep their order, and so their turn.
-    pub fn rebuild(&mut self, ring: &[NodeId], local: NodeId, rng: &mut impl Rng) {
+    pub fn rebuild_from_ring(&mut self, ring: &[NodeId], local: NodeId, rng: &mut impl Rng) {
         let local_index = ring.partition_point(|node| *node < local);
         let mut added: Vec<_> =
             list_offsets(ring.len()).iter().map(|offset| ring[(local_index + offset) % ring.len()]).collect();

@@ -11,7 +11,7 @@ use world::World;
 const SECOND: Duration = Duration::from_secs(1);
 
 fn form_cluster(seed: u64, node_count: usize) -> World {
-    let mut world = World::start(seed, node_count, 2 * SECOND);
+    let mut world = World::start_cluster(seed, node_count, 2 * SECOND);
     world.run_until(World::is_converged);
     world.run_for(10 * SECOND);
     world
@@ -130,7 +130,7 @@ fn partition_heals_without_evicting_the_majority() {
 fn measure_large_cluster() {
     let read_number = |name, default: usize| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let node_count = read_number("SIMULATED_NODES", 1000);
-    let mut world = World::start(read_number("SEED", 1) as u64, node_count, 10 * SECOND);
+    let mut world = World::start_cluster(read_number("SEED", 1) as u64, node_count, 10 * SECOND);
     let formation_time = world.run_until(World::is_converged);
     println!(
         "{node_count} nodes: complete {formation_time:?} after the last start, {} kB sent per node",

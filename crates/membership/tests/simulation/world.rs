@@ -50,7 +50,7 @@ fn get_index(node: NodeId) -> usize {
 
 impl World {
     /// Starts `node_count` nodes within `start_window`. Each joins through the first.
-    pub fn start(seed: u64, node_count: usize, start_window: Duration) -> Self {
+    pub fn start_cluster(seed: u64, node_count: usize, start_window: Duration) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let create_id = |index: usize| {
             let mut id: [u8; 32] = rng.random();

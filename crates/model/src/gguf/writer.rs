@@ -28,7 +28,7 @@ pub fn build_file(properties: &Properties, tensors: &[(String, StoredTensor)]) -
         offset += padded_bytes;
     }
     header.0.resize(header.0.len().next_multiple_of(DEFAULT_ALIGNMENT), 0);
-    Extent::concatenate([Extent::from_bytes(header.0)].into_iter().chain(parts))
+    Extent::concatenate_parts([Extent::from_bytes(header.0)].into_iter().chain(parts))
 }
 
 struct HeaderWriter(Vec<u8>);

@@ -97,7 +97,11 @@ fn stack_experts(name: &str, matrices: BTreeMap<usize, StoredTensor>) -> Result<
         );
     }
     let (tensor_type, shape) = (first.tensor_type, [&first.shape[..], &[matrices.len()]].concat());
-    Ok(StoredTensor { tensor_type, shape, data: Extent::concatenate(matrices.into_values().map(|matrix| matrix.data)) })
+    Ok(StoredTensor {
+        tensor_type,
+        shape,
+        data: Extent::concatenate_parts(matrices.into_values().map(|matrix| matrix.data)),
+    })
 }
 
 fn split_fused_experts(name: &str, tensor: &StoredTensor) -> Result<Vec<(&'static str, StoredTensor)>> {
@@ -117,7 +121,7 @@ fn split_fused_experts(name: &str, tensor: &StoredTensor) -> Result<Vec<(&'stati
     let select_half = |half: u64| {
         let slices = (0..expert_count)
             .filter_map(|expert| tensor.data.slice_range((2 * expert + half) * half_bytes, half_bytes));
-        StoredTensor { tensor_type: tensor.tensor_type, shape: shape.clone(), data: Extent::concatenate(slices) }
+        StoredTensor { tensor_type: tensor.tensor_type, shape: shape.clone(), data: Extent::concatenate_parts(slices) }
     };
     Ok(vec![("ffn_gate_exps", select_half(0)), ("ffn_up_exps", select_half(1))])
 }

@@ -28,7 +28,7 @@ fn manifest_hashes_the_shards_and_is_equal_for_every_representation() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("modèles et données/m.gguf");
     spec.write_file(&path, &|_| {}).unwrap();
-    let model = ModelFile::open(&path).unwrap();
+    let model = ModelFile::open_path(&path).unwrap();
     let manifest = compute_manifest(&model);
     assert_eq!(manifest, compute_manifest(&spec.open_model().unwrap()));
     assert_eq!(manifest, compute_manifest(&open_files(&write_splits(&spec, "m", 3)).unwrap()));
@@ -42,7 +42,7 @@ fn manifest_hashes_the_shards_and_is_equal_for_every_representation() {
             Vec::from_iter(bytes.chunks(shard.chunk_bytes as usize).map(ContentHash::hash_bytes))
         );
         if shard.key == ShardKey::Metadata {
-            assert_eq!(&ModelMetadata::decode(&bytes).unwrap(), model.get_metadata());
+            assert_eq!(&ModelMetadata::decode_bytes(&bytes).unwrap(), model.get_metadata());
             assert!(shard.byte_count <= model.get_header().metadata_bytes);
         }
     }
@@ -107,7 +107,7 @@ fn offsets_beyond_four_gibibytes_are_read() {
         file.seek(SeekFrom::Start(offset)).unwrap();
         file.write_all(&tail).unwrap();
     }
-    let (model, key) = (ModelFile::open(file.path()).unwrap(), ShardKey::Layer(103));
+    let (model, key) = (ModelFile::open_path(file.path()).unwrap(), ShardKey::Layer(103));
     let mut bytes = vec![0; tail.len()];
     model.read_shard_at(key, model.get_header().count_shard_bytes(key) - (1 << 20), &mut bytes).unwrap();
     assert!(bytes == tail && tail.iter().any(|&byte| byte != 0));

@@ -21,8 +21,8 @@ fn build_spec(seed: u64) -> SyntheticSpec {
 }
 
 impl Fixture {
-    fn start(files: Files) -> Self {
-        let (hub, directory) = (MockHub::start(files.clone()), tempfile::tempdir().unwrap());
+    fn start_hub(files: Files) -> Self {
+        let (hub, directory) = (MockHub::serve_files(files.clone()), tempfile::tempdir().unwrap());
         let cache = ModelCache {
             hub_endpoint: hub.endpoint.clone(),
             hub_token: Some(TOKEN.to_owned()),
@@ -32,7 +32,7 @@ impl Fixture {
     }
 
     fn start_with_splits() -> Self {
-        Self::start(write_splits(&build_spec(0), "Q8_0/m-Q8_0", 2))
+        Self::start_hub(write_splits(&build_spec(0), "Q8_0/m-Q8_0", 2))
     }
 
     fn open_model(&self, source: &str) -> Result<ModelFile> {
@@ -69,7 +69,7 @@ fn download_reports_progress_and_then_works_offline() {
 
 #[test]
 fn sharded_safetensors_work_offline() {
-    let fixture = Fixture::start(super::safetensors::build_directory());
+    let fixture = Fixture::start_hub(super::safetensors::build_directory());
     let manifest = compute_manifest(&fixture.open_model("hf:owner/model").unwrap());
     assert_eq!(manifest.shards[1..], compute_manifest(&open_files(&fixture.files).unwrap()).shards[1..]);
     drop(fixture.hub);
@@ -141,7 +141,7 @@ fn small_interleaved_reads_share_requests() {
 fn refusals_precede_the_download() {
     let (mut properties, tensors) = build_spec(0).build_content().unwrap();
     properties.set_value("general.architecture", "mamba".to_owned());
-    let mut fixture = Fixture::start([("m-F16.gguf".to_owned(), write_gguf(&properties, &tensors))].into());
+    let mut fixture = Fixture::start_hub([("m-F16.gguf".to_owned(), write_gguf(&properties, &tensors))].into());
     assert_error(fixture.open_model("hf:owner/model"), "unsupported architecture \"mamba\"");
     assert_error(fixture.open_model("hf:owner/model:Q5_K_M"), "its GGUF files are [\"m-F16.gguf\"]");
     assert_error(fixture.open_model("hf:owner/other"), "HTTP 404");
@@ -152,6 +152,6 @@ fn refusals_precede_the_download() {
 
 #[test]
 fn listed_path_outside_the_cache_is_ignored() {
-    let fixture = Fixture::start(write_splits(&build_spec(0), "../m", 2));
+    let fixture = Fixture::start_hub(write_splits(&build_spec(0), "../m", 2));
     assert_error(fixture.open_model("hf:owner/model"), "has neither a GGUF file");
 }

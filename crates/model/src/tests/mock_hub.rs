@@ -31,7 +31,7 @@ pub struct MockHub {
 type Reply = Response<std::io::Cursor<Vec<u8>>>;
 
 impl MockHub {
-    pub fn start(files: Files) -> Self {
+    pub fn serve_files(files: Files) -> Self {
         let state = Arc::new(Mutex::new(HubState { commits: vec![("aa".to_owned(), files)], ..Default::default() }));
         let mut hub = Self { endpoint: String::new(), state, servers: Vec::new() };
         let storage_endpoint = hub.start_server(answer_storage_request);

@@ -155,7 +155,8 @@ impl Simulation {
         self.pool.correct_access_links();
         self.advance_downloads();
         let inputs = Inputs { workload: &self.workload, pool: &self.pool, chains: &self.chains };
-        let Decision { changes, stale_hops, error } = self.planner.decide(&self.state, self.now_seconds * 1000, inputs);
+        let Decision { changes, stale_hops, error } =
+            self.planner.decide_changes(&self.state, self.now_seconds * 1000, inputs);
         self.error = error;
         for &hop in stale_hops.iter().chain(changes.iter().flat_map(|change| &change.unmeasured_hops)) {
             self.pool.hops.insert(hop, self.measure_hop(hop));

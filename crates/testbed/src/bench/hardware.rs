@@ -35,7 +35,7 @@ pub struct HardwareLimits {
 }
 
 impl HardwareLimits {
-    pub fn measure(testbed: &Testbed) -> Result<Self> {
+    pub fn measure_hosts(testbed: &Testbed) -> Result<Self> {
         let (wired_indices, all_cores) = (testbed.list_wired_hosts(), testbed.merge_wired_cores());
         ensure!(!wired_indices.is_empty(), "the roofline needs a fleet with wired machines");
         let thread_count = all_cores.get_indices().len();

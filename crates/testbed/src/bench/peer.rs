@@ -57,7 +57,7 @@ impl PeerServer {
             ["--tensor-split".to_owned(), layer_counts.iter().map(usize::to_string).collect::<Vec<_>>().join(",")],
             ["--threads".to_owned(), testbed.fleet.machines[server_index].core_count.to_string()],
         ];
-        let mut server = Self::start(
+        let mut server = Self::start_server(
             testbed,
             peer,
             options,
@@ -73,11 +73,18 @@ impl PeerServer {
     /// Runs one server with the whole model on the cores of all wired hosts, whatever their budgets.
     pub async fn start_single(testbed: &Testbed, peer: &PeerOptions, options: &ClusterOptions) -> Result<Self> {
         let cores = testbed.merge_wired_cores();
-        Self::start(testbed, peer, options, 0, &cores, &["--threads".to_owned(), cores.get_indices().len().to_string()])
-            .await
+        Self::start_server(
+            testbed,
+            peer,
+            options,
+            0,
+            &cores,
+            &["--threads".to_owned(), cores.get_indices().len().to_string()],
+        )
+        .await
     }
 
-    async fn start(
+    async fn start_server(
         testbed: &Testbed,
         peer: &PeerOptions,
         options: &ClusterOptions,

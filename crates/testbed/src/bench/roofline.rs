@@ -35,7 +35,7 @@ impl Work {
 
 impl<'a> Roofline<'a> {
     /// Takes the model's sizes from `layerpool plan --json`.
-    pub fn create(
+    pub fn from_plan_output(
         fleet: &'a Fleet,
         limits: &'a HardwareLimits,
         options: &ClusterOptions,

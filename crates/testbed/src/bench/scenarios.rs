@@ -83,7 +83,7 @@ impl ScenarioRunner<'_> {
     async fn measure_chat(&mut self) -> Result<Measurements> {
         let records =
             run_warm_load(self.endpoints, &self.options.load, self.context_tokens, self.random.random()).await?;
-        let summary = LoadSummary::compute(&records, self.options.load.get_measured_concurrency());
+        let summary = LoadSummary::from_records(&records, self.options.load.get_measured_concurrency());
         let values = vec![
             (Measure::ChatRate, summary.tokens_per_session_second),
             (Measure::ChatMedianGap, summary.gap_seconds.p50),

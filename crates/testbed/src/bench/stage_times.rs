@@ -12,7 +12,7 @@ pub struct StageTimes {
 }
 
 impl StageTimes {
-    pub async fn fetch(endpoints: &[Endpoint]) -> Result<Self> {
+    pub async fn fetch_from_endpoints(endpoints: &[Endpoint]) -> Result<Self> {
         let statuses = futures::future::try_join_all(endpoints.iter().map(Endpoint::fetch_status)).await?;
         Ok(Self { nodes: statuses.into_iter().map(|status| status.local).collect(), time: Instant::now() })
     }

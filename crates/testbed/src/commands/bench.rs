@@ -69,9 +69,10 @@ pub async fn run_bench(mut options: BenchOptions) -> Result<()> {
         options.scenarios = Scenario::value_variants().to_vec();
     }
     let testbed = options.deployment.create_testbed()?;
-    let hardware = HardwareLimits::measure(&testbed)?;
+    let hardware = HardwareLimits::measure_hosts(&testbed)?;
     eprint!("{}", hardware.describe_hosts(&testbed.fleet));
-    let roofline = Roofline::create(&testbed.fleet, &hardware, &options.deployment.cluster, testbed.get_directory())?;
+    let roofline =
+        Roofline::from_plan_output(&testbed.fleet, &hardware, &options.deployment.cluster, testbed.get_directory())?;
     let mut benchmark = Benchmark { options: &options, testbed: &testbed, roofline, report: Report::default() };
     for round in 0..options.round_count {
         for &server in &options.servers {
@@ -119,7 +120,7 @@ impl Benchmark<'_> {
 
     async fn run_layerpool(&mut self, server: Server, round: u64, options: &ClusterOptions) -> Result<()> {
         let start = Instant::now();
-        let mut cluster = Cluster::prepare(self.testbed, options, 0..self.testbed.fleet.machines.len())?;
+        let mut cluster = Cluster::prepare_nodes(self.testbed, options, 0..self.testbed.fleet.machines.len())?;
         // Generated traffic says nothing about speculation. Unlike an option, a variable suits a baseline without it.
         cluster.nodes.iter_mut().for_each(|node| node.environment.push(("LAYERPOOL_SPECULATION".into(), "off".into())));
         cluster.start_creator().await?;
@@ -135,7 +136,7 @@ impl Benchmark<'_> {
         }
         // Threads of one process synchronize at every layer, so several small processes finish sooner.
         let process_count = self.testbed.merge_wired_cores().get_indices().len().div_ceil(4);
-        Reference::start(self.testbed, options, process_count).await?.verify_records(&records).await?;
+        Reference::start_processes(self.testbed, options, process_count).await?.verify_records(&records).await?;
         eprintln!("  all {} requests equal the reference", records.len());
         Ok(())
     }
@@ -153,9 +154,9 @@ impl Benchmark<'_> {
             random.set_stream(scenario as u64);
             let context_tokens = self.options.deployment.cluster.context_tokens;
             let mut runner = ScenarioRunner { endpoints, options: &self.options.workload, context_tokens, random };
-            let earlier_times = StageTimes::fetch(metrics_endpoints).await?;
+            let earlier_times = StageTimes::fetch_from_endpoints(metrics_endpoints).await?;
             let (values, records) = runner.run_scenario(scenario).await?;
-            let times = StageTimes::fetch(metrics_endpoints).await?;
+            let times = StageTimes::fetch_from_endpoints(metrics_endpoints).await?;
             values.into_iter().for_each(|(measure, value)| self.add_sample(server, round, measure, value));
             eprint!("{}", times.describe_interval(&earlier_times));
             all_records.extend(records);

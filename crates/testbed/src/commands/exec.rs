@@ -47,6 +47,6 @@ impl HostCommand {
 }
 
 pub fn run_exec(options: ExecOptions) -> Result<()> {
-    let testbed = Testbed::create(options.fleet.read_fleet()?, &options.fleet.testbed)?;
+    let testbed = Testbed::create_for_fleet(options.fleet.read_fleet()?, &options.fleet.testbed)?;
     options.command.run_on_host(&testbed, |_| {})
 }

@@ -28,7 +28,7 @@ pub struct FailoverOptions {
 pub async fn run_failover(options: FailoverOptions) -> Result<()> {
     let cluster_options = &options.deployment.cluster;
     let testbed = options.deployment.create_testbed()?;
-    let mut cluster = Cluster::start(&testbed, cluster_options).await?;
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, cluster_options).await?;
     options.deployment.wait_until_serving(&mut cluster).await?;
     let node_index = cluster.find_node(&options.node_name)?;
     let mut endpoints = cluster.list_endpoints();
@@ -37,7 +37,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<()> {
 
     let load_options =
         LoadOptions::new(cluster_options.session_count as usize, options.period_seconds * options.period_count);
-    let load = RunningLoad::start(&endpoints, &load_options, cluster_options.context_tokens, testbed.seed);
+    let load = RunningLoad::start_users(&endpoints, &load_options, cluster_options.context_tokens, testbed.seed);
     tokio::time::sleep(Duration::from_secs(options.period_seconds)).await;
     let kill_time = get_unix_time();
     cluster.nodes[node_index].kill_process();
@@ -55,7 +55,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<()> {
         print_period(&records, kill_time, start..start + period);
     }
     drop(cluster);
-    Reference::start(&testbed, cluster_options, 2).await?.verify_records(&records).await?;
+    Reference::start_processes(&testbed, cluster_options, 2).await?.verify_records(&records).await?;
     println!("all output equals the reference");
     Ok(())
 }

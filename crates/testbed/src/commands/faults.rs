@@ -95,7 +95,7 @@ fn run_jobs<T: Send>(
         let mut harness_options = options.harness.clone();
         harness_options.testbed.seed = job.seed;
         harness_options.testbed.log_directory.iter_mut().for_each(|directory| directory.push(&job.name));
-        let mut harness = Harness::prepare(&harness_options, job.topology)?;
+        let mut harness = Harness::prepare_hosts(&harness_options, job.topology)?;
         let result = script(&mut harness, job.input).await;
         let summary = result.as_ref().cloned().unwrap_or_default();
         let verdict = harness.finish_run(result.map(drop)).await?;

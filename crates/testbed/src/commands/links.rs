@@ -33,12 +33,12 @@ pub async fn run_links(options: LinksOptions) -> Result<()> {
         placement +=
             &format!("[[stage]]\nnode = 'host-{index}'\nlayer_count = {}\n", LAYER_COUNT / MEGABITS_PER_SECOND.len());
     }
-    let testbed = Testbed::create(fleet.parse::<Fleet>()?, &options.testbed)?;
+    let testbed = Testbed::create_for_fleet(fleet.parse::<Fleet>()?, &options.testbed)?;
     let placement_path = testbed.get_directory().join("placement.toml");
     std::fs::write(&placement_path, placement)?;
     let mut cluster_options = ClusterOptions::new(&options.binary, "synthetic:micro", 1, 512);
     cluster_options.creator_arguments.push(format!("--placement={}", placement_path.display()));
-    let mut cluster = Cluster::start(&testbed, &cluster_options).await?;
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &cluster_options).await?;
     let start = Instant::now();
     let observer = cluster.nodes[0].endpoint.clone();
     wait_until("every access link is measured", START_TIMEOUT, async || {

@@ -20,17 +20,17 @@ pub struct LoadCommandOptions {
 pub async fn run_load(options: LoadCommandOptions) -> Result<()> {
     let cluster_options = &options.deployment.cluster;
     let testbed = options.deployment.create_testbed()?;
-    let mut cluster = Cluster::start(&testbed, cluster_options).await?;
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, cluster_options).await?;
     options.deployment.wait_until_serving(&mut cluster).await?;
     let records =
         run_warm_load(&cluster.list_endpoints(), &options.load, cluster_options.context_tokens, testbed.seed).await?;
     if let Some(path) = &options.record_path {
         write_json_lines(path, &records)?;
     }
-    println!("{}", LoadSummary::compute(&records, options.load.get_measured_concurrency()));
+    println!("{}", LoadSummary::from_records(&records, options.load.get_measured_concurrency()));
     cluster.check_processes()?;
     drop(cluster);
-    Reference::start(&testbed, cluster_options, 1).await?.verify_records(&records).await?;
+    Reference::start_processes(&testbed, cluster_options, 1).await?.verify_records(&records).await?;
     println!("all output equals the reference");
     match records.iter().find(|record| record.has_failed()) {
         Some(record) => bail!("a request to {} ended with {:?}", record.node, record.outcome),

@@ -45,16 +45,16 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
         random.set_stream(scenario as u64);
         let context_tokens = options.cluster.context_tokens;
         let mut runner = ScenarioRunner { endpoints, options: &options.workload, context_tokens, random };
-        let earlier_times = StageTimes::fetch(counter_endpoints).await?;
+        let earlier_times = StageTimes::fetch_from_endpoints(counter_endpoints).await?;
         let (values, records) = runner.run_scenario(scenario).await?;
         values.into_iter().for_each(|(measure, value)| println!("  {}: {value:.4}", measure.get_label()));
-        print!("{}", StageTimes::fetch(counter_endpoints).await?.describe_interval(&earlier_times));
+        print!("{}", StageTimes::fetch_from_endpoints(counter_endpoints).await?.describe_interval(&earlier_times));
         all_records.extend(records);
     }
     if !options.is_peer {
         // The testbed only runs the reference.
-        let testbed = Testbed::create(Fleet::load_studio(), &options.testbed)?;
-        Reference::start(&testbed, &options.cluster, 2).await?.verify_records(&all_records).await?;
+        let testbed = Testbed::create_for_fleet(Fleet::load_studio(), &options.testbed)?;
+        Reference::start_processes(&testbed, &options.cluster, 2).await?.verify_records(&all_records).await?;
         println!("all {} requests equal the reference", all_records.len());
     }
     Ok(())

@@ -78,7 +78,7 @@ impl DeploymentOptions {
             })?,
         };
         fleet.scale_budgets(model_bytes, self.extra_budget);
-        Testbed::create(fleet, &self.fleet.testbed)
+        Testbed::create_for_fleet(fleet, &self.fleet.testbed)
     }
 
     /// Waits until `cluster` serves, and prints its placement.

@@ -45,17 +45,19 @@ pub async fn run_record(options: RecordOptions) -> Result<()> {
         observers.spawn(observe_node(endpoint.clone(), recorder.clone()));
         observers.spawn(observe_reachability(endpoint.clone(), recorder.clone()));
     }
-    let load = RunningLoad::start(&endpoints, &options.load, options.cluster.context_tokens, options.testbed.seed);
+    let load =
+        RunningLoad::start_users(&endpoints, &options.load, options.cluster.context_tokens, options.testbed.seed);
     let requests = load.wait_for_limit().await;
     observers.shutdown().await;
-    println!("{}", LoadSummary::compute(&requests, options.load.get_measured_concurrency()));
+    println!("{}", LoadSummary::from_records(&requests, options.load.get_measured_concurrency()));
     let mut history = History { requests, ..std::mem::take(&mut *recorder.lock()) };
     let (time, budgets) = (get_unix_time(), history.budgets.clone());
     history.checkpoints.push(Checkpoint { time, status: endpoints[0].fetch_status().await?, budgets });
     // The testbed only runs the reference and keeps the logs.
-    let testbed = Testbed::create(Fleet::load_studio(), &options.testbed)?;
+    let testbed = Testbed::create_for_fleet(Fleet::load_studio(), &options.testbed)?;
     std::fs::write(testbed.get_log_path("timeline"), history.format_timeline())?;
-    let verdict = Verdict::judge_history(&history, &Reference::start(&testbed, &options.cluster, 2).await?).await?;
+    let verdict =
+        Verdict::judge_history(&history, &Reference::start_processes(&testbed, &options.cluster, 2).await?).await?;
     println!("{verdict}");
     ensure!(verdict.violations.is_empty(), "{} violations", verdict.violations.len());
     Ok(())

@@ -84,7 +84,7 @@ pub async fn run_speculation(options: SpeculationOptions) -> Result<()> {
     }
     plain.check_processes().and(speculative.check_processes())?;
     print_table(&samples);
-    Reference::start(&plain.testbed, &plain.options, 2).await?.verify_records(&all_records).await?;
+    Reference::start_processes(&plain.testbed, &plain.options, 2).await?.verify_records(&all_records).await?;
     println!("all {} requests with speculation equal the reference", all_records.len());
     Ok(())
 }
@@ -101,7 +101,7 @@ async fn start_cluster(deployment: &DeploymentOptions, setting: &str, chain: Opt
         std::fs::write(&path, chain.stages.iter().map(format_stage).collect::<String>())?;
         options.creator_arguments.push(format!("--placement={}", path.display()));
     }
-    let mut cluster = Cluster::start(&testbed, &options).await?;
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
     deployment.wait_until_serving(&mut cluster).await?;
     Ok(cluster)
 }
@@ -156,7 +156,7 @@ async fn measure_users(endpoints: &[Endpoint], users: Vec<Vec<Value>>) -> Result
     let gaps = records.iter().flat_map(|record| record.chunk_times.windows(2)).map(|pair| pair[1] - pair[0]);
     let sample = Sample {
         decode_rate: gaps.clone().count() as f64 / gaps.sum::<f64>(),
-        request_rate: LoadSummary::compute(&records, 1).tokens_per_session_second,
+        request_rate: LoadSummary::from_records(&records, 1).tokens_per_session_second,
         draft_count: draft_count - earlier_draft_count,
         accepted_count: accepted_count - earlier_accepted_count,
     };

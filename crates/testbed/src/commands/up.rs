@@ -18,7 +18,7 @@ pub struct UpOptions {
 
 pub async fn run_up(options: UpOptions) -> Result<()> {
     let testbed = options.deployment.create_testbed()?;
-    let mut cluster = Cluster::prepare(&testbed, &options.deployment.cluster, 0..testbed.fleet.machines.len())?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options.deployment.cluster, 0..testbed.fleet.machines.len())?;
     cluster.start_creator().await?;
     if options.stale_hint {
         testbed.get_network()?.change_address(0, Network::get_spare_address(0))?;

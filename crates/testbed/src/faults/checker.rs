@@ -75,7 +75,7 @@ fn describe_request(record: &RequestRecord) -> String {
 }
 
 impl Checker<'_> {
-    fn require(&mut self, condition: bool, promise: Promise, describe: impl FnOnce() -> String) {
+    fn check_promise(&mut self, condition: bool, promise: Promise, describe: impl FnOnce() -> String) {
         if !condition {
             self.violations.insert(Violation { promise, detail: describe() });
         }
@@ -87,13 +87,13 @@ impl Checker<'_> {
         for plan in &self.history.plans {
             let first = *first_plans.entry(plan.epoch).or_insert(plan);
             let is_same_record = (first.unix_seconds, &first.reason) == (plan.unix_seconds, &plan.reason);
-            self.require(is_same_record, Promise::DurablePlan, || {
+            self.check_promise(is_same_record, Promise::DurablePlan, || {
                 format!("epoch {} is both {:?} and {:?}", plan.epoch, first.reason, plan.reason)
             });
         }
         for (epoch, chains) in self.chains.clone() {
             let slot_count: u32 = chains.values().map(|chain| chain.slot_count).sum();
-            self.require(slot_count <= self.history.session_count, Promise::DurablePlan, || {
+            self.check_promise(slot_count <= self.history.session_count, Promise::DurablePlan, || {
                 format!("epoch {epoch} has {slot_count} slots in the chains {:?}", chains.keys())
             });
         }
@@ -102,17 +102,17 @@ impl Checker<'_> {
     fn check_chains(&mut self) {
         let model = self.history.observations.iter().find_map(|observation| observation.status.model.as_ref());
         let Some(model) = model else {
-            return self.require(false, Promise::Recovery, || "no node ever reported a model".to_owned());
+            return self.check_promise(false, Promise::Recovery, || "no node ever reported a model".to_owned());
         };
         for chain in self.chains.clone().into_values().flat_map(BTreeMap::into_values) {
             let extend_range = |end, stage: &StageStatus| (stage.first_layer == end).then_some(end + stage.layer_count);
-            self.require(
+            self.check_promise(
                 chain.stages.iter().try_fold(0, extend_range) == Some(model.layer_count),
                 Promise::CompleteChain,
                 || format!("{} does not cover each layer once", chain.describe_placement()),
             );
             let weight_bytes: u64 = chain.stages.iter().map(|stage| stage.weight_bytes).sum();
-            self.require(weight_bytes >= model.weight_bytes, Promise::MemoryBudget, || {
+            self.check_promise(weight_bytes >= model.weight_bytes, Promise::MemoryBudget, || {
                 format!(
                     "{} counts {weight_bytes} of {} bytes of weights",
                     chain.describe_placement(),
@@ -122,7 +122,7 @@ impl Checker<'_> {
             for stage in &chain.stages {
                 let position_count = u64::from(chain.slot_count) * u64::from(chain.context_tokens);
                 let needed_bytes = KV_BYTES_PER_TOKEN_AND_LAYER * position_count * u64::from(stage.layer_count);
-                self.require(stage.cache_bytes >= needed_bytes, Promise::MemoryBudget, || {
+                self.check_promise(stage.cache_bytes >= needed_bytes, Promise::MemoryBudget, || {
                     format!(
                         "epoch {} counts {} of {needed_bytes} bytes of cache on {}",
                         chain.epoch, stage.cache_bytes, stage.node
@@ -146,7 +146,7 @@ impl Checker<'_> {
         }
         for (host, assigned_bytes) in assigned_bytes {
             let budget_bytes = budgets.get(host).copied().unwrap_or(0);
-            self.require(assigned_bytes <= budget_bytes, Promise::MemoryBudget, || {
+            self.check_promise(assigned_bytes <= budget_bytes, Promise::MemoryBudget, || {
                 let epochs: Vec<_> = chains.iter().map(|chain| chain.epoch).collect();
                 format!("epochs {epochs:?} assign {assigned_bytes} bytes to {host}, whose budget is {budget_bytes}")
             });
@@ -158,7 +158,7 @@ impl Checker<'_> {
         let epochs = self.history.observations.iter().map(|observation| (&observation.host, observation.status.epoch));
         let highest_epoch = epochs.clone().map(|entry| entry.1).max();
         let final_epoch = epochs.collect::<BTreeMap<_, _>>().into_values().max();
-        self.require(final_epoch == highest_epoch, Promise::DurablePlan, || {
+        self.check_promise(final_epoch == highest_epoch, Promise::DurablePlan, || {
             format!("epoch {highest_epoch:?} had activated, and in the end no node knows more than {final_epoch:?}")
         });
     }
@@ -167,7 +167,7 @@ impl Checker<'_> {
         for checkpoint in &self.history.checkpoints {
             let earlier = self.history.observations.iter().filter(|observation| observation.time < checkpoint.time);
             let highest_epoch = earlier.map(|observation| observation.status.epoch).max().unwrap_or(0);
-            self.require(checkpoint.status.epoch >= highest_epoch, Promise::DurablePlan, || {
+            self.check_promise(checkpoint.status.epoch >= highest_epoch, Promise::DurablePlan, || {
                 let (time, epoch) = (format_time(checkpoint.time), checkpoint.status.epoch);
                 format!("at {time} the cluster serves epoch {epoch}, although epoch {highest_epoch} had activated")
             });
@@ -178,7 +178,7 @@ impl Checker<'_> {
     fn check_process_memory(&mut self) {
         for (host, &peak_bytes) in &self.history.peak_memory_bytes {
             let limit_bytes = self.history.budgets.get(host).unwrap_or(&0) + FIXED_OVERHEAD_BYTES;
-            self.require(peak_bytes <= limit_bytes, Promise::MemoryBudget, || {
+            self.check_promise(peak_bytes <= limit_bytes, Promise::MemoryBudget, || {
                 format!("{host} held {peak_bytes} bytes, and its budget with the fixed overhead is {limit_bytes}")
             });
         }
@@ -196,7 +196,7 @@ impl Checker<'_> {
             }),
             Outcome::Truncated | Outcome::Malformed(_) | Outcome::TimedOut => false,
         };
-        self.require(is_explicit, Promise::ExplicitEnd, || {
+        self.check_promise(is_explicit, Promise::ExplicitEnd, || {
             format!("{} ended with {:?}", describe_request(record), record.outcome)
         });
     }
@@ -204,7 +204,7 @@ impl Checker<'_> {
     /// Some chain of the stream's epoch must have had no stage halted from the request until the first token.
     fn check_serving_chain(&mut self, record: &RequestRecord) {
         let Some(chains) = record.get_epoch().and_then(|epoch| self.chains.get(&epoch)) else {
-            return self.require(false, Promise::SingleEpoch, || {
+            return self.check_promise(false, Promise::SingleEpoch, || {
                 format!(
                     "{} has the fingerprints {:?}, expected one committed epoch",
                     describe_request(record),
@@ -220,7 +220,7 @@ impl Checker<'_> {
             })
         };
         let has_complete_chain = chains.values().any(|chain| !chain.stages.iter().any(was_halted));
-        self.require(has_complete_chain, Promise::CompleteChain, || {
+        self.check_promise(has_complete_chain, Promise::CompleteChain, || {
             format!("{} got tokens under {:?} while a stage was down", describe_request(record), record.fingerprints)
         });
     }

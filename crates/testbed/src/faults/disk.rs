@@ -20,7 +20,7 @@ pub struct Disk {
 
 impl Disk {
     /// The image is `MOUNT_POINT.image`, which the sandbox knows to unmount.
-    pub fn create(mount_point: &Path, byte_count: u64) -> Result<Self> {
+    pub fn mount_new_image(mount_point: &Path, byte_count: u64) -> Result<Self> {
         let disk = Self { mount_point: mount_point.to_owned() };
         std::fs::create_dir_all(mount_point)?;
         File::create(disk.get_image_path())?.set_len(byte_count)?;

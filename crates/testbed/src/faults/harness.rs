@@ -62,24 +62,24 @@ pub struct Harness {
 
 impl Harness {
     /// Prepares the hosts and disks, and starts no node.
-    pub fn prepare(options: &HarnessOptions, topology: Topology) -> Result<Self> {
+    pub fn prepare_hosts(options: &HarnessOptions, topology: Topology) -> Result<Self> {
         std::fs::create_dir_all(&options.testbed.work_directory)?;
         let staging_directory = tempfile::tempdir_in(&options.testbed.work_directory)?;
         let staged_model = synthesize_model(&options.binary, MODEL_PRESET, staging_directory.path())?;
         let session_count = topology.get_session_count();
         let mut cluster_options = ClusterOptions::new(&options.binary, &staged_model, session_count, CONTEXT_TOKENS);
-        let testbed = Testbed::create(topology.build_fleet(&cluster_options)?, &options.testbed)?;
+        let testbed = Testbed::create_for_fleet(topology.build_fleet(&cluster_options)?, &options.testbed)?;
         cluster_options.model = testbed.get_directory().join("model.gguf").display().to_string();
         cluster_options.node_arguments.push(format!("--disk={DISK_BUDGET_BYTES}"));
         std::fs::rename(staged_model, &cluster_options.model)?;
         let machines = &testbed.fleet.machines;
-        let disks = machines
-            .iter()
-            .map(|machine| Disk::create(&testbed.get_directory().join(&machine.name).join("disk"), DISK_BYTES));
+        let disks = machines.iter().map(|machine| {
+            Disk::mount_new_image(&testbed.get_directory().join(&machine.name).join("disk"), DISK_BYTES)
+        });
         let budgets = machines.iter().map(|machine| (machine.name.clone(), machine.budget_bytes)).collect();
         Ok(Self {
             disks: disks.collect::<Result<_>>()?,
-            cluster: Cluster::prepare(&testbed, &cluster_options, 0..machines.len() - 1)?,
+            cluster: Cluster::prepare_nodes(&testbed, &cluster_options, 0..machines.len() - 1)?,
             recorder: Arc::new(History { session_count, budgets, ..Default::default() }.into()),
             join_code: String::new(),
             random: ChaCha8Rng::seed_from_u64(testbed.seed),
@@ -113,7 +113,7 @@ impl Harness {
             event_timeout_seconds: HANG_TIMEOUT.as_secs(),
             ..LoadOptions::new(self.get_session_count() as usize, MAX_LOAD_SECONDS)
         };
-        self.loads.push(RunningLoad::start(&endpoints, &options, CONTEXT_TOKENS, self.random.random()));
+        self.loads.push(RunningLoad::start_users(&endpoints, &options, CONTEXT_TOKENS, self.random.random()));
     }
 
     /// Lets the users finish their requests, and adds those to the history.
@@ -322,7 +322,7 @@ impl Harness {
         let history = std::mem::take(&mut *self.recorder.lock());
         let timeline_path = self.testbed.get_log_path("timeline");
         std::fs::write(&timeline_path, history.format_timeline())?;
-        let reference = Reference::start(&self.testbed, &self.cluster.options, 2).await?;
+        let reference = Reference::start_processes(&self.testbed, &self.cluster.options, 2).await?;
         let mut verdict = Verdict::judge_history(&history, &reference).await?;
         verdict.violations.extend(violations);
         if !verdict.violations.is_empty() {

@@ -216,7 +216,8 @@ impl Harness {
 
     /// The original must keep running.
     fn start_copy(&mut self, node_index: usize) -> Result<Node> {
-        let mut copy = Node::create(&self.testbed, self.testbed.fleet.machines.len() - 1, &self.cluster.options)?;
+        let mut copy =
+            Node::prepare_on_host(&self.testbed, self.testbed.fleet.machines.len() - 1, &self.cluster.options)?;
         let original = &mut self.cluster.nodes[node_index];
         original.pause_process()?;
         copy_directory(&original.data_directory, &copy.data_directory)?;

@@ -84,7 +84,7 @@ struct SharedState {
 
 impl RunningLoad {
     /// User `i` sends to `endpoints[i % endpoints.len()]`.
-    pub fn start(endpoints: &[Endpoint], options: &LoadOptions, context_tokens: u32, seed: u64) -> Self {
+    pub fn start_users(endpoints: &[Endpoint], options: &LoadOptions, context_tokens: u32, seed: u64) -> Self {
         let cancellation = CancellationToken::new();
         let shared = Arc::new(SharedState {
             options: options.clone(),
@@ -172,7 +172,7 @@ pub async fn run_warm_load(
         let outcome = client.record_request(request).await.outcome;
         ensure!(outcome == Outcome::Completed, "a warm-up request ended with {outcome:?}");
     }
-    Ok(RunningLoad::start(endpoints, options, context_tokens, seed).wait_for_limit().await)
+    Ok(RunningLoad::start_users(endpoints, options, context_tokens, seed).wait_for_limit().await)
 }
 
 /// Writes one JSON value on each line of `path`.

@@ -49,7 +49,7 @@ impl FromIterator<f64> for Distribution {
 
 impl LoadSummary {
     /// Summarizes `records`, measuring the main number while at least `concurrency` requests were in flight.
-    pub fn compute(records: &[RequestRecord], concurrency: usize) -> Self {
+    pub fn from_records(records: &[RequestRecord], concurrency: usize) -> Self {
         let (token_count, request_seconds, measured_seconds) = integrate_loaded_time(records, concurrency);
         let sum_usage =
             |get_count: fn(super::Usage) -> u64| records.iter().filter_map(|each| each.usage).map(get_count).sum();
@@ -138,7 +138,7 @@ mod tests {
         };
         // Both are in flight from 2 to 6, which holds 3 tokens and 8 request-seconds.
         let records = [create_record(0.0, &[1.0, 3.0, 6.0], 6.0), create_record(2.0, &[5.0, 7.0, 8.0], 8.0)];
-        let summary = LoadSummary::compute(&records, 2);
+        let summary = LoadSummary::from_records(&records, 2);
         assert_eq!((summary.tokens_per_session_second, summary.measured_seconds), (3.0 / 8.0, 4.0));
         assert_eq!((summary.gap_seconds.p50, summary.gap_seconds.max), (2.0, 3.0));
         assert_eq!(summary.first_token_seconds.max, 3.0);

@@ -16,7 +16,7 @@ const CURRENT_NAMESPACE_PATH: &str = "/proc/thread-self/ns/net";
 pub struct Namespace(Arc<File>);
 
 impl Namespace {
-    pub fn create() -> Result<Self> {
+    pub fn create_namespace() -> Result<Self> {
         let original = File::open(CURRENT_NAMESPACE_PATH)?;
         unshare(CloneFlags::CLONE_NEWNET).context("cannot create a network namespace, which needs root")?;
         let created = File::open(CURRENT_NAMESPACE_PATH);

@@ -24,7 +24,7 @@ pub struct Relay(Arc<Mutex<Vec<Channel>>>);
 
 impl Relay {
     /// Devices `2 * i` and `2 * i + 1` are the ends of link `i`, and `channels[k]` carries what `devices[k]` sends.
-    pub fn start(devices: Vec<File>, channels: Vec<Channel>, airtime_bits_per_second: Option<u64>) -> Self {
+    pub fn start_forwarding(devices: Vec<File>, channels: Vec<Channel>, airtime_bits_per_second: Option<u64>) -> Self {
         let channels = Arc::new(Mutex::new(channels));
         let weak_channels = Arc::downgrade(&channels);
         let airtime =

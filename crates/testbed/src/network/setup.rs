@@ -18,13 +18,13 @@ const MAX_DYNAMIC_NEIGHBOUR_HOSTS: usize = 32;
 
 impl Network {
     /// Needs root. `seed` determines loss, jitter and varying rates.
-    pub fn create(fleet: &Fleet, seed: u64) -> Result<Self> {
+    pub fn create_for_fleet(fleet: &Fleet, seed: u64) -> Result<Self> {
         let host_count = fleet.machines.len();
         ensure!(
             host_count < ADDRESS_BLOCK_SIZE,
             "the fleet has {host_count} machines, expected fewer than {ADDRESS_BLOCK_SIZE}"
         );
-        let fabric = Namespace::create()?;
+        let fabric = Namespace::create_namespace()?;
         let mut builder = FabricBuilder {
             fleet,
             fabric: &fabric,
@@ -39,7 +39,7 @@ impl Network {
         fabric.run_tc(&builder.tc_script)?;
         let relays = (builder.relayed_links.into_iter())
             .map(|(index, (devices, channels))| {
-                (index, Relay::start(devices, channels, fleet.segments[index].airtime_bits_per_second))
+                (index, Relay::start_forwarding(devices, channels, fleet.segments[index].airtime_bits_per_second))
             })
             .collect();
         let thread_count = std::thread::available_parallelism()?.get().min(host_count);
@@ -82,7 +82,7 @@ impl FabricBuilder<'_> {
     }
 
     fn add_host(&mut self, host_index: usize) -> Result<Host> {
-        let namespace = Namespace::create()?;
+        let namespace = Namespace::create_namespace()?;
         let connections = (self.fleet.machines[host_index].links.iter().enumerate())
             .map(|(index, link)| {
                 self.add_connection(link, &namespace, format!("eth{index}"), format!("port{host_index}-{index}"))

@@ -20,7 +20,7 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
     let session_count = options.cluster.session_count as usize;
     for (user_count, predicted) in [(1, plan.single_session_tokens_per_second), (session_count, plan.tokens_per_second)]
     {
-        let start_times = StageTimes::fetch(&cluster.list_endpoints()).await?;
+        let start_times = StageTimes::fetch_from_endpoints(&cluster.list_endpoints()).await?;
         let (summary, records) = options.measure_speed(&cluster, user_count).await?;
         let error = predicted / summary.tokens_per_session_second - 1.0;
         let usages = records.iter().filter_map(|record| record.usage);
@@ -34,7 +34,10 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
             summary.get_uncached_tokens_per_output_token(),
             position_sum / summary.output_tokens.max(1)
         );
-        print!("{}", StageTimes::fetch(&cluster.list_endpoints()).await?.describe_interval(&start_times));
+        print!(
+            "{}",
+            StageTimes::fetch_from_endpoints(&cluster.list_endpoints()).await?.describe_interval(&start_times)
+        );
         worst_error = worst_error.max(error.abs());
     }
     let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;

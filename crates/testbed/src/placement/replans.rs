@@ -19,7 +19,7 @@ fn start_load(options: &PlacementOptions, cluster: &Cluster) -> RunningLoad {
         event_timeout_seconds: 600,
         ..LoadOptions::new(options.cluster.session_count as usize, 3600)
     };
-    RunningLoad::start(
+    RunningLoad::start_users(
         &[cluster.nodes[0].endpoint.clone()],
         &load,
         options.cluster.context_tokens,
@@ -157,7 +157,8 @@ pub async fn check_formation(options: &PlacementOptions) -> Result<()> {
     let fleet = options.build_studio()?;
     let mut order: Vec<usize> = (0..fleet.machines.len()).collect();
     order.shuffle(&mut ChaCha8Rng::seed_from_u64(options.testbed.seed));
-    let mut cluster = Cluster::prepare(&crate::Testbed::create(fleet, &options.testbed)?, &options.cluster, order)?;
+    let mut cluster =
+        Cluster::prepare_nodes(&crate::Testbed::create_for_fleet(fleet, &options.testbed)?, &options.cluster, order)?;
     println!("  order: {}", cluster.nodes.iter().map(|node| node.name.as_str()).collect::<Vec<_>>().join(" "));
     cluster.start_creator().await?;
     for index in 1..cluster.nodes.len() {

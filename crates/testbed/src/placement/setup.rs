@@ -106,7 +106,7 @@ impl PlacementOptions {
 
     pub fn prepare_cluster(&self, fleet: Fleet) -> Result<Cluster> {
         let machine_count = fleet.machines.len();
-        Cluster::prepare(&Testbed::create(fleet, &self.testbed)?, &self.cluster, 0..machine_count)
+        Cluster::prepare_nodes(&Testbed::create_for_fleet(fleet, &self.testbed)?, &self.cluster, 0..machine_count)
     }
 
     /// Starts all of `groups` and waits until they serve.
@@ -125,7 +125,7 @@ impl PlacementOptions {
         let endpoints = [cluster.nodes[0].endpoint.clone()];
         let records = run_warm_load(&endpoints, &load, self.cluster.context_tokens, self.testbed.seed).await?;
         check_no_failure(&records)?;
-        Ok((LoadSummary::compute(&records, user_count), records))
+        Ok((LoadSummary::from_records(&records, user_count), records))
     }
 }
 

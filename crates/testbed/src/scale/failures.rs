@@ -32,7 +32,7 @@ pub async fn run_failure_phase(cluster: &mut Cluster, phase: Phase) -> Result<Ve
     let options =
         LoadOptions { think_seconds: 2.0, ..LoadOptions::new(node_count.div_ceil(10), 3 * TIMEOUT.as_secs()) };
     let endpoints: Vec<_> = cluster.list_endpoints().into_iter().step_by(10).collect();
-    let load = RunningLoad::start(&endpoints, &options, cluster.options.context_tokens, seed);
+    let load = RunningLoad::start_users(&endpoints, &options, cluster.options.context_tokens, seed);
     let (absent, touched, evicted) = Default::default();
     let mut run = FailureRun { cluster, random: ChaCha8Rng::seed_from_u64(seed), absent, touched, evicted };
     let before = run.wait_for_recovery().await?.0;

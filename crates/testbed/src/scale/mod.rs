@@ -46,9 +46,9 @@ fn create_options(binary: &Path, node_count: usize) -> ClusterOptions {
 
 /// Forms a cluster of `node_count` nodes, runs `phases` and checks all output against the reference.
 pub async fn run_scale(binary: &Path, options: &TestbedOptions, node_count: usize, phases: &[Phase]) -> Result<()> {
-    let testbed = Testbed::create(build_campus_fleet(node_count)?, options)?;
+    let testbed = Testbed::create_for_fleet(build_campus_fleet(node_count)?, options)?;
     let cluster_options = create_options(binary, node_count);
-    let mut cluster = Cluster::prepare(&testbed, &cluster_options, 0..node_count)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &cluster_options, 0..node_count)?;
     formation::form_cluster(&mut cluster).await?;
     let mut records = Vec::new();
     for &phase in phases {
@@ -65,9 +65,10 @@ pub async fn run_scale(binary: &Path, options: &TestbedOptions, node_count: usiz
 
 /// Forms two clusters on alternate hosts of one fleet of `node_count` nodes, and checks that they stay apart.
 pub async fn run_two_clusters(binary: &Path, options: &TestbedOptions, node_count: usize) -> Result<()> {
-    let testbed = Testbed::create(build_campus_fleet(node_count)?, options)?;
+    let testbed = Testbed::create_for_fleet(build_campus_fleet(node_count)?, options)?;
     let cluster_options = create_options(binary, node_count / 2);
-    let prepare = |first_index| Cluster::prepare(&testbed, &cluster_options, (first_index..node_count).step_by(2));
+    let prepare =
+        |first_index| Cluster::prepare_nodes(&testbed, &cluster_options, (first_index..node_count).step_by(2));
     let (mut first, mut second) = (prepare(0)?, prepare(1)?);
     tokio::try_join!(formation::form_cluster(&mut first), formation::form_cluster(&mut second))?;
     for (cluster, other) in [(&first, &second), (&second, &first)] {
@@ -106,7 +107,7 @@ async fn verify_records(testbed: &Testbed, options: &ClusterOptions, records: &[
         ensure!(record.fingerprints.len() <= 1, "the request to {} mixed {:?}", record.node, record.fingerprints);
     }
     let process_count = REFERENCE_PROCESS_COUNT.min(std::thread::available_parallelism()?.get());
-    Reference::start(testbed, options, process_count).await?.verify_records(records).await?;
+    Reference::start_processes(testbed, options, process_count).await?.verify_records(records).await?;
     println!("exact: all {} requests equal the reference", records.len());
     Ok(())
 }

@@ -104,14 +104,14 @@ pub async fn measure_load(cluster: &Cluster) -> Result<Vec<RequestRecord>> {
     let (busy_endpoints, other_endpoints) = endpoints.split_at(user_count.div_ceil(5));
     let start_users = |endpoints, user_count, think_seconds, seed| {
         let options = LoadOptions { think_seconds, ..LoadOptions::new(user_count, LOAD_SECONDS) };
-        RunningLoad::start(endpoints, &options, cluster.options.context_tokens, seed).wait_for_limit()
+        RunningLoad::start_users(endpoints, &options, cluster.options.context_tokens, seed).wait_for_limit()
     };
     let (mut records, other_records) = tokio::join!(
         start_users(busy_endpoints, busy_endpoints.len(), 0.0, cluster.testbed.seed),
         start_users(other_endpoints, user_count - busy_endpoints.len(), 1.0, cluster.testbed.seed + 1),
     );
     records.extend(other_records);
-    let summary = LoadSummary::compute(&records, 1);
+    let summary = LoadSummary::from_records(&records, 1);
     let (hit_count, follow_up_count) = count_prefix_hits(&records);
     println!(
         "load: {user_count} users, {} requests, {} failed, {:.0} tokens/s; {:.1}% of {follow_up_count} follow-up turns reached their prefix",

@@ -138,5 +138,5 @@ fn predict_serving_chains(workload: &Workload, pool: &mut Pool, status: &Cluster
     let is_complete =
         |layout: &ChainLayout| layout.stages.iter().flat_map(Stage::get_layers).eq(0..profile.layers.len() as u32);
     let is_same_model = status.model.as_ref()?.name == profile.name && layouts.iter().all(is_complete);
-    (is_same_model && !layouts.is_empty()).then(|| Prediction::compute(workload, pool, &layouts))
+    (is_same_model && !layouts.is_empty()).then(|| Prediction::from_layouts(workload, pool, &layouts))
 }

@@ -43,7 +43,7 @@ pub struct Prediction {
 }
 
 impl Prediction {
-    pub fn compute(workload: &Workload, pool: &Pool, layouts: &[ChainLayout]) -> Self {
+    pub fn from_layouts(workload: &Workload, pool: &Pool, layouts: &[ChainLayout]) -> Self {
         let predict = |layout: &ChainLayout, count| predict_tokens_per_second(workload, pool, &layout.stages, count);
         let throughputs =
             layouts.iter().map(|layout| f64::from(layout.slot_count) * predict(layout, layout.slot_count));
@@ -104,7 +104,7 @@ impl PlanReport {
             },
             sessions: workload.session_count,
             context_tokens: workload.context_tokens,
-            prediction: Prediction::compute(workload, pool, layouts),
+            prediction: Prediction::from_layouts(workload, pool, layouts),
             serving: None,
             transfer_bytes: change.map_or(0, |change| change.transfer_bytes),
             transfer_seconds: change.map_or(0.0, |change| change.transfer_seconds),

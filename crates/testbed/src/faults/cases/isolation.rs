@@ -16,7 +16,7 @@ const NODE_PORT: u16 = 7181;
 pub async fn run_two_clusters(harness: &mut Harness) -> Result<String> {
     let (testbed, options) = (harness.testbed.clone(), harness.cluster.options.clone());
     harness.cluster.nodes.truncate(CLUSTER_SIZE);
-    let mut other = Cluster::prepare(&testbed, &options, CLUSTER_SIZE..2 * CLUSTER_SIZE)?;
+    let mut other = Cluster::prepare_nodes(&testbed, &options, CLUSTER_SIZE..2 * CLUSTER_SIZE)?;
     for (node, twin) in harness.cluster.nodes.iter_mut().zip(&mut other.nodes) {
         twin.name = node.name.clone();
         node.extra_arguments.push(format!("--peer={}:{NODE_PORT}", Network::get_address(twin.host_index, 0)));

@@ -137,8 +137,11 @@ pub async fn lose_creator(harness: &mut Harness) -> Result<String> {
 
 pub async fn remove_laptops(harness: &mut Harness) -> Result<String> {
     let host_count = harness.cluster.nodes.len();
-    harness.cluster =
-        Cluster::prepare(&harness.testbed, &harness.cluster.options, [6].into_iter().chain(0..6).chain(7..host_count))?;
+    harness.cluster = Cluster::prepare_nodes(
+        &harness.testbed,
+        &harness.cluster.options,
+        [6].into_iter().chain(0..6).chain(7..host_count),
+    )?;
     let status = harness.form_settled_cluster().await?;
     let (wired, laptops) = split_wired_nodes(harness);
     let start_time = get_unix_time();
@@ -203,7 +206,7 @@ async fn start_one_by_one(harness: &mut Harness, node_indices: &[usize]) -> Resu
 /// Starts a new node on the spare host, and returns its index.
 pub async fn add_extra_node(harness: &mut Harness) -> Result<usize> {
     let node_index = harness.cluster.nodes.len();
-    let node = Node::create(&harness.testbed, node_index, &harness.cluster.options)?;
+    let node = Node::prepare_on_host(&harness.testbed, node_index, &harness.cluster.options)?;
     harness.cluster.nodes.push(node);
     harness.cluster.set_join_code(node_index.., &harness.join_code);
     harness.start_nodes(&[node_index]).await?;
