@@ -81,7 +81,8 @@ impl Endpoint {
         self.fetch_body("/health").await.map(drop)
     }
 
-    async fn fetch_body(&self, path: &str) -> Result<Bytes> {
+    /// Fails unless the status is 200.
+    pub async fn fetch_body(&self, path: &str) -> Result<Bytes> {
         let (status, body) = self.fetch_path(path).await?;
         ensure!(
             status == StatusCode::OK,

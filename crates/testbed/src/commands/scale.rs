@@ -11,7 +11,7 @@ pub struct ScaleOptions {
     #[arg(long = "nodes", value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u16).range(14..=4000))]
     node_count: u16,
     /// What to do once the cluster has formed
-    #[arg(long, value_enum, value_delimiter = ',', num_args = 0.., default_value = "idle,load,one-death,mass-death,switch-cut,churn")]
+    #[arg(long, value_enum, value_delimiter = ',', num_args = 0.., default_value = "idle,interfaces,load,one-death,mass-death,switch-cut,churn")]
     phases: Vec<Phase>,
     /// Instead, divide the nodes between two clusters and check that they stay apart
     #[arg(long, conflicts_with = "phases")]

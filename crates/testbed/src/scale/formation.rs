@@ -3,7 +3,7 @@
 use super::traffic::{count_multicast_packets, measure_peak_utilization};
 use super::{POLL_CONCURRENCY, POLL_INTERVAL, TIMEOUT, is_fully_serving, map_statuses};
 use crate::status::ClusterStatus;
-use crate::{Cluster, Endpoint};
+use crate::{Cluster, Endpoint, Node};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
 use std::time::{Duration, Instant};
@@ -79,6 +79,10 @@ pub async fn form_cluster(cluster: &mut Cluster) -> Result<()> {
     );
     let [uplink, cell] = utilization.await??.map(|share| 100.0 * share);
     println!("busiest 10 s, all traffic: uplink {uplink:.1}%, Wi-Fi cell {cell:.1}%");
+
+    let usages = cluster.nodes.iter_mut().map(Node::measure_resources).collect::<Result<Vec<_>>>()?;
+    let cpu_seconds: f64 = usages.iter().map(|usage| usage.cpu_seconds).sum();
+    println!("CPU time: {:.2} s per node", cpu_seconds / node_count as f64);
 
     let stage_count: usize = status.chains.iter().map(|chain| chain.stages.len()).sum();
     let spare_count = status.members.iter().filter(|member| member.assigned_bytes == 0).count();

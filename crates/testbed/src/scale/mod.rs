@@ -4,6 +4,7 @@
 mod failures;
 mod fleet;
 mod formation;
+mod interfaces;
 mod steady;
 mod traffic;
 
@@ -38,6 +39,8 @@ pub enum Phase {
     SwitchCut,
     /// One percent of the nodes are replaced each minute
     Churn,
+    /// The response times of status and metrics
+    Interfaces,
 }
 
 fn create_options(binary: &Path, node_count: usize) -> ClusterOptions {
@@ -54,6 +57,7 @@ pub async fn run_scale(binary: &Path, options: &TestbedOptions, node_count: usiz
     for &phase in phases {
         match phase {
             Phase::Idle => steady::measure_idle(&mut cluster).await?,
+            Phase::Interfaces => interfaces::time_interfaces(&cluster).await?,
             Phase::Load => records.extend(steady::measure_load(&cluster).await?),
             _ => records.extend(failures::run_failure_phase(&mut cluster, phase).await?),
         }
