@@ -3,6 +3,7 @@
 use crate::{CoreList, Testbed};
 use anyhow::{Result, ensure};
 use layerpool_fleet::Fleet;
+use layerpool_platform::HugePageBuffer;
 use serde::Serialize;
 use std::hint::black_box;
 use std::sync::Barrier;
@@ -10,10 +11,11 @@ use std::time::Instant;
 
 /// For each thread. Well beyond its share of any cache.
 const BUFFER_BYTES: usize = 256 << 20;
-/// Several sequential streams keep more cache misses in flight than one does.
-const STREAM_COUNT: usize = 4;
+/// Sequential streams of one thread. The number that keeps the most cache misses in flight depends on the CPU.
+const STREAM_COUNTS: [usize; 4] = [1, 2, 4, 8];
+const CACHE_LINE_BYTES: usize = 64;
 /// The best repetition counts, since interference only slows a measurement.
-const REPETITION_COUNT: usize = 5;
+const REPETITION_COUNT: usize = 2 * STREAM_COUNTS.len();
 #[cfg(target_arch = "x86_64")]
 const ARITHMETIC_ITERATIONS: u64 = 4_000_000;
 #[cfg(target_arch = "x86_64")]
@@ -39,9 +41,16 @@ impl HardwareLimits {
         let (wired_indices, all_cores) = (testbed.list_wired_hosts(), testbed.merge_wired_cores());
         ensure!(!wired_indices.is_empty(), "the roofline needs a fleet with wired machines");
         let thread_count = all_cores.get_indices().len();
-        // Nonzero contents, so that every page is backed by its own memory.
-        let buffers = vec![vec![1u64; BUFFER_BYTES / 8]; thread_count];
-        let read_own_buffer = |thread_index: usize| read_buffer(&buffers[thread_index]);
+        // Huge pages, as the weights have. Writing gives every page its own memory.
+        let create_buffer = |_| {
+            let mut buffer = HugePageBuffer::allocate_bytes(BUFFER_BYTES)?;
+            buffer.fill(1);
+            anyhow::Ok(buffer)
+        };
+        let buffers = (0..thread_count).map(create_buffer).collect::<Result<Vec<_>>>()?;
+        let read_own_buffer = |thread_index: usize, repetition: usize| {
+            read_buffer(&buffers[thread_index], STREAM_COUNTS[repetition % STREAM_COUNTS.len()])
+        };
         let mut hosts = Vec::new();
         for host_index in wired_indices {
             let cores = testbed.get_cores(host_index);
@@ -49,7 +58,7 @@ impl HardwareLimits {
             hosts.push(HostLimits {
                 host_index,
                 read_bytes_per_second: measure_rate(cores, thread_count, read_own_buffer)?,
-                operations_per_second: measure_rate(cores, thread_count, |_| run_integer_dot_products())?,
+                operations_per_second: measure_rate(cores, thread_count, |_, _| run_integer_dot_products())?,
             });
         }
         Ok(Self { hosts, total_read_bytes_per_second: measure_rate(&all_cores, thread_count, read_own_buffer)? })
@@ -65,15 +74,15 @@ impl HardwareLimits {
     }
 }
 
-/// Runs `work` on `thread_count` threads at once, and returns the sum of its results per second.
-fn measure_rate(cores: &CoreList, thread_count: usize, work: impl Fn(usize) -> f64 + Sync) -> Result<f64> {
+/// Runs `work(thread index, repetition)` on `thread_count` threads at once, and returns the sum of its results per second.
+fn measure_rate(cores: &CoreList, thread_count: usize, work: impl Fn(usize, usize) -> f64 + Sync) -> Result<f64> {
     let barrier = Barrier::new(thread_count);
     let run_thread = |thread_index: usize| {
         let pinning = cores.select_core(thread_index).pin_current_thread();
-        let time_repetition = |_| {
+        let time_repetition = |repetition| {
             barrier.wait();
             let start = Instant::now();
-            let amount = work(thread_index);
+            let amount = work(thread_index, repetition);
             barrier.wait();
             amount * thread_count as f64 / start.elapsed().as_secs_f64()
         };
@@ -87,17 +96,17 @@ fn measure_rate(cores: &CoreList, thread_count: usize, work: impl Fn(usize) -> f
     })
 }
 
-/// Loads one word of every cache line, which moves the whole line from memory. Returns the bytes moved.
-fn read_buffer(buffer: &[u64]) -> f64 {
-    let stream_length = buffer.len() / STREAM_COUNT;
+/// Loads one byte of every cache line, which moves the whole line from memory. Returns the bytes moved.
+fn read_buffer(buffer: &[u8], stream_count: usize) -> f64 {
+    let stream_length = buffer.len() / stream_count;
     let mut checksum = 0;
-    for offset in (0..stream_length).step_by(8) {
-        for stream_index in 0..STREAM_COUNT {
+    for offset in (0..stream_length).step_by(CACHE_LINE_BYTES) {
+        for stream_index in 0..stream_count {
             checksum ^= buffer[stream_index * stream_length + offset];
         }
     }
     black_box(checksum);
-    size_of_val(buffer) as f64
+    buffer.len() as f64
 }
 
 /// Runs the widest 8-bit dot product that the CPU has, from registers. Returns the operations done.

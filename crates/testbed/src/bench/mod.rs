@@ -11,5 +11,5 @@ pub use hardware::HardwareLimits;
 pub use peer::{PeerOptions, PeerServer};
 pub use report::{Measure, Report, Sample};
 pub use roofline::Roofline;
-pub use scenarios::{Scenario, ScenarioOptions, ScenarioRunner};
+pub use scenarios::{Scenario, ScenarioOptions, ScenarioResult, ScenarioTarget};
 pub use stage_times::StageTimes;

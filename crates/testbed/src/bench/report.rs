@@ -1,9 +1,8 @@
 //! The benchmark's results, as JSON and as a Markdown table.
 
 use super::HardwareLimits;
-use crate::load::Distribution;
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -14,10 +13,12 @@ pub enum Measure {
     ChatFollowUpFirstToken,
     ChatP95FirstToken,
     ChatPrefillRatio,
+    ChatNewTextRatio,
     ChatPromptLength,
     DecodeOneRate,
     DecodeAllRate,
     PrefillRate,
+    PrefillBusyShare,
     InterferenceP99Gap,
     InterferenceGapRatio,
     InterferenceFirstToken,
@@ -35,10 +36,12 @@ impl Measure {
             Self::ChatFollowUpFirstToken => "chat: median follow-up TTFT, s",
             Self::ChatP95FirstToken => "chat: p95 TTFT, s",
             Self::ChatPrefillRatio => "chat: uncached prompt tokens per output token",
+            Self::ChatNewTextRatio => "chat: bytes of new messages per output token",
             Self::ChatPromptLength => "chat: mean prompt, tokens",
             Self::DecodeOneRate => "decode, one session: tokens/s",
             Self::DecodeAllRate => "decode, all sessions: tokens/s each",
             Self::PrefillRate => "prefill: tokens/s",
+            Self::PrefillBusyShare => "prefill: busiest stage, % of the time",
             Self::InterferenceP99Gap => "beside a prefill: p99 gap, s",
             Self::InterferenceGapRatio => "beside a prefill: p99 gap / usual median",
             Self::InterferenceFirstToken => "beside decoding: TTFT of the prefill, s",
@@ -60,44 +63,47 @@ pub struct Sample {
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub samples: Vec<Sample>,
-    pub hardware: Option<HardwareLimits>,
-    pub roofline: BTreeMap<Measure, f64>,
+    /// One measurement for each round.
+    pub hardware: Vec<HardwareLimits>,
 }
 
 impl Report {
-    pub fn summarize_samples(&self, server: &str, measure: Measure) -> Distribution {
+    /// The value of each round.
+    pub fn list_values(&self, server: &str, measure: Measure) -> Vec<f64> {
         let is_selected = |sample: &&Sample| sample.server == server && sample.measure == measure;
         self.samples.iter().filter(is_selected).map(|sample| sample.value).collect()
     }
 
-    /// Each cell is the median and the range over the rounds. Ratios are the first server's median over the cell's.
+    /// Each cell lists the rounds. A ratio is the first server's value over the cell's, in the same round.
     pub fn format_table(&self, servers: &[String]) -> String {
-        let mut table = format!("| | {} | roofline |\n|{}\n", servers.join(" | "), " --- |".repeat(servers.len() + 2));
+        let mut table = format!("| | {} |\n|{}\n", servers.join(" | "), " --- |".repeat(servers.len() + 1));
         for measure in self.samples.iter().map(|sample| sample.measure).collect::<BTreeSet<_>>() {
-            let first_median = self.summarize_samples(&servers[0], measure).p50;
+            let first_values = self.list_values(&servers[0], measure);
             table += &format!("| {} |", measure.get_label());
             for (index, server) in servers.iter().enumerate() {
-                let values = self.summarize_samples(server, measure);
-                table += &format!(" {}", format_value(values.p50));
-                if values.count > 1 {
-                    table += &format!(" ({} to {})", format_value(values.min), format_value(values.max));
-                }
-                if index > 0 {
-                    table += &format!("; ratio {}", format_value(first_median / values.p50));
+                let values = self.list_values(server, measure);
+                table += &format!(" {}", format_values(values.iter().copied()));
+                if index > 0 && !values.is_empty() && !first_values.is_empty() {
+                    let ratios = first_values.iter().zip(&values).map(|(first_value, value)| first_value / value);
+                    table += &format!("; ratio {}", format_values(ratios));
                 }
                 table += " |";
             }
-            if let Some(&bound) = self.roofline.get(&measure) {
-                table += &format!(" {}; {:.0}% reached", format_value(bound), 100.0 * first_median / bound);
-            }
-            table += " |\n";
+            table += "\n";
         }
         table
     }
 }
 
+fn format_values(values: impl Iterator<Item = f64>) -> String {
+    values.map(format_value).collect::<Vec<_>>().join(", ")
+}
+
 /// At least three significant digits.
 fn format_value(value: f64) -> String {
+    if !value.is_finite() {
+        return "none".to_owned();
+    }
     let decimal_count = (2.0 - value.abs().log10().floor()).clamp(0.0, 5.0) as usize;
     format!("{value:.decimal_count$}")
 }

@@ -9,8 +9,8 @@ use layerpool_fleet::Fleet;
 use layerpool_types::{ModelProfile, ShardProfile};
 use std::process::Command;
 
-/// Attention runs on 32-bit floats, of which a vector holds a quarter as many as of 8-bit integers.
-const FLOAT_OPERATION_COST: f64 = 4.0;
+/// Attention runs on 16-bit integers, of which a vector holds half as many as of 8-bit integers.
+const ATTENTION_OPERATION_COST: f64 = 2.0;
 
 pub struct Roofline<'a> {
     fleet: &'a Fleet,
@@ -90,17 +90,16 @@ impl<'a> Roofline<'a> {
             };
             let head_seconds =
                 self.limits.hosts.iter().map(|host| head.get_seconds(host)).fold(f64::INFINITY, f64::min);
-            let bus_seconds =
-                layer.read_bytes * self.profile.layers.len() as f64 / self.limits.total_read_bytes_per_second;
+            let bus_bytes = layer.read_bytes * self.profile.layers.len() as f64 + head.read_bytes;
+            let bus_seconds = bus_bytes / self.limits.total_read_bytes_per_second;
             let seconds_per_layer: Vec<_> = self.limits.hosts.iter().map(|host| layer.get_seconds(host)).collect();
-            let fastest_first = self.place_layers(|index, _| seconds_per_layer[index]);
-            for layer_counts in [fastest_first, self.balance_layers(&seconds_per_layer)] {
+            for layer_counts in self.list_efficient_placements(&seconds_per_layer) {
                 let stage_seconds =
                     layer_counts.iter().zip(&seconds_per_layer).map(|(&count, seconds)| count as f64 * seconds);
                 let loop_seconds =
                     stage_seconds.clone().sum::<f64>() + head_seconds + self.sum_wire_seconds(&layer_counts, row_count);
-                best_rate =
-                    best_rate.max(1.0 / loop_seconds.max(batch_count * stage_seconds.fold(bus_seconds, f64::max)));
+                let bottleneck_seconds = stage_seconds.fold(bus_seconds.max(head_seconds), f64::max);
+                best_rate = best_rate.max(1.0 / loop_seconds.max(batch_count * bottleneck_seconds));
             }
         }
         best_rate
@@ -119,7 +118,7 @@ impl<'a> Roofline<'a> {
         let selected_share = f64::from(self.profile.active_expert_count) / f64::from(self.profile.expert_count.max(1));
         let read_share = 1.0 - (1.0 - selected_share).powf(row_count);
         let count_operations = |layer: &ShardProfile| {
-            layer.matrix_operations as f64 + FLOAT_OPERATION_COST * layer.attention_operations as f64 * depth_tokens
+            layer.matrix_operations as f64 + ATTENTION_OPERATION_COST * layer.attention_operations as f64 * depth_tokens
         };
         Work {
             read_bytes: average_layers(&self.profile, |layer| {
@@ -137,6 +136,21 @@ impl<'a> Roofline<'a> {
         indices.windows(2).map(|hop| bit_count / self.fleet.estimate_path(hop[0], hop[1]).bits_per_second as f64).sum()
     }
 
+    /// For each possible time of the slowest stage, the layer counts with the least total time.
+    fn list_efficient_placements(&self, seconds_per_layer: &[f64]) -> Vec<Vec<usize>> {
+        let (hosts, layer_total) = (self.capacities.iter().zip(seconds_per_layer), self.profile.layers.len());
+        let limits = hosts
+            .flat_map(|(&capacity, seconds)| (1..=capacity.min(layer_total)).map(move |count| count as f64 * seconds));
+        let place_within_limit = |limit_seconds: f64| {
+            self.place_layers(|index, layer_count| {
+                let stage_seconds = (layer_count + 1) as f64 * seconds_per_layer[index];
+                // Beyond the limit the cost exceeds that of any layer within it, and balances the stages.
+                if stage_seconds <= limit_seconds { seconds_per_layer[index] } else { stage_seconds }
+            })
+        };
+        limits.map(place_within_limit).collect()
+    }
+
     fn balance_layers(&self, seconds_per_layer: &[f64]) -> Vec<usize> {
         self.place_layers(|index, layer_count| (layer_count + 1) as f64 * seconds_per_layer[index])
     }
@@ -148,7 +162,7 @@ impl<'a> Roofline<'a> {
             let candidates = (0..counts.len()).filter(|&index| counts[index] < self.capacities[index]);
             let best = candidates
                 .min_by(|&left, &right| get_cost(left, counts[left]).total_cmp(&get_cost(right, counts[right])));
-            counts[best.expect("create checked the total capacity")] += 1;
+            counts[best.expect("from_plan_output checked the total capacity")] += 1;
         }
         counts
     }
@@ -156,4 +170,40 @@ impl<'a> Roofline<'a> {
 
 fn average_layers(profile: &ModelProfile, get_value: impl Fn(&ShardProfile) -> f64) -> f64 {
     profile.layers.iter().map(get_value).sum::<f64>() / profile.layers.len() as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LAYER_BYTES: u64 = 1_000_000;
+
+    /// The bound for 12 layers on hosts that read a layer in `milliseconds_per_layer`.
+    fn bound_rate(milliseconds_per_layer: [f64; 2], bus_layers_per_second: f64, session_count: usize) -> f64 {
+        let create_host = |host_index: usize| HostLimits {
+            host_index,
+            read_bytes_per_second: LAYER_BYTES as f64 * 1e3 / milliseconds_per_layer[host_index],
+            operations_per_second: f64::INFINITY,
+        };
+        let limits = HardwareLimits {
+            hosts: (0..2).map(create_host).collect(),
+            total_read_bytes_per_second: bus_layers_per_second * LAYER_BYTES as f64,
+        };
+        // Reading KV costs the same for each row whatever the batch size.
+        let layer = ShardProfile { kv_bytes_per_token: LAYER_BYTES, ..Default::default() };
+        let profile = ModelProfile { layers: vec![layer; 12], ..Default::default() };
+        let roofline = Roofline { fleet: &Fleet::load_studio(), limits: &limits, profile, capacities: vec![10, 10] };
+        roofline.bound_decode_rate(session_count, 1.0, 0.0)
+    }
+
+    #[test]
+    fn the_bound_follows_the_capacity_the_slowest_stage_and_the_memory_bus() {
+        let assert_milliseconds = |rate: f64, expected: f64| assert!((1e3 / rate - expected).abs() < 1e-6, "{rate}");
+        // One session: 10 layers on the fast host and 2 on the slow one.
+        assert_milliseconds(bound_rate([1.0, 2.0], f64::INFINITY, 1), 14.0);
+        // Six sessions: 8 and 4 layers, so each stage takes 8 ms for each of them.
+        assert_milliseconds(bound_rate([1.0, 2.0], f64::INFINITY, 6), 48.0);
+        // A shared bus that reads 1,000 layers a second serves 72 layers in 72 ms.
+        assert_milliseconds(bound_rate([1.0, 2.0], 1000.0, 6), 72.0);
+    }
 }

@@ -1,14 +1,14 @@
 //! The benchmark's workloads. They use only the OpenAI protocol, so they run against any server.
 
-use super::Measure;
+use super::{Measure, StageTimes};
 use crate::Endpoint;
 use crate::load::{
-    ChatClient, Distribution, LoadOptions, LoadSummary, Outcome, RequestRecord, create_message,
-    create_single_turn_request, run_warm_load,
+    ChatClient, ChatScript, Distribution, LoadSummary, RequestRecord, create_message, create_single_turn_request,
 };
 use anyhow::{Context, Result, ensure};
+use clap::builder::RangedU64ValueParser;
 use futures::future::join_all;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use std::time::Duration;
@@ -40,8 +40,15 @@ pub enum Scenario {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ScenarioOptions {
-    #[command(flatten)]
-    pub load: LoadOptions,
+    /// The number of users, each with one request in flight
+    #[arg(long = "users", value_name = "N", default_value_t = 6, value_parser = parse_count())]
+    pub user_count: usize,
+    /// The timed output tokens of the chat scenario, which the users share equally
+    #[arg(long = "tokens", value_name = "N", default_value_t = 1200, value_parser = parse_count())]
+    pub chat_tokens: usize,
+    /// Fail after this time without an event on a stream
+    #[arg(long = "event-timeout", value_name = "SECONDS", default_value_t = 900)]
+    pub event_timeout_seconds: u64,
     /// The output length of each session in the decode scenarios
     #[arg(long, value_name = "TOKENS", default_value_t = 128)]
     pub decode_tokens: usize,
@@ -53,37 +60,83 @@ pub struct ScenarioOptions {
     pub bytes_per_token: f64,
 }
 
-type Measurements = (Vec<(Measure, f64)>, Vec<RequestRecord>);
-
-pub struct ScenarioRunner<'a> {
-    /// Session `i` uses `endpoints[i % endpoints.len()]`.
-    pub endpoints: &'a [Endpoint],
-    pub options: &'a ScenarioOptions,
-    pub context_tokens: u32,
-    /// Servers that get equal generators get equal requests.
-    pub random: ChaCha8Rng,
+fn parse_count() -> RangedU64ValueParser<usize> {
+    (1..=1_000_000).into()
 }
 
-impl ScenarioRunner<'_> {
-    /// Returns the measurements and every request. Fails if a request failed.
-    pub async fn run_scenario(&mut self, scenario: Scenario) -> Result<Measurements> {
-        let (values, records) = match scenario {
-            Scenario::Chat => self.measure_chat().await?,
-            Scenario::DecodeOne => self.measure_decode(Measure::DecodeOneRate, 1).await,
-            Scenario::DecodeAll => self.measure_decode(Measure::DecodeAllRate, self.options.load.user_count).await,
-            Scenario::Prefill => self.measure_prefill().await?,
-            Scenario::Interference => self.measure_interference().await?,
-            Scenario::FollowUp => self.measure_follow_up().await?,
+type Measurements = (Vec<(Measure, f64)>, Vec<RequestRecord>);
+
+pub struct ScenarioResult {
+    pub values: Vec<(Measure, f64)>,
+    /// Every timed request.
+    pub records: Vec<RequestRecord>,
+    /// Where the stages spent their time, as indented lines.
+    pub stage_description: String,
+}
+
+/// A server under test.
+pub struct ScenarioTarget<'a> {
+    /// Session `i` uses `endpoints[i % endpoints.len()]`.
+    pub endpoints: &'a [Endpoint],
+    /// Whether the endpoints are layerpool nodes, whose status has stage counters.
+    pub has_stage_counters: bool,
+    pub options: &'a ScenarioOptions,
+    pub context_tokens: u32,
+    /// Servers that get equal seeds get equal requests.
+    pub seed: u64,
+}
+
+impl ScenarioTarget<'_> {
+    /// Fails if a request failed.
+    pub async fn run_scenario(&self, scenario: Scenario) -> Result<ScenarioResult> {
+        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+        random.set_stream(scenario as u64);
+        let mut runner = ScenarioRunner { target: self, random, start_times: self.fetch_stage_times().await? };
+        let (mut values, records) = match scenario {
+            Scenario::Chat => runner.measure_chat().await?,
+            Scenario::DecodeOne => runner.measure_decode(Measure::DecodeOneRate, 1).await,
+            Scenario::DecodeAll => runner.measure_decode(Measure::DecodeAllRate, self.options.user_count).await,
+            Scenario::Prefill => runner.measure_prefill().await?,
+            Scenario::Interference => runner.measure_interference().await?,
+            Scenario::FollowUp => runner.measure_follow_up().await?,
         };
         let failure = records.iter().find(|record| record.has_failed()).map(|record| &record.outcome);
         ensure!(failure.is_none(), "a request of the scenario {scenario:?} ended with {failure:?}");
-        Ok((values, records))
+        let end_times = self.fetch_stage_times().await?;
+        if scenario == Scenario::Prefill {
+            // Fetching the counters takes time too, so the request's own duration is the denominator.
+            let seconds = records[0].end_time - records[0].start_time;
+            let busy_seconds = end_times.find_longest_busy_seconds(&runner.start_times);
+            values.extend(busy_seconds.map(|busy_seconds| (Measure::PrefillBusyShare, 100.0 * busy_seconds / seconds)));
+        }
+        Ok(ScenarioResult { values, records, stage_description: end_times.describe_interval(&runner.start_times) })
     }
 
+    async fn fetch_stage_times(&self) -> Result<StageTimes> {
+        StageTimes::fetch_from_endpoints(if self.has_stage_counters { self.endpoints } else { &[] }).await
+    }
+
+    fn get_event_timeout(&self) -> Duration {
+        Duration::from_secs(self.options.event_timeout_seconds)
+    }
+}
+
+struct ScenarioRunner<'a> {
+    target: &'a ScenarioTarget<'a>,
+    random: ChaCha8Rng,
+    /// The counters at the start of the timed part.
+    start_times: StageTimes,
+}
+
+impl ScenarioRunner<'_> {
     async fn measure_chat(&mut self) -> Result<Measurements> {
-        let records =
-            run_warm_load(self.endpoints, &self.options.load, self.context_tokens, self.random.random()).await?;
-        let summary = LoadSummary::from_records(&records, self.options.load.get_measured_concurrency());
+        let ScenarioTarget { endpoints, options, context_tokens, .. } = *self.target;
+        let script = ChatScript::draw_script(&mut self.random, options.user_count, context_tokens, options.chat_tokens);
+        let opened_script = script.open_conversations(endpoints, self.target.get_event_timeout()).await?;
+        self.start_times = self.target.fetch_stage_times().await?;
+        let records = opened_script.run_timed_turns().await?;
+        // The script keeps all users in flight, so every request-second counts.
+        let summary = LoadSummary::from_records(&records, 1);
         let values = vec![
             (Measure::ChatRate, summary.tokens_per_session_second),
             (Measure::ChatMedianGap, summary.gap_seconds.p50),
@@ -91,6 +144,7 @@ impl ScenarioRunner<'_> {
             (Measure::ChatFollowUpFirstToken, summary.follow_up_first_token_seconds.p50),
             (Measure::ChatP95FirstToken, summary.first_token_seconds.p95),
             (Measure::ChatPrefillRatio, summary.get_uncached_tokens_per_output_token()),
+            (Measure::ChatNewTextRatio, script.compute_prefill_ratio()),
             (Measure::ChatPromptLength, summary.prompt_tokens as f64 / summary.completed_count as f64),
         ];
         Ok((values, records))
@@ -99,7 +153,7 @@ impl ScenarioRunner<'_> {
     /// Measures over the time in which every session has its first token and none has its last.
     async fn measure_decode(&mut self, measure: Measure, session_count: usize) -> Measurements {
         let requests: Vec<_> =
-            (0..session_count).map(|_| self.create_short_request(self.options.decode_tokens)).collect();
+            (0..session_count).map(|_| self.create_short_request(self.target.options.decode_tokens)).collect();
         let run_session = async |(index, request)| self.create_client(index).record_request(request).await;
         let records = join_all(requests.into_iter().enumerate().map(run_session)).await;
         let start = records.iter().filter_map(|record| record.chunk_times.first().copied()).fold(0.0, f64::max);
@@ -113,19 +167,19 @@ impl ScenarioRunner<'_> {
     }
 
     async fn measure_prefill(&mut self) -> Result<Measurements> {
-        let request = self.create_long_request(self.options.prefill_tokens, 1);
+        let request = self.create_long_request(self.target.options.prefill_tokens, 1);
         let (record, seconds) = self.time_first_token(0, request).await?;
         let usage = record.usage.context("the response has no usage")?;
         Ok((vec![(Measure::PrefillRate, (usage.prompt_tokens - usage.cached_tokens) as f64 / seconds)], vec![record]))
     }
 
     async fn measure_interference(&mut self) -> Result<Measurements> {
-        let decoder_count = self.options.load.user_count.saturating_sub(1);
-        let max_tokens = (self.context_tokens as usize).saturating_sub(SHORT_PROMPT_BYTES + 8 * TEMPLATE_TOKENS);
+        let decoder_count = self.target.options.user_count.saturating_sub(1);
+        let max_tokens = (self.target.context_tokens as usize).saturating_sub(SHORT_PROMPT_BYTES + 8 * TEMPLATE_TOKENS);
         let decoders: Vec<_> = (0..decoder_count)
             .map(|index| (self.create_client(index), self.create_short_request(max_tokens)))
             .collect();
-        let long_request = self.create_long_request(self.options.prefill_tokens, 1);
+        let long_request = self.create_long_request(self.target.options.prefill_tokens, 1);
         // Each decoder adds a permit when it has its undisturbed tokens, or has ended.
         let ready_decoders = Semaphore::new(0);
         let run_decoder = async |(client, request): &(ChatClient, Value)| {
@@ -162,7 +216,7 @@ impl ScenarioRunner<'_> {
     }
 
     async fn measure_follow_up(&mut self) -> Result<Measurements> {
-        let usable_tokens = f64::from(self.context_tokens) - (4 * TEMPLATE_TOKENS) as f64;
+        let usable_tokens = f64::from(self.target.context_tokens) - (4 * TEMPLATE_TOKENS) as f64;
         let mut request = self.create_long_request((usable_tokens * FOLLOW_UP_CONTEXT_SHARE) as usize, 8);
         let (cold, cold_seconds) = self.time_first_token(0, request.clone()).await?;
         let turn = [create_message("assistant", &cold.text), create_message("user", "please make that shorter.")];
@@ -176,16 +230,15 @@ impl ScenarioRunner<'_> {
     }
 
     async fn time_first_token(&self, session_index: usize, request: Value) -> Result<(RequestRecord, f64)> {
-        let record = self.create_client(session_index).record_request(request).await;
-        ensure!(record.outcome == Outcome::Completed, "a long prompt ended with {:?}", record.outcome);
+        let record = self.create_client(session_index).complete_request(request).await?;
         // A token need not produce text.
         let seconds = record.get_time_to_first_token().unwrap_or(record.end_time - record.start_time);
         Ok((record, seconds))
     }
 
     fn create_client(&self, session_index: usize) -> ChatClient {
-        let endpoint = &self.endpoints[session_index % self.endpoints.len()];
-        ChatClient::new(endpoint, Duration::from_secs(self.options.load.event_timeout_seconds))
+        let endpoint = &self.target.endpoints[session_index % self.target.endpoints.len()];
+        ChatClient::new(endpoint, self.target.get_event_timeout())
     }
 
     fn create_short_request(&mut self, max_tokens: usize) -> Value {
@@ -193,7 +246,7 @@ impl ScenarioRunner<'_> {
     }
 
     fn create_long_request(&mut self, prompt_tokens: usize, max_tokens: usize) -> Value {
-        let byte_count = prompt_tokens.saturating_sub(TEMPLATE_TOKENS) as f64 * self.options.bytes_per_token;
+        let byte_count = prompt_tokens.saturating_sub(TEMPLATE_TOKENS) as f64 * self.target.options.bytes_per_token;
         create_single_turn_request(byte_count as usize, max_tokens, self.random.random::<u32>() >> 1)
     }
 }

@@ -17,14 +17,14 @@ impl StageTimes {
         Ok(Self { nodes: statuses.into_iter().map(|status| status.local).collect(), time: Instant::now() })
     }
 
+    /// The computation time of the busiest node since `earlier`.
+    pub fn find_longest_busy_seconds(&self, earlier: &Self) -> Option<f64> {
+        Some(self.list_increases(earlier, |counters| counters.busy_nanoseconds).reduce(f64::max)? / 1e9)
+    }
+
     /// The share of the time since `earlier` that each node was busy, and the parts of a decoded token's time.
     pub fn describe_interval(&self, earlier: &Self) -> String {
-        let list_increases = |get_counter: fn(&PipelineCounters) -> u64| {
-            let subtract = move |(now, before): (&LocalStatus, &LocalStatus)| {
-                get_counter(&now.pipeline).saturating_sub(get_counter(&before.pipeline)) as f64
-            };
-            self.nodes.iter().zip(&earlier.nodes).map(subtract)
-        };
+        let list_increases = |get_counter: fn(&PipelineCounters) -> u64| self.list_increases(earlier, get_counter);
         let elapsed_nanoseconds = (self.time - earlier.time).as_nanos() as f64;
         let busy_shares: Vec<_> = (self.nodes.iter().zip(list_increases(|counters| counters.busy_nanoseconds)))
             .filter(|entry| entry.1 > 0.0)
@@ -46,5 +46,12 @@ impl StageTimes {
             );
         }
         text
+    }
+
+    fn list_increases(&self, earlier: &Self, get_counter: fn(&PipelineCounters) -> u64) -> impl Iterator<Item = f64> {
+        let subtract = move |(now, before): (&LocalStatus, &LocalStatus)| {
+            get_counter(&now.pipeline).saturating_sub(get_counter(&before.pipeline)) as f64
+        };
+        self.nodes.iter().zip(&earlier.nodes).map(subtract)
     }
 }

@@ -5,15 +5,15 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use layerpool_testbed::bench::{
     HardwareLimits, Measure, PeerOptions, PeerServer, Report, Roofline, Sample, Scenario, ScenarioOptions,
-    ScenarioRunner, StageTimes,
+    ScenarioTarget,
 };
 use layerpool_testbed::load::RequestRecord;
 use layerpool_testbed::{Cluster, ClusterOptions, Endpoint, Reference, Testbed};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
+
+const ROOFLINE_COLUMN: &str = "roofline";
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Server {
@@ -49,6 +49,9 @@ pub struct BenchOptions {
     /// The scenarios to run, separated by commas [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     scenarios: Vec<Scenario>,
+    /// Run these of the scenarios on the first server only, since llama.cpp takes minutes for some
+    #[arg(long = "first-server-only", value_name = "SCENARIOS", value_enum, value_delimiter = ',')]
+    skipped_for_others: Vec<Scenario>,
     /// Each round starts every server afresh, with new traffic
     #[arg(long = "rounds", value_name = "N", default_value_t = 3)]
     round_count: u64,
@@ -69,20 +72,30 @@ pub async fn run_bench(mut options: BenchOptions) -> Result<()> {
         options.scenarios = Scenario::value_variants().to_vec();
     }
     let testbed = options.deployment.create_testbed()?;
-    let hardware = HardwareLimits::measure_hosts(&testbed)?;
-    eprint!("{}", hardware.describe_hosts(&testbed.fleet));
-    let roofline =
-        Roofline::from_plan_output(&testbed.fleet, &hardware, &options.deployment.cluster, testbed.get_directory())?;
-    let mut benchmark = Benchmark { options: &options, testbed: &testbed, roofline, report: Report::default() };
+    let mut columns: Vec<_> = options.servers.iter().map(|server| server.get_name()).collect();
+    columns.push(ROOFLINE_COLUMN.to_owned());
+    let mut report = Report::default();
     for round in 0..options.round_count {
+        // A shared machine's bandwidth drifts, so each round has its own roofline.
+        let hardware = HardwareLimits::measure_hosts(&testbed)?;
+        eprint!("{}", hardware.describe_hosts(&testbed.fleet));
+        let roofline = Roofline::from_plan_output(
+            &testbed.fleet,
+            &hardware,
+            &options.deployment.cluster,
+            testbed.get_directory(),
+        )?;
+        let mut benchmark =
+            BenchmarkRound { options: &options, testbed: &testbed, roofline, round, report: &mut report };
         for &server in &options.servers {
             eprintln!("round {round}: {}", server.get_name());
-            benchmark.run_server(server, round).await?;
+            benchmark.run_server(server).await?;
         }
+        eprintln!("round {round}: {ROOFLINE_COLUMN}");
+        benchmark.add_roofline();
+        report.hardware.push(hardware);
     }
-    benchmark.add_roofline();
-    let report = Report { hardware: Some(hardware.clone()), ..benchmark.report };
-    print!("{}", report.format_table(&options.servers.iter().map(|server| server.get_name()).collect::<Vec<_>>()));
+    print!("{}", report.format_table(&columns));
     if let Some(path) = &options.output_path {
         std::fs::write(path, serde_json::to_vec_pretty(&report)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -90,22 +103,23 @@ pub async fn run_bench(mut options: BenchOptions) -> Result<()> {
     Ok(())
 }
 
-struct Benchmark<'a> {
+struct BenchmarkRound<'a> {
     options: &'a BenchOptions,
     testbed: &'a Arc<Testbed>,
     roofline: Roofline<'a>,
-    report: Report,
+    round: u64,
+    report: &'a mut Report,
 }
 
-impl Benchmark<'_> {
-    async fn run_server(&mut self, server: Server, round: u64) -> Result<()> {
+impl BenchmarkRound<'_> {
+    async fn run_server(&mut self, server: Server) -> Result<()> {
         let BenchOptions { deployment: DeploymentOptions { cluster, .. }, peer, baseline_binary, .. } = self.options;
         let start = Instant::now();
         let peer_server = match server {
-            Server::Layerpool => return self.run_layerpool(server, round, cluster).await,
+            Server::Layerpool => return self.run_layerpool(server, cluster).await,
             Server::Baseline => {
                 let binary = baseline_binary.clone().context("the server `baseline` needs --baseline-binary")?;
-                return self.run_layerpool(server, round, &ClusterOptions { binary, ..cluster.clone() }).await;
+                return self.run_layerpool(server, &ClusterOptions { binary, ..cluster.clone() }).await;
             }
             Server::LlamaRpc => {
                 let split = self.roofline.split_for_serial_execution();
@@ -114,11 +128,11 @@ impl Benchmark<'_> {
             }
             Server::LlamaSingle => PeerServer::start_single(self.testbed, peer, cluster).await?,
         };
-        self.add_sample(server, round, Measure::StartTime, start.elapsed().as_secs_f64());
-        self.run_scenarios(server, round, std::slice::from_ref(&peer_server.endpoint), &[]).await.map(drop)
+        self.add_sample(&server.get_name(), Measure::StartTime, start.elapsed().as_secs_f64());
+        self.run_scenarios(server, std::slice::from_ref(&peer_server.endpoint)).await.map(drop)
     }
 
-    async fn run_layerpool(&mut self, server: Server, round: u64, options: &ClusterOptions) -> Result<()> {
+    async fn run_layerpool(&mut self, server: Server, options: &ClusterOptions) -> Result<()> {
         let start = Instant::now();
         let mut cluster = Cluster::prepare_nodes(self.testbed, options, 0..self.testbed.fleet.machines.len())?;
         // Generated traffic says nothing about speculation. Unlike an option, a variable suits a baseline without it.
@@ -126,9 +140,9 @@ impl Benchmark<'_> {
         cluster.start_creator().await?;
         cluster.start_remaining_nodes()?;
         self.options.deployment.wait_until_serving(&mut cluster).await?;
-        self.add_sample(server, round, Measure::StartTime, start.elapsed().as_secs_f64());
+        self.add_sample(&server.get_name(), Measure::StartTime, start.elapsed().as_secs_f64());
         let endpoints = cluster.list_endpoints();
-        let records = self.run_scenarios(server, round, &endpoints, &endpoints).await?;
+        let records = self.run_scenarios(server, &endpoints).await?;
         cluster.check_processes()?;
         for node in &mut cluster.nodes {
             node.kill_process();
@@ -141,48 +155,54 @@ impl Benchmark<'_> {
         Ok(())
     }
 
-    async fn run_scenarios(
-        &mut self,
-        server: Server,
-        round: u64,
-        endpoints: &[Endpoint],
-        metrics_endpoints: &[Endpoint],
-    ) -> Result<Vec<RequestRecord>> {
+    async fn run_scenarios(&mut self, server: Server, endpoints: &[Endpoint]) -> Result<Vec<RequestRecord>> {
+        let target = ScenarioTarget {
+            endpoints,
+            has_stage_counters: matches!(server, Server::Layerpool | Server::Baseline),
+            options: &self.options.workload,
+            context_tokens: self.options.deployment.cluster.context_tokens,
+            seed: self.testbed.seed.wrapping_add(self.round),
+        };
         let mut all_records = Vec::new();
         for &scenario in &self.options.scenarios {
-            let mut random = ChaCha8Rng::seed_from_u64(self.testbed.seed.wrapping_add(round));
-            random.set_stream(scenario as u64);
-            let context_tokens = self.options.deployment.cluster.context_tokens;
-            let mut runner = ScenarioRunner { endpoints, options: &self.options.workload, context_tokens, random };
-            let earlier_times = StageTimes::fetch_from_endpoints(metrics_endpoints).await?;
-            let (values, records) = runner.run_scenario(scenario).await?;
-            let times = StageTimes::fetch_from_endpoints(metrics_endpoints).await?;
-            values.into_iter().for_each(|(measure, value)| self.add_sample(server, round, measure, value));
-            eprint!("{}", times.describe_interval(&earlier_times));
-            all_records.extend(records);
+            if self.options.skipped_for_others.contains(&scenario) && server != self.options.servers[0] {
+                continue;
+            }
+            let result = target.run_scenario(scenario).await?;
+            result.values.into_iter().for_each(|(measure, value)| self.add_sample(&server.get_name(), measure, value));
+            eprint!("{}", result.stage_description);
+            all_records.extend(result.records);
         }
         Ok(all_records)
     }
 
-    fn add_sample(&mut self, server: Server, round: u64, measure: Measure, value: f64) {
+    fn add_sample(&mut self, column: &str, measure: Measure, value: f64) {
         eprintln!("  {}: {value:.4}", measure.get_label());
-        self.report.samples.push(Sample { server: server.get_name(), round, measure, value });
+        self.report.samples.push(Sample { server: column.to_owned(), round: self.round, measure, value });
     }
 
+    /// Adds the bound of each rate that the first server has in this round.
     fn add_roofline(&mut self) {
-        let ScenarioOptions { load, decode_tokens, prefill_tokens, .. } = &self.options.workload;
-        let get_median = |measure| self.report.summarize_samples(&self.options.servers[0].get_name(), measure).p50;
-        let (chat_depth, prefill_ratio) =
-            (get_median(Measure::ChatPromptLength), get_median(Measure::ChatPrefillRatio));
-        let decode_depth = *decode_tokens as f64 / 2.0;
-        self.report.roofline.extend([
-            (Measure::DecodeOneRate, self.roofline.bound_decode_rate(1, decode_depth, 0.0)),
-            (Measure::DecodeAllRate, self.roofline.bound_decode_rate(load.user_count, decode_depth, 0.0)),
-            (Measure::PrefillRate, self.roofline.bound_prefill_rate(*prefill_tokens as f64)),
-        ]);
-        if prefill_ratio.is_finite() {
-            let bound = self.roofline.bound_decode_rate(load.user_count, chat_depth, prefill_ratio);
-            self.report.roofline.insert(Measure::ChatRate, bound);
-        }
+        let ScenarioOptions { user_count, decode_tokens, prefill_tokens, .. } = self.options.workload;
+        let first_server = self.options.servers[0].get_name();
+        let get_value = |measure| self.report.list_values(&first_server, measure).pop();
+        let bound_rate = |measure| {
+            get_value(measure)?;
+            let decode_depth = decode_tokens as f64 / 2.0;
+            let bound = match measure {
+                Measure::ChatRate => self.roofline.bound_decode_rate(
+                    user_count,
+                    get_value(Measure::ChatPromptLength)?,
+                    get_value(Measure::ChatPrefillRatio)?,
+                ),
+                Measure::DecodeOneRate => self.roofline.bound_decode_rate(1, decode_depth, 0.0),
+                Measure::DecodeAllRate => self.roofline.bound_decode_rate(user_count, decode_depth, 0.0),
+                _ => self.roofline.bound_prefill_rate(prefill_tokens as f64),
+            };
+            Some((measure, bound))
+        };
+        let bounds =
+            [Measure::ChatRate, Measure::DecodeOneRate, Measure::DecodeAllRate, Measure::PrefillRate].map(bound_rate);
+        bounds.into_iter().flatten().for_each(|(measure, bound)| self.add_sample(ROOFLINE_COLUMN, measure, bound));
     }
 }

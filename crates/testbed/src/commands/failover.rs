@@ -65,10 +65,14 @@ fn print_recovery(records: &[RequestRecord], kill_time: f64) {
     let errors: Distribution = broken.map(|record| record.end_time - kill_time).collect();
     let later = records.iter().filter(|record| record.start_time > kill_time);
     let first_tokens: Distribution = later.filter_map(|record| Some(record.chunk_times.first()? - kill_time)).collect();
-    println!(
-        "{} open requests failed after {:.2} to {:.2} s; a later request had its first token at {:.1} s",
-        errors.count, errors.min, errors.max, first_tokens.min
-    );
+    match errors.count {
+        0 => println!("no open request failed"),
+        count => println!("{count} open requests failed after {:.2} to {:.2} s", errors.min, errors.max),
+    }
+    match first_tokens.count {
+        0 => println!("no later request received a token"),
+        _ => println!("a later request had its first token at {:.1} s", first_tokens.min),
+    }
 }
 
 /// `period` is in seconds after `kill_time`.
@@ -76,13 +80,14 @@ fn print_period(records: &[RequestRecord], kill_time: f64, period: Range<f64>) {
     let is_inside = |time: f64| period.contains(&(time - kill_time));
     let token_count = records.iter().flat_map(|record| &record.chunk_times).filter(|&&time| is_inside(time)).count();
     let sent = records.iter().filter(|record| is_inside(record.start_time));
+    let longest_seconds = sent.clone().filter_map(RequestRecord::get_time_to_first_token).reduce(f64::max);
     println!(
-        "| {} to {} | {:.0} | {} | {} | {:.1} |",
+        "| {} to {} | {:.0} | {} | {} | {} |",
         period.start,
         period.end,
         token_count as f64 / (period.end - period.start),
         sent.clone().count(),
-        sent.clone().filter(|record| record.has_failed()).count(),
-        sent.filter_map(RequestRecord::get_time_to_first_token).collect::<Distribution>().max,
+        sent.filter(|record| record.has_failed()).count(),
+        longest_seconds.map_or_else(|| "no token".to_owned(), |seconds| format!("{seconds:.1}")),
     );
 }

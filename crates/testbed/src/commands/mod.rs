@@ -15,8 +15,9 @@ pub mod up;
 
 use anyhow::{Context, Result};
 use layerpool_fleet::Fleet;
-use layerpool_testbed::{Cluster, ClusterOptions, Testbed, TestbedOptions};
+use layerpool_testbed::{Cluster, ClusterOptions, Endpoint, Testbed, TestbedOptions};
 use layerpool_types::parse_size;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -46,6 +47,28 @@ impl FleetOptions {
             .iter_mut()
             .for_each(|machine| machine.core_count = machine.core_count.div_ceil(self.core_divisor));
         Ok(fleet)
+    }
+}
+
+/// The nodes of a cluster that runs on other machines.
+#[derive(clap::Args)]
+pub struct RemoteOptions {
+    /// The API of each node. Users are spread over the nodes in this order
+    #[arg(value_name = "HOST:PORT", required = true)]
+    addresses: Vec<String>,
+    /// The bearer key of the nodes' API
+    #[arg(long, value_name = "KEY", env = "LAYERPOOL_API_KEY", hide_env_values = true)]
+    api_key: Option<String>,
+}
+
+impl RemoteOptions {
+    pub fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {
+        let resolve_endpoint = |text: &String| {
+            let mut addresses = text.to_socket_addrs().with_context(|| format!("cannot resolve {text}"))?;
+            let address = addresses.find(SocketAddr::is_ipv4).with_context(|| format!("{text} has no IPv4 address"))?;
+            Ok(Endpoint { name: text.clone(), address, namespace: None, api_key: self.api_key.clone() })
+        };
+        self.addresses.iter().map(resolve_endpoint).collect()
     }
 }
 

@@ -1,22 +1,18 @@
 //! `testbed record`: load and checks for a cluster that runs elsewhere, while something else injects the faults.
 
-use anyhow::{Context, Result, ensure};
+use super::RemoteOptions;
+use anyhow::{Result, ensure};
 use layerpool_fleet::Fleet;
 use layerpool_testbed::faults::{Checkpoint, History, Recorder, Verdict, observe_node, observe_reachability};
 use layerpool_testbed::load::{LoadOptions, LoadSummary, RunningLoad, get_unix_time};
-use layerpool_testbed::{ClusterOptions, Endpoint, Reference, Testbed, TestbedOptions};
-use std::net::ToSocketAddrs;
+use layerpool_testbed::{ClusterOptions, Reference, Testbed, TestbedOptions};
 use tokio::task::JoinSet;
 
 #[derive(clap::Args)]
 #[command(mut_arg("isolation", |argument| argument.default_value("loopback")))]
 pub struct RecordOptions {
-    /// The API of each node. Users are spread over the nodes in this order
-    #[arg(value_name = "HOST:PORT", required = true)]
-    addresses: Vec<String>,
-    /// The bearer key of the nodes' API
-    #[arg(long, value_name = "KEY", env = "LAYERPOOL_API_KEY", hide_env_values = true)]
-    api_key: Option<String>,
+    #[command(flatten)]
+    remote: RemoteOptions,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]
@@ -27,17 +23,11 @@ pub struct RecordOptions {
 
 pub async fn run_record(options: RecordOptions) -> Result<()> {
     let mut history = History { session_count: options.cluster.session_count, ..Default::default() };
-    let mut endpoints = Vec::new();
-    for text in &options.addresses {
-        let address = text
-            .to_socket_addrs()?
-            .find(|address| address.is_ipv4())
-            .with_context(|| format!("{text} has no IPv4 address"))?;
-        let mut endpoint = Endpoint { name: text.clone(), address, namespace: None, api_key: options.api_key.clone() };
+    let mut endpoints = options.remote.resolve_endpoints()?;
+    for endpoint in &mut endpoints {
         let status = endpoint.fetch_status().await?;
         history.budgets.extend(status.members.into_iter().map(|member| (member.name, member.budget_bytes)));
         endpoint.name = status.local.name;
-        endpoints.push(endpoint);
     }
     let recorder = Recorder::new(history.into());
     let mut observers = JoinSet::new();

@@ -1,11 +1,12 @@
 //! The load generator: closed-loop users whose every request is recorded.
 
 mod record;
+mod script;
 mod summary;
 mod traffic;
 
 use crate::Endpoint;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 pub use record::{ChatClient, Outcome, RequestRecord, TurnKind, Usage, get_unix_time};
+pub use script::ChatScript;
 pub use summary::{Distribution, LoadSummary};
 pub use traffic::{ChatUser, create_chat_request, create_message, create_single_turn_request, generate_text};
 
@@ -32,7 +34,7 @@ pub struct LoadOptions {
     /// Stop after this time
     #[arg(long = "duration", value_name = "SECONDS", default_value_t = 600)]
     pub duration_seconds: u64,
-    /// Stop after this many output tokens in all, so that fast and slow servers get the same requests
+    /// Stop after this many output tokens in all
     #[arg(long = "tokens", value_name = "N", default_value_t = 3000)]
     pub token_limit: u64,
     /// The mean of the exponentially distributed pause between a reply and the next request
@@ -168,11 +170,15 @@ pub async fn run_warm_load(
     seed: u64,
 ) -> Result<Vec<RequestRecord>> {
     let client = ChatClient::new(&endpoints[0], Duration::from_secs(options.event_timeout_seconds));
-    for request in ChatUser::new(seed, 0, 1, context_tokens).list_warm_up_requests() {
-        let outcome = client.record_request(request).await.outcome;
-        ensure!(outcome == Outcome::Completed, "a warm-up request ended with {outcome:?}");
-    }
+    send_system_prompts(&client, context_tokens, seed).await?;
     Ok(RunningLoad::start_users(endpoints, options, context_tokens, seed).wait_for_limit().await)
+}
+
+async fn send_system_prompts(client: &ChatClient, context_tokens: u32, seed: u64) -> Result<()> {
+    for request in ChatUser::new(seed, 0, 1, context_tokens).list_warm_up_requests() {
+        client.complete_request(request).await?;
+    }
+    Ok(())
 }
 
 /// Writes one JSON value on each line of `path`.

@@ -99,6 +99,13 @@ impl ChatClient {
         self.observe_request(request, |_| {}).await
     }
 
+    /// Like [`Self::record_request`], and fails unless the request completes.
+    pub async fn complete_request(&self, request: Value) -> Result<RequestRecord> {
+        let record = self.record_request(request).await;
+        ensure!(record.outcome == Outcome::Completed, "a request to {} ended with {:?}", record.node, record.outcome);
+        Ok(record)
+    }
+
     /// Like [`Self::record_request`], and calls `on_text` after each chunk that carried text.
     pub async fn observe_request(&self, request: Value, on_text: impl FnMut(&RequestRecord)) -> RequestRecord {
         let node = self.endpoint.name.clone();

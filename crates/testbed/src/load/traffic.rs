@@ -16,6 +16,8 @@ use serde_json::{Value, json};
 const FULL_LENGTH_CONTEXT_TOKENS: f64 = 4096.0;
 /// An upper bound on what a chat template adds to one message.
 const MESSAGE_OVERHEAD_TOKENS: usize = 32;
+/// What the template of the synthetic models adds to a turn.
+const TURN_OVERHEAD_TOKENS: usize = 12;
 
 /// Log-logistic distributions: (median, tail exponent, maximum).
 const USER_MESSAGE_LENGTH: (f64, f64, f64) = (128.0, 0.42, 600.0);
@@ -150,6 +152,12 @@ fn select_weighted_index<T>(entries: &[(T, u32)], quantile: f64) -> usize {
     entries.iter().position(exhausts_remainder).unwrap_or(0)
 }
 
+/// The prompt tokens of `request` that no earlier request contained, at one token for each byte.
+pub(super) fn count_new_prompt_tokens(kind: TurnKind, request: &Value) -> usize {
+    let last_message = request["messages"].as_array().and_then(|messages| messages.last()?["content"].as_str());
+    last_message.filter(|_| kind != TurnKind::Regeneration).map_or(0, |text| text.len() + TURN_OVERHEAD_TOKENS)
+}
+
 pub fn create_message(role: &str, content: &str) -> Value {
     json!({"role": role, "content": content})
 }
@@ -186,9 +194,6 @@ pub fn generate_text(random: &mut impl Rng, byte_count: usize) -> String {
 mod tests {
     use super::*;
 
-    /// What the synthetic models' template adds to a turn.
-    const TURN_OVERHEAD_TOKENS: usize = 12;
-
     /// Six users under an unlimited prefix cache. Returns (uncached prompt tokens per output token, the largest total
     /// length of a request).
     fn simulate_users(seed: u64, context_tokens: u32, token_limit: usize) -> (f64, usize) {
@@ -198,10 +203,7 @@ mod tests {
             let (own_tokens, user) = users.iter_mut().min_by_key(|entry| entry.0).unwrap();
             let (kind, request) = user.create_request();
             let max_tokens = request["max_tokens"].as_u64().unwrap() as usize;
-            if kind != TurnKind::Regeneration {
-                uncached_tokens +=
-                    user.messages.last().unwrap()["content"].as_str().unwrap().len() + TURN_OVERHEAD_TOKENS;
-            }
+            uncached_tokens += count_new_prompt_tokens(kind, &request);
             *own_tokens += max_tokens;
             output_tokens += max_tokens;
             longest = longest.max(user.count_prompt_tokens() + max_tokens);
