@@ -52,7 +52,7 @@ pub struct BenchOptions {
     /// Run these of the scenarios on the first server only, since llama.cpp takes minutes for some
     #[arg(long = "first-server-only", value_name = "SCENARIOS", value_enum, value_delimiter = ',')]
     skipped_for_others: Vec<Scenario>,
-    /// Each round starts every server afresh, with new traffic
+    /// Each round restarts every server, with new traffic
     #[arg(long = "rounds", value_name = "N", default_value_t = 3)]
     round_count: u64,
     /// Write every sample to this file, as JSON
@@ -135,8 +135,12 @@ impl BenchmarkRound<'_> {
     async fn run_layerpool(&mut self, server: Server, options: &ClusterOptions) -> Result<()> {
         let start = Instant::now();
         let mut cluster = Cluster::prepare_nodes(self.testbed, options, 0..self.testbed.fleet.machines.len())?;
-        // Generated traffic says nothing about speculation. Unlike an option, a variable suits a baseline without it.
-        cluster.nodes.iter_mut().for_each(|node| node.environment.push(("LAYERPOOL_SPECULATION".into(), "off".into())));
+        for node in &mut cluster.nodes {
+            // Generated traffic says nothing about speculation. Unlike an option, a variable suits an older baseline.
+            node.environment.push(("LAYERPOOL_SPECULATION".into(), "off".into()));
+            // Later rounds resume from this directory, with the plan, the shards and their backup copies.
+            node.data_directory.set_file_name(server.get_name());
+        }
         cluster.start_creator().await?;
         cluster.start_remaining_nodes()?;
         self.options.deployment.wait_until_serving(&mut cluster).await?;
@@ -144,10 +148,7 @@ impl BenchmarkRound<'_> {
         let endpoints = cluster.list_endpoints();
         let records = self.run_scenarios(server, &endpoints).await?;
         cluster.check_processes()?;
-        for node in &mut cluster.nodes {
-            node.kill_process();
-            std::fs::remove_dir_all(&node.data_directory)?;
-        }
+        drop(cluster);
         // Threads of one process synchronize at every layer, so several small processes finish sooner.
         let process_count = self.testbed.merge_wired_cores().get_indices().len().div_ceil(4);
         Reference::start_processes(self.testbed, options, process_count).await?.verify_records(&records).await?;
@@ -163,6 +164,7 @@ impl BenchmarkRound<'_> {
             context_tokens: self.options.deployment.cluster.context_tokens,
             seed: self.testbed.seed.wrapping_add(self.round),
         };
+        target.wait_for_backups().await?;
         let mut all_records = Vec::new();
         for &scenario in &self.options.scenarios {
             if self.options.skipped_for_others.contains(&scenario) && server != self.options.servers[0] {

@@ -33,6 +33,7 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
         context_tokens: options.cluster.context_tokens,
         seed: options.testbed.seed,
     };
+    target.wait_for_backups().await?;
     let mut all_records = Vec::new();
     for scenario in options.scenarios {
         let result = target.run_scenario(scenario).await?;
