@@ -37,6 +37,7 @@ fn bad_options_and_files_create_no_cluster() {
         (&["--model=missing.gguf"], "missing.gguf"),
         (&["--model=text.gguf"], "GGUF"),
         (&["--model=synthetic:huge"], "huge"),
+        (&["--model=synthetic:micro", "--sessions=0"], "--sessions"),
         (&["--model=synthetic:micro", "--context=1000000"], "--context"),
         (&["--model=synthetic:micro", "--placement=short.toml"], "95 layers"),
     ];

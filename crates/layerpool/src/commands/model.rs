@@ -4,6 +4,7 @@ use super::admin::send_command;
 use super::client::ClientOptions;
 use super::progress::run_with_progress_bar;
 use super::terminal::write_output;
+use crate::node::source::format_absolute_source;
 use anyhow::Context;
 use layerpool_api::AdminCommand;
 use layerpool_model::{ModelSource, Preset};
@@ -27,16 +28,16 @@ pub struct SetOptions {
     #[arg(group = "change")]
     source: Option<ModelSource>,
     /// Concurrent sessions
-    #[arg(long, value_name = "N", group = "change", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", group = "change")]
     sessions: Option<u32>,
     /// The most tokens in one session
-    #[arg(long, value_name = "TOKENS", group = "change", value_parser = clap::value_parser!(u32).range(2..))]
+    #[arg(long, value_name = "TOKENS", group = "change")]
     context: Option<u32>,
 }
 
 #[derive(clap::Args)]
 pub struct SynthOptions {
-    /// micro, tiny, dense or moe
+    /// micro, sparse, tiny, dense or moe
     preset: Preset,
     /// The file to write
     #[arg(long, value_name = "FILE")]
@@ -55,11 +56,7 @@ pub async fn run_model_command(command: ModelCommand) -> anyhow::Result<()> {
 
 async fn set_model(options: SetOptions) -> anyhow::Result<()> {
     // The node has another working directory.
-    let source = match options.source {
-        Some(ModelSource::Path(path)) => Some(ModelSource::Path(std::path::absolute(path)?)),
-        source => source,
-    };
-    let source = source.map(|source| source.to_string());
+    let source = options.source.as_ref().map(format_absolute_source).transpose()?;
     let command = AdminCommand::SetModel { source, sessions: options.sessions, context_tokens: options.context };
     send_command(&options.client, &command).await
 }

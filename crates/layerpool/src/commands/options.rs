@@ -1,12 +1,12 @@
 //! Options that several commands share.
 
-use anyhow::{Context, ensure};
+use crate::node::defaults::get_default_thread_count;
+use anyhow::Context;
 use clap::builder::RangedU64ValueParser;
 use layerpool_engine::{Isa, MAX_THREAD_COUNT};
 use std::path::PathBuf;
 
 pub const DEFAULT_API_ADDRESS: &str = "127.0.0.1:7180";
-const DEFAULT_CONTEXT_TOKENS: u32 = 32_768;
 
 #[derive(Clone, clap::Args)]
 pub struct DataDirectoryOption {
@@ -22,14 +22,6 @@ impl DataDirectoryOption {
             .or_else(|| Some(dirs::data_local_dir()?.join("layerpool")))
             .context("this user has no home directory; pass --data-dir")
     }
-}
-
-/// The directory for downloaded and synthesized models, which all of a user's nodes share.
-pub fn resolve_cache_directory() -> anyhow::Result<PathBuf> {
-    std::env::var_os("LAYERPOOL_CACHE_DIR")
-        .map(PathBuf::from)
-        .or_else(|| Some(dirs::cache_dir()?.join("layerpool")))
-        .context("this user has no home directory; set LAYERPOOL_CACHE_DIR")
 }
 
 #[derive(Clone, clap::Args)]
@@ -50,18 +42,4 @@ impl ComputeOptions {
     pub fn get_isa(&self) -> Isa {
         self.kernels.unwrap_or_else(Isa::detect_best)
     }
-}
-
-pub fn get_default_thread_count() -> usize {
-    num_cpus::get().min(num_cpus::get_physical()).min(MAX_THREAD_COUNT)
-}
-
-/// Applies the default of `--context`, and checks it against the model's `context_limit`.
-pub fn resolve_context_tokens(context_tokens: Option<u32>, context_limit: u32) -> anyhow::Result<u32> {
-    let context_tokens = context_tokens.unwrap_or(DEFAULT_CONTEXT_TOKENS.min(context_limit));
-    ensure!(
-        (2..=context_limit).contains(&context_tokens),
-        "--context is {context_tokens}, and this model allows 2 to {context_limit} tokens"
-    );
-    Ok(context_tokens)
 }

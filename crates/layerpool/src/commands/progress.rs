@@ -3,9 +3,10 @@
 use super::client::ApiClient;
 use super::status::format_summary;
 use super::terminal::sanitize_line;
+use crate::node::source::convert_progress;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use layerpool_api::{ClusterStatus, Progress};
-use layerpool_model::{Activity, ProgressCallback};
+use layerpool_model::ProgressCallback;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -78,15 +79,6 @@ pub fn run_with_progress_bar<T>(operation: impl FnOnce(ProgressCallback) -> T) -
         let progress = convert_progress(progress);
         update_bar(&bar, progress.activity.clone(), &progress);
     })
-}
-
-pub fn convert_progress(progress: layerpool_model::Progress) -> Progress {
-    let activity = match progress.activity {
-        Activity::Downloading => "downloading",
-        Activity::Synthesizing => "synthesizing",
-        Activity::Hashing => "hashing",
-    };
-    Progress { activity: activity.to_owned(), done_bytes: progress.done_bytes, total_bytes: progress.total_bytes }
 }
 
 fn build_bar() -> ProgressBar {

@@ -1,8 +1,9 @@
 //! `layerpool reference`: the whole model in one process, behind the same HTTP API as a cluster.
 
-use super::options::{ComputeOptions, DEFAULT_API_ADDRESS, resolve_cache_directory, resolve_context_tokens};
+use super::options::{ComputeOptions, DEFAULT_API_ADDRESS};
 use super::progress::run_with_progress_bar;
 use super::terminal::write_output;
+use crate::node::defaults::{resolve_cache_directory, resolve_context_tokens};
 use layerpool_api::{
     AdminCommand, AdminError, Backend, ClusterState, ClusterStatus, ModelStatus, PlanRecord, ServedModel, async_trait,
     start_api,

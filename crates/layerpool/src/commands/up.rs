@@ -8,10 +8,11 @@ use super::{
 use crate::node::{
     Node, NodeBackend,
     data_directory::{DataDirectory, ModelRequest, Settings},
-    source::{DEFAULT_SESSION_COUNT, format_absolute_source},
+    defaults::DEFAULT_SESSION_COUNT,
+    source::format_absolute_source,
 };
 use anyhow::{Context, ensure};
-use clap::{builder::BoolishValueParser, value_parser};
+use clap::builder::BoolishValueParser;
 use layerpool_engine::Isa;
 use layerpool_model::ModelSource;
 use layerpool_planner::ForcedStage;
@@ -29,10 +30,10 @@ pub struct UpOptions {
     #[arg(long, value_name = "SOURCE")]
     model: Option<ModelSource>,
     /// The number of concurrent chats [default: 6]
-    #[arg(long, value_name = "N", requires = "model", value_parser = value_parser!(u32).range(1..=100_000))]
+    #[arg(long, value_name = "N", requires = "model")]
     sessions: Option<u32>,
     /// The tokens that each chat may hold [default: the smaller of 32768 and the model's limit]
-    #[arg(long, value_name = "TOKENS", requires = "model", value_parser = value_parser!(u32).range(2..=1 << 20))]
+    #[arg(long, value_name = "TOKENS", requires = "model")]
     context: Option<u32>,
     /// A TOML file of [[stage]] tables with node and layer_count, which replaces the planner's choice
     #[arg(long, value_name = "FILE", requires = "model")]

@@ -4,6 +4,7 @@ mod admin;
 mod backend;
 mod chain_worker;
 pub mod data_directory;
+pub mod defaults;
 mod doctor;
 mod download_check;
 mod ledger;
@@ -19,7 +20,6 @@ mod worker;
 
 pub use backend::NodeBackend;
 
-use crate::commands::options::get_default_thread_count;
 use anyhow::Context;
 use data_directory::DataDirectory;
 use layerpool_api::{Progress, ServedModel};
@@ -84,7 +84,7 @@ impl Node {
     ) -> anyhow::Result<Arc<Self>> {
         let (path, settings) = (data_directory.get_path().to_owned(), data_directory.get_settings());
         let budget_bytes = settings.memory_bytes.unwrap_or_else(layerpool_platform::get_default_memory_budget);
-        let thread_count = settings.thread_count.unwrap_or_else(get_default_thread_count);
+        let thread_count = settings.thread_count.unwrap_or_else(defaults::get_default_thread_count);
         let listen = settings.get_listen_address();
         let transport = Transport::bind_address(Identity::load_or_create(&path)?, credentials, listen).await;
         let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;

@@ -3,9 +3,8 @@
 use super::{
     Node,
     data_directory::{ModelRequest, Settings},
-    source::DEFAULT_SESSION_COUNT,
+    defaults::{DEFAULT_SESSION_COUNT, check_session_count, resolve_context_tokens},
 };
-use crate::commands::options::resolve_context_tokens;
 use anyhow::{Context, bail, ensure};
 use layerpool_control::{ControlView, Workload};
 use layerpool_types::ChainPhase;
@@ -21,7 +20,6 @@ const BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 const PLAN_TIMEOUT: Duration = Duration::from_secs(40);
 /// Lets the reply to `leave` reach its caller before the process exits.
 const EXIT_DELAY: Duration = Duration::from_millis(500);
-const MAX_SESSION_COUNT: u32 = 100_000;
 
 impl Node {
     /// A drain that is not possible yet stays in force, and takes place when a machine with room arrives.
@@ -98,12 +96,8 @@ impl Node {
         context_tokens: Option<u32>,
     ) -> anyhow::Result<(Workload, Option<ModelRequest>)> {
         let current = view.requested_workload.as_deref();
-        let session_count =
-            session_count.or(current.map(|workload| workload.session_count)).unwrap_or(DEFAULT_SESSION_COUNT);
-        ensure!(
-            (1..=MAX_SESSION_COUNT).contains(&session_count),
-            "--sessions is {session_count}, expected 1 to {MAX_SESSION_COUNT}"
-        );
+        let session_count = session_count.or(current.map(|workload| workload.session_count));
+        let session_count = check_session_count(session_count.unwrap_or(DEFAULT_SESSION_COUNT))?;
         let (workload, request) = match source {
             Some(source) => {
                 let request = ModelRequest { source, session_count, context_tokens, forced_placement: None };

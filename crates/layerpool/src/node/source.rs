@@ -1,31 +1,31 @@
 //! A model source on this machine: opening it, serving its shards and requesting it of the cluster.
 
-use super::{Node, data_directory::ModelRequest};
-use crate::commands::{
-    options::{resolve_cache_directory, resolve_context_tokens},
-    progress::convert_progress,
+use super::{
+    Node,
+    data_directory::ModelRequest,
+    defaults::{check_session_count, resolve_cache_directory, resolve_context_tokens},
 };
 use anyhow::{Context, bail, ensure};
+use layerpool_api::Progress;
 use layerpool_control::ControlError;
 use layerpool_engine::build_profile;
-use layerpool_model::{ModelCache, ModelHeader, ModelSource, open_model, read_header};
+use layerpool_model::{Activity, ModelCache, ModelHeader, ModelSource, open_model, read_header};
 use layerpool_planner::Workload;
-use layerpool_types::{ContentHash, ModelProfile};
+use layerpool_types::ContentHash;
 use std::{sync::Arc, time::Duration};
 
-pub const DEFAULT_SESSION_COUNT: u32 = 6;
 /// How long after its start a node waits for its own source, before it fetches that source's shards from peers.
 pub(super) const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl ModelRequest {
     /// Reads the model's header alone, and checks that the engine can run it as requested. Blocks.
-    pub fn read_profile(&self) -> anyhow::Result<ModelProfile> {
+    pub fn read_header_workload(&self) -> anyhow::Result<Workload> {
         let header = read_header(&self.source.parse()?, &ModelCache::new(resolve_cache_directory()?))?;
-        Ok(Arc::unwrap_or_clone(self.build_workload(&header)?.profile))
+        self.build_workload(&header)
     }
 
-    /// Like `read_profile`, for a model that will be served. Also returns whether its weights are still on a hub.
+    /// Like `read_header_workload`, for a model that will be served. Also returns whether its weights are still on a hub.
     pub fn inspect_source(&self) -> anyhow::Result<(Workload, bool)> {
         let cache = ModelCache { download_limit_bytes: 0, ..ModelCache::new(resolve_cache_directory()?) };
         let model = open_model(&self.source.parse()?, &cache, &|_| {})?;
@@ -48,7 +48,7 @@ impl ModelRequest {
             model: ContentHash([0; 32]),
             context_tokens: resolve_context_tokens(self.context_tokens, profile.context_limit)?,
             profile: Arc::new(profile),
-            session_count: self.session_count,
+            session_count: check_session_count(self.session_count)?,
             forced_placement: self.forced_placement.clone(),
         })
     }
@@ -64,6 +64,15 @@ pub fn format_absolute_source(source: &ModelSource) -> anyhow::Result<String> {
         ModelSource::Path(path) => ModelSource::Path(std::path::absolute(path)?).to_string(),
         _ => source.to_string(),
     })
+}
+
+pub fn convert_progress(progress: layerpool_model::Progress) -> Progress {
+    let activity = match progress.activity {
+        Activity::Downloading => "downloading",
+        Activity::Synthesizing => "synthesizing",
+        Activity::Hashing => "hashing",
+    };
+    Progress { activity: activity.to_owned(), done_bytes: progress.done_bytes, total_bytes: progress.total_bytes }
 }
 
 impl Node {

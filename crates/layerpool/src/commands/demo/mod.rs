@@ -4,11 +4,11 @@ mod chats;
 mod processes;
 
 use super::client::ApiClient;
-use super::options::resolve_cache_directory;
 use super::progress::{ProgressDisplay, get_poll_interval, run_with_progress_bar};
 use super::share::format_dashboard_link;
 use super::status::format_status;
 use super::terminal::write_output;
+use crate::node::defaults::resolve_cache_directory;
 use anyhow::{Context, bail};
 use layerpool_api::{AdminCommand, ClusterState, ClusterStatus};
 use layerpool_fleet::{Fleet, Machine};

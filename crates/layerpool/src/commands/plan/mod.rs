@@ -2,10 +2,9 @@
 
 mod report;
 
-use super::{client::ClientOptions, options::resolve_context_tokens, terminal::write_output};
-use crate::node::{data_directory::ModelRequest, source::DEFAULT_SESSION_COUNT};
+use super::{client::ClientOptions, terminal::write_output};
+use crate::node::{data_directory::ModelRequest, defaults::DEFAULT_SESSION_COUNT};
 use anyhow::{Context, bail};
-use clap::value_parser;
 use layerpool_api::{ChainState, ClusterStatus, MemberState, MemberStatus};
 use layerpool_fleet::Fleet;
 use layerpool_model::ModelSource;
@@ -32,7 +31,7 @@ pub struct PlanOptions {
     #[arg(long, requires = "fleet")]
     scale: bool,
     /// The number of concurrent chats
-    #[arg(long, value_name = "N", default_value_t = DEFAULT_SESSION_COUNT, value_parser = value_parser!(u32).range(1..=100_000))]
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_SESSION_COUNT)]
     sessions: u32,
     /// The tokens that each chat may hold [default: the smaller of 32768 and the model's limit]
     #[arg(long, value_name = "TOKENS")]
@@ -51,14 +50,8 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
         context_tokens: options.context,
         forced_placement: None,
     };
-    let profile = tokio::task::spawn_blocking(move || request.read_profile()).await??;
-    let workload = Workload {
-        model: ContentHash::hash_value(&profile),
-        session_count: options.sessions,
-        context_tokens: resolve_context_tokens(options.context, profile.context_limit)?,
-        profile: profile.into(),
-        forced_placement: None,
-    };
+    let mut workload = tokio::task::spawn_blocking(move || request.read_header_workload()).await??;
+    workload.model = ContentHash::hash_value(&workload.profile);
     let mut serving = None;
     let (mut pool, source_index, fleet) = match &options.fleet {
         Some(path) => {
