@@ -22,8 +22,6 @@ use std::{
 use tokio::sync::mpsc;
 use tokio_util::time::{DelayQueue, delay_queue::Key};
 
-/// No wired LAN is this slow. Loss of a percent takes many pings to show, so the delay of Wi-Fi stands in for it.
-const WIRELESS_ROUND_TRIP: Duration = Duration::from_millis(3);
 /// Frames whose pieces are collected at one time.
 const MAX_ASSEMBLY_COUNT: usize = 64;
 
@@ -69,7 +67,7 @@ pub struct RelaySender {
 }
 
 impl RelaySender {
-    /// Sends `frame` to the stage at `address` on `node`: through `fallback` if the hop is not lossy or datagrams fail.
+    /// Sends `frame` to the stage at `address` on `node`: through `fallback` if the hop is wired or datagrams fail.
     pub fn send_frame(
         &self,
         node: NodeId,
@@ -77,13 +75,9 @@ impl RelaySender {
         frame: Frame,
         fallback: &mpsc::UnboundedSender<Frame>,
     ) {
-        let lossy_round_trip = (self.estimate_hop)(node).and_then(|link| {
-            let round_trip = Duration::from_micros(link.round_trip_microseconds.into());
-            (link.loss_per_million > 0 || round_trip >= WIRELESS_ROUND_TRIP).then_some(round_trip)
-        });
-        match lossy_round_trip {
-            Some(round_trip) => {
-                let timeout = 2 * round_trip;
+        match (self.estimate_hop)(node).filter(|link| !link.is_wired()) {
+            Some(link) => {
+                let timeout = 2 * Duration::from_micros(link.round_trip_microseconds.into());
                 _ = self.frames.send(OutgoingFrame { node, address, frame, timeout, fallback: fallback.clone() });
             }
             None => _ = fallback.send(frame),

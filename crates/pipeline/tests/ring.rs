@@ -38,7 +38,7 @@ impl Cluster {
         let start_host = |transport: &Transport| {
             let isa = *Isa::list_supported().collect::<Vec<_>>().choose(random).unwrap();
             // Half of the nodes send datagrams. With so short a round trip, some frames also follow on the connection.
-            let lossy_link = LinkEstimate { bits_per_second: 1 << 30, round_trip_microseconds: 1, loss_per_million: 1 };
+            let lossy_link = LinkEstimate { bits_per_second: 1 << 20, round_trip_microseconds: 1, loss_per_million: 1 };
             let link = random.random_bool(0.5).then_some(lossy_link);
             let compute = ComputeThread::start_threads(random.random_range(1..=3), isa).unwrap();
             StageHost::start_service(transport.clone(), compute, Arc::new(move |_| link), true)

@@ -79,6 +79,15 @@ pub struct LinkEstimate {
 }
 
 impl LinkEstimate {
+    /// A rate that no lossy path sustains settles it, because pings to a busy machine are slow on any link. Below that
+    /// rate, delay stands in for a loss of a percent, which takes many pings to show.
+    pub fn is_wired(self) -> bool {
+        const WIRED_BITS_PER_SECOND: u64 = 600_000_000;
+        const WIRED_ROUND_TRIP_MICROSECONDS: u32 = 1500;
+        self.bits_per_second >= WIRED_BITS_PER_SECOND
+            || self.round_trip_microseconds <= WIRED_ROUND_TRIP_MICROSECONDS && self.loss_per_million == 0
+    }
+
     /// The path that crosses this link and then `next`.
     pub fn join_in_series(self, next: Self) -> Self {
         Self {

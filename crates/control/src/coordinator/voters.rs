@@ -24,9 +24,6 @@ const SHRINK_DELAY: Duration = Duration::from_secs(30);
 /// and node ids are random, so the lowest ids among all members are spread over the switches.
 const REDRAW_GROWTH_FACTOR: usize = 8;
 const REDRAW_MIN_MEMBER_COUNT: usize = 32;
-/// A link counts as wired if it is this fast, or if it is lossless with at most this round trip.
-const WIRED_BITS_PER_SECOND: u64 = 600_000_000;
-const WIRED_ROUND_TRIP_MICROSECONDS: u32 = 1500;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Suitability {
@@ -124,13 +121,9 @@ impl VoterSelector {
 }
 
 fn rate_member(member: &Member) -> Suitability {
-    let is_wired = |link: LinkEstimate| {
-        link.bits_per_second >= WIRED_BITS_PER_SECOND
-            || link.round_trip_microseconds <= WIRED_ROUND_TRIP_MICROSECONDS && link.loss_per_million == 0
-    };
     match member.facts.availability {
         Availability::OnBattery | Availability::Draining => Suitability::Departing,
-        _ if member.link.uplink.is_some_and(is_wired) => Suitability::Wired,
+        _ if member.link.uplink.is_some_and(LinkEstimate::is_wired) => Suitability::Wired,
         _ => Suitability::Wireless,
     }
 }
