@@ -24,6 +24,12 @@ impl<'a> OutputRows<'a> {
         OutputRows { start, length, row_stride, borrow: PhantomData }
     }
 
+    /// For prefetching only: the address may be outside the buffer.
+    #[inline(always)]
+    pub(crate) fn get_address(&self, row: usize, column: usize) -> *const f32 {
+        self.start.wrapping_add(row * self.row_stride + column)
+    }
+
     #[inline(always)]
     pub(crate) fn get_columns(&mut self, row: usize, first_column: usize, column_count: usize) -> &mut [f32] {
         let offset = row * self.row_stride + first_column;

@@ -21,24 +21,23 @@ impl Prefetcher {
         }
     }
 
-    /// Prefetches the share that corresponds to reading one cache line.
+    /// Prefetches one line of the current share, without advancing. With several passes, successive shares overlap.
     #[inline(always)]
-    pub fn prefetch_line(&mut self) {
-        prefetch_address(self.address);
-        self.address = self.address.wrapping_add(self.stride);
+    pub fn prefetch_line(&self, line: usize) {
+        prefetch_lines(self.address, line..line + 1);
     }
 
-    /// Prefetches the share that corresponds to reading `byte_count` bytes, a constant after inlining.
+    /// Moves past the share that corresponds to reading `byte_count` bytes.
+    #[inline(always)]
+    pub fn advance_bytes(&mut self, byte_count: usize) {
+        self.address = self.address.wrapping_add(byte_count * self.stride / CACHE_LINE_BYTES);
+    }
+
+    /// Prefetches the share that corresponds to reading `byte_count` bytes, a constant after inlining, and advances.
     #[inline(always)]
     pub fn prefetch_bytes(&mut self, byte_count: usize) {
-        let line_count = byte_count.div_ceil(CACHE_LINE_BYTES);
-        // With two or more passes, the share lies within the first half.
-        let half_count = line_count.div_ceil(2);
-        prefetch_lines(self.address, 0..half_count);
-        if self.stride == CACHE_LINE_BYTES {
-            prefetch_lines(self.address, half_count..line_count);
-        }
-        self.address = self.address.wrapping_add(byte_count * self.stride / CACHE_LINE_BYTES);
+        prefetch_lines(self.address, 0..byte_count.div_ceil(CACHE_LINE_BYTES));
+        self.advance_bytes(byte_count);
     }
 }
 
@@ -51,7 +50,7 @@ pub fn prefetch_lines(start: *const u8, lines: Range<usize>) {
 }
 
 #[inline(always)]
-pub fn prefetch_address(address: *const u8) {
+fn prefetch_address(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of every x86-64 CPU, and a prefetch never faults.
     unsafe {

@@ -76,8 +76,9 @@ impl PairProduct<'_> {
                             if line < UNROLLED_LINES {
                                 let mut right = [S::Words::zeroed(); VECTORS];
                                 for vector in 0..VECTORS {
-                                    if (4 * (column + vector * S::LANES)).is_multiple_of(CACHE_LINE_BYTES) {
-                                        prefetcher.prefetch_line();
+                                    let read_bytes = 4 * (line * tile_width + vector * S::LANES);
+                                    if read_bytes.is_multiple_of(CACHE_LINE_BYTES) {
+                                        prefetcher.prefetch_line(read_bytes / CACHE_LINE_BYTES);
                                     }
                                     right[vector] =
                                         read_prefix(&lines[4 * (line * column_count + column + vector * S::LANES)..]);
@@ -91,6 +92,7 @@ impl PairProduct<'_> {
                                 }
                             }
                         });
+                        prefetcher.advance_bytes(4 * UNROLLED_LINES * tile_width);
                     }
                     let output = &mut self.output[rows.start * self.output_stride + column..];
                     if self.is_added {

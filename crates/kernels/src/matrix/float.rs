@@ -1,13 +1,13 @@
 //! Products with F32, F16 and BF16 matrices. A group is stored column by column, and each output is the recurrence
 //! `sum = fma(weight, input, sum)` over the columns in order.
 
-use super::{GROUP_ROWS, Group};
+use super::GROUP_ROWS;
+use super::tiles::{RowSums, TileKernel};
 use crate::TensorType;
 use crate::block_format::load_floats;
-use crate::input::InputRows;
 use crate::prefetch::Prefetcher;
 use crate::simd::Simd;
-use crate::tiling::{REGISTER_TILE_ROWS, split_evenly, with_constant_rows};
+use crate::tiling::REGISTER_TILE_ROWS;
 
 const fn get_value_bytes(id: u32) -> usize {
     TensorType::from_ggml_id(id).unwrap().get_block_bytes()
@@ -27,34 +27,37 @@ pub fn pack_rows<const TYPE: u32>(source_rows: &[u8], row_bytes: usize, group: &
     }
 }
 
-#[inline(always)]
-pub fn multiply_group<S: Simd, const TYPE: u32>(simd: S, group: &mut Group, inputs: InputRows<f32>) {
-    let tiles = split_evenly(inputs.get_row_count(), REGISTER_TILE_ROWS);
-    let mut prefetcher = group.create_prefetcher(tiles.len());
-    for tile in tiles {
-        group.prefetch_output(tile.clone());
-        let mut sums = [[0.0; GROUP_ROWS]; REGISTER_TILE_ROWS];
-        with_constant_rows!(tile.len(), |ROWS| {
-            let rows: [&[f32]; ROWS] = std::array::from_fn(|row| inputs.get_row(tile.start + row));
-            // Few rows need more vectors of outputs to hide the latency of the recurrence.
-            if const { S::LANES == 16 || (S::LANES == 8 && ROWS > 3) } {
-                multiply_tile::<S, TYPE, ROWS, 2>(simd, group.bytes, rows, &mut sums, &mut prefetcher)
-            } else {
-                multiply_tile::<S, TYPE, ROWS, 4>(simd, group.bytes, rows, &mut sums, &mut prefetcher)
-            }
-        });
-        for (output_row, sums) in tile.zip(&sums) {
-            group.write_sums(output_row, sums);
+pub struct FloatKernel<const TYPE: u32>;
+
+impl<S: Simd, const TYPE: u32> TileKernel<S> for FloatKernel<TYPE> {
+    type Input = f32;
+    const ROW_LIMIT: usize = REGISTER_TILE_ROWS;
+
+    #[inline(always)]
+    fn multiply_tile<const ROWS: usize>(
+        &mut self,
+        simd: S,
+        group: &[u8],
+        rows: [&[f32]; ROWS],
+        prefetcher: &mut Prefetcher,
+    ) -> [RowSums; ROWS] {
+        let mut sums = [[0.0; GROUP_ROWS]; ROWS];
+        // Few rows need more vectors of outputs to hide the latency of the recurrence.
+        if const { S::LANES == 16 || (S::LANES == 8 && ROWS > 3) } {
+            add_products::<S, TYPE, ROWS, 2>(simd, group, rows, &mut sums, prefetcher)
+        } else {
+            add_products::<S, TYPE, ROWS, 4>(simd, group, rows, &mut sums, prefetcher)
         }
+        sums
     }
 }
 
 #[inline(always)]
-fn multiply_tile<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usize>(
+fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usize>(
     simd: S,
     group: &[u8],
     rows: [&[f32]; ROWS],
-    output: &mut [[f32; GROUP_ROWS]; REGISTER_TILE_ROWS],
+    output: &mut [RowSums; ROWS],
     shared_prefetcher: &mut Prefetcher,
 ) {
     /// Columns computed for all outputs before the next ones, when the registers hold only some of the outputs.

@@ -4,21 +4,21 @@ mod bit_fields;
 mod float;
 mod layout;
 mod quantized;
+mod tiles;
 
 use std::ops::Range;
 
+use self::float::FloatKernel;
+use self::quantized::QuantizedKernel;
+use self::tiles::Product;
 use crate::block_format::BlockFormat;
 use crate::input::InputRows;
-use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher, prefetch_for_writing};
 use crate::simd::dispatch;
 use crate::tensor_type::with_constant_type;
 use crate::{Isa, MatrixInput, OutputRows, ShapeError, TensorType};
 
 /// Matrix rows (outputs) that are packed and computed together: the unit of loading and of work splitting.
 pub const GROUP_ROWS: usize = 32;
-
-/// How far ahead of a single pass over the weights they are prefetched.
-const PREFETCH_DISTANCE_BYTES: usize = 8192;
 
 /// The type and size of a matrix with one row per output. The caller owns the packed bytes: the groups in order,
 /// with any alignment (64 bytes is fastest). The packed layout is the same for every instruction set.
@@ -106,60 +106,18 @@ pub fn multiply_matrix(
     packed: &[u8],
     groups: Range<usize>,
     input: MatrixInput<'_>,
-    mut output: OutputRows<'_>,
+    output: OutputRows<'_>,
 ) {
-    let (group_bytes, column_count) = (shape.get_group_bytes(), shape.column_count);
     assert!(groups.end <= shape.get_group_count(), "groups {groups:?} exceed row_count {}", shape.row_count);
-    for index in groups.clone() {
-        let mut group = Group {
-            bytes: &packed[index * group_bytes..][..group_bytes],
-            first_output_column: (index - groups.start) * GROUP_ROWS,
-            row_count: GROUP_ROWS.min(shape.row_count - index * GROUP_ROWS),
-            output: &mut output,
-        };
-        with_constant_type!(shape.tensor_type, |TYPE|
-            float: {
-                let rows = InputRows::new(input.values, column_count, input.row_indices);
-                dispatch!(isa, |simd| float::multiply_group::<_, TYPE>(simd, &mut group, rows))
-            },
-            quantized: {
-                let rows = InputRows::new(input.blocks, input.block_stride, input.row_indices);
-                dispatch!(isa, |simd| quantized::multiply_group::<_, TYPE>(simd, &mut group, rows))
-            }
-        )
-    }
-}
-
-/// One packed group and the destination of its products.
-struct Group<'a, 'b> {
-    bytes: &'a [u8],
-    first_output_column: usize,
-    row_count: usize,
-    output: &'a mut OutputRows<'b>,
-}
-
-impl Group<'_, '_> {
-    /// One pass prefetches just ahead of itself. Several passes prefetch the next group between them.
-    #[inline(always)]
-    fn create_prefetcher(&self, pass_count: usize) -> Prefetcher {
-        let distance = if pass_count > 1 { self.bytes.len() } else { 0 };
-        Prefetcher::new(self.bytes.as_ptr().wrapping_add(distance.max(PREFETCH_DISTANCE_BYTES)), pass_count)
-    }
-
-    #[inline(always)]
-    fn prefetch_output(&mut self, output_rows: Range<usize>) {
-        for row in output_rows {
-            let columns = self.output.get_columns(row, self.first_output_column, self.row_count);
-            columns.iter().step_by(CACHE_LINE_BYTES / size_of::<f32>()).for_each(|value| prefetch_for_writing(value));
+    let mut product = Product { shape, packed, groups, output };
+    with_constant_type!(shape.tensor_type, |TYPE|
+        float: {
+            let rows = InputRows::new(input.values, shape.column_count, input.row_indices);
+            dispatch!(isa, |simd| product.compute_products(simd, FloatKernel::<TYPE>, rows))
+        },
+        quantized: {
+            let rows = InputRows::new(input.blocks, input.block_stride, input.row_indices);
+            dispatch!(isa, |simd| product.compute_products(simd, QuantizedKernel::<TYPE>::new(), rows))
         }
-    }
-
-    #[inline(always)]
-    fn write_sums(&mut self, output_row: usize, sums: &[f32; GROUP_ROWS]) {
-        let columns = self.output.get_columns(output_row, self.first_output_column, self.row_count);
-        match <&mut [f32; GROUP_ROWS]>::try_from(&mut *columns) {
-            Ok(whole_group) => *whole_group = *sums,
-            Err(_) => columns.copy_from_slice(&sums[..self.row_count]),
-        }
-    }
+    )
 }

@@ -63,6 +63,15 @@ where
 
         // `vpmaddubsw` adds two products into 16 bits. The bound on adjacent codes of an `InputBlock` keeps that below
         // 2^(bits + 7), so codes of fewer than 8 bits are summed in 16-bit lanes and widened once.
+        fn start_code_sum(range: CodeRange, _negated_input_sum: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
+            if HAS_VNNI {
+                add_products_fused(_mm256_setzero_si256(), codes, inputs)
+            } else if range.bits == 8 {
+                _mm256_madd_epi16(_mm256_maddubs_epi16(codes, inputs), _mm256_set1_epi16(1))
+            } else {
+                _mm256_maddubs_epi16(codes, inputs)
+            }
+        }
         fn add_code_products(range: CodeRange, sum: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
             if HAS_VNNI {
                 add_products_fused(sum, codes, inputs)

@@ -55,11 +55,11 @@ impl Simd for Avx512 {
         fn load_u16(bytes: &[u8]) -> __m512i { _mm512_cvtepu16_epi32(read_prefix(bytes)) }
         fn load_i8(bytes: &[u8]) -> __m512i { _mm512_cvtepi8_epi32(read_prefix(bytes)) }
 
-        fn start_code_sum(range: CodeRange, negated_input_sum: __m512i) -> __m512i {
-            _mm512_mullo_epi32(negated_input_sum, _mm512_set1_epi32(range.offset.into()))
+        fn start_code_sum(range: CodeRange, negated_input_sum: __m512i, codes: __m512i, inputs: __m512i) -> __m512i {
+            add_byte_products(_mm512_mullo_epi32(negated_input_sum, _mm512_set1_epi32(range.offset.into())), codes, inputs)
         }
         fn add_code_products(_range: CodeRange, sum: __m512i, codes: __m512i, inputs: __m512i) -> __m512i {
-            _mm512_dpbusd_epi32(sum, codes, inputs)
+            add_byte_products(sum, codes, inputs)
         }
         fn add_pair_products(sum: __m512i, a: __m512i, b: __m512i) -> __m512i { add_pair_products_fused(sum, a, b) }
     }
@@ -68,6 +68,10 @@ impl Simd for Avx512 {
     fn finish_pair_sum(self, sum: __m512i) -> __m512i {
         sum
     }
+}
+
+define_assembly! {
+    fn add_byte_products(sum, codes, inputs): __m512i, zmm_reg, "avx512f,avx512vnni", "vpdpbusd {sum}, {codes}, {inputs}"
 }
 
 define_assembly! {

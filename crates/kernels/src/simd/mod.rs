@@ -173,11 +173,17 @@ pub trait Simd: Compile {
         codes
     }
 
-    /// Starts a sum in a form of this instruction set's choice. `negated_input_sum` is minus the sum of all input codes
-    /// that will be added to it.
+    /// The first `add_code_products` of a sum, whose form is this instruction set's choice. `negated_input_sum` is minus
+    /// the sum of all input codes that the sum will include.
     #[inline(always)]
-    fn start_code_sum(self, _range: CodeRange, _negated_input_sum: Self::Words) -> Self::Words {
-        self.splat_word(0)
+    fn start_code_sum(
+        self,
+        range: CodeRange,
+        _negated_input_sum: Self::Words,
+        codes: Self::Words,
+        inputs: Self::Words,
+    ) -> Self::Words {
+        self.add_code_products(range, self.splat_word(0), codes, inputs)
     }
 
     /// Adds the four products `(code - offset) * input` of each lane, where `inputs` come from an `InputBlock`. One
