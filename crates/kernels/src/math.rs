@@ -109,6 +109,14 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
         get_first_lane::<S>(self.partials[0])
     }
 
+    /// Reduces the lanes of one vector.
+    #[inline(always)]
+    pub fn reduce_vector(simd: S, vector: S::Floats) -> f32 {
+        let mut reduction = Self::new(simd);
+        reduction.partials[0] = vector;
+        reduction.finish_reduction()
+    }
+
     /// Reduces `transform` of `values`. `transform` must map the reduction's identity to itself.
     #[inline(always)]
     pub fn reduce_slice(simd: S, values: &[f32], transform: impl Fn(S::Floats) -> S::Floats) -> f32 {
@@ -160,6 +168,12 @@ pub fn find_largest_magnitude(values: &[f32]) -> f32 {
 #[inline(always)]
 pub fn round_product(value: f32, factor: f32) -> u32 {
     value.mul_add(factor, ROUNDING_BIAS).to_bits()
+}
+
+/// `values * factor` rounded to the nearest integers, in the low 16 bits of each lane.
+#[inline(always)]
+pub fn round_products<S: Simd>(simd: S, values: S::Floats, factor: S::Floats) -> S::Words {
+    cast(simd.multiply_add(values, factor, simd.splat_floats(ROUNDING_BIAS)))
 }
 
 #[inline(always)]

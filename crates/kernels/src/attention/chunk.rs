@@ -6,69 +6,67 @@
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
+use super::operands::{PanelSums, ScoreRows, ValueRows};
 use super::page::{MIN_SCALE, PANEL_WIDTH};
 use super::products::PairProduct;
-use super::softmax::{PageValues, Softmax, compute_weights, quantize_weights, scale_scores};
-use super::{CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS, QueryBlock};
+use super::softmax::{ChunkValues, Softmaxes, compute_weights, mask_scores, quantize_weights};
+use super::{CHUNK_PAGES, KvPages, PAGE_POSITIONS, QueryBlock, TILE_QUERIES};
+use crate::math::Maximum;
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_lines};
 use crate::simd::Simd;
 use crate::tiling::{Aligned, zero_prefix};
 
-const CHUNK_PAGES: usize = CHUNK_POSITIONS / PAGE_POSITIONS;
-
-/// The most queries in a tile. Their scores take 1 KiB each of the first-level cache.
-const TILE_QUERIES: usize = 24;
-
 /// From this many chunks, prefetching in address order repays its slow start (`journal/kernels-attention.md`).
 const LONG_CHUNK_COUNT: usize = 6;
 
-/// Stack memory for the scores of a tile, or for its sums of values.
-pub type TileBuffer = Aligned<[MaybeUninit<f32>; TILE_QUERIES * CHUNK_POSITIONS]>;
+/// Stack memory for one tile.
+pub struct TileBuffers {
+    scores: Aligned<[MaybeUninit<ChunkValues>; TILE_QUERIES]>,
+    sums: Aligned<[MaybeUninit<PanelSums>; TILE_QUERIES]>,
+}
 
-/// One chunk of a sequence, and the results of the last tile.
+impl TileBuffers {
+    #[inline(always)]
+    pub fn new() -> TileBuffers {
+        TileBuffers { scores: Aligned([MaybeUninit::uninit(); _]), sums: Aligned([MaybeUninit::uninit(); _]) }
+    }
+}
+
+/// One chunk of a sequence, and the weights of the current tile.
 pub struct Chunk<'a> {
     kv: &'a KvPages<'a>,
     /// The end of the pages that this call reads.
     end_page: usize,
     first_page: usize,
+    /// The pages that the current tile sees.
+    page_count: usize,
     is_long: bool,
-    key_scales: Aligned<[PageValues; CHUNK_PAGES]>,
-    value_scales: Aligned<[PageValues; CHUNK_PAGES]>,
-    /// `score_stride` elements for each query: its scores, then its weights, then their codes.
-    scores: &'a mut [f32],
-    score_stride: usize,
-    sums: &'a mut [f32],
-    softmaxes: [Softmax; TILE_QUERIES],
+    tile_index: usize,
+    tile_count: usize,
+    key_scales: Aligned<ChunkValues>,
+    value_scales: Aligned<ChunkValues>,
+    /// For each query its scores, then its weights, then their codes.
+    scores: &'a mut [ChunkValues],
+    sums: &'a mut [PanelSums],
 }
 
 impl<'a> Chunk<'a> {
     #[inline(always)]
-    pub fn get_tile_limit(shape: KvShape) -> usize {
-        TILE_QUERIES.min(TILE_QUERIES * CHUNK_POSITIONS / shape.value_width)
-    }
-
-    #[inline(always)]
-    pub fn new(
-        kv: &'a KvPages<'a>,
-        queries: &QueryBlock,
-        chunks: &Range<usize>,
-        [scores, sums]: &'a mut [TileBuffer; 2],
-    ) -> Chunk<'a> {
+    pub fn new(kv: &'a KvPages, queries: &QueryBlock, chunks: &Range<usize>, buffers: &'a mut TileBuffers) -> Self {
         let query_count = queries.position_counts.len();
-        let end_page = queries.position_counts[query_count - 1].div_ceil(PAGE_POSITIONS).min(chunks.end * CHUNK_PAGES);
-        let score_stride = end_page.min(CHUNK_PAGES) * PAGE_POSITIONS;
-        let tile_limit = query_count.min(Chunk::get_tile_limit(kv.shape));
+        let row_count = query_count.min(TILE_QUERIES);
         Chunk {
             kv,
-            end_page,
+            end_page: queries.position_counts[query_count - 1].div_ceil(PAGE_POSITIONS).min(chunks.end * CHUNK_PAGES),
             first_page: 0,
+            page_count: 0,
             is_long: chunks.len() >= LONG_CHUNK_COUNT,
+            tile_index: 0,
+            tile_count: query_count.div_ceil(TILE_QUERIES),
             key_scales: Aligned([[0.0; _]; _]),
             value_scales: Aligned([[0.0; _]; _]),
-            scores: zero_prefix(&mut scores.0, tile_limit * score_stride),
-            score_stride,
-            sums: zero_prefix(&mut sums.0, tile_limit * kv.shape.value_width),
-            softmaxes: [Softmax::default(); _],
+            scores: zero_prefix(&mut buffers.scores.0, row_count),
+            sums: zero_prefix(&mut buffers.sums.0, row_count),
         }
     }
 
@@ -98,100 +96,121 @@ impl<'a> Chunk<'a> {
         }
     }
 
-    /// Attends the queries in `tile`, all of which see this chunk.
+    /// Computes the weights of the queries in `tile`, the `tile_index`-th of the block. All of them see this chunk.
     #[inline(always)]
-    pub fn attend_tile<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>) {
+    pub fn compute_softmax<S: Simd>(
+        &mut self,
+        simd: S,
+        queries: &QueryBlock,
+        tile_index: usize,
+        tile: Range<usize>,
+    ) -> Softmaxes {
         let last_count = queries.position_counts[tile.end - 1];
-        let page_count = (last_count.div_ceil(PAGE_POSITIONS) - self.first_page).min(CHUNK_PAGES);
-        self.multiply_keys(simd, queries, tile.clone(), page_count);
-        self.convert_scores(simd, queries, tile.clone(), page_count);
-        self.multiply_values(simd, tile.len(), page_count);
+        self.page_count = (last_count.div_ceil(PAGE_POSITIONS) - self.first_page).min(CHUNK_PAGES);
+        self.tile_index = tile_index;
+        let maximums = self.compute_scores(simd, queries, tile.clone());
+        // One loop for each step, so that the CPU overlaps the reductions of one query with the next query.
+        let (rows, mut softmaxes) = (&mut self.scores[..tile.len()], Softmaxes::default());
+        for row in 0..rows.len() {
+            softmaxes.maximums[row] = Maximum::reduce_vector(simd, maximums[row]);
+        }
+        for (row, (scores, &scale)) in rows.iter_mut().zip(&queries.scales[tile]).enumerate() {
+            let (scores, maximum) = (&mut scores[..self.page_count], softmaxes.maximums[row]);
+            (softmaxes.weight_sums[row], softmaxes.value_scales[row]) =
+                compute_weights(simd, scores, &self.value_scales.0, maximum, scale);
+            softmaxes.maximums[row] = maximum * scale;
+        }
+        for (weights, &scale) in rows.iter_mut().zip(&softmaxes.value_scales) {
+            quantize_weights(simd, &mut weights[..self.page_count], scale);
+        }
+        softmaxes
     }
 
-    /// The results of the last tile's query `row`.
+    /// Returns a vector for each query, which holds its largest score in some lane.
     #[inline(always)]
-    pub fn get_results(&self, row: usize) -> (Softmax, &[f32]) {
-        let value_width = self.kv.shape.value_width;
-        (self.softmaxes[row], &self.sums[row * value_width..][..value_width])
-    }
-
-    #[inline(always)]
-    fn multiply_keys<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>, page_count: usize) {
-        let line_count = self.kv.shape.key_width / 2;
-        for slot in 0..page_count {
-            PairProduct {
-                row_count: tile.len(),
-                left: &queries.pairs[tile.start * line_count..],
-                left_stride: line_count,
-                panel: self.kv.get_page(self.first_page + slot),
+    fn compute_scores<S: Simd>(
+        &mut self,
+        simd: S,
+        queries: &QueryBlock,
+        tile: Range<usize>,
+    ) -> [S::Floats; TILE_QUERIES] {
+        let (line_count, position_counts) = (self.kv.shape.key_width / 2, &queries.position_counts[tile.clone()]);
+        let [mut maximums, mut unmasked_maximums] = [[simd.splat_floats(f32::NEG_INFINITY); TILE_QUERIES]; 2];
+        for slot in 0..self.page_count {
+            let first_position = (self.first_page + slot) * PAGE_POSITIONS;
+            let is_masked = position_counts[0] < first_position + PAGE_POSITIONS;
+            let product = self.create_product(tile.len(), slot, None);
+            let mut rows = ScoreRows::<S> {
+                pairs: &queries.pairs[tile.start * line_count..],
                 line_count,
-                column_count: PAGE_POSITIONS,
-                later_bytes: self.get_later_bytes(page_count, slot, 0),
-                output: &mut self.scores[slot * PAGE_POSITIONS..],
-                output_stride: self.score_stride,
-                is_added: false,
-            }
-            .compute_products(simd);
-        }
-    }
-
-    /// Has one loop for each step, so that the CPU overlaps the reduction of one query with the next query.
-    #[inline(always)]
-    fn convert_scores<S: Simd>(&mut self, simd: S, queries: &QueryBlock, tile: Range<usize>, page_count: usize) {
-        let (stride, length) = (self.score_stride, page_count * PAGE_POSITIONS);
-        let mut maximums = [0.0; TILE_QUERIES];
-        for (row, query) in tile.clone().enumerate() {
-            let scores = &mut self.scores[row * stride..][..length];
-            let visible_count = queries.position_counts[query] - self.first_page * PAGE_POSITIONS;
-            scores[visible_count.min(length)..].fill(f32::NEG_INFINITY);
-            maximums[row] = scale_scores(simd, scores.as_chunks_mut().0, &self.key_scales.0);
-        }
-        for (row, query) in tile.clone().enumerate() {
-            let scores = self.scores[row * stride..][..length].as_chunks_mut().0;
-            self.softmaxes[row] =
-                compute_weights(simd, scores, &self.value_scales.0, maximums[row], queries.scales[query]);
-        }
-        for row in 0..tile.len() {
-            quantize_weights(simd, &mut self.scores[row * stride..][..length], self.softmaxes[row].value_scale);
-        }
-    }
-
-    #[inline(always)]
-    fn multiply_values<S: Simd>(&mut self, simd: S, row_count: usize, page_count: usize) {
-        let section_start = self.kv.shape.get_value_section_start();
-        let (value_width, line_count) = (self.kv.shape.value_width, PAGE_POSITIONS / 2);
-        for slot in 0..page_count {
-            for first_column in (0..value_width).step_by(PANEL_WIDTH) {
-                let panel_offset = 2 * PAGE_POSITIONS * first_column;
-                PairProduct {
-                    row_count,
-                    left: &bytemuck::cast_slice(self.scores)[slot * line_count..],
-                    left_stride: self.score_stride,
-                    panel: &self.kv.get_page(self.first_page + slot)[section_start + panel_offset..],
-                    line_count,
-                    column_count: PANEL_WIDTH.min(value_width - first_column),
-                    later_bytes: self.get_later_bytes(page_count, page_count + slot, panel_offset),
-                    output: &mut self.sums[first_column..],
-                    output_stride: value_width,
-                    is_added: slot > 0,
+                slot,
+                key_scales: &self.key_scales.0[slot],
+                scores: self.scores,
+                maximums: if is_masked { &mut unmasked_maximums } else { &mut maximums },
+            };
+            product.compute_products(simd, &mut rows);
+            if is_masked {
+                for ((scores, maximum), count) in self.scores.iter_mut().zip(&mut maximums).zip(position_counts) {
+                    mask_scores(simd, &mut scores[slot], count.saturating_sub(first_position), maximum);
                 }
-                .compute_products(simd);
             }
+        }
+        maximums
+    }
+
+    /// The weighted sums of values of the tile's `row_count` queries, in the panel that starts at `first_column`.
+    #[inline(always)]
+    pub fn sum_values<S: Simd>(&mut self, simd: S, row_count: usize, first_column: usize) -> &[PanelSums] {
+        for slot in 0..self.page_count {
+            let product = self.create_product(row_count, slot, Some(first_column));
+            product.compute_products(simd, &mut ValueRows { weights: self.scores, slot, sums: self.sums });
+        }
+        &self.sums[..row_count]
+    }
+
+    /// The product with the keys of the page in `slot`, or with its panel of values from `value_column`.
+    #[inline(always)]
+    fn create_product(&self, row_count: usize, slot: usize, value_column: Option<usize>) -> PairProduct<'a> {
+        let (shape, page) = (self.kv.shape, self.kv.get_page(self.first_page + slot));
+        let offset = 2 * PAGE_POSITIONS * value_column.unwrap_or(0);
+        let (step, panel, column_count) = match value_column {
+            None => (slot, page, PAGE_POSITIONS),
+            Some(column) => (
+                self.page_count + slot,
+                &page[shape.get_value_section_start() + offset..],
+                PANEL_WIDTH.min(shape.value_width - column),
+            ),
+        };
+        let prefetch_divisor = if self.is_long { self.tile_count } else { 1 };
+        PairProduct {
+            row_count,
+            panel,
+            column_count,
+            later_bytes: self.locate_later_bytes(step, offset),
+            prefetch_divisor,
         }
     }
 
-    /// What to prefetch at `offset` in the `step`-th section that a tile reads from its `page_count` pages.
+    /// What to prefetch at `offset` in the `step`-th section (keys or values of one page) that the current tile reads.
     #[inline(always)]
-    fn get_later_bytes(&self, page_count: usize, step: usize, offset: usize) -> &'a [u8] {
-        let (slot, is_values) = if self.is_long {
-            // Address order, in which the CPU's own prefetcher helps, must stay half a chunk ahead of the reads.
-            ((CHUNK_PAGES + step) / 2, step % 2 == 1)
+    fn locate_later_bytes(&self, step: usize, mut offset: usize) -> *const u8 {
+        let (page_count, tile_count, key_bytes) =
+            (self.page_count, self.tile_count, self.kv.shape.get_value_section_start());
+        // Sections are counted from this chunk in address order, in which the CPU's own prefetcher helps.
+        let section = if self.is_long && tile_count > 1 {
+            // The tiles share the next chunk, so that memory is read evenly throughout this one.
+            let piece = self.tile_index * 2 * CHUNK_PAGES + step;
+            offset = (piece % tile_count * key_bytes + offset) / tile_count;
+            2 * CHUNK_PAGES + piece / tile_count
+        } else if self.is_long {
+            // Half a chunk ahead is the least that precedes every read.
+            CHUNK_PAGES + step
         } else if (page_count..2 * page_count).contains(&(step + 1)) {
-            (step + 1 - page_count, true)
+            2 * (step + 1 - page_count) + 1
         } else {
-            ((step + 1).min(page_count), false)
+            2 * (step + 1).min(page_count)
         };
-        let page = self.kv.get_page((self.first_page + slot).min(self.end_page - 1));
-        &page[usize::from(is_values) * self.kv.shape.get_value_section_start() + offset..]
+        let page = self.kv.get_page((self.first_page + section / 2).min(self.end_page - 1));
+        page.as_ptr().wrapping_add(section % 2 * key_bytes + offset)
     }
 }

@@ -1,6 +1,8 @@
 //! Causal attention of one KV head over a page table.
 
 mod chunk;
+mod merge;
+mod operands;
 mod page;
 mod products;
 mod softmax;
@@ -9,12 +11,13 @@ use std::f32::consts::LOG2_E;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use self::chunk::Chunk;
+use self::chunk::{Chunk, TileBuffers};
+use self::merge::Totals;
+use self::page::PANEL_WIDTH;
 pub use self::page::store_position;
-use self::softmax::Softmax;
-use crate::math::{approximate_exp2, get_first_lane};
+use self::softmax::Softmaxes;
 use crate::simd::{MAX_LANES, Simd, dispatch};
-use crate::tiling::{Aligned, split_evenly, zero_prefix};
+use crate::tiling::{split_evenly, zero_prefix};
 use crate::{Isa, OutputRows, ShapeError};
 
 pub const PAGE_POSITIONS: usize = 64;
@@ -22,13 +25,18 @@ pub const PAGE_POSITIONS: usize = 64;
 /// Softmax is computed over chunks of this many absolute positions, which are merged in order.
 pub const CHUNK_POSITIONS: usize = 256;
 
+const CHUNK_PAGES: usize = CHUNK_POSITIONS / PAGE_POSITIONS;
+
+/// The most queries in a tile. Their scores take 1 KiB each of the first-level cache.
+const TILE_QUERIES: usize = 24;
+
 const MAX_HEAD_WIDTH: usize = 1024;
 
 /// The most queries that share one pass over the pages, and the words that their codes may take on the stack.
-const BLOCK_QUERIES: usize = 96;
+const BLOCK_QUERIES: usize = 4 * TILE_QUERIES;
 const BLOCK_QUERY_WORDS: usize = 6 * 1024;
 
-/// Elements before the sum of values in one head's partial result: the fields of its [`Softmax`].
+/// Elements before the sum of values in one head's partial result: its fields of [`Softmaxes`].
 const PARTIAL_HEADER_LENGTH: usize = 3;
 
 /// The widths of one KV head.
@@ -99,20 +107,37 @@ pub fn compute_attention(isa: Isa, pages: &KvPages<'_>, queries: &AttentionQueri
     let value_width = pages.shape.value_width;
     dispatch!(isa, |simd| {
         for block in split_queries(pages.shape, queries) {
-            let mut totals = [Softmax::default(); BLOCK_QUERIES];
-            let chunk_count = (queries.count_positions(block.end - 1)).div_ceil(CHUNK_POSITIONS);
+            let mut corners = [(0, 0); BLOCK_QUERIES];
+            for (corner, (row, head)) in corners.iter_mut().zip(queries.list_heads(block.clone())) {
+                *corner = (row, head * value_width);
+                output.get_columns(row, head * value_width, value_width).fill(0.0);
+            }
+            let mut totals = [Totals::EMPTY; BLOCK_QUERIES / TILE_QUERIES];
+            let chunk_count = queries.count_chunks(block.start);
             attend_block(
                 simd,
                 pages,
                 queries,
-                block.clone(),
+                block,
                 0..chunk_count,
                 #[inline(always)]
-                |chunk, query, softmax, sums| {
-                    let (row, head) = (query / queries.head_count, query % queries.head_count);
-                    let is_last = (chunk + 1) * CHUNK_POSITIONS >= queries.count_positions(query);
-                    let total_sums = output.get_columns(row, head * value_width, value_width);
-                    merge_chunk(simd, &mut totals[query - block.start], total_sums, softmax, sums, chunk == 0, is_last);
+                |chunk, Tile { chunk_index, index, queries, softmaxes }| {
+                    let factors =
+                        totals[index].add_chunk(simd, &softmaxes, queries.len(), chunk_index + 1 == chunk_count);
+                    for first_column in (0..value_width).step_by(PANEL_WIDTH) {
+                        let (sums, width) = (
+                            chunk.sum_values(simd, queries.len(), first_column),
+                            PANEL_WIDTH.min(value_width - first_column),
+                        );
+                        for (query, (sums, &(row, column))) in sums.iter().zip(&corners[queries.clone()]).enumerate() {
+                            factors.merge_sums(
+                                simd,
+                                query,
+                                output.get_columns(row, column + first_column, width),
+                                sums,
+                            );
+                        }
+                    }
                 },
             );
         }
@@ -138,14 +163,25 @@ pub fn compute_attention_chunks(
                 simd,
                 pages,
                 queries,
-                block,
+                block.clone(),
                 chunks.clone(),
                 #[inline(always)]
-                |chunk, head, softmax, sums| {
-                    let partial = &mut partials[((chunk - chunks.start) * queries.head_count + head) * head_length..];
-                    let (header, partial_sums) = partial[..head_length].split_at_mut(PARTIAL_HEADER_LENGTH);
-                    header.copy_from_slice(&[softmax.maximum, softmax.weight_sum, softmax.value_scale]);
-                    partial_sums.copy_from_slice(sums);
+                |chunk, Tile { chunk_index, queries: tile, softmaxes, .. }| {
+                    let first_head = (chunk_index - chunks.start) * queries.head_count + block.start + tile.start;
+                    let partials = &mut partials[first_head * head_length..][..tile.len() * head_length];
+                    for (row, partial) in partials.chunks_exact_mut(head_length).enumerate() {
+                        let header = [softmaxes.maximums[row], softmaxes.weight_sums[row], softmaxes.value_scales[row]];
+                        partial[..PARTIAL_HEADER_LENGTH].copy_from_slice(&header);
+                    }
+                    for first_column in (0..pages.shape.value_width).step_by(PANEL_WIDTH) {
+                        let sums = chunk.sum_values(simd, tile.len(), first_column);
+                        for (partial, sums) in partials.chunks_exact_mut(head_length).zip(sums) {
+                            let columns = partial[PARTIAL_HEADER_LENGTH + first_column..].as_chunks_mut().0;
+                            for (columns, sums) in columns.iter_mut().zip(sums.as_chunks::<MAX_LANES>().0) {
+                                *columns = *sums;
+                            }
+                        }
+                    }
                 },
             );
         }
@@ -160,23 +196,39 @@ pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[f32], output
     let chunk_count = partials.len() / chunk_length;
     assert!(chunk_count > 0 && partials.len().is_multiple_of(chunk_length), "partials has the wrong length");
     dispatch!(isa, |simd| {
-        for (head, total_sums) in output.chunks_exact_mut(shape.value_width).enumerate() {
-            let mut total = Softmax::default();
-            for chunk in 0..chunk_count {
-                let partial = &partials[chunk * chunk_length + head * head_length..][..head_length];
-                let softmax = Softmax { maximum: partial[0], weight_sum: partial[1], value_scale: partial[2] };
-                let sums = &partial[PARTIAL_HEADER_LENGTH..];
-                merge_chunk(simd, &mut total, total_sums, softmax, sums, chunk == 0, chunk + 1 == chunk_count);
+        output.fill(0.0);
+        for (tile_index, output) in output.chunks_mut(TILE_QUERIES * shape.value_width).enumerate() {
+            let (mut totals, head_count) = (Totals::EMPTY, output.len() / shape.value_width);
+            for (chunk_index, partials) in partials.chunks_exact(chunk_length).enumerate() {
+                let partials = partials[tile_index * TILE_QUERIES * head_length..].chunks_exact(head_length);
+                let mut softmaxes = Softmaxes::default();
+                for (row, partial) in (0..head_count).zip(partials.clone()) {
+                    (softmaxes.maximums[row], softmaxes.weight_sums[row], softmaxes.value_scales[row]) =
+                        (partial[0], partial[1], partial[2]);
+                }
+                let factors = totals.add_chunk(simd, &softmaxes, head_count, chunk_index + 1 == chunk_count);
+                for (row, (total_sums, partial)) in output.chunks_exact_mut(shape.value_width).zip(partials).enumerate()
+                {
+                    factors.merge_sums(simd, row, total_sums, &partial[PARTIAL_HEADER_LENGTH..]);
+                }
             }
         }
     })
 }
 
 impl AttentionQueries<'_> {
-    /// The positions visible to `query`, which counts the heads of all rows in order.
+    /// The chunks visible to `query`, which counts the heads of all rows in order.
     #[inline(always)]
-    fn count_positions(&self, query: usize) -> usize {
-        self.first_position + query / self.head_count + 1
+    fn count_chunks(&self, query: usize) -> usize {
+        (self.first_position + query / self.head_count) / CHUNK_POSITIONS + 1
+    }
+
+    /// The row and the head of each of `queries`.
+    #[inline(always)]
+    fn list_heads(&self, queries: Range<usize>) -> impl Iterator<Item = (usize, usize)> {
+        let (head_count, first) = (self.head_count, (queries.start / self.head_count, queries.start % self.head_count));
+        let get_next = move |&(row, head): &_| Some(if head + 1 < head_count { (row, head + 1) } else { (row + 1, 0) });
+        std::iter::successors(Some(first), get_next).take(queries.len())
     }
 }
 
@@ -188,13 +240,30 @@ struct QueryBlock<'a> {
     position_counts: &'a [usize],
 }
 
+/// The weights of some queries of a block over one chunk.
+struct Tile {
+    chunk_index: usize,
+    /// Among the tiles of the block, which are the same for every chunk.
+    index: usize,
+    /// Counted from the start of the block.
+    queries: Range<usize>,
+    softmaxes: Softmaxes,
+}
+
+/// Splits the queries into blocks, in each of which all queries see the same chunks.
 #[inline(always)]
 fn split_queries(shape: KvShape, queries: &AttentionQueries) -> impl Iterator<Item = Range<usize>> {
     let limit = BLOCK_QUERIES.min(BLOCK_QUERY_WORDS / (shape.key_width / 2));
-    split_evenly(queries.row_count * queries.head_count, limit)
+    let &AttentionQueries { first_position, row_count, head_count, .. } = queries;
+    let get_first_query =
+        move |chunk: usize| (chunk * CHUNK_POSITIONS).saturating_sub(first_position).min(row_count) * head_count;
+    (first_position / CHUNK_POSITIONS..(first_position + row_count).div_ceil(CHUNK_POSITIONS)).flat_map(move |chunk| {
+        let (start, end) = (get_first_query(chunk), get_first_query(chunk + 1));
+        split_evenly(end - start, limit).map(move |block| start + block.start..start + block.end)
+    })
 }
 
-/// Calls `consume(chunk, query, softmax, sums)` for each of `chunks` in order, and each query of `block` that sees it.
+/// Calls `consume` for each of `chunks` in order, and each tile of `block`. It takes the sums of values from the chunk.
 #[inline(always)]
 fn attend_block<S: Simd>(
     simd: S,
@@ -202,7 +271,7 @@ fn attend_block<S: Simd>(
     queries: &AttentionQueries,
     block: Range<usize>,
     chunks: Range<usize>,
-    mut consume: impl FnMut(usize, usize, Softmax, &[f32]),
+    mut consume: impl FnMut(&mut Chunk, Tile),
 ) {
     let key_width = pages.shape.key_width;
     let mut pair_buffer = [MaybeUninit::uninit(); BLOCK_QUERY_WORDS];
@@ -210,61 +279,25 @@ fn attend_block<S: Simd>(
     let (mut scales, mut position_counts) = ([0.0; BLOCK_QUERIES], [0; BLOCK_QUERIES]);
     // Two loops, so that the CPU overlaps the square roots and divisions of different queries.
     let mut starts = [0; BLOCK_QUERIES];
-    for (index, query) in block.clone().enumerate() {
-        starts[index] = query / queries.head_count * queries.row_stride + query % queries.head_count * key_width;
+    for (index, (row, head)) in queries.list_heads(block.clone()).enumerate() {
+        starts[index] = row * queries.row_stride + head * key_width;
         scales[index] = page::choose_norm_scale(simd, &queries.values[starts[index]..][..key_width]);
-        position_counts[index] = queries.count_positions(query);
+        position_counts[index] = queries.first_position + row + 1;
     }
     for (index, pairs) in pairs.chunks_exact_mut(key_width / 2).enumerate() {
-        page::quantize_pairs(&queries.values[starts[index]..][..key_width], scales[index], pairs);
+        page::quantize_pairs(simd, &queries.values[starts[index]..][..key_width], scales[index], pairs);
         scales[index] *= queries.scale * LOG2_E;
     }
     let quantized =
         QueryBlock { pairs, scales: &scales[..block.len()], position_counts: &position_counts[..block.len()] };
 
-    let mut buffers = [const { Aligned([MaybeUninit::uninit(); _]) }; 2];
+    let mut buffers = TileBuffers::new();
     let mut chunk = Chunk::new(pages, &quantized, &chunks, &mut buffers);
     for chunk_index in chunks {
-        let first_query = quantized.position_counts.partition_point(|&count| count <= chunk_index * CHUNK_POSITIONS);
         chunk.load_scales(simd, chunk_index);
-        for tile in split_evenly(block.len() - first_query, Chunk::get_tile_limit(pages.shape)) {
-            let tile = first_query + tile.start..first_query + tile.end;
-            chunk.attend_tile(simd, &quantized, tile.clone());
-            for (row, query) in tile.enumerate() {
-                let (softmax, sums) = chunk.get_results(row);
-                consume(chunk_index, block.start + query, softmax, sums);
-            }
+        for (index, tile) in split_evenly(block.len(), TILE_QUERIES).enumerate() {
+            let softmaxes = chunk.compute_softmax(simd, &quantized, index, tile.clone());
+            consume(&mut chunk, Tile { chunk_index, index, queries: tile, softmaxes });
         }
-    }
-}
-
-/// Adds one chunk to the totals of the chunks before it, and normalizes them after the last.
-#[inline(always)]
-fn merge_chunk<S: Simd>(
-    simd: S,
-    total: &mut Softmax,
-    total_sums: &mut [f32],
-    softmax: Softmax,
-    sums: &[f32],
-    is_first: bool,
-    is_last: bool,
-) {
-    if is_first {
-        *total = Softmax { weight_sum: 0.0, ..softmax };
-        total_sums.fill(0.0);
-    }
-    let difference = softmax.maximum - total.maximum;
-    let ratio = get_first_lane::<S>(approximate_exp2(simd, [simd.splat_floats(-difference.abs())])[0]);
-    let (maximum, mut total_factor, factor) =
-        if difference > 0.0 { (softmax.maximum, ratio, 1.0) } else { (total.maximum, 1.0, ratio) };
-    total.maximum = maximum;
-    total.weight_sum = total.weight_sum * total_factor + softmax.weight_sum * factor;
-    let mut factor = factor * softmax.value_scale;
-    if is_last {
-        (total_factor, factor) = (total_factor / total.weight_sum, factor / total.weight_sum);
-    }
-    for (total_lanes, lanes) in total_sums.chunks_exact_mut(S::LANES).zip(sums.chunks_exact(S::LANES)) {
-        let previous = simd.multiply_floats(simd.load_floats(total_lanes), simd.splat_floats(total_factor));
-        simd.store_floats(simd.multiply_add(simd.load_floats(lanes), simd.splat_floats(factor), previous), total_lanes);
     }
 }

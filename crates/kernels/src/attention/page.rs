@@ -11,7 +11,7 @@
 
 use super::{KvShape, PAGE_POSITIONS};
 use crate::Isa;
-use crate::math::{find_largest_magnitude, round_product, sum_squares};
+use crate::math::{find_largest_magnitude, round_product, round_products, sum_squares};
 use crate::simd::{MAX_LANES, Simd, dispatch, write_prefix};
 
 /// Key and query codes have at most this Euclidean norm before rounding, so their dot product fits 31 bits.
@@ -59,7 +59,7 @@ pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize
         write_prefix(get_bf16_bits(key_scale), &mut page[shape.get_key_scale_section_start() + 2 * slot..]);
         for (lines, values) in page.chunks_exact_mut(2 * MAX_LANES * PAGE_POSITIONS).zip(key.chunks_exact(MAX_LANES)) {
             let mut pairs = [0; MAX_LANES / 2];
-            quantize_pairs(values, key_scale, &mut pairs);
+            quantize_pairs(simd, values, key_scale, &mut pairs);
             for (line, pair) in lines.chunks_exact_mut(4 * PAGE_POSITIONS).zip(pairs) {
                 write_prefix(pair, &mut line[4 * slot..]);
             }
@@ -82,11 +82,12 @@ pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize
 
 /// Quantizes a key or a query, whose width is a multiple of `MAX_LANES`.
 #[inline(always)]
-pub fn quantize_pairs(values: &[f32], scale: f32, pairs: &mut [u32]) {
-    let codes = bytemuck::cast_slice_mut::<u32, u16>(pairs).as_chunks_mut::<MAX_LANES>().0;
-    for (codes, values) in codes.iter_mut().zip(values.as_chunks::<MAX_LANES>().0) {
-        for index in 0..MAX_LANES {
-            codes[index] = round_product(values[index], 1.0 / scale) as u16;
+pub fn quantize_pairs<S: Simd>(simd: S, values: &[f32], scale: f32, pairs: &mut [u32]) {
+    let (factor, codes) = (simd.splat_floats(1.0 / scale), bytemuck::cast_slice_mut::<u32, u16>(pairs));
+    for (codes, values) in codes.chunks_exact_mut(S::LANES).zip(values.chunks_exact(S::LANES)) {
+        let words = [round_products(simd, simd.load_floats(values), factor)];
+        for (code, &word) in codes.iter_mut().zip(bytemuck::cast_slice::<_, u32>(&words)) {
+            *code = word as u16;
         }
     }
 }

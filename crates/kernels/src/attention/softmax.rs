@@ -1,11 +1,9 @@
 //! Converts one chunk's integer dot products to softmax weights, and those to 16-bit codes.
 
-use bytemuck::cast;
-
 use super::page::{MAX_VALUE_CODE, SPAN_POSITIONS};
-use super::{CHUNK_POSITIONS, PAGE_POSITIONS};
-use crate::math::{Maximum, Sum, approximate_exp2};
-use crate::simd::{MAX_LANES, ROUNDING_BIAS, Simd, write_prefix};
+use super::{CHUNK_PAGES, CHUNK_POSITIONS, PAGE_POSITIONS, TILE_QUERIES};
+use crate::math::{Maximum, Sum, approximate_exp2, round_products};
+use crate::simd::{MAX_LANES, Simd, write_prefix};
 
 /// The weight codes of a chunk sum to at most this before rounding, so a weighted sum of value codes fits 31 bits.
 const MAX_WEIGHT_CODE_SUM: f32 = (i32::MAX / MAX_VALUE_CODE - CHUNK_POSITIONS as i32) as f32;
@@ -16,31 +14,37 @@ const INTERLEAVED: usize = PAGE_POSITIONS / MAX_LANES;
 /// One value for each position of a page.
 pub type PageValues = [f32; PAGE_POSITIONS];
 
-/// The softmax state of one query over some positions. It accompanies the sum of values weighted by
+/// One value for each position of a chunk.
+pub type ChunkValues = [PageValues; CHUNK_PAGES];
+
+/// One value for each query of a tile, padded to whole vectors.
+pub type TileValues = [f32; TILE_QUERIES.next_multiple_of(MAX_LANES)];
+
+/// The softmax state of a tile of queries over one chunk. It accompanies their sums of values weighted by
 /// `2^(score - maximum)`, where scores are in units of `ln 2`.
-#[derive(Clone, Copy, Default)]
-pub struct Softmax {
-    pub maximum: f32,
-    pub weight_sum: f32,
-    /// The factor that the accompanying sum of values still needs.
-    pub value_scale: f32,
+#[derive(Default)]
+pub struct Softmaxes {
+    pub maximums: TileValues,
+    pub weight_sums: TileValues,
+    /// The factors that the accompanying sums of values still need.
+    pub value_scales: TileValues,
 }
 
-/// Multiplies `scores` by `key_scales` and returns the largest.
+/// Sets the scores from position `visible_count` to negative infinity, and includes the others in `maximum`.
 #[inline(always)]
-pub fn scale_scores<S: Simd>(simd: S, scores: &mut [PageValues], key_scales: &[PageValues]) -> f32 {
-    let mut maximum = Maximum::new(simd);
-    for (scores, scales) in scores.iter_mut().zip(key_scales) {
-        for vector in 0..MAX_LANES / S::LANES {
-            let scaled = multiply_vectors(simd, load_vectors(simd, scores, vector), scales, vector);
-            maximum.include_four(vector, scaled);
-            store_vectors(simd, scaled, scores, vector);
-        }
+pub fn mask_scores<S: Simd>(simd: S, scores: &mut PageValues, visible_count: usize, maximum: &mut S::Floats) {
+    const LIMITS: [PageValues; 2] = [[f32::INFINITY; _], [f32::NEG_INFINITY; _]];
+    let limits = &LIMITS.as_flattened()[PAGE_POSITIONS.saturating_sub(visible_count)..][..PAGE_POSITIONS];
+    for vector in 0..PAGE_POSITIONS / S::LANES {
+        let offset = vector * S::LANES;
+        let masked = simd.select_minimum(simd.load_floats(&scores[offset..]), simd.load_floats(&limits[offset..]));
+        simd.store_floats(masked, &mut scores[offset..]);
+        *maximum = simd.select_maximum(masked, *maximum);
     }
-    maximum.finish_reduction()
 }
 
 /// Replaces `scores` with their weights times `value_scales`. A score of negative infinity changes no bit of the result.
+/// Returns the sum of the unscaled weights, and the scale for `quantize_weights`.
 #[inline(always)]
 pub fn compute_weights<S: Simd>(
     simd: S,
@@ -48,7 +52,7 @@ pub fn compute_weights<S: Simd>(
     value_scales: &[PageValues],
     maximum: f32,
     query_scale: f32,
-) -> Softmax {
+) -> (f32, f32) {
     let (mut weight_sum, mut scaled_sum, mut scaled_maximum) = (Sum::new(simd), Sum::new(simd), Maximum::new(simd));
     for (scores, scales) in scores.iter_mut().zip(value_scales) {
         for vector in 0..MAX_LANES / S::LANES {
@@ -69,21 +73,24 @@ pub fn compute_weights<S: Simd>(
     }
     let scale_for_maximum = scaled_maximum.finish_reduction() * (1.0 / f32::from(i16::MAX));
     let value_scale = scale_for_maximum.max(scaled_sum.finish_reduction() * (1.0 / MAX_WEIGHT_CODE_SUM));
-    Softmax { maximum: maximum * query_scale, weight_sum: weight_sum.finish_reduction(), value_scale }
+    (weight_sum.finish_reduction(), value_scale)
 }
 
-/// Quantizes `weights` in place: the first half receives words that pair the positions as a value panel does.
+/// Quantizes `weights` in place: the first half of each page receives words that pair the positions as a value panel
+/// does.
 #[inline(always)]
-pub fn quantize_weights<S: Simd>(simd: S, weights: &mut [f32], scale: f32) {
-    let (factor, bias) = (simd.splat_floats(1.0 / scale), simd.splat_floats(ROUNDING_BIAS));
-    for span in 0..weights.len() / SPAN_POSITIONS {
-        for vector in 0..MAX_LANES / S::LANES {
-            let offset = vector * S::LANES;
-            let source = &weights[span * SPAN_POSITIONS..][..SPAN_POSITIONS];
-            let low = cast(simd.multiply_add(simd.load_floats(&source[offset..]), factor, bias));
-            let high = cast(simd.multiply_add(simd.load_floats(&source[offset + MAX_LANES..]), factor, bias));
-            let pairs = simd.or_words(simd.mask_words(low, 0xFFFF), simd.shift_left(high, 16));
-            write_prefix(pairs, &mut weights[span * MAX_LANES + offset..]);
+pub fn quantize_weights<S: Simd>(simd: S, weights: &mut [PageValues], scale: f32) {
+    let factor = simd.splat_floats(1.0 / scale);
+    for weights in weights {
+        for span in 0..PAGE_POSITIONS / SPAN_POSITIONS {
+            for vector in 0..MAX_LANES / S::LANES {
+                let offset = vector * S::LANES;
+                let source = &weights[span * SPAN_POSITIONS..][..SPAN_POSITIONS];
+                let low = round_products(simd, simd.load_floats(&source[offset..]), factor);
+                let high = round_products(simd, simd.load_floats(&source[offset + MAX_LANES..]), factor);
+                let pairs = simd.or_words(simd.mask_words(low, 0xFFFF), simd.shift_left(high, 16));
+                write_prefix(pairs, &mut weights[span * MAX_LANES + offset..]);
+            }
         }
     }
 }

@@ -26,17 +26,21 @@ use crate::simd::{MAX_LANES, Simd, read_prefix, unroll_eight, write_prefix};
 use crate::tiling::{Aligned, REGISTER_TILE_ROWS};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 
-/// Vectors of weights that share each broadcast of the input.
-const VECTORS: usize = 2;
-
-/// Subscale `i` of row `r` is byte `i * GROUP_ROWS + r`.
-type Subscales = Aligned<[u8; MAX_SUBSCALES * GROUP_ROWS]>;
+/// The factors of one block, for each row of a group.
+#[derive(Zeroable)]
+#[repr(C, align(64))]
+struct BlockScales {
+    /// The scales, then the minimums. Types without subscales use each once, and read it from the block.
+    factors: [[f32; GROUP_ROWS]; 2],
+    /// Subscale `i` of row `r` is byte `i * GROUP_ROWS + r`.
+    subscales: [u8; MAX_SUBSCALES * GROUP_ROWS],
+}
 
 /// 32 columns of a group.
 #[derive(Clone, Copy)]
 struct Segment<'a> {
     block: &'a [u8],
-    subscales: &'a Subscales,
+    scales: &'a BlockScales,
     index_in_block: usize,
 }
 
@@ -48,14 +52,13 @@ struct PartScales<S: Simd> {
 }
 
 pub struct QuantizedKernel<const TYPE: u32> {
-    /// Those of the current block.
-    subscales: Subscales,
+    scales: BlockScales,
 }
 
 impl<const TYPE: u32> QuantizedKernel<TYPE> {
     #[inline(always)]
     pub fn new() -> Self {
-        QuantizedKernel { subscales: Subscales::zeroed() }
+        QuantizedKernel { scales: BlockScales::zeroed() }
     }
 }
 
@@ -85,14 +88,17 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
         let mut sums = Aligned([[0.0; GROUP_ROWS]; ROWS]);
         for (block_index, block) in blocks.enumerate() {
             prefetcher.prefetch_bytes(format.get_code_section_start());
-            unpack_subscales::<S, TYPE>(simd, block, &mut self.subscales);
+            unpack_block_scales::<S, TYPE>(simd, block, &mut self.scales);
             for index_in_block in 0..block_segments {
-                let segment = Segment { block, subscales: &self.subscales, index_in_block };
+                let segment = Segment { block, scales: &self.scales, index_in_block };
                 // SAFETY: every row has been cut to `block_segments` elements for each of `blocks`.
                 let inputs =
                     rows.map(|row| unsafe { row.get_unchecked(block_index * block_segments + index_in_block) });
-                for slice in 0..GROUP_ROWS / (VECTORS * S::LANES) {
-                    add_products::<S, TYPE, ROWS>(simd, segment, inputs, &mut sums.0, slice, prefetcher);
+                // More vectors of weights share each broadcast of the input, if the registers hold their dot products.
+                if const { S::LANES < MAX_LANES && ROWS <= 2 } {
+                    add_segment::<S, TYPE, ROWS, 4>(simd, segment, inputs, &mut sums.0, prefetcher);
+                } else {
+                    add_segment::<S, TYPE, ROWS, 2>(simd, segment, inputs, &mut sums.0, prefetcher);
                 }
             }
         }
@@ -100,9 +106,22 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
     }
 }
 
+#[inline(always)]
+fn add_segment<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usize>(
+    simd: S,
+    segment: Segment,
+    inputs: [&InputBlock; ROWS],
+    sums: &mut [RowSums; ROWS],
+    prefetcher: &mut Prefetcher,
+) {
+    for slice in 0..GROUP_ROWS / (VECTORS * S::LANES) {
+        add_products::<S, TYPE, ROWS, VECTORS>(simd, segment, inputs, sums, slice, prefetcher);
+    }
+}
+
 /// Advances the recurrences of the `slice`-th `VECTORS` vectors of outputs by one segment.
 #[inline(always)]
-fn add_products<S: Simd, const TYPE: u32, const ROWS: usize>(
+fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usize>(
     simd: S,
     segment: Segment,
     inputs: [&InputBlock; ROWS],
@@ -120,7 +139,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize>(
             compiler_fence(Ordering::SeqCst);
         }
         let part = step / steps_per_part;
-        let codes = unpack_codes::<S, TYPE>(simd, segment, step, first_lane, prefetcher);
+        let codes = unpack_codes::<S, TYPE, VECTORS>(simd, segment, step, first_lane, prefetcher);
         for row in 0..ROWS {
             let input_codes = simd.splat_word(read_prefix(&inputs[row].codes[4 * step..]));
             let negated_sum = load_negated_sum(simd, inputs[row], format.part_columns, part);
@@ -133,7 +152,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize>(
             }
         }
         if (step + 1).is_multiple_of(steps_per_part) {
-            let scales = unpack_scales::<S, TYPE>(simd, segment, part, first_lane);
+            let scales = unpack_scales::<S, TYPE, VECTORS>(simd, segment, part, first_lane);
             for row in 0..ROWS {
                 for vector in 0..VECTORS {
                     let (term, dot) = (&mut terms[row][vector], dots[row][vector]);
@@ -189,7 +208,7 @@ fn add_term<S: Simd, const TYPE: u32>(
 
 /// Unpacks columns `4 * step..4 * step + 4` of a segment, with one prefetch beside each load of a new cache line.
 #[inline(always)]
-fn unpack_codes<S: Simd, const TYPE: u32>(
+fn unpack_codes<S: Simd, const TYPE: u32, const VECTORS: usize>(
     simd: S,
     Segment { block, index_in_block, .. }: Segment,
     step: usize,
@@ -213,57 +232,68 @@ fn unpack_codes<S: Simd, const TYPE: u32>(
 }
 
 #[inline(always)]
-fn unpack_scales<S: Simd, const TYPE: u32>(
+fn unpack_scales<S: Simd, const TYPE: u32, const VECTORS: usize>(
     simd: S,
-    Segment { block, subscales, index_in_block }: Segment,
+    segment: Segment,
     part: usize,
     first_lane: usize,
 ) -> [PartScales<S>; VECTORS] {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
-    let index = index_in_block * (INPUT_BLOCK_COLUMNS / format.part_columns) + part;
+    let index = segment.index_in_block * (INPUT_BLOCK_COLUMNS / format.part_columns) + part;
     let mut scales = [PartScales::<S> { scale: simd.splat_floats(0.0), minimum: simd.splat_floats(0.0) }; VECTORS];
     for vector in 0..VECTORS {
         let lane = first_lane + vector * S::LANES;
-        scales[vector].scale = load_scale::<S, TYPE>(simd, block, subscales, index, lane);
+        scales[vector].scale = load_scale::<S, TYPE>(simd, segment, 0, index, lane);
         if format.has_minimum {
-            let (minimums, index) = (&block[SCALE_SECTION_BYTES..], format.count_parts() + index);
-            scales[vector].minimum = load_scale::<S, TYPE>(simd, minimums, subscales, index, lane);
+            scales[vector].minimum = load_scale::<S, TYPE>(simd, segment, 1, index, lane);
         }
     }
     scales
 }
 
 #[inline(always)]
-fn unpack_subscales<S: Simd, const TYPE: u32>(simd: S, block: &[u8], subscales: &mut Subscales) {
+fn unpack_block_scales<S: Simd, const TYPE: u32>(simd: S, block: &[u8], scales: &mut BlockScales) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     let fields = format.get_subscale_fields();
+    if format.subscale_bits == 0 {
+        return;
+    }
     for vector in 0..GROUP_ROWS / S::LANES {
-        let offset = 4 * vector * S::LANES;
+        let (lane, offset) = (vector * S::LANES, 4 * vector * S::LANES);
+        for section in 0..=usize::from(format.has_minimum) {
+            simd.store_floats(load_factor(simd, block, section, lane), &mut scales.factors[section][lane..]);
+        }
         let lines = &block[format.get_subscale_section_start() + offset..];
         unroll_eight!(|field| {
             if field < fields.field_count {
                 let bytes = fields.unpack_field(simd, lines, field);
-                write_prefix(bytes, &mut subscales.0[field * LINE_BYTES + offset..]);
+                write_prefix(bytes, &mut scales.subscales[field * LINE_BYTES + offset..]);
             }
         });
     }
 }
 
-/// The F16 values at the start of `section` times subscale `index`. The product is exact.
+/// The scales (`section` 0) or the minimums (1) of `block`.
+#[inline(always)]
+fn load_factor<S: Simd>(simd: S, block: &[u8], section: usize, lane: usize) -> S::Floats {
+    simd.load_f16(&block[section * SCALE_SECTION_BYTES + 2 * lane..])
+}
+
+/// The block's factors in `section` times their subscales for part `index` of the block. The product is exact.
 #[inline(always)]
 fn load_scale<S: Simd, const TYPE: u32>(
     simd: S,
-    section: &[u8],
-    subscales: &Subscales,
+    Segment { block, scales, .. }: Segment,
+    section: usize,
     index: usize,
     lane: usize,
 ) -> S::Floats {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
-    let scale = simd.load_f16(&section[2 * lane..]);
     if format.subscale_bits == 0 {
-        return scale;
+        return load_factor(simd, block, section, lane);
     }
-    let stored = simd.load_i8(&subscales.0[index * GROUP_ROWS + lane..]);
+    let scale = simd.load_floats(&scales.factors[section][lane..]);
+    let stored = simd.load_i8(&scales.subscales[(section * format.count_parts() + index) * GROUP_ROWS + lane..]);
     let subscale = simd.subtract_words(stored, simd.splat_word(format.subscale_offset.into()));
     simd.multiply_floats(scale, simd.convert_integers(subscale))
 }
