@@ -4,12 +4,42 @@ use crate::error::require;
 use crate::{ModelError, Result};
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+/// The buffer of each thread that hashes or downloads. All of them together are part of a node's fixed overhead.
+const PIECE_BYTES: u64 = 256 << 10;
+
+/// Receives the consecutive pieces of a range.
+pub type PieceVisitor<'a> = &'a mut dyn FnMut(&[u8]) -> io::Result<()>;
+
+/// The caller of either method has checked the range.
 pub trait ReadAt: Send + Sync {
-    /// Fills `buffer` from `offset`. The caller has checked the range.
+    /// Fills `buffer` from `offset`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Streams `range` through a buffer whose size does not depend on the range.
+    fn visit_range(&self, range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
+        read_in_pieces(self, range, visit)
+    }
+}
+
+/// `ReadAt::visit_range` through calls of `read_at`.
+pub fn read_in_pieces(source: &(impl ReadAt + ?Sized), range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
+    for_each_piece(range, |offset, piece| source.read_at(offset, piece).and_then(|()| visit(piece)))
+}
+
+/// Calls `process_piece` with the offset of each piece of `range`, and a buffer of that piece's length.
+pub fn for_each_piece<E>(
+    range: Range<u64>,
+    mut process_piece: impl FnMut(u64, &mut [u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let (mut buffer, end) = (Vec::new(), range.end);
+    range.step_by(PIECE_BYTES as usize).try_for_each(|offset| {
+        buffer.resize(PIECE_BYTES.min(end - offset) as usize, 0);
+        process_piece(offset, &mut buffer)
+    })
 }
 
 /// A range of a shared byte sequence. Cloning and slicing copy no data.
@@ -59,11 +89,13 @@ impl Extent {
     }
 
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if !self.contains_range(offset, buffer.len() as u64) {
-            let message = format!("{} bytes at offset {offset} exceed the length {}", buffer.len(), self.length);
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
-        }
+        self.check_range(offset, buffer.len() as u64)?;
         self.source.read_at(self.offset + offset, buffer)
+    }
+
+    pub fn visit_range(&self, range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
+        self.check_range(range.start, range.end - range.start)?;
+        self.source.visit_range(self.offset + range.start..self.offset + range.end, visit)
     }
 
     /// Reads everything. `name` is for error messages.
@@ -72,6 +104,14 @@ impl Extent {
         let mut bytes = vec![0; self.length as usize];
         self.read_at(0, &mut bytes).map_err(ModelError::attach_path(name))?;
         Ok(bytes)
+    }
+
+    fn check_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        if self.contains_range(offset, length) {
+            return Ok(());
+        }
+        let message = format!("{length} bytes at offset {offset} exceed the length {}", self.length);
+        Err(io::Error::new(io::ErrorKind::UnexpectedEof, message))
     }
 
     fn contains_range(&self, offset: u64, length: u64) -> bool {
@@ -117,16 +157,29 @@ impl ReadAt for Vec<u8> {
 /// Each part with the offset of its end.
 struct Concatenation(Vec<(u64, Extent)>);
 
+impl Concatenation {
+    /// The parts that `range` overlaps, each with the overlap in its own offsets.
+    fn list_overlaps(&self, range: Range<u64>) -> impl Iterator<Item = (&Extent, Range<u64>)> {
+        let parts = self.0[self.0.partition_point(|(end, _)| *end <= range.start)..].iter();
+        parts.map_while(move |(end, part)| {
+            let start = end - part.length;
+            (start < range.end).then(|| (part, range.start.saturating_sub(start)..range.end.min(*end) - start))
+        })
+    }
+}
+
 impl ReadAt for Concatenation {
-    fn read_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        while !buffer.is_empty() {
-            let (end, part) = &self.0[self.0.partition_point(|(end, _)| *end <= offset)];
-            let (head, tail) = buffer.split_at_mut((end - offset).min(buffer.len() as u64) as usize);
-            part.read_at(offset - (end - part.length), head)?;
-            offset += head.len() as u64;
+    fn read_at(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        for (part, range) in self.list_overlaps(offset..offset + buffer.len() as u64) {
+            let (head, tail) = buffer.split_at_mut((range.end - range.start) as usize);
+            part.read_at(range.start, head)?;
             buffer = tail;
         }
         Ok(())
+    }
+
+    fn visit_range(&self, range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
+        self.list_overlaps(range).try_for_each(|(part, range)| part.visit_range(range, visit))
     }
 }
 
@@ -158,6 +211,7 @@ impl<Produce: Fn(usize, &mut [u8]) -> io::Result<()> + Send + Sync> ReadAt for R
 mod tests {
     use super::*;
     use proptest::prelude::*;
+    use std::io::Write;
 
     proptest! {
         #[test]
@@ -172,6 +226,9 @@ mod tests {
             expected.extend((0..20).flat_map(|index| (index * 9..).take(record_bytes)));
             let actual = extent.slice_range(start as u64, length as u64).map(|slice| slice.read_all("slice", 200).unwrap());
             prop_assert_eq!(actual.as_deref(), expected.get(start..start + length));
+            let mut visited = Vec::new();
+            let result = extent.visit_range(start as u64..(start + length) as u64, &mut |piece| visited.write_all(piece));
+            prop_assert_eq!(result.ok().map(|()| visited), actual);
         }
     }
 }

@@ -6,14 +6,14 @@ use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::{Activity, ModelError, ProgressCallback, Result};
 use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest};
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::Path;
 
-/// Chunks scale with the shard: small models get small buffers, and a 420 GB model has a manifest of 3 MB.
+/// Chunks scale with the shard: a small shard resumes in small steps, and a 420 GB model has a manifest of 3 MB.
 fn choose_chunk_bytes(shard_bytes: u64) -> u32 {
     (shard_bytes / 64).next_power_of_two().clamp(64 << 10, 4 << 20) as u32
 }
 
-/// Holds one chunk per thread in memory.
 pub fn compute_manifest(shards: &BTreeMap<ShardKey, Extent>, progress: ProgressCallback) -> Result<Manifest> {
     let counter = ProgressCounter::new(Activity::Hashing, shards.values().map(Extent::get_length).sum(), progress);
     let mut manifest = Manifest { shards: Vec::new() };
@@ -24,12 +24,14 @@ pub fn compute_manifest(shards: &BTreeMap<ShardKey, Extent>, progress: ProgressC
         chunks.extend((0..byte_count).step_by(chunk_bytes as usize).map(|offset| (index, offset)));
         manifest.shards.push(ShardManifest { key, byte_count, chunk_bytes, chunk_hashes: Vec::new() });
     }
-    let hashes = map_in_parallel(&chunks, |buffer, &(index, offset)| {
+    let hashes = map_in_parallel(&chunks, |&(index, offset)| {
         let ShardManifest { key, byte_count, chunk_bytes, .. } = manifest.shards[index];
-        buffer.resize((byte_count - offset).min(chunk_bytes.into()) as usize, 0);
-        shards[&key].read_at(offset, buffer).map_err(ModelError::attach_path(format!("shard {key:?}")))?;
-        counter.add_bytes(buffer.len() as u64);
-        Ok(ContentHash::hash_bytes(buffer))
+        let (end, mut hasher) = (byte_count.min(offset + u64::from(chunk_bytes)), blake3::Hasher::new());
+        shards[&key]
+            .visit_range(offset..end, &mut |piece| hasher.write_all(piece))
+            .map_err(ModelError::attach_path(format!("shard {key:?}")))?;
+        counter.add_bytes(end - offset);
+        Ok(ContentHash(hasher.finalize().into()))
     })?;
     for ((index, _), hash) in chunks.into_iter().zip(hashes) {
         manifest.shards[index].chunk_hashes.push(hash);

@@ -42,13 +42,13 @@ impl<'a> ProgressCounter<'a> {
     }
 }
 
-/// Maps `items` on temporary threads and stops at the first error. `job` gets a reusable buffer.
+/// Maps `items` on temporary threads and stops at the first error.
 pub(crate) fn map_in_parallel<Item: Sync, Output: Send>(
     items: &[Item],
-    job: impl Fn(&mut Vec<u8>, &Item) -> Result<Output> + Send + Sync,
+    job: impl Fn(&Item) -> Result<Output> + Send + Sync,
 ) -> Result<Vec<Output>> {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build();
     let pool = pool.map_err(std::io::Error::other).map_err(ModelError::attach_path("thread pool"))?;
-    pool.install(|| items.par_iter().map_init(Vec::new, job).collect())
+    pool.install(|| items.par_iter().map(job).collect())
 }

@@ -1,11 +1,12 @@
 //! HTTP requests to a hub, with retries.
 
-use crate::bytes::ReadAt;
+use crate::bytes::{PieceVisitor, ReadAt, for_each_piece};
 use crate::{ModelError, Result};
 use reqwest::blocking::{Client, Response};
 use reqwest::header::{CONTENT_RANGE, RANGE, RETRY_AFTER};
 use reqwest::{StatusCode, Url};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -135,12 +136,13 @@ impl RemoteFile {
         Self { client, url, redirect_url: Mutex::new(None) }
     }
 
-    fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<(), Failure> {
-        let range = format!("{offset}-{}", offset + buffer.len() as u64 - 1);
+    /// `range` is not empty.
+    fn request_range(&self, range: &Range<u64>) -> Result<Response, Failure> {
+        let (offset, range) = (range.start, format!("{}-{}", range.start, range.end - 1));
         let lock_redirect = || self.redirect_url.lock().expect("no code panics under this lock");
         let redirect_url = lock_redirect().clone();
         // A signed URL expires, and the hub then issues a new one.
-        let mut response = match redirect_url.and_then(|url| self.client.send_request(&url, Some(&range)).ok()) {
+        let response = match redirect_url.and_then(|url| self.client.send_request(&url, Some(&range)).ok()) {
             Some(response) => response,
             None => self.client.send_request(&self.url, Some(&range))?,
         };
@@ -152,16 +154,29 @@ impl RemoteFile {
                 retry_delay: None,
             });
         }
-        response.read_exact(buffer).map_err(Failure::from_transient)
+        Ok(response)
     }
 }
 
 impl ReadAt for RemoteFile {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if buffer.is_empty() {
+    fn read_at(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        self.visit_range(offset..offset + buffer.len() as u64, &mut |piece| buffer.write_all(piece))
+    }
+
+    /// A retry continues after the last piece that was visited.
+    fn visit_range(&self, mut range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
+        if range.is_empty() {
             return Ok(());
         }
-        retry_request(RANGE_ATTEMPT_COUNT, || self.read_range(offset, buffer))
+        let read_remainder = || {
+            let mut response = self.request_range(&range)?;
+            for_each_piece(range.clone(), |_, piece| {
+                response.read_exact(piece).map_err(Failure::from_transient)?;
+                range.start += piece.len() as u64;
+                visit(piece).map_err(|error| Failure { message: error.to_string(), retry_delay: None })
+            })
+        };
+        retry_request(RANGE_ATTEMPT_COUNT, read_remainder)
             .map_err(|message| io::Error::other(format!("{}: {message}", self.url)))
     }
 }

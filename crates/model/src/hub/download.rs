@@ -1,16 +1,16 @@
 //! Resumable, verified download of one file.
 
 use super::ListedFile;
-use crate::bytes::Extent;
+use crate::bytes::{Extent, ReadAt};
 use crate::progress::ProgressCounter;
 use crate::{ModelError, Result};
 use ring::digest::{Context, SHA256};
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-/// The size of one request, and of the buffer of each file that is downloading.
-const STEP_BYTES: u64 = 16 << 20;
+/// The size of one request. Each has its own retries.
+const REQUEST_BYTES: u64 = 16 << 20;
 
 pub(super) fn get_partial_path(path: &Path) -> PathBuf {
     path.with_added_extension("partial")
@@ -21,11 +21,10 @@ pub(super) fn download_file(
     remote: &Extent,
     listed: &ListedFile,
     path: &Path,
-    buffer: &mut Vec<u8>,
     counter: &ProgressCounter,
 ) -> Result<()> {
     let partial_path = get_partial_path(path);
-    let mut download = || {
+    let download = || {
         fs::create_dir_all(path.parent().unwrap_or(path))?;
         // Several processes may share a cache. The lock file is separate because the partial file is renamed.
         let lock_file = File::create(path.with_added_extension("lock"))?;
@@ -36,20 +35,16 @@ pub(super) fn download_file(
         }
         let mut file = File::options().read(true).append(true).create(true).open(&partial_path)?;
         let stored_bytes = file.metadata()?.len();
-        let (mut checksum, mut offset) = (Context::new(&SHA256), 0);
-        while offset < listed.size {
-            let is_stored = offset < stored_bytes;
-            let end = if is_stored { stored_bytes.min(listed.size) } else { listed.size };
-            buffer.resize((end - offset).min(STEP_BYTES) as usize, 0);
-            if is_stored {
-                file.read_exact(buffer)?;
-            } else {
-                remote.read_at(offset, buffer)?;
-                file.write_all(buffer)?;
-            }
-            checksum.update(buffer);
-            offset += buffer.len() as u64;
-            counter.add_bytes(buffer.len() as u64);
+        let mut checksum = Context::new(&SHA256);
+        let mut count_piece = |piece: &[u8]| {
+            checksum.update(piece);
+            counter.add_bytes(piece.len() as u64);
+            Ok(())
+        };
+        file.visit_range(0..stored_bytes.min(listed.size), &mut count_piece)?;
+        for offset in (stored_bytes..listed.size).step_by(REQUEST_BYTES as usize) {
+            let range = offset..listed.size.min(offset.saturating_add(REQUEST_BYTES));
+            remote.visit_range(range, &mut |piece| file.write_all(piece).and_then(|()| count_piece(piece)))?;
         }
         file.sync_all()?;
         drop(file);

@@ -95,14 +95,8 @@ impl Repository {
             return Ok((model.mark_remote(), version));
         }
         let counter = ProgressCounter::new(Activity::Downloading, count_bytes(&missing_files), progress);
-        map_in_parallel(&missing_files, |buffer, file| {
-            download::download_file(
-                &self.open_remote_file(file),
-                file,
-                &self.directory.join(&file.name),
-                buffer,
-                &counter,
-            )
+        map_in_parallel(&missing_files, |file| {
+            download::download_file(&self.open_remote_file(file), file, &self.directory.join(&file.name), &counter)
         })?;
         Ok((self.read_model(quantization)?.0, version))
     }

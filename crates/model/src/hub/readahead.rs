@@ -1,8 +1,9 @@
 //! Turns the small sequential reads of uploads and loads into few large requests.
 
-use crate::bytes::{Extent, ReadAt};
+use crate::bytes::{Extent, PieceVisitor, ReadAt, read_in_pieces};
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// One for each reader that a node runs at once.
@@ -80,5 +81,12 @@ impl ReadAt for BufferedFile {
             buffer = tail;
         }
         Ok(())
+    }
+
+    fn visit_range(&self, range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
+        match range.end - range.start >= self.window_bytes {
+            true => self.file.visit_range(range, visit),
+            false => read_in_pieces(self, range, visit),
+        }
     }
 }

@@ -18,7 +18,7 @@ use crate::tensor_list::{list_tensors, list_weight_shards, qualify_name};
 use crate::tokenizer::encode_byte_level;
 use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
 use layerpool_kernels::TensorType;
-use positioned_io::WriteAt;
+use std::io::Write;
 use std::path::Path;
 
 /// Tokens 0 to 255 are the bytes, and these follow them.
@@ -81,13 +81,11 @@ impl SyntheticSpec {
         let (file, temporary_path) = create_temporary_file(path).map_err(&attach_path)?.into_parts();
         let file = positioned_io::RandomAccessFile::try_new(file).map_err(&attach_path)?;
         let offsets: Vec<u64> = (0..content.get_length()).step_by(WRITE_CHUNK_BYTES).collect();
-        map_in_parallel(&offsets, |buffer, &offset| {
-            buffer.resize(WRITE_CHUNK_BYTES.min((content.get_length() - offset) as usize), 0);
-            content
-                .read_at(offset, buffer)
-                .and_then(|()| (&file).write_all_at(offset, buffer))
-                .map_err(&attach_path)?;
-            counter.add_bytes(buffer.len() as u64);
+        map_in_parallel(&offsets, |&offset| {
+            let end = content.get_length().min(offset + WRITE_CHUNK_BYTES as u64);
+            let mut cursor = positioned_io::Cursor::new_pos(&file, offset);
+            content.visit_range(offset..end, &mut |piece| cursor.write_all(piece)).map_err(&attach_path)?;
+            counter.add_bytes(end - offset);
             Ok(())
         })?;
         drop(file);

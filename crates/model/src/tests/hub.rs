@@ -98,6 +98,14 @@ fn partial_download_is_resumed_after_transient_errors() {
 }
 
 #[test]
+fn body_that_ends_early_is_continued_where_it_ended() {
+    let fixture = Fixture::start_with_splits();
+    fixture.hub.lock_state().max_body_bytes = Some(HEADER_BYTES);
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    assert_eq!(fixture.hub.lock_state().served_bytes, 2 * HEADER_BYTES + fixture.count_file_bytes());
+}
+
+#[test]
 fn corrupt_download_is_deleted() {
     let fixture = Fixture::start_with_splits();
     fixture.hub.lock_state().corrupts_weights = true;

@@ -17,6 +17,8 @@ pub struct HubState {
     /// Signed URLs that were issued with another signature are refused.
     pub signature: u32,
     pub corrupts_weights: bool,
+    /// Bodies end early, after this many bytes.
+    pub max_body_bytes: Option<usize>,
     pub served_bytes: usize,
     pub range_count: usize,
     pub redirect_count: usize,
@@ -112,6 +114,7 @@ fn answer_storage_request(state: &mut HubState, request: &Request) -> Reply {
     let mut body = content[first.parse().unwrap()..=last.parse().unwrap()].to_vec();
     let content_range = Header::from_bytes("Content-Range", format!("bytes {range}/{}", content.len())).unwrap();
     *body.last_mut().unwrap() ^= u8::from(state.corrupts_weights);
+    body.truncate(state.max_body_bytes.unwrap_or(usize::MAX));
     state.range_count += 1;
     state.served_bytes += body.len();
     Response::from_data(body).with_status_code(206).with_header(content_range)
