@@ -87,12 +87,12 @@ MODELS: dict[str, Json] = {
     "deepseek_v2": {**DEEPSEEK, "q_lora_rank": None},
     "deepseek_v3": {**DEEPSEEK, "q_lora_rank": 64, "n_group": 4, "topk_group": 2},
 }
-# The median over positions of the largest logit error, relative to the logits' deviation. The KV cache is F16.
+# The median over positions of the largest logit error, relative to the logits' deviation. The KV cache has 16 bits.
 LOGIT_TOLERANCE = 0.02
 
 
 def evaluate_requests(model_path: Path, requests: list[Json]) -> list[Json]:
-    command = ["cargo", "run", "--quiet", "-p", "layerpool-model", "--example", "evaluate", "--", str(model_path)]
+    command = ["cargo", "run", "--quiet", "--example", "evaluate", "--", str(model_path)]
     lines = "".join(json.dumps(request) + "\n" for request in requests)
     result = subprocess.run(command, input=lines, stdout=subprocess.PIPE, text=True, check=True)
     return [json.loads(line) for line in result.stdout.splitlines()]
