@@ -8,8 +8,9 @@ use layerpool_transport::{Service, read_state_file, write_state_file};
 use layerpool_types::NodeId;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::sleep};
 
 const FILE_NAME: &str = "peers";
@@ -109,20 +110,25 @@ pub(crate) async fn contact_peers(
     // The node that last answered at each contact. While it is a live member, the contact is not needed.
     let mut answers = BTreeMap::new();
     let mut attempts = FuturesUnordered::new();
+    // A contact that answers slowly is overloaded by other joiners, and a second attempt would add to that load.
+    let mut pending = BTreeSet::new();
     let mut retry_timer = std::pin::pin!(sleep(Duration::ZERO));
     let mut retry_interval = ALONE_RETRY_INTERVAL / 16;
     loop {
         let mut contacts = Vec::new();
         tokio::select! {
             Some(address) = discovered.recv() => contacts.push(Contact::Address(address)),
-            Some((contact, result)) = attempts.next() => match result {
-                Ok(peer) if configured.contains(&contact) => drop(answers.insert(contact, peer)),
-                Ok(_) => {}
-                Err(error) => {
-                    tracing::debug!(%error, "first contact failed");
-                    *driver.contact_error.lock() = Some(io::Error::to_string(&error));
+            Some((contact, result)) = attempts.next() => {
+                pending.remove(&contact);
+                match result {
+                    Ok(peer) if configured.contains(&contact) => drop(answers.insert(contact, peer)),
+                    Ok(_) => {}
+                    Err(error) => {
+                        tracing::debug!(%error, "first contact failed");
+                        *driver.contact_error.lock() = Some(io::Error::to_string(&error));
+                    }
                 }
-            },
+            }
             () = &mut retry_timer => {
                 // The cluster as a whole makes about one round a second.
                 let live_count = driver.count_live();
@@ -137,7 +143,7 @@ pub(crate) async fn contact_peers(
                 retry_timer.set(sleep(retry_interval));
             }
         }
-        contacts.truncate(MAX_PENDING_ATTEMPTS - attempts.len());
+        contacts.retain(|contact| pending.len() < MAX_PENDING_ATTEMPTS && pending.insert(contact.clone()));
         attempts.extend(contacts.into_iter().map(|contact| async {
             let result = attempt_contact(&driver, &contact).await;
             (contact, result)

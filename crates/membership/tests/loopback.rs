@@ -130,3 +130,25 @@ async fn copy_of_a_data_directory_finds_its_original_without_any_peer() {
     }
     tokio::time::timeout(TIMEOUT, start_node().await.wait_for_duplicate()).await.unwrap();
 }
+
+#[tokio::test]
+async fn contact_that_does_not_answer_gets_one_connection_at_a_time() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let transport = bind_loopback(ClusterCredentials::generate_random()).await;
+    let config = MembershipConfig { hints: vec![listener.local_addr().unwrap()], ..Default::default() };
+    let _node = start_membership(&transport, config);
+    let first_connection = listener.accept().await.unwrap();
+    assert!(tokio::time::timeout(Duration::from_secs(1), listener.accept()).await.is_err());
+    drop(first_connection);
+    tokio::time::timeout(TIMEOUT, listener.accept()).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn peer_without_the_address_of_a_node_does_not_report_it_as_blocked() {
+    let credentials = ClusterCredentials::generate_random();
+    let (local, remote) = tokio::join!(bind_loopback(credentials), bind_loopback(credentials));
+    let nodes = [&local, &remote].map(|transport| start_membership(transport, MembershipConfig::default()));
+    local.set_addresses(remote.get_node_id(), vec![remote.get_local_address()]);
+    let result = nodes[0].test_reachability(remote.get_node_id()).await;
+    assert!(result.is_err() && remote.has_accepted_connection(), "{result:?}");
+}

@@ -346,8 +346,9 @@ impl AccessProber {
         {
             let peers = self.select_peers(2);
             let calls = peers.iter().map(|(peer, _)| self.prober.call_peer::<bool>(*peer, Request::DialBack));
-            self.is_inbound_blocked = futures::future::join_all(calls).await.iter().any(Result::is_ok);
-            self.next_dial_back_time = Instant::now() + DIAL_BACK_INTERVAL;
+            if futures::future::join_all(calls).await.iter().any(Result::is_ok) {
+                (self.is_inbound_blocked, self.next_dial_back_time) = (true, Instant::now() + DIAL_BACK_INTERVAL);
+            }
         }
         self.is_inbound_blocked &= !transport.has_accepted_connection();
     }

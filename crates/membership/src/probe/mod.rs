@@ -56,7 +56,8 @@ enum Request {
     Transfer { direction: Direction, byte_limit: u64 },
     /// Answered with a `Result<LinkEstimate, HopError>` for the path from the acceptor to the node.
     MeasureHop(NodeId),
-    /// Answered with whether the acceptor can connect to the dialer.
+    /// Answered with whether the acceptor can connect to the dialer. Not answered until gossip has given the acceptor
+    /// the dialer's address.
     DialBack,
     /// The connection that `DialBack` opens.
     Nothing,
@@ -129,6 +130,7 @@ impl Prober {
                 Ok(())
             }
             Request::MeasureHop(to) => write_message(&mut connection, &self.measure_outgoing_hop(to).await).await,
+            Request::DialBack if self.driver.transport.list_paths(connection.get_peer()).is_empty() => Ok(()),
             Request::DialBack => {
                 let result = self.send_request(connection.get_peer(), Request::Nothing).await;
                 write_message(&mut connection, &result.is_ok()).await
