@@ -39,6 +39,13 @@ pub struct MemberStatus {
     pub budget_bytes: u64,
     pub assigned_bytes: u64,
     pub reason: String,
+    /// The measured access link, away from the node.
+    pub link: Option<LinkStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub bits_per_second: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

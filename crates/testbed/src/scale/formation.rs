@@ -2,15 +2,19 @@
 
 use super::traffic::{count_multicast_packets, measure_peak_utilization};
 use super::{POLL_CONCURRENCY, POLL_INTERVAL, TIMEOUT, is_fully_serving, map_statuses};
-use crate::status::ClusterStatus;
+use crate::load::Distribution;
+use crate::status::{ClusterStatus, MemberStatus};
 use crate::{Cluster, Endpoint, Node};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
+use layerpool_fleet::Fleet;
 use std::time::{Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
 /// 1,000 nodes start within 10 s.
 const START_SPACING: Duration = Duration::from_millis(9);
+/// The probes of a large cluster are too short for faster links.
+const MAX_RESOLVED_BITS_PER_SECOND: u64 = 1_000_000_000;
 
 /// Polls `endpoint` until `is_expected` holds.
 async fn poll_status(
@@ -98,6 +102,7 @@ pub async fn form_cluster(cluster: &mut Cluster) -> Result<()> {
         counters.iter().map(|local| local.probe_bytes_sent).sum::<u64>() as f64 / 1e6,
         counters.iter().map(|local| local.gossip_bytes_sent).sum::<u64>() as f64 / 1e3 / node_count as f64,
     );
+    report_link_accuracy(&testbed.fleet, &status);
     let model_bytes = status.model.context("the status has no model")?.weight_bytes as f64;
     println!(
         "shards, in models: the source sent {:.1}, all nodes {:.1}",
@@ -105,4 +110,17 @@ pub async fn form_cluster(cluster: &mut Cluster) -> Result<()> {
         counters.iter().map(|local| local.shard_bytes_sent).sum::<u64>() as f64 / model_bytes,
     );
     Ok(())
+}
+
+fn report_link_accuracy(fleet: &Fleet, status: &ClusterStatus) {
+    let compute_ratio = |member: &MemberStatus| {
+        let machine_index = fleet.find_machine(&member.name).filter(|&index| fleet.is_wired(index))?;
+        let shaped_rate = fleet.machines[machine_index].links[0].upload_bits_per_second;
+        let link = member.link.filter(|_| shaped_rate <= MAX_RESOLVED_BITS_PER_SECOND)?;
+        Some(link.bits_per_second as f64 / shaped_rate as f64)
+    };
+    let ratios: Vec<_> = status.members.iter().filter_map(compute_ratio).collect();
+    let close_count = ratios.iter().filter(|ratio| (0.5..2.0).contains(*ratio)).count();
+    let Distribution { count, p50, .. } = ratios.into_iter().collect();
+    println!("wired links, measured / shaped: median {p50:.2}, {close_count} of {count} within a factor of 2");
 }
