@@ -63,7 +63,20 @@ impl Product<'_, '_> {
             };
             for tile in tiles.clone() {
                 with_constant_rows!(tile.len(), |ROWS| if const { ROWS <= K::ROW_LIMIT } {
-                    compute_tile::<S, K, ROWS>(simd, &mut kernel, &mut group, &inputs, tile.start, &mut self.output)
+                    // One function for each row count compiles much faster than one for all.
+                    simd.call_compiled(
+                        #[inline(always)]
+                        || {
+                            compute_tile::<S, K, ROWS>(
+                                simd,
+                                &mut kernel,
+                                &mut group,
+                                &inputs,
+                                tile.start,
+                                &mut self.output,
+                            )
+                        },
+                    )
                 });
             }
         }
