@@ -4,7 +4,7 @@ use crate::{
     executor::{Executor, Submission},
     frame::{Audit, Fence},
 };
-use layerpool_engine::{ComputePool, EngineError, Isa};
+use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -16,8 +16,9 @@ use tokio::sync::oneshot;
 /// A node whose batch of one layer takes longer than this drops its chain links, as if it had died.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// How long the thread polls for more work before it blocks.
-const SPIN_DURATION: Duration = Duration::from_micros(200);
+/// While work arrives at shorter intervals than this, the threads spin through them. Waking parked threads costs each
+/// stage up to half a millisecond, which matters only for tokens this fast (`journal/waiting.md`).
+const BUSY_SPIN_DURATION: Duration = Duration::from_millis(30);
 
 pub type ExecutorId = u64;
 
@@ -79,9 +80,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
         let mut first_command = None;
         if is_idle {
             *step_started_at.lock() = None;
-            let Some(command) = wait_for_command(commands) else { return };
+            let Some(command) = wait_for_command(&mut pool, commands) else { return };
             first_command = Some(command);
-            pool.wake_workers();
         }
         for command in first_command.into_iter().chain(commands.try_iter()) {
             match command {
@@ -107,13 +107,12 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
     }
 }
 
-fn wait_for_command(commands: &mpsc::Receiver<Command>) -> Option<Command> {
+/// Also sets how long the threads spin in the next idle period.
+fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>) -> Option<Command> {
     let started_at = Instant::now();
-    while started_at.elapsed() < SPIN_DURATION {
-        match commands.try_recv() {
-            Ok(command) => return Some(command),
-            Err(_) => std::hint::spin_loop(),
-        }
-    }
-    commands.recv().ok()
+    let command = pool.spin_for_value(|| commands.try_recv().ok()).or_else(|| commands.recv().ok())?;
+    let expects_work = matches!(command, Command::Submit(..)) && started_at.elapsed() < BUSY_SPIN_DURATION;
+    pool.set_spin_duration(if expects_work { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
+    pool.wake_workers();
+    Some(command)
 }

@@ -16,7 +16,7 @@ use crossbeam_utils::CachePadded;
 use layerpool_kernels::Isa;
 use lookahead::{Lookahead, LookaheadCursor};
 use queue::TaskQueue;
-use signal::Signal;
+use signal::{Signal, spin_until};
 use std::cell::UnsafeCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -27,7 +27,7 @@ use std::time::Duration;
 pub const MAX_THREAD_COUNT: usize = 256;
 
 /// Longer than the serial sections between phases and layers, and short enough that an idle node costs nothing.
-const DEFAULT_SPIN_DURATION: Duration = Duration::from_micros(500);
+pub const DEFAULT_SPIN_DURATION: Duration = Duration::from_micros(500);
 
 /// After this long, the thread that holds the last task has probably been preempted. The caller then blocks, which
 /// lets the operating system move that thread to the caller's core.
@@ -113,9 +113,19 @@ impl ComputePool {
         self.isa
     }
 
-    /// Sets how long a worker without a task spins before it parks. The default is 500 microseconds.
+    /// Sets how long a worker without a task spins before it parks.
     pub fn set_spin_duration(&self, duration: Duration) {
         self.shared.spin_nanoseconds.store(duration.as_nanos().try_into().unwrap_or(u64::MAX), Ordering::Relaxed);
+    }
+
+    /// Spins on the calling thread as an idle worker does. Returns `None` where that worker would park.
+    pub fn spin_for_value<T>(&mut self, mut poll_value: impl FnMut() -> Option<T>) -> Option<T> {
+        let mut value = None;
+        spin_until(self.shared.get_spin_duration(), &mut self.cursor, || {
+            value = poll_value();
+            value.is_some()
+        });
+        value
     }
 
     /// Makes parked workers spin again, so that their wake-up overlaps with the caller's preparation of a batch.
@@ -170,15 +180,16 @@ impl Drop for ComputePool {
 }
 
 impl SharedState {
+    fn get_spin_duration(&self) -> Duration {
+        Duration::from_nanos(self.spin_nanoseconds.load(Ordering::Relaxed))
+    }
+
     fn run_worker(&self, worker_index: usize) {
         let is_stopping = || self.is_stopping.load(Ordering::Acquire);
         let mut cursor = LookaheadCursor::default();
         while !is_stopping() {
-            let spin_duration = Duration::from_nanos(self.spin_nanoseconds.load(Ordering::Relaxed));
-            if self
-                .work_signal
-                .wait_until(spin_duration, &mut cursor, || !self.queues[worker_index].is_empty() || is_stopping())
-            {
+            let is_needed = || !self.queues[worker_index].is_empty() || is_stopping();
+            if self.work_signal.wait_until(self.get_spin_duration(), &mut cursor, is_needed) {
                 self.drain_queues(worker_index);
                 cursor.load_ranges(&self.lookaheads[worker_index]);
             }

@@ -10,6 +10,33 @@ const YIELD_THRESHOLD: Duration = Duration::from_micros(20);
 
 const POLLS_PER_CLOCK_READ: usize = 32;
 
+/// A thread that loses its core for this long stops spinning, because another program needs that core.
+const CONTENTION_THRESHOLD: Duration = Duration::from_micros(500);
+
+/// Polls `condition` for at most `spin_duration`, and returns whether it became true.
+pub(super) fn spin_until(
+    spin_duration: Duration,
+    cursor: &mut LookaheadCursor,
+    mut condition: impl FnMut() -> bool,
+) -> bool {
+    let (mut start_time, mut elapsed) = (None, Duration::ZERO);
+    loop {
+        for _ in 0..POLLS_PER_CLOCK_READ {
+            if condition() {
+                return true;
+            }
+            cursor.prefetch_lines();
+        }
+        let previous_elapsed = std::mem::replace(&mut elapsed, start_time.get_or_insert_with(Instant::now).elapsed());
+        if elapsed >= spin_duration || elapsed - previous_elapsed >= CONTENTION_THRESHOLD {
+            return false;
+        }
+        if elapsed >= YIELD_THRESHOLD {
+            std::thread::yield_now();
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Signal {
     has_parked_waiters: AtomicBool,
@@ -25,21 +52,8 @@ impl Signal {
         cursor: &mut LookaheadCursor,
         mut condition: impl FnMut() -> bool,
     ) -> bool {
-        let mut start_time = None;
-        loop {
-            for _ in 0..POLLS_PER_CLOCK_READ {
-                if condition() {
-                    return true;
-                }
-                cursor.prefetch_lines();
-            }
-            let elapsed = start_time.get_or_insert_with(Instant::now).elapsed();
-            if elapsed >= spin_duration {
-                break;
-            }
-            if elapsed >= YIELD_THRESHOLD {
-                std::thread::yield_now();
-            }
+        if spin_until(spin_duration, cursor, &mut condition) {
+            return true;
         }
         let mut guard = self.mutex.lock();
         self.has_parked_waiters.store(true, Ordering::Relaxed);
