@@ -42,6 +42,10 @@ impl<'a> InputRows<'a> {
         Self { values: arena.take_rows(row_count, width), blocks: arena.take_rows(row_count, block_count) }
     }
 
+    pub fn borrow_rows(&mut self, rows: Range<usize>) -> InputRows<'_> {
+        InputRows { values: self.values.borrow_rows(rows.clone()), blocks: self.blocks.borrow_rows(rows) }
+    }
+
     pub fn select_all(&self) -> MatrixInput<'_> {
         self.select_range(0..self.values.get_row_count())
     }

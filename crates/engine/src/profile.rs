@@ -21,12 +21,41 @@ const TENSOR_DESCRIPTOR_BYTES: usize = 256;
 const FLOAT_OPERATION_COST: usize = 2;
 
 /// A prefill chunk and the decoding rows beside it.
-pub(crate) const MAX_BATCH_ROWS: usize = 256 + DECODE_ROWS;
-const DECODE_ROWS: usize = 32;
+pub(crate) const MAX_BATCH_ROWS: usize = 256 + INTERLEAVED_ROWS;
+
+/// The most rows of a batch that runs between two steps of a layer.
+pub const INTERLEAVED_ROWS: usize = 32;
 
 /// Narrow models get a smaller chunk, so that buffers scale with the model.
 pub(crate) fn choose_max_batch_rows(config: &ModelConfig) -> usize {
-    MAX_BATCH_ROWS.min(config.hidden_size.next_multiple_of(PAGE_TOKENS as usize) + DECODE_ROWS)
+    MAX_BATCH_ROWS.min(config.hidden_size.next_multiple_of(PAGE_TOKENS as usize) + INTERLEAVED_ROWS)
+}
+
+/// The largest needs of a stage's layers and head, which share one arena.
+#[derive(Default)]
+pub(crate) struct ArenaSize {
+    full_batch_bytes: usize,
+    retained_bytes: usize,
+    /// Follows the retained bytes.
+    interleaved_bytes: usize,
+}
+
+impl ArenaSize {
+    pub fn include_layer(&mut self, layer: &Layer, config: &ModelConfig, geometry: &KvGeometry) {
+        let max_row_count = choose_max_batch_rows(config);
+        let count_bytes = |row_count| layer.count_scratch_bytes(config, geometry, row_count);
+        self.full_batch_bytes = self.full_batch_bytes.max(count_bytes(max_row_count));
+        self.retained_bytes = self.retained_bytes.max(layer.count_retained_bytes(max_row_count - INTERLEAVED_ROWS));
+        self.interleaved_bytes = self.interleaved_bytes.max(count_bytes(INTERLEAVED_ROWS));
+    }
+
+    pub fn include_head(&mut self, head: &Head) {
+        self.interleaved_bytes = self.interleaved_bytes.max(head.count_scratch_bytes());
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.full_batch_bytes.max(self.retained_bytes + self.interleaved_bytes)
+    }
 }
 
 /// Fails for a model that the engine cannot run.
@@ -34,12 +63,11 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     let config = &header.config;
     let (geometry, max_row_count) = (KvGeometry::from_config(config)?, choose_max_batch_rows(config));
     let head_layout = ShardLayout::new(header, ShardKey::Head)?;
-    let (mut arena_bytes, mut read_buffer_bytes) = (0, head_layout.count_read_buffer_bytes());
+    let (mut arena, mut read_buffer_bytes) = (ArenaSize::default(), head_layout.count_read_buffer_bytes());
     let mut layers = Vec::new();
     for layer_index in 0..config.layer_count as u32 {
         let layout = ShardLayout::new(header, ShardKey::Layer(layer_index))?;
-        arena_bytes =
-            arena_bytes.max(Layer::new(config, &layout)?.count_scratch_bytes(config, &geometry, max_row_count));
+        arena.include_layer(&Layer::new(config, &layout)?, config, &geometry);
         read_buffer_bytes = read_buffer_bytes.max(layout.count_read_buffer_bytes());
         layers.push(ShardProfile {
             attention_operations: (2 * geometry.count_heads() * (geometry.key_width + geometry.value_width)) as u64,
@@ -49,7 +77,9 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     }
     let row_table_bytes = RopeTables::count_bytes(&config.rope, max_row_count) + max_row_count * size_of::<BatchRow>();
     // The head uses the layers' arena, and enlarges it if necessary.
-    let head_arena_bytes = Head::new(&head_layout)?.count_scratch_bytes().saturating_sub(arena_bytes);
+    let arena_bytes = arena.count_bytes();
+    arena.include_head(&Head::new(&head_layout)?);
+    let head_arena_bytes = arena.count_bytes() - arena_bytes;
     Ok(ModelProfile {
         name: header.name.clone(),
         embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding)?),

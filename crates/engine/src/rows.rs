@@ -53,6 +53,11 @@ impl<'a, T> Rows<'a, T> {
         &self.as_slice()[rows.start * self.width..rows.end * self.width]
     }
 
+    pub fn borrow_rows(&mut self, rows: Range<usize>) -> Rows<'_, T> {
+        let width = self.width;
+        Rows::new(&mut self.as_mut_slice()[rows.start * width..rows.end * width], rows.len(), width)
+    }
+
     /// # Safety
     /// Nothing else accesses these elements while the result is in use, which excludes the safe getters.
     pub unsafe fn get_part<'b>(&self, row: usize, columns: Range<usize>) -> &'b mut [T]

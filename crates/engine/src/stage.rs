@@ -7,9 +7,10 @@ use crate::head::Head;
 use crate::kv_cache::{KvCache, KvGeometry};
 use crate::layer::attention_plan::{AttentionPlan, count_partial_values};
 use crate::layer::rope::RopeTables;
+use crate::layer::step::Step;
 use crate::layer::{Layer, LayerContext};
 use crate::layout::ShardLayout;
-use crate::profile::choose_max_batch_rows;
+use crate::profile::{ArenaSize, INTERLEAVED_ROWS, choose_max_batch_rows};
 use crate::{ComputePool, EngineError, LoadedShard};
 use layerpool_model::{ModelConfig, ModelHeader};
 use layerpool_platform::HugePageBuffer;
@@ -29,6 +30,17 @@ pub struct StageModel {
     rope: RopeTables,
     batch_rows: Vec<BatchRow>,
     scratch: HugePageBuffer,
+    suspended: Option<SuspendedLayer>,
+}
+
+/// A layer of which `run_layer_step` has run some steps.
+#[derive(Clone, Copy)]
+struct SuspendedLayer {
+    layer: u32,
+    row_count: usize,
+    next_step_index: usize,
+    /// The start of `scratch`, which other batches leave alone.
+    retained_bytes: usize,
 }
 
 impl StageModel {
@@ -57,15 +69,17 @@ impl StageModel {
             find_shard(ShardKey::Head).map(|shard| Head::new(&shard.layout).map(|head| (head, shard))).transpose()?;
 
         let (geometry, max_row_count) = (KvGeometry::from_config(&config)?, choose_max_batch_rows(&config));
-        let layer_bytes = layers.iter().map(|(layer, _)| layer.count_scratch_bytes(&config, &geometry, max_row_count));
-        let scratch_bytes = layer_bytes.chain(head.iter().map(|(head, _)| head.count_scratch_bytes())).max();
+        let mut arena = ArenaSize::default();
+        layers.iter().for_each(|(layer, _)| arena.include_layer(layer, &config, &geometry));
+        head.iter().for_each(|(head, _)| arena.include_head(head));
         Ok(Self {
             limits: BatchLimits { hidden_size: config.hidden_size, max_row_count, page_count },
             embedding: find_shard(ShardKey::Embedding),
             cache: KvCache::new(geometry, layers.len(), page_count as usize)?,
             rope: RopeTables::new(&config.rope, max_row_count),
             batch_rows: Vec::with_capacity(max_row_count),
-            scratch: reserve_buffer(scratch_bytes.unwrap_or(0))?,
+            scratch: reserve_buffer(arena.count_bytes())?,
+            suspended: None,
             config,
             layer_range,
             layers,
@@ -83,8 +97,9 @@ impl StageModel {
     }
 
     /// Equals `ModelProfile::max_batch_rows`.
+    /// The limit of `run_layers`, which is lower between two steps of a layer.
     pub fn get_max_batch_rows(&self) -> usize {
-        self.limits.max_row_count
+        if self.suspended.is_some() { INTERLEAVED_ROWS } else { self.limits.max_row_count }
     }
 
     pub fn get_layer_range(&self) -> Range<u32> {
@@ -122,20 +137,80 @@ impl StageModel {
         layers: Range<u32>,
         segments: &mut [Segment],
     ) -> Result<(), EngineError> {
+        self.check_layers(&layers)?;
+        self.run_batch(pool, layers, segments, None)
+    }
+
+    /// Runs the next step of `layer`, and returns whether it was the last. Until then, each call gets the same
+    /// `segments`, of at most `INTERLEAVED_ROWS` fewer rows than a full batch. Other sequences may run in between.
+    pub fn run_layer_step(
+        &mut self,
+        pool: &mut ComputePool,
+        layer: u32,
+        segments: &mut [Segment],
+    ) -> Result<bool, EngineError> {
+        let layers = layer..layer.saturating_add(1);
+        self.check_layers(&layers)?;
+        let (weights, _) = &self.layers[(layer - self.layer_range.start) as usize];
+        let row_count =
+            segments.iter().map(|segment| segment.activations.len()).sum::<usize>() / self.config.hidden_size;
+        let retained_bytes = weights.count_retained_bytes(row_count);
+        let state = self.suspended.unwrap_or(SuspendedLayer { layer, row_count, next_step_index: 0, retained_bytes });
+        ensure_argument!(
+            (state.layer, state.row_count) == (layer, row_count),
+            "a step has {row_count} rows at layer {layer}; expected {} rows at layer {}",
+            state.row_count,
+            state.layer
+        );
+        let step = Step::select_by_index(state.next_step_index, row_count, weights.has_experts());
+        self.run_batch(pool, layers, segments, Some(&step))?;
+        let is_last = matches!(step, Step::FeedForward(part) if part.is_last());
+        self.suspended = (!is_last).then_some(SuspendedLayer { next_step_index: state.next_step_index + 1, ..state });
+        Ok(is_last)
+    }
+
+    /// Forgets the steps of an unfinished layer. Its rows have no defined values.
+    pub fn abandon_layer(&mut self) {
+        self.suspended = None;
+    }
+
+    fn count_retained_bytes(&self) -> usize {
+        self.suspended.map_or(0, |suspended| suspended.retained_bytes)
+    }
+
+    fn check_layers(&self, layers: &Range<u32>) -> Result<(), EngineError> {
         let stage_range = &self.layer_range;
         ensure_argument!(
             stage_range.start <= layers.start && layers.end <= stage_range.end,
             "layers {layers:?} are not inside the stage's layers {stage_range:?}"
         );
-        let mut batch = Batch::new(segments, &self.limits, &mut self.batch_rows)?;
-        if batch.get_rows().is_empty() {
+        Ok(())
+    }
+
+    /// Runs one step of `layers`, or all of them.
+    fn run_batch(
+        &mut self,
+        pool: &mut ComputePool,
+        layers: Range<u32>,
+        segments: &mut [Segment],
+        step: Option<&Step>,
+    ) -> Result<(), EngineError> {
+        let (max_row_count, arena_start) = match step {
+            Some(_) => (self.limits.max_row_count - INTERLEAVED_ROWS, 0),
+            None => (self.get_max_batch_rows(), self.count_retained_bytes()),
+        };
+        let mut batch = Batch::new(segments, &BatchLimits { max_row_count, ..self.limits }, &mut self.batch_rows)?;
+        let row_count = batch.get_rows().len();
+        if row_count == 0 {
             return Ok(());
         }
-        self.rope.update_rows(pool.get_isa(), batch.get_rows());
+        let rows = if let Some(Step::Attention(rows)) = step { rows.clone() } else { 0..row_count };
+        batch.retain_rows(rows.clone());
+        self.rope.update_rows(pool.get_isa(), rows.start, batch.get_rows());
         let mut attention_plan = AttentionPlan::new(self.cache.geometry);
         let max_partial_length = count_partial_values(&self.cache.geometry, self.config.context_limit);
         attention_plan.add_spans(batch.list_spans(), pool.get_thread_count(), max_partial_length);
-        for layer_index in layers.map(|layer| (layer - stage_range.start) as usize) {
+        for layer_index in layers.map(|layer| (layer - self.layer_range.start) as usize) {
             let (layer, shard) = &self.layers[layer_index];
             let (next_layer, next_shard) = &self.layers[(layer_index + 1) % self.layers.len()];
             let mut context = LayerContext {
@@ -148,7 +223,11 @@ impl StageModel {
                 attention_plan: &attention_plan,
                 next_layer: (next_layer, &next_shard.weights),
             };
-            layer.run_rows(&mut context, Arena::new(&mut self.scratch));
+            let arena = Arena::new(&mut self.scratch[arena_start..]);
+            match step {
+                Some(step) => layer.run_step(&mut context, arena, row_count, step),
+                None => layer.run_rows(&mut context, arena),
+            }
         }
         Ok(())
     }
@@ -170,7 +249,9 @@ impl StageModel {
                 row.len()
             );
         }
-        head.compute_logits(pool, &self.config, &shard.weights, Arena::new(&mut self.scratch), rows, receive_logits);
+        let retained_bytes = self.count_retained_bytes();
+        let arena = Arena::new(&mut self.scratch[retained_bytes..]);
+        head.compute_logits(pool, &self.config, &shard.weights, arena, rows, receive_logits);
         Ok(())
     }
 

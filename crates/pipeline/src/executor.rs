@@ -1,14 +1,18 @@
-//! Runs one stage's work, one layer at a time, so that decode rows never wait for a whole prompt chunk.
+//! Runs one stage's work, at most one layer at a time, so that decode rows never wait for a whole prompt chunk.
+
+mod selection;
+
+pub use selection::BatchLimits;
 
 use crate::{
     batch_sizing::PromptLoad,
-    frame::{Audit, Completion, Fence, Frame, Work, WorkKind},
+    frame::{Audit, BatchPolicy, Completion, Fence, Frame, Work, WorkKind},
     link::FrameSender,
-    prompt_priority::PromptPriority,
     statistics::Statistics,
 };
 use layerpool_engine::{ComputePool, EngineError, Sampler, Segment, StageModel};
 use layerpool_types::{Chain, SampledToken};
+use selection::Batch;
 use std::{
     collections::VecDeque,
     ops::{Range, RangeInclusive},
@@ -16,9 +20,6 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::sync::mpsc;
-
-/// The time that prompt rows may add to a batch of decode rows, as a multiple of that batch's own time.
-const PROMPT_TIME_SHARE: f32 = 1.0;
 
 /// A stage's memory, which the compute thread frees when the stage stops.
 pub struct StageResources {
@@ -79,6 +80,8 @@ pub struct Executor {
     batch_limits: BatchLimits,
     fence: Option<Fence>,
     slots: Vec<Slot>,
+    /// Prompt rows that are between two steps of a layer.
+    suspended_batch: Option<Batch>,
     outbound: FrameSender,
     violations: mpsc::UnboundedSender<(Fence, String)>,
     statistics: Arc<Statistics>,
@@ -87,13 +90,6 @@ pub struct Executor {
     /// The time that prompt rows may still take from waiting decode rows.
     prompt_credit_seconds: f32,
     prompt_load: PromptLoad,
-}
-
-/// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
-#[derive(Clone, Copy)]
-pub struct BatchLimits {
-    pub prompt_rows: u32,
-    pub decode_rows: u32,
 }
 
 impl Executor {
@@ -113,6 +109,7 @@ impl Executor {
             batch_limits,
             fence: None,
             slots: Vec::new(),
+            suspended_batch: None,
             outbound,
             violations,
             statistics,
@@ -125,6 +122,8 @@ impl Executor {
     /// Forgets every session. KV memory keeps its bytes, but no page table refers to them any more.
     pub fn reset_sessions(&mut self, fence: Option<Fence>) {
         self.fence = fence;
+        self.suspended_batch = None;
+        self.resources.model.abandon_layer();
         self.slots = (0..self.chain.slot_count).map(|_| Slot::default()).collect();
     }
 
@@ -139,11 +138,11 @@ impl Executor {
         }
     }
 
-    /// Runs one layer for one batch, and sends on the work that has left the stage's last layer.
+    /// Runs one layer, or one step of it, for one batch, and sends on the work that has left the stage's last layer.
     pub fn run_step(&mut self, pool: &mut ComputePool) {
-        if let Some((layer, batch)) = self.select_batch() {
+        if let Some(batch) = self.select_batch() {
             let started_at = Instant::now();
-            self.run_batch(pool, layer, &batch).unwrap_or_else(|error| self.report_violation(&error));
+            self.run_batch(pool, batch).unwrap_or_else(|error| self.report_violation(&error));
             self.statistics.record_busy_time(started_at.elapsed());
         }
     }
@@ -211,38 +210,43 @@ impl Executor {
         Ok(())
     }
 
-    fn run_batch(&mut self, pool: &mut ComputePool, layer: u32, batch: &[usize]) -> Result<(), Violation> {
-        let started_at = Instant::now();
-        let mut segments: Vec<Segment> = Vec::with_capacity(batch.len());
+    fn run_batch(&mut self, pool: &mut ComputePool, batch: Batch) -> Result<(), Violation> {
+        let (started_at, layer) = (Instant::now(), batch.layer);
+        let mut segments: Vec<Segment> = Vec::with_capacity(batch.slots.len());
         let (mut decode_policy, mut decode_row_count, mut has_prompt_rows) = (None, 0, false);
-        for (_, slot) in self.slots.iter_mut().enumerate().filter(|(index, _)| batch.contains(index)) {
+        for (_, slot) in self.slots.iter_mut().enumerate().filter(|(index, _)| batch.slots.contains(index)) {
             let Job { work, activations, .. } = &mut slot.jobs[0];
             if let WorkKind::Decode { policy, .. } = work.kind {
                 (decode_policy, decode_row_count) = (Some(policy), decode_row_count + work.row_count);
             }
             has_prompt_rows |= !work.is_decode();
-            work.next_layer += 1;
             segments.push(Segment { activations, start_position: work.start_position, page_table: &slot.page_table });
         }
-        self.resources.model.run_layers(pool, layer..layer + 1, &mut segments)?;
-        if has_prompt_rows {
-            let other_slots = self.slots.iter_mut().enumerate().filter(|(index, _)| !batch.contains(index));
-            other_slots.filter_map(|(_, slot)| slot.jobs.front_mut()).for_each(|job| job.overtaking_batch_count += 1);
-        }
+        let has_finished_layer = if has_prompt_rows && self.batch_limits.runs_prompts_in_steps {
+            self.resources.model.run_layer_step(pool, layer, &mut segments)?
+        } else {
+            self.resources.model.run_layers(pool, layer..layer + 1, &mut segments)?;
+            true
+        };
         let elapsed = started_at.elapsed();
-        batch.iter().for_each(|&index| self.slots[index].jobs[0].compute_time += elapsed);
-        let decode_seconds =
-            decode_policy.map_or(0.0, |policy| self.solo_layer_seconds * policy.get_time_factor(decode_row_count));
-        let prompt_seconds = if has_prompt_rows { elapsed.as_secs_f32() - decode_seconds } else { 0.0 };
-        self.prompt_load.record_batch(prompt_seconds, started_at + elapsed);
-        if let Some(policy) = decode_policy {
-            self.update_prompt_credit(elapsed.as_secs_f32(), policy.get_time_factor(decode_row_count), has_prompt_rows);
+        batch.slots.iter().for_each(|&index| self.slots[index].jobs[0].compute_time += elapsed);
+        self.account_time(elapsed, decode_policy.map(|policy| (policy, decode_row_count)), has_prompt_rows);
+        if !has_finished_layer {
+            self.suspended_batch = Some(batch);
+            return Ok(());
+        }
+        for (index, slot) in self.slots.iter_mut().enumerate() {
+            match slot.jobs.front_mut() {
+                Some(job) if batch.slots.contains(&index) => job.work.next_layer += 1,
+                Some(job) => job.overtaking_batch_count += u32::from(has_prompt_rows),
+                None => {}
+            }
         }
         if layer + 1 < self.layers.end {
             return Ok(());
         }
         let fence = self.fence.expect("jobs exist only under a fence");
-        let jobs: Vec<Job> = batch.iter().filter_map(|&index| self.slots[index].jobs.pop_front()).collect();
+        let jobs: Vec<Job> = batch.slots.iter().filter_map(|&index| self.slots[index].jobs.pop_front()).collect();
         if self.layers.end == self.chain.get_layer_count() {
             return self.complete_jobs(pool, fence, jobs);
         }
@@ -253,50 +257,24 @@ impl Executor {
         Ok(())
     }
 
-    /// The oldest decode work chooses the layer, or else the first prompt by `PromptPriority`. Whatever else waits at
-    /// that layer joins it and shares the weight reads. Returns the layer and the slots.
-    fn select_batch(&self) -> Option<(u32, Vec<usize>)> {
-        let mut candidates: Vec<(usize, &Job)> =
-            self.slots.iter().enumerate().filter_map(|(index, slot)| Some((index, slot.jobs.front()?))).collect();
-        candidates.sort_by_key(|(_, Job { work, overtaking_batch_count, received_at, .. })| {
-            let priority =
-                PromptPriority::new(work.count_remaining_rows(), *overtaking_batch_count, self.layers.len() as u32);
-            ((!work.is_decode()).then_some(priority), *received_at)
-        });
-        let leader = &candidates.first()?.1.work;
-        let (mut free_rows, mut free_total_rows) =
-            (self.batch_limits, self.resources.model.get_max_batch_rows() as u32);
-        if let WorkKind::Decode { policy, .. } = leader.kind {
-            free_rows.decode_rows = policy.row_limit.clamp(1, free_rows.decode_rows);
-            if self.prompt_credit_seconds <= 0.0 {
-                free_rows.prompt_rows = 0;
-            }
-        }
-        candidates.retain(|(_, Job { work, .. })| {
-            let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
-            let certain_row_count = work.row_count - work.draft_tokens.len() as u32;
-            let fits = certain_row_count <= *free_rows && work.row_count <= free_total_rows;
-            let is_selected = fits && work.next_layer == leader.next_layer;
-            if is_selected {
-                *free_rows -= certain_row_count;
-                free_total_rows -= work.row_count;
-            }
-            is_selected
-        });
-        Some((leader.next_layer, candidates.iter().map(|&(index, _)| index).collect()))
-    }
-
     /// Measures the decode rows' own time on batches without prompt rows, and charges prompt rows for the rest.
-    fn update_prompt_credit(&mut self, batch_seconds: f32, time_factor: f32, has_prompt_rows: bool) {
+    /// `decode` has the policy and the number of the batch's decode rows.
+    fn account_time(&mut self, elapsed: Duration, decode: Option<(BatchPolicy, u32)>, has_prompt_rows: bool) {
+        let time_factor = decode.map_or(0.0, |(policy, row_count)| policy.get_time_factor(row_count));
         let decode_seconds = self.solo_layer_seconds * time_factor;
+        let mut prompt_seconds = 0.0;
         if has_prompt_rows {
-            self.prompt_credit_seconds -= batch_seconds - decode_seconds;
+            prompt_seconds = elapsed.as_secs_f32() - decode_seconds;
         } else {
-            self.solo_layer_seconds += 0.05 * (batch_seconds / time_factor - self.solo_layer_seconds);
+            self.solo_layer_seconds += 0.05 * (elapsed.as_secs_f32() / time_factor - self.solo_layer_seconds);
         }
-        let earned_seconds = PROMPT_TIME_SHARE * decode_seconds;
-        let credit_limit = earned_seconds * self.layers.len() as f32 / 2.0;
-        self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
+        self.prompt_load.record_batch(prompt_seconds, Instant::now());
+        if self.has_decode_work() {
+            self.prompt_credit_seconds -= prompt_seconds;
+        }
+        if let Some((policy, _)) = decode {
+            self.earn_prompt_credit(decode_seconds, policy);
+        }
     }
 
     fn estimate_solo_time(&self) -> Duration {

@@ -13,6 +13,7 @@ use crate::{
     stage::{StageChannels, StageCommand, StageDriver, StageStatus},
     statistics::Statistics,
 };
+use layerpool_engine::INTERLEAVED_ROWS;
 use layerpool_transport::{Connection, Service, Transport, write_message};
 use layerpool_types::{Chain, ChainPhase, ModelProfile, NodeId, PipelineCounters, WINDOW_BATCH_COUNT};
 use parking_lot::Mutex;
@@ -217,6 +218,7 @@ impl Drop for RunningStage {
 
 fn compute_batch_limits(profile: &ModelProfile, slot_count: u32) -> BatchLimits {
     let decode_rows = slot_count.min(profile.max_batch_rows / 8).max(1);
-    let prompt_rows = profile.get_preferred_chunk_rows().min(profile.max_batch_rows - decode_rows);
-    BatchLimits { prompt_rows, decode_rows }
+    let reserved_rows = decode_rows.max(INTERLEAVED_ROWS as u32);
+    let prompt_rows = profile.get_preferred_chunk_rows().min(profile.max_batch_rows - reserved_rows);
+    BatchLimits { prompt_rows, decode_rows, runs_prompts_in_steps: profile.expert_count > 0 }
 }

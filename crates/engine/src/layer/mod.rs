@@ -11,6 +11,7 @@ mod grouped_query;
 mod latent;
 pub(crate) mod rope;
 mod routing;
+pub(crate) mod step;
 
 use crate::arena::Arena;
 use crate::batch::Batch;
@@ -28,6 +29,7 @@ use latent::LatentAttention;
 use layerpool_kernels::add_scaled;
 use layerpool_model::ModelConfig;
 use rope::RopeTables;
+use step::{Part, Step};
 
 /// What every step of a layer uses.
 pub(crate) struct LayerContext<'a, 'b> {
@@ -63,12 +65,6 @@ enum Attention {
     Latent(LatentAttention),
 }
 
-struct LayerBuffers<'a> {
-    normalized: InputRows<'a>,
-    attended: InputRows<'a>,
-    update: Rows<'a, f32>,
-}
-
 impl Layer {
     pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
         let attention = match config.latent_attention {
@@ -95,18 +91,35 @@ impl Layer {
         })
     }
 
-    fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> LayerBuffers<'a> {
-        let shape = self.attention_output.shape;
-        LayerBuffers {
-            normalized: InputRows::take_from_arena(arena, row_count, shape.get_row_count()),
-            attended: InputRows::take_from_arena(arena, row_count, shape.get_column_count()),
-            update: arena.take_rows(row_count, shape.get_row_count()),
-        }
+    pub fn has_experts(&self) -> bool {
+        self.experts.is_some()
     }
 
-    /// The arena that `run_rows` needs for up to `row_count` rows.
+    /// The input of either block, which is the first buffer of every step.
+    fn take_normalized<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> InputRows<'a> {
+        InputRows::take_from_arena(arena, row_count, self.attention_output.shape.get_row_count())
+    }
+
+    fn take_attended<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> InputRows<'a> {
+        InputRows::take_from_arena(arena, row_count, self.attention_output.shape.get_column_count())
+    }
+
+    fn take_update<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> Rows<'a, f32> {
+        arena.take_rows(row_count, self.attention_output.shape.get_row_count())
+    }
+
+    /// The start of the arena that must keep its contents between two steps of `row_count` rows.
+    pub fn count_retained_bytes(&self, row_count: usize) -> usize {
+        Arena::measure_bytes(|arena| {
+            self.take_normalized(arena, row_count);
+            self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count))
+        })
+    }
+
+    /// The arena that `run_rows` and `run_step` need for up to `row_count` rows.
     pub fn count_scratch_bytes(&self, config: &ModelConfig, geometry: &KvGeometry, row_count: usize) -> usize {
         let attention_bytes = Arena::measure_bytes(|arena| {
+            self.take_attended(arena, row_count);
             match &self.attention {
                 Attention::GroupedQuery(block) => drop(block.take_buffers(arena, row_count)),
                 Attention::Latent(block) => drop(block.take_buffers(arena, geometry, row_count)),
@@ -115,10 +128,9 @@ impl Layer {
         });
         let dense_bytes =
             Arena::measure_bytes(|arena| self.dense.as_ref().map(|dense| dense.take_hidden(arena, row_count)));
-        let expert_bytes =
-            Arena::measure_bytes(|arena| self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count)));
-        Arena::measure_bytes(|arena| self.take_buffers(arena, row_count))
-            + attention_bytes.max(dense_bytes).max(expert_bytes)
+        let common_bytes =
+            Arena::measure_bytes(|arena| (self.take_normalized(arena, row_count), self.take_update(arena, row_count)));
+        self.count_retained_bytes(row_count).max(common_bytes + attention_bytes.max(dense_bytes))
     }
 
     /// What a thread reads first in this layer. The caller also reads the vectors, which precede the matrices.
@@ -142,24 +154,45 @@ impl Layer {
     }
 
     pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) {
+        let mut normalized = self.take_normalized(&mut arena, context.batch.get_rows().len());
+        self.run_attention(context, arena.open_scope(), &mut normalized);
+        self.run_feed_forward(context, arena, &normalized, Part::WHOLE);
+    }
+
+    /// Runs a step of a batch of `row_count` rows, of which `context` has only those that `step` covers.
+    pub fn run_step(&self, context: &mut LayerContext, mut arena: Arena, row_count: usize, step: &Step) {
+        let mut normalized = self.take_normalized(&mut arena, row_count);
+        match step {
+            Step::Attention(rows) => self.run_attention(context, arena, &mut normalized.borrow_rows(rows.clone())),
+            Step::FeedForward(part) => self.run_feed_forward(context, arena, &normalized, *part),
+        }
+    }
+
+    /// Leaves the input of the feed-forward block in `normalized`.
+    fn run_attention(&self, context: &mut LayerContext, mut arena: Arena, normalized: &mut InputRows) {
         let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
         let &ModelConfig { norm_epsilon, residual_scale, .. } = context.config;
-        let LayerBuffers { mut normalized, mut attended, mut update } = self.take_buffers(&mut arena, row_count);
+        let mut attended = self.take_attended(&mut arena, row_count);
+        let mut update = self.take_update(&mut arena, row_count);
 
-        context.pool.map_rows(row_count, (context.batch.get_residuals(), &mut normalized), |_, (residual, mut row)| {
-            row.store_normalized(isa, residual, self.attention_norm.get_values(weights), norm_epsilon);
-        });
-        let (input, output) = (&normalized, &mut attended.values);
+        context.pool.map_rows(
+            row_count,
+            (context.batch.get_residuals(), &mut *normalized),
+            |_, (residual, mut row)| {
+                row.store_normalized(isa, residual, self.attention_norm.get_values(weights), norm_epsilon);
+            },
+        );
+        let (input, output) = (&*normalized, &mut attended.values);
         let locate_output = &|share| self.locate_output(weights, share);
         match &self.attention {
-            Attention::GroupedQuery(block) => block.run_rows(context, arena.open_scope(), input, output, locate_output),
-            Attention::Latent(block) => block.run_rows(context, arena.open_scope(), input, output),
+            Attention::GroupedQuery(block) => block.run_rows(context, arena, input, output, locate_output),
+            Attention::Latent(block) => block.run_rows(context, arena, input, output),
         }
         attended.quantize_rows(context.pool);
         context.pool.set_lookahead(|share| [locate_output(share)[1]]);
         multiply_matrices(context.pool, weights, &attended, [(&self.attention_output, &mut update)]);
 
-        let rows = (context.batch.get_residuals(), &mut update, &mut normalized);
+        let rows = (context.batch.get_residuals(), &mut update, normalized);
         context.pool.map_rows(row_count, rows, |_, (residual, update, mut row)| {
             if let Some(bias) = self.attention_output_bias {
                 add_scaled(isa, update, bias.get_values(weights), 1.0);
@@ -167,16 +200,22 @@ impl Layer {
             add_scaled(isa, residual, update, residual_scale);
             row.store_normalized(isa, residual, self.feed_forward_norm.get_values(weights), norm_epsilon);
         });
-        let (next_layer, next_weights) = context.next_layer;
+    }
+
+    fn run_feed_forward(&self, context: &mut LayerContext, mut arena: Arena, normalized: &InputRows, part: Part) {
+        let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
+        let (residual_scale, (next_layer, next_weights)) = (context.config.residual_scale, context.next_layer);
         let locate_next = &|share| next_layer.locate_start(next_weights, share);
-        if let Some(dense) = &self.dense {
-            dense.run_rows(context.pool, weights, arena.open_scope(), &normalized, &mut update, locate_next);
+        if let Some(dense) = self.dense.as_ref().filter(|_| part.index == 0) {
+            let mut arena = arena.open_scope();
+            let mut update = self.take_update(&mut arena, row_count);
+            dense.run_rows(context.pool, weights, arena, normalized, &mut update, locate_next);
             context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
                 add_scaled(isa, residual, update.get_row(row), residual_scale);
             });
         }
         if let Some(experts) = &self.experts {
-            experts.add_outputs(context, arena, &normalized, locate_next);
+            experts.add_outputs(context, arena, normalized, part, locate_next);
         }
     }
 }

@@ -1,0 +1,86 @@
+//! Which of a stage's jobs run next. Decode rows go first, and prompt rows get a share of the time beside them.
+//!
+//! A prompt chunk of a dense model joins decode rows at its layer, and shares their reads of the weights. A chunk of a
+//! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs by itself in short steps.
+//! See `journal/batching.md`.
+
+use super::{Executor, Job};
+use crate::{frame::BatchPolicy, frame::WorkKind, prompt_priority::PromptPriority};
+
+/// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own time.
+const MAX_PROMPT_TIME_SHARE: f32 = 1.0;
+/// Decode rows that are not batched leave idle time, in which steps run for free. The share of steps therefore grows
+/// with the batch limit, by this much for each row.
+const STEP_TIME_SHARE: f32 = 0.3;
+
+/// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
+#[derive(Clone, Copy)]
+pub struct BatchLimits {
+    pub prompt_rows: u32,
+    pub decode_rows: u32,
+    pub runs_prompts_in_steps: bool,
+}
+
+/// The front jobs of `slots`, which all enter `layer` next.
+pub(super) struct Batch {
+    pub layer: u32,
+    pub slots: Vec<usize>,
+}
+
+impl Executor {
+    pub(super) fn list_front_jobs(&self) -> impl Iterator<Item = (usize, &Job)> {
+        self.slots.iter().enumerate().filter_map(|(index, slot)| Some((index, slot.jobs.front()?)))
+    }
+
+    pub(super) fn has_decode_work(&self) -> bool {
+        self.list_front_jobs().any(|(_, job)| job.work.is_decode())
+    }
+
+    pub(super) fn select_batch(&mut self) -> Option<Batch> {
+        let admits_prompts = self.prompt_credit_seconds > 0.0 || !self.has_decode_work();
+        if !self.batch_limits.runs_prompts_in_steps {
+            return self.gather_batch(|job| admits_prompts || job.work.is_decode());
+        }
+        let prompts = admits_prompts
+            .then(|| self.suspended_batch.take().or_else(|| self.gather_batch(|job| !job.work.is_decode())));
+        prompts.flatten().or_else(|| self.gather_batch(|job| job.work.is_decode()))
+    }
+
+    /// The oldest eligible decode job chooses the layer, or else the first prompt by `PromptPriority`. Whatever else
+    /// waits at that layer joins it.
+    fn gather_batch(&self, is_eligible: impl Fn(&Job) -> bool) -> Option<Batch> {
+        let mut candidates: Vec<(usize, &Job)> = self.list_front_jobs().filter(|(_, job)| is_eligible(job)).collect();
+        candidates.sort_by_key(|(_, Job { work, overtaking_batch_count, received_at, .. })| {
+            let priority =
+                PromptPriority::new(work.count_remaining_rows(), *overtaking_batch_count, self.layers.len() as u32);
+            ((!work.is_decode()).then_some(priority), *received_at)
+        });
+        let leader = &candidates.first()?.1.work;
+        let (mut free_rows, mut free_total_rows) =
+            (self.batch_limits, self.resources.model.get_max_batch_rows() as u32);
+        if let WorkKind::Decode { policy, .. } = leader.kind {
+            free_rows.decode_rows = policy.row_limit.clamp(1, free_rows.decode_rows);
+        }
+        candidates.retain(|(_, Job { work, .. })| {
+            let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
+            let certain_row_count = work.row_count - work.draft_tokens.len() as u32;
+            let fits = certain_row_count <= *free_rows && work.row_count <= free_total_rows;
+            let is_selected = fits && work.next_layer == leader.next_layer;
+            if is_selected {
+                *free_rows -= certain_row_count;
+                free_total_rows -= work.row_count;
+            }
+            is_selected
+        });
+        Some(Batch { layer: leader.next_layer, slots: candidates.iter().map(|&(index, _)| index).collect() })
+    }
+
+    pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, policy: BatchPolicy) {
+        let step_share = self.batch_limits.runs_prompts_in_steps.then_some(STEP_TIME_SHARE * policy.row_limit as f32);
+        let share = step_share.map_or(MAX_PROMPT_TIME_SHARE, |share| share.min(MAX_PROMPT_TIME_SHARE));
+        let earned_seconds = share * decode_seconds;
+        // A chunk that joins decode rows can run only while they pass its layer, so it needs savings. A step does not.
+        let credit_limit = earned_seconds * step_share.map_or(self.layers.len() as f32 / 2.0, |_| 1.0);
+        self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
+    }
+}
