@@ -1,6 +1,7 @@
 //! An authenticated, encrypted byte stream to one member.
 
 use crate::admission::AccessControl;
+use crate::buffered_socket::BufferedSocket;
 use crate::credentials::Token;
 use crate::handshake::Purpose;
 use crate::service::TrafficCounter;
@@ -8,10 +9,9 @@ use layerpool_types::NodeId;
 use std::io::{self, IoSlice};
 use std::task::{Context, Poll, ready};
 use std::{fmt, net::SocketAddr, pin::Pin, sync::Arc};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-pub(crate) type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+pub(crate) type TlsStream = tokio_rustls::TlsStream<BufferedSocket>;
 
 /// Reads are buffered, and `TCP_NODELAY` is set. Call `flush` after the last write of a message: TLS may hold its end.
 ///
@@ -42,7 +42,7 @@ impl Connection {
 
     /// The underlying socket, for setting options.
     pub fn get_socket(&self) -> socket2::SockRef<'_> {
-        self.stream.get_ref().0.get_ref().into()
+        (&self.stream.get_ref().0.socket).into()
     }
 
     /// Makes writes wait while about `byte_count` bytes are unsent, so that the writer can still reorder what follows.

@@ -1,6 +1,7 @@
 //! Turns a TCP stream into a [`Connection`]: TLS, then one `Hello` from each side.
 
 use crate::admission::AccessControl;
+use crate::buffered_socket::BufferedSocket;
 use crate::connection::TlsStream;
 use crate::credentials::Token;
 use crate::service::{SERVICE_COUNT, TrafficCounter};
@@ -10,12 +11,10 @@ use layerpool_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
-use tokio::{io::BufReader, net::TcpStream};
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 const MAX_HELLO_BYTES: usize = 256;
-/// rustls reads 4 KiB at a time, which would cost a system call each.
-const READ_BUFFER_BYTES: usize = 32 * 1024;
 /// Closes connections whose peer vanished, for services without a heartbeat.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(5));
@@ -135,7 +134,7 @@ impl Handshaker {
         hello: &Hello,
         purpose: Purpose,
     ) -> io::Result<Connection> {
-        let socket = stream.get_ref().0.get_ref();
+        let socket = &stream.get_ref().0.socket;
         Ok(Connection {
             local_address: socket.local_addr()?,
             peer_address: socket.peer_addr()?,
@@ -152,10 +151,10 @@ impl Handshaker {
     }
 }
 
-fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn prepare_socket(socket: TcpStream) -> io::Result<BufferedSocket> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+    Ok(socket.into())
 }
 
 #[cfg(test)]

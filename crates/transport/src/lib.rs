@@ -6,6 +6,7 @@
 
 mod address_book;
 mod admission;
+mod buffered_socket;
 mod connection;
 mod credentials;
 mod datagram;
