@@ -202,7 +202,7 @@ fn main() -> Result<()> {
         if let Some(microseconds) = options.spin_microseconds {
             pool.set_spin_duration(Duration::from_micros(microseconds));
         }
-        let speed = measure_speed(&mut pool, u64::MAX)?;
+        let speed = measure_speed(&mut pool, u64::MAX, &[])?.speed;
         println!("{}, {}, {thread_count} threads: {speed:?}", profile.name, options.kernels);
         println!("sessions  rows  depth  tokens/s  us/layer   GB/s  of memory  GOP/s  predicted/measured time");
         for case in &cases {

@@ -8,20 +8,26 @@ use crate::layer::attention_plan::AttentionPlan;
 use crate::layout::Matrix;
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
-use crate::{ComputePool, EngineError};
+use crate::{ComputePool, EngineError, LoadedShard};
 use layerpool_kernels::samples::{SampleGenerator, pack_matrix};
 use layerpool_kernels::{GROUP_ROWS, KvShape, MatrixShape, PAGE_POSITIONS, TensorType};
 use layerpool_platform::HugePageBuffer;
 use layerpool_types::ComputeSpeed;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// Several times a large last-level cache. A node with less memory than this serves from that cache too.
 const MAX_MEMORY_BYTES: usize = 512 << 20;
 const MIN_MEMORY_BYTES: usize = 256 << 10;
 
-/// Each round times everything once, so that a burst of other load affects a minority of each quantity's samples.
-const MIN_ROUND_COUNT: usize = 3;
-const MAX_DURATION: Duration = Duration::from_secs(1);
+/// Each round times everything once, so that a burst of other load affects only some of each quantity's samples.
+const MIN_ROUND_COUNT: usize = 4;
+const MAX_DURATION: Duration = Duration::from_millis(200);
+/// A sample that takes longer than this multiple of the fastest lost its core or its memory bandwidth, and is left out.
+/// Smaller variation remains while the node serves, so the fastest sample alone would be about 15% too good.
+const MAX_SAMPLE_RATIO: f64 = 1.6;
+/// A mean of all samples above this multiple of the result shows other load.
+const MAX_UNDISTURBED_RATIO: f64 = 1.25;
 
 const COLUMN_COUNT: usize = 1024;
 const HEAD_WIDTH: usize = 64;
@@ -30,63 +36,133 @@ const HEAD_COUNT: usize = 12;
 /// The phases of a layer: projections, attention, its merge, output, router, gate and up, down.
 const PHASES_PER_LAYER: usize = 7;
 
-/// Uses about `memory_limit_bytes` (from 256 KiB to 512 MiB), and time in proportion, up to about a second.
-pub fn measure_speed(pool: &mut ComputePool, memory_limit_bytes: u64) -> Result<ComputeSpeed, EngineError> {
-    let memory_bytes = memory_limit_bytes.clamp(MIN_MEMORY_BYTES as u64, MAX_MEMORY_BYTES as u64) as usize;
-    let mut weights = Weights::new(pool, memory_bytes / 2)?;
+#[derive(Clone, Copy, Debug)]
+pub struct SpeedMeasurement {
+    pub speed: ComputeSpeed,
+    /// Whether other load took cores or memory bandwidth meanwhile, so that `speed` may be too low.
+    pub is_disturbed: bool,
+}
+
+/// Allocates about half of `memory_limit_bytes` (from 256 KiB to 512 MiB), unless `resident_shards` have more bytes to
+/// read. Takes time in proportion, up to about a quarter of a second.
+pub fn measure_speed(
+    pool: &mut ComputePool,
+    memory_limit_bytes: u64,
+    resident_shards: &[Arc<LoadedShard>],
+) -> Result<SpeedMeasurement, EngineError> {
+    // Any bytes are valid Q8_0 weights, and take the same time.
+    let mut regions: Vec<&[u8]> = resident_shards.iter().map(|shard| &shard.weights[..]).collect();
+    let largest_bytes = regions.iter().map(|region| region.len()).max().unwrap_or(0);
+    regions.retain(|region| region.len() >= (largest_bytes / 2).max(MIN_MEMORY_BYTES));
+    let resident_bytes = regions.iter().map(|region| region.len()).sum::<usize>().min(MAX_MEMORY_BYTES / 2);
+    let allocated_bytes = memory_limit_bytes.clamp(MIN_MEMORY_BYTES as u64, MAX_MEMORY_BYTES as u64) as usize / 2;
+    if resident_bytes >= allocated_bytes {
+        return time_kernels(pool, Weights::new(regions), 2 * resident_bytes);
+    }
+    let shape = MatrixShape::new(TensorType::Q8_0, GROUP_ROWS, COLUMN_COUNT)?;
+    let group = pack_matrix(pool.get_isa(), &shape, &SampleGenerator::new(0).generate_source_rows(&shape));
+    let mut memory = allocate_buffer(allocated_bytes)?;
+    memory.chunks_exact_mut(group.len()).for_each(|destination| destination.copy_from_slice(&group));
+    time_kernels(pool, Weights::new(vec![&memory]), 2 * allocated_bytes)
+}
+
+/// `memory_bytes` sets the size of each sample and the duration.
+fn time_kernels(
+    pool: &mut ComputePool,
+    mut weights: Weights,
+    memory_bytes: usize,
+) -> Result<SpeedMeasurement, EngineError> {
+    let group_bytes = MatrixShape::new(TensorType::Q8_0, GROUP_ROWS, COLUMN_COUNT)?.get_packed_bytes();
+    let region_bytes = weights.regions.iter().map(|region| region.len()).min().unwrap_or(0);
+    let group_count = memory_bytes / 2 / group_bytes;
+    let create_product =
+        |row_count, group_count: usize| Product::new(row_count, group_count.min(region_bytes / group_bytes));
     let row_count = (memory_bytes >> 16).min(128);
-    let phase_group_count = weights.group_count.min(pool.get_thread_count());
-    let mut stream = Product::new(1, weights.group_count.div_ceil(4))?;
-    let mut batch = Product::new(row_count, (weights.group_count / 64).max(phase_group_count))?;
-    let mut phase = Product::new(1, phase_group_count)?;
+    let phase_group_count = group_count.min(pool.get_thread_count());
+    let mut stream = create_product(1, group_count.div_ceil(4))?;
+    let mut batch = create_product(row_count, (group_count / 64).max(phase_group_count))?;
+    let mut phase = create_product(1, phase_group_count)?;
     let mut prompt = Prompt::new(row_count, (memory_bytes >> 13).min(2048))?;
 
     let duration = MAX_DURATION.mul_f64(memory_bytes as f64 / MAX_MEMORY_BYTES as f64);
     let (start_time, mut rounds) = (Instant::now(), Vec::new());
-    while rounds.len() < MIN_ROUND_COUNT || start_time.elapsed() < duration {
+    while rounds.len() <= MIN_ROUND_COUNT || start_time.elapsed() < duration {
         let stream_seconds = stream.time_products(pool, weights.take_cold_groups(&stream.shape), 1);
         let batch_seconds = batch.time_products(pool, weights.take_cold_groups(&batch.shape), 1);
         // With one cached task per thread, what remains is synchronization and the serial step.
-        phase.time_products(pool, &weights.memory, 1);
-        let layer_seconds = phase.time_products(pool, &weights.memory, PHASES_PER_LAYER);
-        rounds.push([stream_seconds, batch_seconds, layer_seconds, prompt.time_attention(pool)]);
+        phase.time_products(pool, weights.regions[0], 1);
+        let layer_seconds = phase.time_products(pool, weights.regions[0], PHASES_PER_LAYER);
+        rounds.push([stream_seconds, batch_seconds, prompt.time_attention(pool), layer_seconds]);
     }
-    let [stream_seconds, batch_seconds, layer_seconds, attention_seconds] = std::array::from_fn(|index| {
-        rounds.sort_by(|left, right| left[index].total_cmp(&right[index]));
-        rounds[rounds.len() / 2][index].max(1e-9)
-    });
+    // The first round wakes the workers and touches the buffers.
+    let samples: [Vec<f64>; 4] =
+        std::array::from_fn(|index| rounds[1..].iter().map(|round| round[index].max(1e-9)).collect());
+    let [stream_time, batch_time, attention_time, layer_time] = samples.map(SampleSummary::compute_from_samples);
     let batch_operations = 2 * row_count * batch.shape.get_row_count() * COLUMN_COUNT;
     let attention_operations = 4 * HEAD_COUNT * HEAD_WIDTH * row_count * (prompt.position_count - row_count / 2);
-    Ok(ComputeSpeed {
-        read_bytes_per_second: (stream.shape.get_packed_bytes() as f64 / stream_seconds) as u64,
-        matrix_operations_per_second: (batch_operations as f64 / batch_seconds) as u64,
-        attention_operations_per_second: (attention_operations as f64 / attention_seconds) as u64,
-        layer_overhead_nanoseconds: (layer_seconds * 1e9) as u64,
-    })
+    let speed = ComputeSpeed {
+        read_bytes_per_second: (stream.shape.get_packed_bytes() as f64 / stream_time.seconds) as u64,
+        matrix_operations_per_second: (batch_operations as f64 / batch_time.seconds) as u64,
+        attention_operations_per_second: (attention_operations as f64 / attention_time.seconds) as u64,
+        layer_overhead_nanoseconds: (layer_time.seconds * 1e9) as u64,
+    };
+    // A sample of the layer overhead is so short that one interrupt dominates its mean.
+    let is_disturbed = stream_time.is_disturbed || batch_time.is_disturbed || attention_time.is_disturbed;
+    Ok(SpeedMeasurement { speed, is_disturbed })
 }
 
-/// Packed Q8_0 groups that are read cyclically, so that each product finds them as cold as a model's.
-struct Weights {
-    memory: HugePageBuffer,
-    group_count: usize,
+/// Combines measurements from different times in the way that one measurement combines its samples.
+pub fn combine_speeds(speeds: &[ComputeSpeed]) -> ComputeSpeed {
+    let combine_times = |get_time: &dyn Fn(&ComputeSpeed) -> f64| {
+        SampleSummary::compute_from_samples(speeds.iter().map(get_time).collect()).seconds
+    };
+    let combine_rates = |get_rate: fn(&ComputeSpeed) -> u64| {
+        (1.0 / combine_times(&|speed| 1.0 / get_rate(speed) as f64)).round() as u64
+    };
+    ComputeSpeed {
+        read_bytes_per_second: combine_rates(|speed| speed.read_bytes_per_second),
+        matrix_operations_per_second: combine_rates(|speed| speed.matrix_operations_per_second),
+        attention_operations_per_second: combine_rates(|speed| speed.attention_operations_per_second),
+        layer_overhead_nanoseconds: combine_times(&|speed| speed.layer_overhead_nanoseconds as f64).round() as u64,
+    }
+}
+
+#[derive(Debug, PartialEq)]
+struct SampleSummary {
+    seconds: f64,
+    is_disturbed: bool,
+}
+
+impl SampleSummary {
+    fn compute_from_samples(mut samples: Vec<f64>) -> Self {
+        let compute_mean = |samples: &[f64]| samples.iter().sum::<f64>() / samples.len() as f64;
+        let (mean_seconds, min_seconds) = (compute_mean(&samples), samples.iter().copied().fold(f64::MAX, f64::min));
+        samples.retain(|&seconds| seconds <= min_seconds * MAX_SAMPLE_RATIO);
+        let seconds = compute_mean(&samples);
+        Self { seconds, is_disturbed: mean_seconds > seconds * MAX_UNDISTURBED_RATIO }
+    }
+}
+
+/// Memory that is read cyclically, so that each product finds it as cold as a model's weights.
+struct Weights<'a> {
+    regions: Vec<&'a [u8]>,
+    region_index: usize,
     next_offset: usize,
 }
 
-impl Weights {
-    fn new(pool: &ComputePool, byte_count: usize) -> Result<Self, EngineError> {
-        let shape = MatrixShape::new(TensorType::Q8_0, GROUP_ROWS, COLUMN_COUNT)?;
-        let group = pack_matrix(pool.get_isa(), &shape, &SampleGenerator::new(0).generate_source_rows(&shape));
-        let group_count = byte_count / group.len();
-        let mut memory = allocate_buffer(group_count * group.len())?;
-        memory.chunks_exact_mut(group.len()).for_each(|destination| destination.copy_from_slice(&group));
-        Ok(Self { memory, group_count, next_offset: 0 })
+impl<'a> Weights<'a> {
+    fn new(regions: Vec<&'a [u8]>) -> Self {
+        Self { regions, region_index: 0, next_offset: 0 }
     }
 
-    fn take_cold_groups(&mut self, shape: &MatrixShape) -> &[u8] {
+    /// `shape` must fit every region.
+    fn take_cold_groups(&mut self, shape: &MatrixShape) -> &'a [u8] {
         let byte_count = shape.get_packed_bytes();
-        let offset = if self.next_offset + byte_count <= self.memory.len() { self.next_offset } else { 0 };
-        self.next_offset = offset + byte_count;
-        &self.memory[offset..self.next_offset]
+        if self.next_offset + byte_count > self.regions[self.region_index].len() {
+            (self.region_index, self.next_offset) = ((self.region_index + 1) % self.regions.len(), 0);
+        }
+        self.next_offset += byte_count;
+        &self.regions[self.region_index][self.next_offset - byte_count..self.next_offset]
     }
 }
 
@@ -177,9 +253,17 @@ mod tests {
     fn any_limit_and_thread_count_gives_positive_figures() {
         for (thread_count, memory_limit_bytes) in [(1, 0), (5, 300_000), (2, 3_000_000)] {
             let mut pool = ComputePool::new(thread_count, Isa::detect_best()).unwrap();
-            let speed = measure_speed(&mut pool, memory_limit_bytes).unwrap();
+            let speed = measure_speed(&mut pool, memory_limit_bytes, &[]).unwrap().speed;
             assert!(speed.read_bytes_per_second > 0 && speed.matrix_operations_per_second > 0, "{speed:?}");
             assert!(speed.attention_operations_per_second > 0 && speed.layer_overhead_nanoseconds > 0, "{speed:?}");
         }
+    }
+
+    #[test]
+    fn other_load_in_most_samples_is_reported_and_does_not_change_the_result() {
+        let summarize = |samples: [f64; 8]| SampleSummary::compute_from_samples(samples.to_vec());
+        let (quiet, busy) = ([9., 10., 11., 8., 12., 10., 10., 10.], [40., 11., 20., 9., 30., 20., 90., 20.]);
+        assert_eq!(summarize(quiet), SampleSummary { seconds: 10.0, is_disturbed: false });
+        assert_eq!(summarize(busy), SampleSummary { seconds: 10.0, is_disturbed: true });
     }
 }

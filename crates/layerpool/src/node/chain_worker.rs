@@ -120,7 +120,7 @@ impl ChainWorker {
             }
             let model = (self.chain.model, &*self.profile);
             if let Some(reservation) =
-                self.node.ledger.try_reserve(limits_now.budget_bytes, model, &self.keys, stage_bytes)
+                self.node.ledger.try_reserve(limits_now.budget_bytes, model, &self.keys, stage_bytes).await
             {
                 return Ok(reservation);
             }

@@ -14,6 +14,15 @@ use tokio::sync::watch;
 pub struct MemoryLedger {
     charged_bytes: watch::Sender<u64>,
     shards: Mutex<HashMap<(ContentHash, ShardKey), Weak<ResidentShard>>>,
+    /// Held while the uncharged part of the budget is lent.
+    loan_lock: tokio::sync::Mutex<()>,
+}
+
+/// Brief use of the resident shards and the uncharged memory. Reservations wait for its end, instead of failing.
+pub struct MemoryLoan<'a> {
+    pub free_bytes: u64,
+    pub shards: Vec<Arc<ResidentShard>>,
+    _guard: tokio::sync::MutexGuard<'a, ()>,
 }
 
 /// One copy of a shard's weights, shared by every chain that needs it.
@@ -52,14 +61,22 @@ impl MemoryLedger {
         keys.iter().filter_map(|&key| shards.get(&(model, key))?.upgrade()).collect()
     }
 
+    pub async fn lend_memory(&self, budget_bytes: u64) -> MemoryLoan<'_> {
+        let _guard = self.loan_lock.lock().await;
+        let shards = self.shards.lock().values().filter_map(Weak::upgrade).collect();
+        let free_bytes = get_usable_bytes(budget_bytes).saturating_sub(*self.charged_bytes.borrow());
+        MemoryLoan { free_bytes, shards, _guard }
+    }
+
     /// Charges `stage_bytes` and the shards of `keys` that are not resident, or nothing if that exceeds the budget.
-    pub fn try_reserve(
+    pub async fn try_reserve(
         &self,
         budget_bytes: u64,
         (model, profile): (ContentHash, &ModelProfile),
         keys: &ShardSet,
         stage_bytes: u64,
     ) -> Option<Reservation> {
+        let _guard = self.loan_lock.lock().await;
         let mut index = self.shards.lock();
         index.retain(|_, shard| shard.strong_count() > 0);
         let residents: Vec<_> =
@@ -88,6 +105,7 @@ impl MemoryLedger {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
     use layerpool_types::ShardProfile;
 
     #[test]
@@ -96,12 +114,8 @@ mod tests {
         let profile = ModelProfile { layers: vec![layer; 5], ..ModelProfile::default() };
         let ledger = MemoryLedger::default();
         let reserve_layers = |layers: std::ops::Range<u32>, stage_bytes| {
-            ledger.try_reserve(
-                1000,
-                (ContentHash([0; 32]), &profile),
-                &layers.map(ShardKey::Layer).collect(),
-                stage_bytes,
-            )
+            let (model, keys) = ((ContentHash([0; 32]), &profile), layers.map(ShardKey::Layer).collect());
+            ledger.try_reserve(1000, model, &keys, stage_bytes).now_or_never().expect("no memory is lent")
         };
         let old = reserve_layers(0..3, 100).unwrap();
         assert!(reserve_layers(1..4, 71).is_none(), "971 bytes exceed 97% of the budget");
@@ -110,5 +124,18 @@ mod tests {
         assert_eq!(*ledger.watch_charged_bytes().borrow(), 670);
         drop(new);
         assert_eq!(*ledger.watch_charged_bytes().borrow(), 0);
+    }
+
+    #[tokio::test]
+    async fn reservation_waits_for_a_loan_and_then_succeeds() {
+        let (ledger, profile, keys) = (MemoryLedger::default(), ModelProfile::default(), ShardSet::new());
+        let reserve_bytes = |byte_count| ledger.try_reserve(1000, (ContentHash([0; 32]), &profile), &keys, byte_count);
+        let _first = reserve_bytes(300).await;
+        let loan = ledger.lend_memory(1000).await;
+        assert_eq!(loan.free_bytes, 670);
+        let mut second = std::pin::pin!(reserve_bytes(670));
+        assert!(futures::poll!(&mut second).is_pending());
+        drop(loan);
+        assert!(second.await.is_some());
     }
 }

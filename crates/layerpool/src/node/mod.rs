@@ -15,6 +15,7 @@ mod progress;
 mod replan;
 pub mod source;
 mod speed;
+mod speed_history;
 mod status;
 mod worker;
 
@@ -33,6 +34,7 @@ use layerpool_transport::{ClusterCredentials, Identity, Transport};
 use layerpool_types::{Availability, Chain, ChainPhase, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
 use ledger::MemoryLedger;
 use parking_lot::Mutex;
+use speed::SpeedMonitor;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, watch},
@@ -90,7 +92,10 @@ impl Node {
         let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
 
         let compute = ComputeThread::start_threads(thread_count, isa)?;
-        let speed = speed::obtain_speed(&compute, &path, (thread_count, isa), get_usable_bytes(budget_bytes)).await;
+        let speed_monitor =
+            SpeedMonitor::start(compute.clone(), &path, (thread_count, isa), get_usable_bytes(budget_bytes)).await;
+        let speed_monitor =
+            speed_monitor.inspect_err(|error| tracing::error!("this node will take no layers: {error:#}")).ok();
         let store = Store::open_directory(&path.join("shards"), 0)?;
         let get_default_disk = || layerpool_platform::get_default_disk_budget(&path, store.get_used_bytes());
         let disk_budget_bytes = settings.disk_bytes.map_or_else(get_default_disk, Ok)?;
@@ -100,7 +105,7 @@ impl Node {
             version: env!("CARGO_PKG_VERSION").into(),
             budget_bytes,
             disk_budget_bytes,
-            speed: speed.inspect_err(|error| tracing::error!("this node will take no layers: {error:#}")).ok(),
+            speed: speed_monitor.as_ref().map(SpeedMonitor::get_speed),
             availability: Availability::Available,
             holdings: store.watch_holdings().borrow().clone(),
         };
@@ -157,6 +162,9 @@ impl Node {
         tokio::spawn(node.clone().publish_facts());
         tokio::spawn(node.clone().publish_routes(routing_table));
         tokio::spawn(node.clone().copy_backup_shards());
+        if let Some(speed_monitor) = speed_monitor {
+            tokio::spawn(speed_monitor.repeat_measurements(node.clone()));
+        }
         Ok(node)
     }
 

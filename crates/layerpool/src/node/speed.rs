@@ -1,14 +1,26 @@
-//! Checks this machine's kernels and measures their speed.
+//! Checks this machine's kernels, measures their speed, and repeats the measurement while the node is idle.
 
+use super::{
+    Limits, Node,
+    speed_history::{SPEED_LIFETIME, SpeedHistory, is_significant_change},
+};
 use layerpool_engine::{Isa, measure_speed};
 use layerpool_kernels::{NUMERICS_VERSION, run_self_test};
 use layerpool_pipeline::ComputeThread;
 use layerpool_transport::{WIRE_VERSION, read_state_file, write_state_file};
-use layerpool_types::ComputeSpeed;
-use std::{path::Path, time::Duration};
+use layerpool_types::{Availability, ComputeSpeed};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::time::sleep;
 
-/// A quick restart skips the measurement. A later one repeats it, since other programs may have slowed the last one.
-const MAX_MEASUREMENT_AGE: Duration = Duration::from_secs(3600);
+/// A measurement holds up requests, so it starts only after this long without one.
+const IDLE_PERIOD: Duration = Duration::from_secs(2);
+/// Each new speed is gossiped to every member, so in a larger cluster measurements are this far apart for each member.
+const MAX_SMALL_CLUSTER_SIZE: usize = 32;
+const LARGE_CLUSTER_INTERVAL: Duration = Duration::from_secs(2);
 
 // The self-test compares a node with its own release alone. Only the wire version keeps other releases out of a chain.
 const _: () = assert!(
@@ -16,25 +28,94 @@ const _: () = assert!(
     "a new NUMERICS_VERSION needs a new WIRE_VERSION: increment that, and enter both here"
 );
 
-/// Returns the stored measurement if it is recent and was made by this release with the same threads and kernels.
-pub async fn obtain_speed(
-    compute: &ComputeThread,
-    data_directory: &Path,
-    (thread_count, isa): (usize, Isa),
-    memory_limit_bytes: u64,
-) -> anyhow::Result<ComputeSpeed> {
-    compute.run_task(move |_| run_self_test(isa)).await?;
-    let path = data_directory.join("speed");
-    let conditions = format!("{} {thread_count} {}", env!("CARGO_PKG_VERSION"), isa.get_name());
-    if let Ok(Some((stored_conditions, speed))) = read_state_file::<(String, ComputeSpeed)>(&path)
-        && stored_conditions == conditions
-        && path.metadata()?.modified()?.elapsed().is_ok_and(|age| age < MAX_MEASUREMENT_AGE)
-    {
-        return Ok(speed);
+pub struct SpeedMonitor {
+    compute: ComputeThread,
+    path: PathBuf,
+    /// The release, the thread count and the kernels, on which a stored speed depends.
+    conditions: String,
+    history: SpeedHistory,
+    published_speed: ComputeSpeed,
+}
+
+impl SpeedMonitor {
+    /// Fails if the kernels fail their self-test. A recent stored speed stands in for the first measurement.
+    pub async fn start(
+        compute: ComputeThread,
+        data_directory: &Path,
+        (thread_count, isa): (usize, Isa),
+        memory_limit_bytes: u64,
+    ) -> anyhow::Result<Self> {
+        compute.run_task(move |_| run_self_test(isa)).await?;
+        let path = data_directory.join("speed");
+        let conditions = format!("{} {thread_count} {}", env!("CARGO_PKG_VERSION"), isa.get_name());
+        let stored_speed = read_recent_speed(&path, &conditions);
+        let speed = match stored_speed {
+            Some(speed) => speed,
+            None => compute.run_task(move |pool| measure_speed(pool, memory_limit_bytes, &[])).await?.speed,
+        };
+        let history = SpeedHistory::new(Instant::now(), speed);
+        let monitor = Self { compute, path, conditions, history, published_speed: speed };
+        if stored_speed.is_none() {
+            monitor.store_speed();
+        }
+        Ok(monitor)
     }
-    let speed = compute.run_task(move |pool| measure_speed(pool, memory_limit_bytes)).await?;
-    if let Err(error) = write_state_file(&path, &(conditions, speed)) {
-        tracing::warn!("cannot store the measured speed: {error}");
+
+    pub fn get_speed(&self) -> ComputeSpeed {
+        self.published_speed
     }
-    Ok(speed)
+
+    pub async fn repeat_measurements(mut self, node: Arc<Node>) {
+        loop {
+            // Nodes that share a machine and started together must not measure together.
+            let jitter_factor = rand::random_range(0.5..1.5);
+            sleep(self.history.get_interval().mul_f64(jitter_factor)).await;
+            let member_count = node.membership.watch_members().borrow().len();
+            if member_count > MAX_SMALL_CLUSTER_SIZE {
+                sleep((LARGE_CLUSTER_INTERVAL * member_count as u32).mul_f64(jitter_factor)).await;
+            }
+            let budget_bytes = node.wait_until_idle().await.budget_bytes;
+            let loan = node.ledger.lend_memory(budget_bytes).await;
+            let shards: Vec<_> = loan.shards.iter().filter_map(|shard| shard.weights.try_lock()?.clone()).collect();
+            let free_bytes = loan.free_bytes;
+            let result = self.compute.run_task(move |pool| measure_speed(pool, free_bytes, &shards)).await;
+            drop(loan);
+            tracing::debug!(?result, "measured the compute speed");
+            let speed = self.history.record_measurement(Instant::now(), result.ok());
+            if is_significant_change(&self.published_speed, &speed) {
+                self.published_speed = speed;
+                node.membership.update_facts(|facts| facts.speed = Some(speed));
+                self.store_speed();
+            }
+        }
+    }
+
+    fn store_speed(&self) {
+        let (path, value) = (self.path.clone(), (self.conditions.clone(), self.published_speed));
+        tokio::task::spawn_blocking(move || {
+            write_state_file(&path, &value).inspect_err(|error| tracing::warn!("cannot store the speed: {error}"))
+        });
+    }
+}
+
+impl Node {
+    /// Waits until the owner allows work and no request is running. Returns the limits at that time.
+    async fn wait_until_idle(&self) -> Limits {
+        let mut busy_nanoseconds = 0;
+        loop {
+            let limits = *self.limits.borrow();
+            let earlier_nanoseconds =
+                std::mem::replace(&mut busy_nanoseconds, self.host.get_counters().busy_nanoseconds);
+            if busy_nanoseconds == earlier_nanoseconds && limits.availability == Availability::Available {
+                return limits;
+            }
+            sleep(IDLE_PERIOD).await;
+        }
+    }
+}
+
+fn read_recent_speed(path: &Path, conditions: &str) -> Option<ComputeSpeed> {
+    let (stored_conditions, speed) = read_state_file::<(String, ComputeSpeed)>(path).ok()??;
+    let age = path.metadata().ok()?.modified().ok()?.elapsed().ok()?;
+    (stored_conditions == conditions && age < SPEED_LIFETIME).then_some(speed)
 }
