@@ -13,10 +13,10 @@ use std::{
 
 /// The uncached tokens of a mean request.
 const MEAN_PROMPT_TOKENS: f64 = 180.0;
-/// The part of a batch's time that a row loses at a busy stage of a long chain. In a chain of one stage all rows move
-/// together and lose none. This and the next two constants are fitted to measurements.
-const BATCH_WAIT_FRACTION: f64 = 0.7;
-/// Encryption, system calls and the wake-up of idle cores on both ends of a hop.
+/// The time that a stage lets prompt rows add to a batch of decode rows, as a multiple of that batch's own time.
+const PROMPT_TIME_SHARE: f64 = 1.0;
+/// Encryption, system calls and the wake-up of idle cores on both ends of a hop. This and the next constant come from
+/// the pipeline's counters on virtual machines.
 const HOP_OVERHEAD_SECONDS: f64 = 700e-6;
 /// Each selected expert's matrices start cold, which costs as much time as reading this many further bytes.
 const EXPERT_STARTUP_BYTES: f64 = 400e3;
@@ -61,40 +61,60 @@ pub fn predict_for_traffic(
     CostModel::new(profile, traffic, session_count).predict_tokens_per_second(pool, &Links::new(pool, 0), stages)
 }
 
-/// The time that one cycle takes from a server: a node's compute threads, or a link.
+/// The time that one cycle takes from a node's compute threads.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Load {
     /// Paid once for all rows of a batch.
     pub batch_seconds: f64,
-    /// Paid for each output token: for its decode row, and for its share of the prompts.
-    pub token_seconds: f64,
-    /// The part of `token_seconds` for prompt chunks that other stages can work beside, when they are idle.
+    /// Paid for each decode row.
+    pub row_seconds: f64,
+    /// Paid for each output token's share of the prompts.
+    pub prompt_seconds: f64,
+    /// The part of `prompt_seconds` for chunks that other stages can work beside.
     pub parallel_seconds: f64,
-    /// The server's share of the layers.
+    /// The node's share of the layers.
     pub layer_fraction: f64,
+    /// Equal for all layers, and so not summed: the most time that prompts add to decode rows, as a multiple of theirs.
+    pub prompt_time_share: f64,
 }
 
 impl Load {
-    /// The time that a cycle spends at the server while other sessions arrive `arrival_rate` times a second.
+    /// The time that a cycle spends at the node while other sessions arrive `arrival_rate` times a second.
+    ///
+    /// Decode rows go first, and prompts get the remaining time but at least their share. Where that is too
+    /// small, sessions pile up in their prompts, and the few that decode hardly batch.
     #[inline]
     pub fn get_residence_seconds(self, arrival_rate: f64) -> f64 {
-        let busy_fraction = (arrival_rate * (self.batch_seconds + self.token_seconds)).min(1.0);
-        let idle_fraction = (1.0 - arrival_rate * self.token_seconds).max(MIN_IDLE_FRACTION);
-        let batch_seconds =
-            self.batch_seconds * (1.0 + BATCH_WAIT_FRACTION * busy_fraction * (1.0 - self.layer_fraction));
-        let hidden_seconds = self.parallel_seconds * (1.0 - self.layer_fraction);
-        (batch_seconds + self.token_seconds) / idle_fraction - hidden_seconds
+        let decode_seconds = self.batch_seconds + self.row_seconds;
+        let prompt_stretch =
+            compute_queue_factor(arrival_rate * decode_seconds).min(1.0 + 1.0 / self.prompt_time_share);
+        let prompt_busy_fraction = arrival_rate * self.prompt_seconds * prompt_stretch;
+        let decode_stretch = 1.0 + self.prompt_time_share * prompt_busy_fraction.min(1.0);
+        let row_busy_fraction = arrival_rate * self.row_seconds * decode_stretch;
+        // Chunks leave a stage evenly spaced, so the stages of a chain have one queue between them and not one each.
+        let queue_seconds = self.prompt_seconds * (compute_queue_factor(prompt_busy_fraction) - 1.0);
+        let serial_seconds = self.prompt_seconds - self.parallel_seconds;
+        decode_seconds * decode_stretch * compute_queue_factor(row_busy_fraction)
+            + prompt_stretch * (serial_seconds + self.layer_fraction * (self.parallel_seconds + queue_seconds))
     }
 
     #[inline]
     fn combine_fields(self, other: Self, operation: impl Fn(f64, f64) -> f64) -> Self {
         Self {
             batch_seconds: operation(self.batch_seconds, other.batch_seconds),
-            token_seconds: operation(self.token_seconds, other.token_seconds),
+            row_seconds: operation(self.row_seconds, other.row_seconds),
+            prompt_seconds: operation(self.prompt_seconds, other.prompt_seconds),
             parallel_seconds: operation(self.parallel_seconds, other.parallel_seconds),
             layer_fraction: operation(self.layer_fraction, other.layer_fraction),
+            prompt_time_share: self.prompt_time_share.max(other.prompt_time_share),
         }
     }
+}
+
+/// How much longer work takes on a server that other work occupies for `busy_fraction` of the time.
+#[inline]
+fn compute_queue_factor(busy_fraction: f64) -> f64 {
+    1.0 / (1.0 - busy_fraction).max(MIN_IDLE_FRACTION)
 }
 
 impl Add for Load {
@@ -124,12 +144,13 @@ impl Sum for Load {
 pub(crate) struct HopCost {
     /// Does not depend on the arrival rate.
     pub delay_seconds: f64,
-    pub load: Load,
+    /// The link's time for each output token: its decode row and its share of the prompts.
+    pub transfer_seconds: f64,
 }
 
 impl HopCost {
     pub fn get_seconds(self, arrival_rate: f64) -> f64 {
-        self.delay_seconds + self.load.get_residence_seconds(arrival_rate)
+        self.delay_seconds + self.transfer_seconds * compute_queue_factor(arrival_rate * self.transfer_seconds)
     }
 }
 
@@ -160,8 +181,10 @@ impl Cycle {
                 + self.hops.iter().map(|hop| hop.get_seconds(arrival_rate)).sum::<f64>()
         };
         let mut low = sum_seconds(0.0);
-        let serial_seconds = low + self.node_loads.iter().map(|(_, load)| load.parallel_seconds).sum::<f64>();
-        let mut high = serial_seconds * (f64::from(session_count) + BATCH_WAIT_FRACTION);
+        let mut high = low * f64::from(session_count);
+        while sum_seconds(f64::from(session_count - 1) / high) > high {
+            high *= 2.0;
+        }
         while session_count > 1 && high > low * (1.0 + 1e-6) {
             let middle = (low * high).sqrt();
             *(if sum_seconds(f64::from(session_count - 1) / middle) > middle { &mut low } else { &mut high }) = middle;
@@ -231,11 +254,8 @@ impl<'a> CostModel<'a> {
         let round_trip_seconds = f64::from(link.round_trip_microseconds) * 1e-6;
         let lost_packets = (frame_bytes / PACKET_BYTES).ceil() * f64::from(link.loss_per_million) * 1e-6;
         let recovery_seconds = lost_packets.min(1.0) * (round_trip_seconds + LOSS_RECOVERY_SECONDS);
-        let token_seconds = frames_per_token * frame_bytes * 8.0 / link.bits_per_second.max(1) as f64;
-        HopCost {
-            delay_seconds: HOP_OVERHEAD_SECONDS + round_trip_seconds / 2.0 + recovery_seconds,
-            load: Load { token_seconds, ..Load::default() },
-        }
+        let transfer_seconds = frames_per_token * frame_bytes * 8.0 / link.bits_per_second.max(1) as f64;
+        HopCost { delay_seconds: HOP_OVERHEAD_SECONDS + round_trip_seconds / 2.0 + recovery_seconds, transfer_seconds }
     }
 
     pub fn predict_tokens_per_second(&self, pool: &Pool, links: &Links, stages: &[Stage]) -> f64 {
@@ -287,9 +307,11 @@ impl<'a> CostModel<'a> {
         let prompt_row_seconds = compute_batch_seconds(self.prefill) / self.prefill.row_count + attention_seconds;
         Load {
             batch_seconds: (single_seconds - row_seconds).max(0.0),
-            token_seconds: row_seconds + attention_seconds + cache_read_seconds + prompt_ratio * prompt_row_seconds,
+            row_seconds: row_seconds + attention_seconds + cache_read_seconds,
+            prompt_seconds: prompt_ratio * prompt_row_seconds,
             parallel_seconds: self.parallel_fraction * prompt_ratio * prompt_row_seconds,
             layer_fraction: 0.0,
+            prompt_time_share: PROMPT_TIME_SHARE,
         }
     }
 }
