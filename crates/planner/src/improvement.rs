@@ -9,6 +9,7 @@ use crate::{
     policy::Proposal,
     repair::build_shifting_hosts,
     replicas::search_plan,
+    search_trigger::SearchTrigger,
 };
 use layerpool_types::{ChainId, ChainPhase, NodeId, Stage};
 use std::collections::BTreeSet;
@@ -44,6 +45,7 @@ pub(crate) struct ImprovementSearch {
     next_sample_ms: u64,
     next_search_ms: u64,
     search_count: usize,
+    trigger: SearchTrigger,
     trial: Option<Trial>,
 }
 
@@ -121,8 +123,15 @@ impl ImprovementSearch {
             None => vec![self.search_count / 2 % inputs.chains.len()],
         };
         self.search_count += 1;
-        let current = list_layouts(inputs, &replaced);
         let all_layouts = list_layouts(inputs, &Vec::from_iter(0..inputs.chains.len()));
+        let round_search_count = match all_layouts.len() {
+            1 => 1,
+            chain_count => WHOLE_PLAN_SEARCH_RATIO.max(2 * chain_count),
+        };
+        if self.trial.is_none() && !self.trigger.poll_search(context, now_ms, &all_layouts, round_search_count) {
+            return;
+        }
+        let current = list_layouts(inputs, &replaced);
         let used: BTreeSet<NodeId> = list_nodes(&all_layouts).collect();
         let stages: Vec<_> = current.iter().flat_map(|layout| &layout.stages).collect();
         let mut hosts = build_shifting_hosts(context, &stages, &context.list_hosts(|id| !used.contains(&id)));
@@ -155,7 +164,12 @@ impl ImprovementSearch {
         let loads_sooner =
             remaining_seconds > MIN_ABANDONED_SECONDS.max(2.0 * context.estimate_transfer_seconds(&added));
         let is_far_better = has_new_node && added_throughput >= current_throughput * MIN_PENDING_GAIN;
-        if added_throughput >= current_throughput * min_gain && (has_new_node || loads_sooner || !is_pending) {
+        if added_throughput < current_throughput * min_gain {
+            return;
+        }
+        // A gain is searched for again even if it gets no trial now, or fails it.
+        self.trigger = SearchTrigger::default();
+        if has_new_node || loads_sooner || !is_pending {
             self.trial = Some(Trial {
                 replaced,
                 added,

@@ -25,6 +25,7 @@ mod policy;
 mod repair;
 mod replicas;
 mod search;
+mod search_trigger;
 mod shortfall;
 
 pub use backup::assign_backups;
