@@ -286,6 +286,10 @@ impl AccessProber {
             return;
         };
         tracing::debug!(interface = interface.name, ?rates, is_replacement, byte_count, "measured the access link");
+        // The earlier pings were to peers that only seemed as well connected as this node.
+        if state.history.compute_estimate().is_some_and(|earlier| rates.get_slower() > 3 * earlier.get_faster()) {
+            state.pings = PingHistory::default();
+        }
         if is_replacement {
             state.history.replace_samples(rates);
         } else if is_limited_by_peers {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 const RATE_SAMPLE_COUNT: usize = 8;
 const PING_SAMPLE_COUNT: usize = 128;
-/// With fewer samples, one lost ping would read as a lossy link.
+/// With fewer samples, two lost pings would read as a very lossy link.
 const MIN_LOSS_SAMPLE_COUNT: usize = 32;
 
 /// The element at `get_index(length)` of the sorted `values`.
@@ -82,6 +82,8 @@ impl PingHistory {
             .copied()
             .unwrap_or_default();
         let lost_count = self.0.iter().filter(|sample| sample.is_none()).count();
+        // One lost ping is more often a peer that stalled or stopped than a lossy link.
+        let lost_count = if lost_count > 1 { lost_count } else { 0 };
         LinkEstimate {
             bits_per_second,
             round_trip_microseconds: round_trip.as_micros().try_into().unwrap_or(u32::MAX),
@@ -122,6 +124,15 @@ mod tests {
         assert_eq!(history.compute_estimate(), Some(build_rates(1000)));
         history.record_sample(build_rates(100));
         assert_eq!(history.compute_estimate(), Some(build_rates(100)));
+    }
+
+    #[test]
+    fn one_lost_ping_is_no_loss_and_two_are() {
+        let mut pings = PingHistory::default();
+        pings.record_sample(None);
+        assert_eq!(pings.build_estimate(1).loss_per_million, 0);
+        pings.record_sample(None);
+        assert_eq!(pings.build_estimate(1).loss_per_million, 31_250);
     }
 
     #[test]

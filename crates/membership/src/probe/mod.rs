@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, broadcast};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use transfer::{Measurement, receive_filler, send_filler};
 
 /// 10 Gbit/s for 25 ms.
@@ -28,6 +28,10 @@ const FULL_PROBE_BYTES: u64 = 32 << 20;
 const SMALL_CLUSTER_SIZE: usize = 32;
 /// 1 Gbit/s for 12 ms. Faster paths are still in slow start by then, and are underestimated.
 const LARGE_CLUSTER_PROBE_BYTES: u64 = 1536 << 10;
+/// A hop that reads low is sampled twice, and then again within this time and count. At 10 Gbit/s each end needs a
+/// whole core for the 25 ms of a sample, so any other thread on it lowers the result.
+const HOP_SAMPLE_PERIOD: Duration = Duration::from_millis(200);
+const MAX_HOP_SAMPLE_COUNT: usize = 5;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Covers the attempts of a hop measurement.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -161,18 +165,23 @@ impl Prober {
         self.call_peer(from, Request::MeasureHop(to)).await.map_err(|error| HopError::NotMeasured(error.to_string()))?
     }
 
-    /// A result well below the two access links is a shared uplink or a disturbed transfer. A second one tells which.
+    /// A result well below the two access links is a shared uplink or a disturbed transfer. Further ones tell which.
     async fn measure_outgoing_hop(&self, to: NodeId) -> Result<LinkEstimate, HopError> {
         let members = self.driver.members.borrow().clone();
         let uplink = members.get(&self.driver.transport.get_node_id()).and_then(|member| member.link.uplink);
         let downlink = members.get(&to).and_then(|member| member.link.downlink);
         let expected_rate = uplink.zip(downlink).map_or(0, |(up, down)| up.bits_per_second.min(down.bits_per_second));
-        let first = self.sample_outgoing_hop(to).await?;
-        if first.bits_per_second >= expected_rate / 8 * 7 || !self.is_small_cluster() {
-            return Ok(first);
+        let (start_time, mut best) = (Instant::now(), self.sample_outgoing_hop(to).await?);
+        for sample_index in 1..MAX_HOP_SAMPLE_COUNT {
+            let is_affordable =
+                self.is_small_cluster() && (sample_index == 1 || start_time.elapsed() < HOP_SAMPLE_PERIOD);
+            if best.bits_per_second >= expected_rate / 8 * 7 || !is_affordable {
+                break;
+            }
+            let Ok(sample) = self.sample_outgoing_hop(to).await else { break };
+            best = std::cmp::max_by_key(best, sample, |estimate| estimate.bits_per_second);
         }
-        let second = self.sample_outgoing_hop(to).await.unwrap_or(first);
-        Ok(std::cmp::max_by_key(first, second, |estimate| estimate.bits_per_second))
+        Ok(best)
     }
 
     async fn sample_outgoing_hop(&self, to: NodeId) -> Result<LinkEstimate, HopError> {
