@@ -1,6 +1,7 @@
 //! Measurements of placement on running clusters: prediction, traps, memory limits and replans.
 
 mod memory;
+mod probes;
 mod quality;
 mod replans;
 mod setup;
@@ -20,6 +21,12 @@ pub enum PlacementCase {
     PredictSlowLinks,
     /// A chain that needs a machine on Wi-Fi
     PredictWifi,
+    /// A fleet of eight cores that --seed draws
+    PredictRandom,
+    /// The p99 gap between tokens with and without link probes, on cables
+    ProbesWired,
+    /// The same on a chain that needs Wi-Fi
+    ProbesWifi,
     /// The planner's split of the studio against a memory-proportional one and hand-made ones
     Worth,
     /// A slow machine, a thin uplink, an asymmetric link, a slow port and a host with two links
@@ -38,6 +45,8 @@ pub enum PlacementCase {
     BetterMachine,
     /// The best machine is down one minute in five
     Unreliable,
+    /// The same when the last slots need that machine
+    UnreliableNeeded,
     /// The bytes that a repair moves
     Movement,
     /// The studio's machines start over five minutes
@@ -53,6 +62,11 @@ impl PlacementCase {
             Self::PredictMixed => quality::check_prediction(options, &quality::MIXED).await,
             Self::PredictSlowLinks => quality::check_prediction(options, &quality::SLOW_LINKS).await,
             Self::PredictWifi => quality::check_prediction(options, &quality::WIFI_MEMBER).await,
+            Self::PredictRandom => {
+                quality::check_prediction(options, &quality::draw_groups(options.testbed.seed)).await
+            }
+            Self::ProbesWired => probes::check_probe_effect(options, &quality::MIXED).await,
+            Self::ProbesWifi => probes::check_probe_effect(options, &quality::WIFI_MEMBER).await,
             Self::Worth => quality::check_worth(options).await,
             Self::Traps => quality::check_traps(options).await,
             Self::Transfer => quality::check_transfer(options).await,
@@ -61,7 +75,8 @@ impl PlacementCase {
             Self::Noise => replans::check_noise(options).await,
             Self::CollapsedLink => replans::check_collapsed_link(options).await,
             Self::BetterMachine => replans::check_better_machine(options).await,
-            Self::Unreliable => replans::check_unreliable_machine(options).await,
+            Self::Unreliable => replans::check_unreliable_machine(options, &replans::WITH_BETTER_MACHINE).await,
+            Self::UnreliableNeeded => replans::check_unreliable_machine(options, &replans::WITH_NEEDED_MACHINE).await,
             Self::Movement => replans::check_movement(options).await,
             Self::Formation => replans::check_formation(options).await,
         }

@@ -5,6 +5,8 @@ use crate::bench::StageTimes;
 use crate::status::{ChainStatus, ClusterStatus};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 use std::time::{Duration, Instant};
 
 pub const PAIR: [Group; 1] = [("node", 2, 0.6, 4, FAST_CABLE)];
@@ -13,9 +15,31 @@ pub const MIXED: [Group; 2] = [("large", 2, 0.35, 2, FAST_CABLE), ("small", 4, 0
 pub const SLOW_LINKS: [Group; 2] = [("large", 1, 0.72, 4, SLOW_CABLE), ("small", 2, 0.17, 2, SLOW_CABLE)];
 pub const WIFI_MEMBER: [Group; 2] = [("wired", 2, 0.48, 2, CABLE), ("laptop", 1, 0.15, 2, WIFI)];
 
+/// Two to five machines with at most eight cores in all, and 1.15 to 1.5 times the memory needed. The first has the
+/// model's file and a cable.
+pub fn draw_groups(seed: u64) -> Vec<Group> {
+    const NAMES: [&str; 5] = ["first", "second", "third", "fourth", "fifth"];
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let machine_count = random.random_range(2..=NAMES.len());
+    let mut core_counts = vec![1; machine_count];
+    (machine_count..8).for_each(|_| core_counts[random.random_range(0..machine_count)] += 1);
+    let shares: Vec<f64> = (0..machine_count).map(|_| random.random_range(1.0..4.0)).collect();
+    let share_fraction = random.random_range(1.15..1.5) / shares.iter().sum::<f64>();
+    let draw_group = |index: usize| {
+        let fraction = shares[index] * share_fraction;
+        // A large share would take too long to load over a slow link.
+        let link_count = if index > 0 && fraction < 0.25 { 4 } else { 2 };
+        let link = [FAST_CABLE, CABLE, SLOW_CABLE, WIFI][..link_count].choose(&mut random).expect("it is not empty");
+        println!("  {}: {fraction:.2} of the memory, {} cores, {link}", NAMES[index], core_counts[index]);
+        (NAMES[index], 1, fraction, core_counts[index], *link)
+    };
+    (0..machine_count).map(draw_group).collect()
+}
+
 pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> Result<()> {
     let (cluster, _) = options.start_groups(groups).await?;
     let plan = options.run_plan(cluster.nodes[0].create_cli_command(&["plan"]))?.serving.context("no chain serves")?;
+    let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
     let mut worst_error = 0.0f64;
     let session_count = options.cluster.session_count as usize;
     for (user_count, predicted) in [(1, plan.single_session_tokens_per_second), (session_count, plan.tokens_per_second)]
@@ -23,14 +47,15 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
         let start_times = StageTimes::fetch_from_endpoints(&cluster.list_endpoints()).await?;
         let (summary, records) = options.measure_speed(&cluster, user_count).await?;
         let error = predicted / summary.tokens_per_session_second - 1.0;
+        let gaps = records.iter().flat_map(|record| record.chunk_times.windows(2));
         let usages = records.iter().filter_map(|record| record.usage);
         let position_sum: u64 =
             usages.map(|usage| usage.completion_tokens * (usage.prompt_tokens + usage.completion_tokens / 2)).sum();
         println!(
-            "  {user_count} sessions: predicted {predicted:.2}, measured {:.2} tokens/s ({:+.0}%); median gap {:.1} ms, {:.2} prompt tokens per output token, mean position {}",
+            "  {user_count} sessions: predicted {predicted:.2}, measured {:.2} tokens/s ({:+.0}%); mean gap {:.1} ms, {:.2} prompt tokens per output token, mean position {}",
             summary.tokens_per_session_second,
             error * 100.0,
-            summary.gap_seconds.p50 * 1e3,
+            gaps.clone().map(|times| times[1] - times[0]).sum::<f64>() / gaps.count() as f64 * 1e3,
             summary.get_uncached_tokens_per_output_token(),
             position_sum / summary.output_tokens.max(1)
         );
@@ -40,7 +65,9 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
         );
         worst_error = worst_error.max(error.abs());
     }
-    let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
+    for stage in status["chains"][0]["stages"].as_array().into_iter().flatten() {
+        println!("  hop from {}: {}", stage["node"], stage["link"]);
+    }
     for member in status["members"].as_array().into_iter().flatten() {
         let values = member["compute_speed"].as_object().into_iter().flat_map(|speed| speed.values());
         let values: Vec<String> = values.filter_map(|value| Some(format!("{:.2e}", value.as_f64()?))).collect();

@@ -106,7 +106,9 @@ pub async fn check_collapsed_link(options: &PlacementOptions) -> Result<()> {
     .await
 }
 
-const WITH_BETTER_MACHINE: [Group; 2] = [("member", 3, 0.4, 1, CABLE), ("better", 1, 0.7, 4, CABLE)];
+pub const WITH_BETTER_MACHINE: [Group; 2] = [("member", 3, 0.4, 1, CABLE), ("better", 1, 0.7, 4, CABLE)];
+/// Without the better machine, the weights fit but not every slot's cache.
+pub const WITH_NEEDED_MACHINE: [Group; 2] = [("member", 3, 0.335, 1, CABLE), ("better", 1, 0.7, 4, CABLE)];
 
 pub async fn check_better_machine(options: &PlacementOptions) -> Result<()> {
     let mut cluster = options.prepare_cluster(options.build_fleet(&WITH_BETTER_MACHINE)?)?;
@@ -114,8 +116,8 @@ pub async fn check_better_machine(options: &PlacementOptions) -> Result<()> {
     expect_one_replan(options, cluster, chain, Cluster::start_remaining_nodes).await
 }
 
-pub async fn check_unreliable_machine(options: &PlacementOptions) -> Result<()> {
-    let mut cluster = options.prepare_cluster(options.build_fleet(&WITH_BETTER_MACHINE)?)?;
+pub async fn check_unreliable_machine(options: &PlacementOptions, groups: &[Group]) -> Result<()> {
+    let mut cluster = options.prepare_cluster(options.build_fleet(groups)?)?;
     cluster.nodes[1..].reverse();
     let chain = start_nodes(&mut cluster, usize::MAX).await?;
     ensure!(chain.stages.iter().any(|stage| stage.node == "better-0"), "the first chain leaves out better-0");
@@ -128,7 +130,8 @@ pub async fn check_unreliable_machine(options: &PlacementOptions) -> Result<()> 
     let replan_count = count_replans(&cluster, chain.epoch).await?;
     let status = cluster.nodes[0].endpoint.fetch_status().await?;
     let member = status.members.iter().find(|member| member.name == "better-0").context("better-0 is no member")?;
-    println!("  {replan_count} replans in three periods; better-0: {}", member.reason);
+    let slot_count = status.count_serving_slots();
+    println!("  {replan_count} replans in three periods; {slot_count} slots; better-0: {}", member.reason);
     ensure!(replan_count <= 2 && member.assigned_bytes == 0, "expected at most two replans, and better-0 as a spare");
     Ok(())
 }
