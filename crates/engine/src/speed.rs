@@ -21,7 +21,9 @@ const MAX_MEMORY_BYTES: usize = 512 << 20;
 const MIN_MEMORY_BYTES: usize = 256 << 10;
 
 /// Each round times everything once, so that a burst of other load affects only some of each quantity's samples.
-const MIN_ROUND_COUNT: usize = 4;
+const MIN_ROUND_COUNT: usize = 3;
+/// Short rounds are repeated at least this often within `MAX_DURATION`, since one preemption outlasts several.
+const SHORT_ROUND_COUNT: usize = 12;
 const MAX_DURATION: Duration = Duration::from_millis(200);
 /// A sample that takes longer than this multiple of the fastest lost its core or its memory bandwidth, and is left out.
 /// Smaller variation remains while the node serves, so the fastest sample alone would be about 15% too good.
@@ -86,7 +88,8 @@ fn time_kernels(
 
     let duration = MAX_DURATION.mul_f64(memory_bytes as f64 / MAX_MEMORY_BYTES as f64);
     let (start_time, mut rounds) = (Instant::now(), Vec::new());
-    while rounds.len() <= MIN_ROUND_COUNT || start_time.elapsed() < duration {
+    let get_duration = |round_count| if round_count < SHORT_ROUND_COUNT { MAX_DURATION } else { duration };
+    while rounds.len() < MIN_ROUND_COUNT || start_time.elapsed() < get_duration(rounds.len()) {
         let stream_seconds = stream.time_products(pool, weights.take_cold_groups(&stream.shape), 1);
         let batch_seconds = batch.time_products(pool, weights.take_cold_groups(&batch.shape), 1);
         // With one cached task per thread, what remains is synchronization and the serial step.
