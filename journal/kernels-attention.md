@@ -49,12 +49,39 @@ in the same run. We blamed scattered pages, but consecutive pages gained 1%, and
 prefetch alone could not keep enough lines in flight. Only a strictly ascending stream, which the CPU's own prefetcher
 joins, gained 30% in a trial with a fake layout; reading all keys of a chunk and then all values breaks that stream.
 
+## Shortening everything around the products
+
+With heads of size 64, prefill on AVX-512 stayed at 54 to 58% of the roofline. Softmax and the merge took a third of the time;
+skipping softmax made the kernel 1.29 times faster. No result bit changed in the following; all figures are for 12 heads.
+
+| Change | Gain by itself |
+| --- | --- |
+| Scale the scores and take their maximum as they leave the registers, which saves a pass; merge chunks for a vector of queries at once, with no integer division; constant strides; the tiles of a block share the prefetch of the next chunk | 4 to 10% on AVX-512, 0 to 5% on AVX2 |
+| Quantize queries with explicit vectors. LLVM had vectorized the loop over groups of 16, and 64 values all went to its scalar remainder | AVX-512: 7 to 11% at 70 positions, 4% at 300, 2% at 1,000; AVX2: 0 to 3% |
+| A short decode prefetches one more section during each softmax | AVX-512, cold pages: 4 to 8% up to 1,024 positions; AVX2: none |
+| Prefetch the first keys and scales before quantizing the queries | AVX-512, cold pages: a further 1 to 6%; AVX2: 0 to 5% |
+
+Merging for a vector of queries needs all of them to have the same last chunk, so a block now ends where its rows cross a chunk
+boundary.
+
+| No gain | Speed |
+| --- | --- |
+| Tiles of 12 or 6 queries instead of 24, so that the scores surely fit the first-level cache | 0.90 to 1.02; 0.82 to 0.99 |
+| Fewer prefetch instructions when a panel is read several times | 0.96 to 1.03 |
+| Blocks of 192 queries instead of 96; chunks of 512 positions | 1.01; 1.00 to 1.02 |
+| Address order for short prompts too | 0.82 to 0.96 |
+| Prefetching during the softmax in long contexts, where the CPU's prefetcher already runs ahead | 0.90 to 1.02 |
+
+**Prefetching the next matrix during attention.** Decode attention is bound by arithmetic and the matrix after it by memory, so
+we let the products prefetch that matrix into the second-level cache. Attention plus 470 KB of weights ran 4 to 10% faster on AVX2,
+which is 1 to 6 µs of a layer, and no faster on AVX-512, where attention already uses most of the bandwidth. We did not keep it:
+every task would have to know its thread's next weights, for about 3% of a decode step on one instruction set.
+
 ## What remains
 
-With heads of size 64, prefill on AVX-512 stays a few points under our target of 60% of the roofline. Softmax and the
-merge take about 30% of the time, and memory is idle meanwhile; skipping softmax made the kernel 1.29 times faster. Fewer
-prefetch instructions and blocks of 192 queries instead of 96 each gained 1%, and were dropped. We expected chunks of 512
-positions, with half the reductions and merges, to close the gap. They gained 2% in prefill and nothing in decode.
+The exponentials use the addition ports, which are idle during the products. Interleaving the softmax of one tile with the
+products of the next could hide about a tenth of the time on AVX-512, but only on a core that runs nothing else, and AVX2 has
+neither the ports nor the registers. It was not built.
 
 The deepseek2 value is a prefix
 of its key, but is stored a second time (2,180 bytes for each position instead of about 1,154), because the two products sum

@@ -9,14 +9,13 @@ columns of a vector of outputs, Q8_0 needs 8 dot-product instructions and 2 floa
 80% of the dot-product peak, and Q4_K and Q6_K (3 floating-point instructions) 73%. Experts in a prefill get 4 to 20
 rows, where both limits matter.
 
-## Weights stay in registers, and rows pass by
+## First design: weights stay in registers, and rows pass by
 
-The usual tile keeps sums in registers and streams both operands. We unpack 32 columns of weights into registers and
-loop over up to 32 input rows, whose sums are in the first-level cache. Unpacking is then paid once for up to 32 rows,
-any row count works with one compiled loop, and the weights are read in one sequential pass. That is why Q4_K batches
-run about as fast as Q8_0. We did not build the usual tile for quantized types.
+The usual tile keeps sums in registers and streams both operands. We first unpacked 32 columns of weights into registers and
+looped over up to 32 input rows, whose sums were in the first-level cache. Unpacking was then paid once for up to 32 rows,
+any row count worked with one compiled loop, and the weights were read in one sequential pass.
 
-## What each change gained
+### What each change gained
 
 | Change | Gain by itself |
 | --- | --- |
@@ -36,6 +35,48 @@ were padded, because all 32 then fell into one cache set.
 No gain worth its code, and removed: dropping the bounds checks of the row loop (0 to 4%), fewer prefetch instructions in
 multi-pass batches (0 to 2% on inputs that fit the cache), prefetching from the middle of the row loop (0%), and the
 dot product as ordered assembly on AVX-512 (0%).
+
+## Second design: the usual tile, for the rows that experts see
+
+In chat traffic an expert sees 1 to 12 rows, and there the first design reached 25 to 45% of the peak on AVX2. Its loop over rows
+loaded a pointer, checked a bound and stored the sums for every 32 columns, and on AVX2 the "registers" that held 16 vectors
+of weights were the stack. Now a tile of up to six rows (five on AVX2) passes over a group with its dot products in registers,
+and unpacks each vector just before using it. More rows take more passes, and unpack again.
+
+Speed over the first design, on 256 x 768 matrices in the second-level cache, so that arithmetic is the limit:
+
+| Rows | AVX-512: Q8_0 | Q4_K | Q6_K | AVX2: Q8_0 | Q4_K | Q6_K |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1.09 | 1.14 | 1.01 | 1.17 | 1.29 | 1.18 |
+| 2 | 1.41 | 1.33 | 1.58 | 1.27 | 1.61 | 1.37 |
+| 4 | 1.24 | 1.24 | 1.28 | 1.18 | 1.21 | 1.24 |
+| 60 | 1.18 | 1.05 | 1.00 | 1.00 | 0.97 | 0.95 |
+
+On cold weights, memory hides part of that: the gain at 4 to 14 rows was 1.03 to 1.32 for 768 x 256 matrices.
+
+| Change | Gain by itself |
+| --- | --- |
+| The tile itself (four rows on AVX2) | 2 to 4 rows: 1.15 to 1.5; 64 rows: 0.84 to 1.06 |
+| One bounds check and no loop for each output row, one dispatch for all groups, prefetch addresses as constant offsets, and a compiler fence that stops LLVM from hoisting broadcasts | 768 columns: 0 to 12% on AVX-512, 1 to 5% on AVX2; 256 columns: 5 to 19% and 5 to 10% |
+| Five rows on AVX2 instead of four | K types: 5 rows 10 to 15%, 60 rows 1 to 3%. Six rows spill, and lost 3 to 5% in large batches of Q8_0 and Q4_K |
+| Four vectors for each broadcast with one or two rows on AVX2, and a block's F16 scales converted once | 1 row of a K type: 15 to 17% on AVX2, 3 to 8% on AVX-512; Q6_K batches on AVX-512: 6% |
+
+The price is 3 to 5% in large batches of K types on AVX2, which unpack once for five rows instead of 32. Unpacking a group into
+a buffer first would gain about 14% there by instruction count, for a second set of compiled tiles. It was not built: in `moe`
+it applies to the attention matrices only.
+
+Two things that we learned by timing loops in assembly on Zen 5:
+
+- A 512-bit store takes two cycles. Conversions, additions, shifts and masks run free beside the dot products.
+- The inner loop alone reaches 75% of the peak, of 80% possible, but only 62% while the core's other hardware thread is busy. The
+  loop that measures the peak has two instructions per cycle and ours more than four, so on shared cores the instruction count
+  decides, whichever ports the instructions use.
+
+With all row counts inlined into one function, the crate took 115 s to compile instead of 71. One function for each row count
+takes 57 s, at the same speed.
+
+Quantizing 16 input blocks together, with vector divisions, was 2 to 3 times *slower*, because LLVM summed the codes lane by lane.
+Input quantization is about 2% of a prefill, so we left it.
 
 ## AVX2 without a sign step
 
@@ -61,6 +102,13 @@ outlier, whose scale hardly changes. We kept it. AVX2 is no minor case: one of o
 
 ## What remains
 
-Q8_0 on AVX2 needs two multiply instructions for every 32 products, so on Zen it stays under half of the 8-bit peak. On
-AVX-512, 15 rows on cold weights reach about 78% of their speed on cached weights. NEON is tuned by instruction count
-only, since we have no ARM machine to time.
+Q8_0 on AVX2 needs two multiply instructions for every 32 products, so on Zen it cannot pass half of the 8-bit peak, and it reaches
+47 to 48% from two rows on. Two changes of the definition were counted and not built, since each would gain less than 15% of a
+prompt's layer, cost accuracy, and change every result:
+
+| Change | Instructions for 32 columns of 8 outputs |
+| --- | --- |
+| Q8_0: bound the sum of magnitudes of 8 input codes by 255, so that four steps add up in 16 bits; inputs about 1.3 times coarser | 22 arithmetic instructions instead of 28 |
+| Q4_K: one input scale for 256 columns | about 18 instead of 20 |
+
+NEON is tuned by instruction count only, since we have no ARM machine to time.

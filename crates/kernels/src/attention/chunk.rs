@@ -1,23 +1,21 @@
 //! Attention of a tile of queries over one chunk of positions.
 //!
 //! The pages are read as a sequence of panels: the keys of each page, then the values. All queries of the tile use a
-//! panel while it is in the first-level cache, and meanwhile a later panel is prefetched.
+//! panel while it is in the first-level cache, and meanwhile the [`Lookahead`] prefetches a later one.
 
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
+use super::lookahead::{Lookahead, TilePass};
 use super::operands::{PanelSums, ScoreRows, ValueRows};
 use super::page::{MIN_SCALE, PANEL_WIDTH};
 use super::products::PairProduct;
 use super::softmax::{ChunkValues, Softmaxes, compute_weights, mask_scores, quantize_weights};
 use super::{CHUNK_PAGES, KvPages, PAGE_POSITIONS, QueryBlock, TILE_QUERIES};
 use crate::math::Maximum;
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch_lines};
+use crate::prefetch::prefetch_lines;
 use crate::simd::Simd;
 use crate::tiling::{Aligned, zero_prefix};
-
-/// From this many chunks, prefetching in address order repays its slow start (`journal/kernels-attention.md`).
-const LONG_CHUNK_COUNT: usize = 6;
 
 /// Stack memory for one tile.
 pub struct TileBuffers {
@@ -35,14 +33,8 @@ impl TileBuffers {
 /// One chunk of a sequence, and the weights of the current tile.
 pub struct Chunk<'a> {
     kv: &'a KvPages<'a>,
-    /// The end of the pages that this call reads.
-    end_page: usize,
-    first_page: usize,
-    /// The pages that the current tile sees.
-    page_count: usize,
-    is_long: bool,
-    tile_index: usize,
-    tile_count: usize,
+    lookahead: Lookahead<'a>,
+    pass: TilePass,
     key_scales: Aligned<ChunkValues>,
     value_scales: Aligned<ChunkValues>,
     /// For each query its scores, then its weights, then their codes.
@@ -52,17 +44,12 @@ pub struct Chunk<'a> {
 
 impl<'a> Chunk<'a> {
     #[inline(always)]
-    pub fn new(kv: &'a KvPages, queries: &QueryBlock, chunks: &Range<usize>, buffers: &'a mut TileBuffers) -> Self {
-        let query_count = queries.position_counts.len();
+    pub fn new(kv: &'a KvPages, lookahead: Lookahead<'a>, query_count: usize, buffers: &'a mut TileBuffers) -> Self {
         let row_count = query_count.min(TILE_QUERIES);
         Chunk {
             kv,
-            end_page: queries.position_counts[query_count - 1].div_ceil(PAGE_POSITIONS).min(chunks.end * CHUNK_PAGES),
-            first_page: 0,
-            page_count: 0,
-            is_long: chunks.len() >= LONG_CHUNK_COUNT,
-            tile_index: 0,
-            tile_count: query_count.div_ceil(TILE_QUERIES),
+            lookahead,
+            pass: TilePass::default(),
             key_scales: Aligned([[0.0; _]; _]),
             value_scales: Aligned([[0.0; _]; _]),
             scores: zero_prefix(&mut buffers.scores.0, row_count),
@@ -74,12 +61,10 @@ impl<'a> Chunk<'a> {
     #[inline(always)]
     pub fn load_scales<S: Simd>(&mut self, simd: S, index: usize) {
         let shape = self.kv.shape;
-        self.first_page = index * CHUNK_PAGES;
-        for (slot, page) in (self.first_page..self.end_page).take(CHUNK_PAGES).enumerate() {
-            if page + CHUNK_PAGES < self.end_page {
-                let next_scales = &self.kv.get_page(page + CHUNK_PAGES)[shape.get_key_scale_section_start()..];
-                prefetch_lines(next_scales.as_ptr(), 0..next_scales.len() / CACHE_LINE_BYTES);
-            }
+        let first_page = index * CHUNK_PAGES;
+        self.pass.first_page = first_page;
+        self.lookahead.prefetch_scales(first_page + CHUNK_PAGES);
+        for (slot, page) in (first_page..self.lookahead.pages.end).take(CHUNK_PAGES).enumerate() {
             for (section_start, scales) in [
                 (shape.get_key_scale_section_start(), &mut self.key_scales.0[slot]),
                 (shape.get_value_scale_section_start(), &mut self.value_scales.0[slot]),
@@ -106,22 +91,25 @@ impl<'a> Chunk<'a> {
         tile: Range<usize>,
     ) -> Softmaxes {
         let last_count = queries.position_counts[tile.end - 1];
-        self.page_count = (last_count.div_ceil(PAGE_POSITIONS) - self.first_page).min(CHUNK_PAGES);
-        self.tile_index = tile_index;
+        self.pass.page_count = (last_count.div_ceil(PAGE_POSITIONS) - self.pass.first_page).min(CHUNK_PAGES);
+        self.pass.tile_index = tile_index;
         let maximums = self.compute_scores(simd, queries, tile.clone());
         // One loop for each step, so that the CPU overlaps the reductions of one query with the next query.
         let (rows, mut softmaxes) = (&mut self.scores[..tile.len()], Softmaxes::default());
         for row in 0..rows.len() {
             softmaxes.maximums[row] = Maximum::reduce_vector(simd, maximums[row]);
         }
+        let (later_bytes, line_count) = self.lookahead.locate_softmax_lines(self.pass);
+        let row_lines = line_count.div_ceil(rows.len());
         for (row, (scores, &scale)) in rows.iter_mut().zip(&queries.scales[tile]).enumerate() {
-            let (scores, maximum) = (&mut scores[..self.page_count], softmaxes.maximums[row]);
+            prefetch_lines(later_bytes, row * row_lines..(row + 1) * row_lines);
+            let (scores, maximum) = (&mut scores[..self.pass.page_count], softmaxes.maximums[row]);
             (softmaxes.weight_sums[row], softmaxes.value_scales[row]) =
                 compute_weights(simd, scores, &self.value_scales.0, maximum, scale);
             softmaxes.maximums[row] = maximum * scale;
         }
         for (weights, &scale) in rows.iter_mut().zip(&softmaxes.value_scales) {
-            quantize_weights(simd, &mut weights[..self.page_count], scale);
+            quantize_weights(simd, &mut weights[..self.pass.page_count], scale);
         }
         softmaxes
     }
@@ -136,8 +124,8 @@ impl<'a> Chunk<'a> {
     ) -> [S::Floats; TILE_QUERIES] {
         let (line_count, position_counts) = (self.kv.shape.key_width / 2, &queries.position_counts[tile.clone()]);
         let [mut maximums, mut unmasked_maximums] = [[simd.splat_floats(f32::NEG_INFINITY); TILE_QUERIES]; 2];
-        for slot in 0..self.page_count {
-            let first_position = (self.first_page + slot) * PAGE_POSITIONS;
+        for slot in 0..self.pass.page_count {
+            let first_position = (self.pass.first_page + slot) * PAGE_POSITIONS;
             let is_masked = position_counts[0] < first_position + PAGE_POSITIONS;
             let product = self.create_product(tile.len(), slot, None);
             let mut rows = ScoreRows::<S> {
@@ -161,7 +149,7 @@ impl<'a> Chunk<'a> {
     /// The weighted sums of values of the tile's `row_count` queries, in the panel that starts at `first_column`.
     #[inline(always)]
     pub fn sum_values<S: Simd>(&mut self, simd: S, row_count: usize, first_column: usize) -> &[PanelSums] {
-        for slot in 0..self.page_count {
+        for slot in 0..self.pass.page_count {
             let product = self.create_product(row_count, slot, Some(first_column));
             product.compute_products(simd, &mut ValueRows { weights: self.scores, slot, sums: self.sums });
         }
@@ -171,46 +159,17 @@ impl<'a> Chunk<'a> {
     /// The product with the keys of the page in `slot`, or with its panel of values from `value_column`.
     #[inline(always)]
     fn create_product(&self, row_count: usize, slot: usize, value_column: Option<usize>) -> PairProduct<'a> {
-        let (shape, page) = (self.kv.shape, self.kv.get_page(self.first_page + slot));
+        let (shape, page) = (self.kv.shape, self.kv.get_page(self.pass.first_page + slot));
         let offset = 2 * PAGE_POSITIONS * value_column.unwrap_or(0);
         let (step, panel, column_count) = match value_column {
             None => (slot, page, PAGE_POSITIONS),
             Some(column) => (
-                self.page_count + slot,
+                self.pass.page_count + slot,
                 &page[shape.get_value_section_start() + offset..],
                 PANEL_WIDTH.min(shape.value_width - column),
             ),
         };
-        let prefetch_divisor = if self.is_long { self.tile_count } else { 1 };
-        PairProduct {
-            row_count,
-            panel,
-            column_count,
-            later_bytes: self.locate_later_bytes(step, offset),
-            prefetch_divisor,
-        }
-    }
-
-    /// What to prefetch at `offset` in the `step`-th section (keys or values of one page) that the current tile reads.
-    #[inline(always)]
-    fn locate_later_bytes(&self, step: usize, mut offset: usize) -> *const u8 {
-        let (page_count, tile_count, key_bytes) =
-            (self.page_count, self.tile_count, self.kv.shape.get_value_section_start());
-        // Sections are counted from this chunk in address order, in which the CPU's own prefetcher helps.
-        let section = if self.is_long && tile_count > 1 {
-            // The tiles share the next chunk, so that memory is read evenly throughout this one.
-            let piece = self.tile_index * 2 * CHUNK_PAGES + step;
-            offset = (piece % tile_count * key_bytes + offset) / tile_count;
-            2 * CHUNK_PAGES + piece / tile_count
-        } else if self.is_long {
-            // Half a chunk ahead is the least that precedes every read.
-            CHUNK_PAGES + step
-        } else if (page_count..2 * page_count).contains(&(step + 1)) {
-            2 * (step + 1 - page_count) + 1
-        } else {
-            2 * (step + 1).min(page_count)
-        };
-        let page = self.kv.get_page((self.first_page + section / 2).min(self.end_page - 1));
-        page.as_ptr().wrapping_add(section % 2 * key_bytes + offset)
+        let later_bytes = self.lookahead.locate_step_bytes(self.pass, step, offset);
+        PairProduct { row_count, panel, column_count, later_bytes, prefetch_divisor: self.lookahead.get_divisor() }
     }
 }

@@ -1,6 +1,7 @@
 //! Causal attention of one KV head over a page table.
 
 mod chunk;
+mod lookahead;
 mod merge;
 mod operands;
 mod page;
@@ -12,6 +13,7 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 
 use self::chunk::{Chunk, TileBuffers};
+use self::lookahead::Lookahead;
 use self::merge::Totals;
 use self::page::PANEL_WIDTH;
 pub use self::page::store_position;
@@ -107,13 +109,14 @@ pub fn compute_attention(isa: Isa, pages: &KvPages<'_>, queries: &AttentionQueri
     let value_width = pages.shape.value_width;
     dispatch!(isa, |simd| {
         for block in split_queries(pages.shape, queries) {
-            let mut corners = [(0, 0); BLOCK_QUERIES];
-            for (corner, (row, head)) in corners.iter_mut().zip(queries.list_heads(block.clone())) {
-                *corner = (row, head * value_width);
+            // The output row and first column of each query.
+            let mut head_starts = [(0, 0); BLOCK_QUERIES];
+            for (start, (row, head)) in head_starts.iter_mut().zip(queries.list_heads(block.clone())) {
+                *start = (row, head * value_width);
                 output.get_columns(row, head * value_width, value_width).fill(0.0);
             }
             let mut totals = [Totals::EMPTY; BLOCK_QUERIES / TILE_QUERIES];
-            let chunk_count = queries.count_chunks(block.start);
+            let chunk_count = queries.get_position(block.start) / CHUNK_POSITIONS + 1;
             attend_block(
                 simd,
                 pages,
@@ -121,21 +124,14 @@ pub fn compute_attention(isa: Isa, pages: &KvPages<'_>, queries: &AttentionQueri
                 block,
                 0..chunk_count,
                 #[inline(always)]
-                |chunk, Tile { chunk_index, index, queries, softmaxes }| {
-                    let factors =
-                        totals[index].add_chunk(simd, &softmaxes, queries.len(), chunk_index + 1 == chunk_count);
+                |chunk, Tile { chunk_index, index, queries: tile, softmaxes }| {
+                    let factors = totals[index].add_chunk(simd, &softmaxes, tile.len(), chunk_index + 1 == chunk_count);
                     for first_column in (0..value_width).step_by(PANEL_WIDTH) {
-                        let (sums, width) = (
-                            chunk.sum_values(simd, queries.len(), first_column),
-                            PANEL_WIDTH.min(value_width - first_column),
-                        );
-                        for (query, (sums, &(row, column))) in sums.iter().zip(&corners[queries.clone()]).enumerate() {
-                            factors.merge_sums(
-                                simd,
-                                query,
-                                output.get_columns(row, column + first_column, width),
-                                sums,
-                            );
+                        let width = PANEL_WIDTH.min(value_width - first_column);
+                        let sums = chunk.sum_values(simd, tile.len(), first_column);
+                        for (query, &(row, column)) in head_starts[tile.clone()].iter().enumerate() {
+                            let total_sums = output.get_columns(row, column + first_column, width);
+                            factors.merge_sums(simd, query, total_sums, &sums[query]);
                         }
                     }
                 },
@@ -217,10 +213,10 @@ pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[f32], output
 }
 
 impl AttentionQueries<'_> {
-    /// The chunks visible to `query`, which counts the heads of all rows in order.
+    /// `query` counts the heads of all rows in order.
     #[inline(always)]
-    fn count_chunks(&self, query: usize) -> usize {
-        (self.first_position + query / self.head_count) / CHUNK_POSITIONS + 1
+    fn get_position(&self, query: usize) -> usize {
+        self.first_position + query / self.head_count
     }
 
     /// The row and the head of each of `queries`.
@@ -273,6 +269,10 @@ fn attend_block<S: Simd>(
     chunks: Range<usize>,
     mut consume: impl FnMut(&mut Chunk, Tile),
 ) {
+    let end_page = (queries.get_position(block.end - 1) / PAGE_POSITIONS + 1).min(chunks.end * CHUNK_PAGES);
+    let lookahead = Lookahead::new(pages, chunks.start * CHUNK_PAGES..end_page, block.len());
+    lookahead.prefetch_start();
+
     let key_width = pages.shape.key_width;
     let mut pair_buffer = [MaybeUninit::uninit(); BLOCK_QUERY_WORDS];
     let pairs = zero_prefix(&mut pair_buffer, block.len() * key_width / 2);
@@ -292,7 +292,7 @@ fn attend_block<S: Simd>(
         QueryBlock { pairs, scales: &scales[..block.len()], position_counts: &position_counts[..block.len()] };
 
     let mut buffers = TileBuffers::new();
-    let mut chunk = Chunk::new(pages, &quantized, &chunks, &mut buffers);
+    let mut chunk = Chunk::new(pages, lookahead, block.len(), &mut buffers);
     for chunk_index in chunks {
         chunk.load_scales(simd, chunk_index);
         for (index, tile) in split_evenly(block.len(), TILE_QUERIES).enumerate() {

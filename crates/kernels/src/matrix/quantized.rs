@@ -91,9 +91,11 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
             unpack_block_scales::<S, TYPE>(simd, block, &mut self.scales);
             for index_in_block in 0..block_segments {
                 let segment = Segment { block, scales: &self.scales, index_in_block };
-                // SAFETY: every row has been cut to `block_segments` elements for each of `blocks`.
-                let inputs =
-                    rows.map(|row| unsafe { row.get_unchecked(block_index * block_segments + index_in_block) });
+                let mut inputs = [&rows[0][0]; ROWS];
+                for row in 0..ROWS {
+                    // SAFETY: every row has been cut to `block_segments` elements for each of `blocks`.
+                    inputs[row] = unsafe { rows[row].get_unchecked(block_index * block_segments + index_in_block) };
+                }
                 // More vectors of weights share each broadcast of the input, if the registers hold their dot products.
                 if const { S::LANES < MAX_LANES && ROWS <= 2 } {
                     add_segment::<S, TYPE, ROWS, 4>(simd, segment, inputs, &mut sums.0, prefetcher);
