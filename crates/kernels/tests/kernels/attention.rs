@@ -108,6 +108,11 @@ fn attention_matches_double_precision() {
 }
 
 #[test]
+fn heads_in_several_blocks_match_double_precision() {
+    assert!(Sequence::generate((64, 64), CHUNK_POSITIONS + 1, 2, 130).assert_accurate(3e-3) < 1e-3);
+}
+
+#[test]
 fn outlier_channels_and_a_dominant_position_stay_accurate() {
     let mut sequence = Sequence::generate_random((128, 128), 700, 2, 4);
     sequence.keys.iter_mut().for_each(|key| key[3] += 50.0);
@@ -136,14 +141,14 @@ fn invalid_widths_are_refused() {
 }
 
 proptest! {
-    #![proptest_config(create_config(24))]
+    #![proptest_config(create_config(32))]
 
     #[test]
     fn bits_do_not_depend_on_instruction_set_batch_split_or_stale_bytes(
         widths in prop::sample::select(vec![(16, 16), (64, 64), (48, 80), (128, 128), (576, 32)]),
         first_position in prop_oneof![0usize..800, 240usize..260, 1500usize..1600],
-        row_count in 1usize..24,
-        head_count in 1usize..14,
+        // The second case has more heads than a tile or a block has queries.
+        (row_count, head_count) in prop_oneof![3 => (1usize..24, 1usize..14), 1 => (1usize..3, 40usize..160)],
         stale_byte in prop::sample::select(vec![0x7F, 0x80, 0xFF]),
     ) {
         let sequence = Sequence::generate_random(widths, first_position + row_count, row_count, head_count);
