@@ -109,7 +109,7 @@ fn attention_matches_double_precision() {
 
 #[test]
 fn heads_in_several_blocks_match_double_precision() {
-    assert!(Sequence::generate((64, 64), CHUNK_POSITIONS + 1, 2, 130).assert_accurate(3e-3) < 1e-3);
+    assert!(Sequence::generate_random((64, 64), CHUNK_POSITIONS + 1, 2, 130).assert_accurate(3e-3) < 1e-3);
 }
 
 #[test]
