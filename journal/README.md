@@ -37,6 +37,7 @@ the day; `docs/` has the current ones.
 - [The search for subset, order and cuts](placement-search.md)
 - [When to replan](replan-policy.md)
 - [Repairs and second copies](repair.md)
+- [Slots that did not return](lost-slots.md)
 - [Shard storage and transfer](shard-transfer.md)
 
 ## Plans

@@ -141,10 +141,22 @@ pub(crate) fn build_view(
         ..ControlView::default()
     };
     let (condition, activity) = describe_activity(&view, state);
+    let lacks_slots = condition == ClusterCondition::Serving
+        && view.workload.as_ref().is_some_and(|workload| count_serving_slots(&view) < workload.session_count)
+        && view.chains.iter().all(|chain| chain.phase != ChainPhase::Pending);
     let problem = match leader {
+        Some(_) if summary.awaited_nodes.is_empty() && summary.problem.is_empty() && lacks_slots => {
+            "the leader is preparing a plan for the others".into()
+        }
         Some(_) if summary.awaited_nodes.is_empty() => summary.problem.clone(),
         Some(_) => format!("waiting for {} to return", state.join_node_names(&summary.awaited_nodes)),
-        None if view.missing_voters.is_empty() || is_starting => String::new(),
+        None if view.missing_voters.is_empty() || is_starting => {
+            if lacks_slots {
+                "the others need a new plan, which needs a leader".into()
+            } else {
+                String::new()
+            }
+        }
         None => format!(
             "the voters have no quorum, so the plan cannot change: switch on {}, or run `layerpool recover` if they \
              are gone for good",
@@ -156,11 +168,15 @@ pub(crate) fn build_view(
     view
 }
 
+fn count_serving_slots(view: &ControlView) -> u32 {
+    let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
+    chains.map(|chain| chain.chain.slot_count).sum()
+}
+
 fn describe_activity(view: &ControlView, state: &State) -> (ClusterCondition, String) {
-    let select_chains = |phase| view.chains.iter().filter(move |chain| chain.phase == phase);
-    let slot_count: u32 =
-        select_chains(ChainPhase::Active).filter(|chain| !chain.is_broken).map(|chain| chain.chain.slot_count).sum();
-    let pending_epoch = select_chains(ChainPhase::Pending).map(|chain| chain.id.epoch).max();
+    let slot_count = count_serving_slots(view);
+    let pending_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Pending);
+    let pending_epoch = pending_chains.map(|chain| chain.id.epoch).max();
     let has_served = view.active_epoch > 0;
     match (&view.workload, pending_epoch) {
         _ if state.version.index == 0 => (ClusterCondition::Waiting, "Looking for the cluster's other machines".into()),

@@ -72,6 +72,13 @@ pub enum PlacementError {
     NoSource { shard: ShardKey, helpful_nodes: Vec<NodeId> },
     #[error("the pool has enough memory, but every chain needs a connection that failed")]
     Unreachable,
+    #[error("the pool has enough memory only if three or more intact chains are rebuilt")]
+    Fragmented,
+    /// The nodes that keep failing, or the ends of the hops that do.
+    #[error("more slots need machines or links that failed repeatedly, and return once these have been stable")]
+    RepeatedFailures { nodes: Vec<NodeId> },
+    #[error("more slots need a long transfer, which first waits for the lost machine to return")]
+    TransferDelayed,
     #[error("the forced placement is not possible: {0}")]
     Forced(String),
 }
@@ -83,7 +90,7 @@ impl PlacementError {
             Self::Memory { helpful_nodes, .. }
             | Self::Disk { helpful_nodes, .. }
             | Self::NoSource { helpful_nodes, .. } => helpful_nodes,
-            Self::Unreachable | Self::Forced(_) => &[],
+            _ => &[],
         }
     }
 }

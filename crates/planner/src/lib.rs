@@ -24,6 +24,7 @@ mod penalty;
 mod policy;
 mod repair;
 mod replicas;
+mod restoration;
 mod search;
 mod search_trigger;
 mod shortfall;

@@ -1,15 +1,15 @@
-//! When to change the plan: formation, repair and restoration of slots. `improvement` has the voluntary replans.
+//! When to change the plan: formation, repair and `restoration` of slots. `improvement` has the voluntary replans.
 
 use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, PlacementError, PolicyState, PoolNode,
-    context::{Context, Host, count_slots, list_nodes, list_slot_counts},
+    context::{Context, Host, list_nodes},
     forced::build_forced_layout,
     get_usable_bytes,
     improvement::ImprovementSearch,
     list_hops,
-    penalty::RESTORATION_PENALTY_LIMIT,
-    repair::{build_shifting_hosts, repair_chain},
+    repair::repair_chain,
     replicas::{refine_replicas, search_plan},
+    restoration::propose_restoration,
     shortfall::{check_sources, find_shortfall},
 };
 use layerpool_types::{Availability, ChainId, ContentHash, NodeId, Stage};
@@ -27,8 +27,6 @@ const MIN_CONFIRMED_REPLICA_FRACTION: f64 = 0.9;
 /// In a large pool some node is always changing, so proposals stand until one node in this many has.
 const CHANGED_NODE_RATIO: usize = 20;
 
-/// A restoration completes a repair, so it too avoids moving layers.
-const RESTORATION_MOVEMENT_SURCHARGE: f64 = 0.5;
 /// A restoration first waits this fraction of its transfer time, in case the lost node returns with its shards.
 const RESTORATION_WAIT_FRACTION: f64 = 0.25;
 
@@ -71,7 +69,7 @@ type CacheKey = ((ContentHash, u32, u32), Vec<(ChainId, Health)>);
 type Offer = (u64, u64, Availability, Option<u32>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Health {
+pub(crate) enum Health {
     Intact,
     /// Serves until its replacement is ready.
     Draining,
@@ -101,7 +99,9 @@ impl Planner {
             change.kind != ChangeKind::Restoration
                 || waited_seconds >= change.transfer_seconds * RESTORATION_WAIT_FRACTION
         };
-        let changes = proposals.into_iter().map(|proposal| proposal.into_change(&context)).filter(is_due).collect();
+        let (changes, delayed): (Vec<_>, Vec<_>) =
+            proposals.into_iter().map(|proposal| proposal.into_change(&context)).partition(is_due);
+        let error = error.or((!delayed.is_empty()).then_some(PlacementError::TransferDelayed));
         Decision { changes, stale_hops: Vec::new(), error }
     }
 
@@ -135,7 +135,8 @@ impl Planner {
             .collect();
         let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &offers));
         let cache = cache.and_then(|cache| cache.confirm_speeds(context, inputs)).unwrap_or_else(|| {
-            let (proposals, error) = propose_changes(context, state, now_ms, inputs, healths);
+            let result = propose_changes(context, state, now_ms, inputs, healths);
+            let (error, proposals) = (result.as_ref().err().cloned(), result.unwrap_or_default());
             let attach_throughputs = |proposal: Proposal| {
                 let throughputs = list_throughputs(context, &proposal.added);
                 (proposal, throughputs)
@@ -257,7 +258,7 @@ fn is_outdated(Inputs { workload, chains, .. }: Inputs) -> bool {
     chains.is_empty() || chains.iter().any(differs) || sum_slots(chains.iter()) > workload.session_count
 }
 
-fn sum_slots<'a>(chains: impl Iterator<Item = &'a CurrentChain>) -> u32 {
+pub(crate) fn sum_slots<'a>(chains: impl Iterator<Item = &'a CurrentChain>) -> u32 {
     chains.map(|current| current.chain.slot_count).sum()
 }
 
@@ -279,22 +280,14 @@ fn propose_changes(
     now_ms: u64,
     inputs: Inputs,
     healths: &[Health],
-) -> (Vec<Proposal>, Option<PlacementError>) {
-    let proposals = if is_outdated(inputs) {
-        Vec::from_iter(propose_formation(context, inputs))
-    } else {
-        let mut proposals = propose_repairs(context, inputs, healths);
-        if proposals.is_empty() {
-            let mut context = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
-            context.movement_surcharge = RESTORATION_MOVEMENT_SURCHARGE;
-            proposals.extend(propose_restoration(&context, inputs, healths));
-        }
-        proposals
-    };
-    // A plan may also run with fewer slots by choice, and then nothing is missing.
-    let is_serving = !is_outdated(inputs) && !healths.contains(&Health::Broken);
-    let error = proposals.is_empty().then(|| find_shortfall(context));
-    (proposals, error.filter(|error| !is_serving || *error != PlacementError::Unreachable))
+) -> Result<Vec<Proposal>, PlacementError> {
+    if is_outdated(inputs) {
+        return propose_formation(context, inputs).map(|plan| vec![plan]).ok_or_else(|| find_shortfall(context));
+    }
+    match propose_repairs(context, inputs, healths) {
+        repairs if repairs.is_empty() => propose_restoration(state, now_ms, inputs, healths).map(|plan| vec![plan]),
+        repairs => Ok(repairs),
+    }
 }
 
 fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {
@@ -355,32 +348,4 @@ fn describe_damage(context: &Context, layout: &ChainLayout) -> String {
         true => "a hop failed or a node refused its stage".to_owned(),
         false => Vec::from_iter(causes).join(", "),
     }
-}
-
-/// Places the missing slots on the spares and the nodes of the chains that cannot be repaired. If that gains nothing,
-/// the chain with the fewest slots is replaced too.
-fn propose_restoration(context: &Context, inputs: Inputs, healths: &[Health]) -> Option<Proposal> {
-    let indexes = || 0..inputs.chains.len();
-    let broken: Vec<usize> = indexes().filter(|&index| healths[index] == Health::Broken).collect();
-    let intact = indexes().filter(|&index| healths[index] == Health::Intact);
-    let smallest = intact.min_by_key(|&index| inputs.chains[index].chain.slot_count);
-    let mut scopes = Vec::from_iter((inputs.chains.len() > 1).then(|| (broken.clone(), None)));
-    scopes.extend(smallest.map(|index| ([&broken[..], &[index]].concat(), Some(index))));
-    scopes.into_iter().find_map(|(replaced, serving)| {
-        let kept = || indexes().filter(|index| !replaced.contains(index)).map(|index| &inputs.chains[index]);
-        let used: BTreeSet<NodeId> = kept().flat_map(|current| &current.chain.stages).map(|stage| stage.node).collect();
-        let session_count = inputs.workload.session_count - sum_slots(kept());
-        let current = Vec::from_iter(serving.map(|index| ChainLayout::from(&inputs.chains[index].chain)));
-        let stages: Vec<_> = current.iter().flat_map(|layout| &layout.stages).collect();
-        let spares = context.list_hosts(|id| !used.contains(&id) && stages.iter().all(|stage| stage.node != id));
-        let hosts = build_shifting_hosts(context, &stages, &spares);
-        let current_score = context.score_layouts(&current, session_count);
-        let slot_counts = list_slot_counts(session_count).take_while(|&count| count > count_slots(&current));
-        let mut plans = slot_counts.filter_map(|slot_count| search_plan(context, &hosts, slot_count));
-        let added = plans.find(|added| context.score_layouts(added, session_count) > current_score)?;
-        let slot_count = sum_slots(kept()) + count_slots(&added);
-        let reason = format!("the pool has room for {slot_count} of {} slots", inputs.workload.session_count);
-        let kind = if broken.is_empty() { ChangeKind::Restoration } else { ChangeKind::Repair };
-        Some(Proposal { kind, replaced: replaced.clone(), added, reason })
-    })
 }

@@ -177,9 +177,12 @@ impl PlanJob {
     }
 
     fn describe_error(&self, error: &PlacementError) -> String {
-        match error.get_helpful_nodes() {
-            [] => error.to_string(),
-            nodes => format!("{error}: switch on or resume {}", self.state.join_node_names(nodes)),
+        match (error, error.get_helpful_nodes()) {
+            (PlacementError::RepeatedFailures { nodes }, _) => {
+                format!("{error}: {}", self.state.join_node_names(nodes))
+            }
+            (_, []) => error.to_string(),
+            (_, nodes) => format!("{error}: switch on or resume {}", self.state.join_node_names(nodes)),
         }
     }
 }

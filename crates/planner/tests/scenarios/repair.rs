@@ -16,6 +16,17 @@ fn fetch_backups(simulation: &mut Simulation) {
     }
 }
 
+/// An active chain whose layers are divided equally between two nodes.
+fn build_chain(simulation: &Simulation, slot_count: u32, [first, second]: [usize; 2]) -> CurrentChain {
+    let stages = [(first, 0), (second, 48)].map(|(index, first_layer)| {
+        let memory =
+            compute_stage_memory(&simulation.workload.profile, first_layer..first_layer + 48, slot_count, 4096);
+        Stage { node: build_node_id(index), first_layer, layer_count: 48, memory }
+    });
+    let chain = ChainLayout { slot_count, stages: stages.into() }.into_chain(1, &simulation.workload);
+    CurrentChain { chain, phase: ChainPhase::Active, is_broken: false }
+}
+
 #[test]
 fn a_repair_moves_little_more_than_the_lost_node_held() {
     for preset in ["moe", "dense"] {
@@ -66,6 +77,44 @@ fn backups_let_the_wired_machines_continue_in_the_evening_and_the_slots_return()
         simulation.set_presence(name, true);
         simulation.run_seconds(10);
         assert_eq!((simulation.count_slots(), simulation.history.len()), (6, 3));
+    }
+}
+
+#[test]
+fn slots_return_with_a_node_whose_speed_or_link_measured_slow() {
+    let degradations: [fn(&mut PoolNode); 2] = [
+        |node| node.speed.iter_mut().for_each(|speed| speed.read_bytes_per_second /= 20),
+        |node| node.downlink.iter_mut().for_each(|link| link.bits_per_second /= 2000),
+    ];
+    for degrade_node in degradations {
+        let mut simulation = build_simulation(&["large 3 1.55 50 CABLE", "small 1 0.7 50 CABLE"]);
+        simulation.run_until_active();
+        simulation.fail_node("small-0");
+        simulation.run_until_active();
+        assert!((1..6).contains(&simulation.count_slots()));
+        simulation.run_seconds(20);
+        assert_eq!(simulation.error.as_ref().unwrap().get_helpful_nodes(), [simulation.find_node("small-0")]);
+
+        simulation.set_presence("small", true);
+        degrade_node(simulation.get_node_mut("small-0"));
+        simulation.run_seconds(2);
+        assert_eq!(simulation.count_slots(), 6, "{:?}", simulation.error);
+    }
+}
+
+#[test]
+fn a_slot_that_its_own_chain_cannot_hold_returns_on_another_chain_or_on_both_together() {
+    for (full_chain_count, expected_replaced) in [(1, vec![1]), (2, vec![0, 1])] {
+        let mut simulation = build_simulation(&["node 4 2.6 50 CABLE"]);
+        simulation.workload.session_count = 8;
+        simulation.chains = vec![build_chain(&simulation, 3, [0, 1]), build_chain(&simulation, 4, [2, 3])];
+        for stage in simulation.chains[..full_chain_count].iter().flat_map(|current| &current.chain.stages) {
+            let budget_bytes = get_required_budget_bytes(stage.memory.get_total_bytes());
+            simulation.pool.nodes.get_mut(&stage.node).unwrap().budget_bytes = budget_bytes;
+        }
+        simulation.run_seconds(30);
+        assert_eq!(simulation.count_slots(), 8, "{:?}", simulation.error);
+        assert_eq!(simulation.history[0].1.replaced, expected_replaced);
     }
 }
 
@@ -132,15 +181,7 @@ fn a_lower_budget_moves_only_the_layers_that_no_longer_fit() {
 fn a_repair_leaves_out_a_node_that_another_chain_has_taken() {
     let mut simulation = build_simulation(&["node 6 2.6 50 CABLE"]);
     simulation.workload.session_count = 12;
-    let build_chain = |epoch, first: usize, second: usize| {
-        let stages = [(first, 0), (second, 48)].map(|(index, first_layer)| {
-            let memory = compute_stage_memory(&simulation.workload.profile, first_layer..first_layer + 48, 6, 4096);
-            Stage { node: build_node_id(index), first_layer, layer_count: 48, memory }
-        });
-        let chain = ChainLayout { slot_count: 6, stages: stages.into() }.into_chain(epoch, &simulation.workload);
-        CurrentChain { chain, phase: ChainPhase::Active, is_broken: false }
-    };
-    simulation.chains = vec![build_chain(1, 1, 2), build_chain(2, 1, 3)];
+    simulation.chains = vec![build_chain(&simulation, 6, [1, 2]), build_chain(&simulation, 6, [1, 3])];
     simulation.fail_node("node-2");
     simulation.run_until_active();
     assert_eq!(simulation.list_used_names().iter().filter(|&&name| name == "node-1").count(), 1);

@@ -1,0 +1,91 @@
+//! Brings back the slots that a repair gave up. They return whenever they fit, as a first plan has them whatever its
+//! speed; predictions rest on measurements, and a wrong one must not keep a slot away.
+
+use crate::{
+    ChainLayout, ChangeKind, Inputs, PlacementError, PolicyState,
+    context::{Context, count_slots, list_nodes, list_slot_counts},
+    list_hops,
+    penalty::RESTORATION_PENALTY_LIMIT,
+    policy::{Health, Proposal, sum_slots},
+    repair::build_shifting_hosts,
+    replicas::search_plan,
+    shortfall::find_shortfall,
+};
+use layerpool_types::NodeId;
+use std::collections::BTreeSet;
+
+/// A restoration completes a repair, so it too avoids moving layers.
+const MOVEMENT_SURCHARGE: f64 = 0.5;
+
+/// Returns the plan with the most slots that the stable nodes and hops allow, or why no plan has more than `inputs`.
+pub(crate) fn propose_restoration(
+    state: &PolicyState,
+    now_ms: u64,
+    inputs: Inputs,
+    healths: &[Health],
+) -> Result<Proposal, PlacementError> {
+    let mut stable = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
+    stable.movement_surcharge = MOVEMENT_SURCHARGE;
+    if let Some(proposal) = search_more_slots(&stable, inputs, healths) {
+        return Ok(proposal);
+    }
+    let unrestricted = Context::new(state, now_ms, inputs);
+    if let Some(proposal) = search_more_slots(&unrestricted, inputs, healths) {
+        return match list_unstable_nodes(&stable, &proposal.added) {
+            nodes if nodes.is_empty() => Ok(proposal),
+            nodes => Err(PlacementError::RepeatedFailures { nodes }),
+        };
+    }
+    let has_failed_hop = inputs.pool.hops.values().any(|measurement| measurement.link.is_none());
+    Err(match find_shortfall(&unrestricted) {
+        PlacementError::Unreachable if !has_failed_hop => PlacementError::Fragmented,
+        error => error,
+    })
+}
+
+/// The nodes of `layouts` that `stable` excludes, or else both ends of each hop that it excludes.
+fn list_unstable_nodes(stable: &Context, layouts: &[ChainLayout]) -> Vec<NodeId> {
+    let mut nodes: BTreeSet<NodeId> = list_nodes(layouts).filter(|&id| stable.build_host(id).is_none()).collect();
+    if nodes.is_empty() {
+        let hops = layouts.iter().flat_map(|layout| list_hops(&layout.stages));
+        nodes.extend(hops.filter(|&hop| stable.get_usable_hop(hop).is_none()).flat_map(<[NodeId; 2]>::from));
+    }
+    Vec::from_iter(nodes)
+}
+
+/// Places the missing slots on the spares and the nodes of the chains that cannot be repaired. If that gains nothing,
+/// one intact chain is replaced too, those with few slots first; and then the first of them together with another.
+fn search_more_slots(context: &Context, inputs: Inputs, healths: &[Health]) -> Option<Proposal> {
+    let list_indexes = |health| Vec::from_iter((0..healths.len()).filter(|&index| healths[index] == health));
+    let (broken, mut intact) = (list_indexes(Health::Broken), list_indexes(Health::Intact));
+    intact.sort_by_key(|&index| inputs.chains[index].chain.slot_count);
+    let singles = intact.iter().map(|&index| vec![index]);
+    let pairs = intact.iter().skip(1).map(|&index| vec![intact[0], index]);
+    let mut scopes = (inputs.chains.len() > 1).then(Vec::new).into_iter().chain(singles).chain(pairs);
+    scopes.find_map(|serving| replace_chains(context, inputs, &broken, &serving))
+}
+
+/// Returns chains with more slots than those at the indexes `serving`, on their nodes, those of `broken` and the spares.
+fn replace_chains(context: &Context, inputs: Inputs, broken: &[usize], serving: &[usize]) -> Option<Proposal> {
+    let replaced = [broken, serving].concat();
+    let kept = || (0..inputs.chains.len()).filter(|index| !replaced.contains(index)).map(|index| &inputs.chains[index]);
+    let used: BTreeSet<NodeId> = kept().flat_map(|current| &current.chain.stages).map(|stage| stage.node).collect();
+    let current = Vec::from_iter(serving.iter().map(|&index| ChainLayout::from(&inputs.chains[index].chain)));
+    let (min_slot_count, max_slot_count) =
+        (count_slots(&current) + 1, inputs.workload.session_count - sum_slots(kept()));
+    if min_slot_count > max_slot_count {
+        return None;
+    }
+    // The nodes of a second chain count as spares, since two chains hold the same layers.
+    let stages: Vec<_> = current.iter().take(1).flat_map(|layout| &layout.stages).collect();
+    let spares = context.list_hosts(|id| !used.contains(&id) && stages.iter().all(|stage| stage.node != id));
+    let hosts = build_shifting_hosts(context, &stages, &spares);
+    // Trying the smallest gain first keeps a failure cheap.
+    let smallest = search_plan(context, &hosts, min_slot_count)?;
+    let mut slot_counts = list_slot_counts(max_slot_count).take_while(|&count| count > min_slot_count);
+    let added = slot_counts.find_map(|slot_count| search_plan(context, &hosts, slot_count)).unwrap_or(smallest);
+    let slot_count = sum_slots(kept()) + count_slots(&added);
+    let reason = format!("the pool has room for {slot_count} of {} slots", inputs.workload.session_count);
+    let kind = if broken.is_empty() { ChangeKind::Restoration } else { ChangeKind::Repair };
+    Some(Proposal { kind, replaced, added, reason })
+}
