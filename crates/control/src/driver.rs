@@ -4,7 +4,6 @@ use crate::{
     ControlError, ControlView,
     commands::Request,
     coordinator::{PlanJob, PlanOutcome},
-    members::Members,
     network::Network,
     node::{ControlNode, Effects},
     state::{State, Version},
@@ -76,7 +75,7 @@ impl Driver {
         mut requests: mpsc::Receiver<(Request, ReplySender)>,
     ) {
         let (mut members, mut beacon) = (self.membership.watch_members(), self.membership.watch_beacon());
-        self.set_members(members.borrow_and_update().clone());
+        self.node.set_members(members.borrow_and_update().clone());
         beacon.mark_changed();
         reports.mark_changed();
         loop {
@@ -86,7 +85,7 @@ impl Driver {
                 (from, message) = self.network.receive_message() => {
                     self.node.handle_message(self.start_time.elapsed(), from, message);
                 }
-                Ok(()) = members.changed() => self.set_members(members.borrow_and_update().clone()),
+                Ok(()) = members.changed() => self.node.set_members(members.borrow_and_update().clone()),
                 Ok(()) = beacon.changed() => {
                     self.node.handle_beacon(self.start_time.elapsed(), Version::from(*beacon.borrow_and_update()));
                 }
@@ -140,12 +139,6 @@ impl Driver {
             let _ = self.replies.remove(&request_id).map(|reply| reply.send(result));
         }
         self.start_time + deadline
-    }
-
-    fn set_members(&mut self, members: Arc<Members>) {
-        let own_member = members.get(&self.transport.get_node_id());
-        self.network.is_inbound_blocked = own_member.is_some_and(|member| member.link.is_inbound_blocked);
-        self.node.set_members(members);
     }
 
     fn publish_state(&self, state: &State) {

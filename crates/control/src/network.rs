@@ -14,13 +14,16 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond these limits a message is dropped, and the protocol repeats it.
 const MAX_TRANSFER_COUNT: usize = 64;
 const MAX_PEER_TRANSFER_COUNT: usize = 3;
+/// A large reply needs a connection to this node, which a firewall may block. So after this many fetches without a
+/// reply, this node opens the connection itself.
+const DATAGRAM_FETCH_COUNT: u32 = 2;
 
 /// Each task ends with the message that it has read, if any.
 type Transfers = JoinSet<io::Result<(Connection, Message)>>;
 
 pub struct Network {
-    /// No peer can connect to this node. It then sends each `Fetch` on a connection, which carries the reply back.
-    pub is_inbound_blocked: bool,
+    /// Fetches sent since the last reply.
+    unanswered_fetch_count: u32,
     transport: Transport,
     datagrams: mpsc::Receiver<Datagram>,
     connections: mpsc::Receiver<Connection>,
@@ -35,7 +38,7 @@ pub struct Network {
 impl Network {
     pub fn new(transport: Transport) -> Self {
         Self {
-            is_inbound_blocked: false,
+            unanswered_fetch_count: 0,
             datagrams: transport.listen_datagrams(Service::Control),
             connections: transport.listen_for_service(Service::Control),
             incoming: JoinSet::new(),
@@ -50,8 +53,9 @@ impl Network {
     pub fn send_message(&mut self, to: NodeId, message: Message) {
         let is_fetch_reply = matches!(message, Message::FetchReply { .. });
         let connection = self.fetch_connection.take_if(|connection| is_fetch_reply && connection.get_peer() == to);
-        let needs_connection =
-            connection.is_some() || self.is_inbound_blocked && matches!(message, Message::Fetch { .. });
+        let is_fetch = matches!(message, Message::Fetch { .. });
+        self.unanswered_fetch_count = self.unanswered_fetch_count.saturating_add(is_fetch.into());
+        let needs_connection = connection.is_some() || is_fetch && self.unanswered_fetch_count > DATAGRAM_FETCH_COUNT;
         if !needs_connection && let Ok(payload) = postcard::to_slice(&message, &mut [0; MAX_DATAGRAM_PAYLOAD_BYTES]) {
             return self.transport.send_datagram(to, Service::Control, payload);
         }
@@ -76,6 +80,14 @@ impl Network {
 
     /// Cancel safe.
     pub async fn receive_message(&mut self) -> (NodeId, Message) {
+        let (from, message) = self.receive_from_any_source().await;
+        if matches!(message, Message::FetchReply { .. }) {
+            self.unanswered_fetch_count = 0;
+        }
+        (from, message)
+    }
+
+    async fn receive_from_any_source(&mut self) -> (NodeId, Message) {
         loop {
             let result = tokio::select! {
                 Some(datagram) = self.datagrams.recv() => match postcard::from_bytes(&datagram.payload) {

@@ -214,6 +214,27 @@ async fn node_that_can_only_dial_out_is_named_and_the_rest_serve() -> Result<()>
 }
 
 #[tokio::test]
+async fn node_whose_firewall_starts_later_still_learns_new_plans() -> Result<()> {
+    if skip_unless_root("node_whose_firewall_starts_later_still_learns_new_plans") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 4])?;
+    let mut cluster = start_cluster(&testbed, 0..4).await?;
+    add_input_rules(&testbed, 3, "iifname eth0 tcp flags syn / syn,ack drop")?;
+    // A workload's profile is too large for a datagram.
+    let output = cluster.nodes[0].run_cli(&["model", "set", "--context=256"])?;
+    assert_contains(&output, "256 tokens");
+    wait_until("the node behind the firewall has the new plan", TIMEOUT, async || {
+        let status = cluster.nodes[3].endpoint.fetch_status().await?;
+        let has_new_plan = status.list_serving_chains().any(|chain| chain.context_tokens == 256);
+        ensure!(has_new_plan, "it reports {}", status.describe_state());
+        Ok(())
+    })
+    .await?;
+    wait_for_answer(&mut cluster).await.map(drop)
+}
+
+#[tokio::test]
 async fn doctor_names_a_one_way_udp_filter_and_a_slow_link() -> Result<()> {
     if skip_unless_root("doctor_names_a_one_way_udp_filter_and_a_slow_link") {
         return Ok(());

@@ -40,7 +40,7 @@ pub(crate) struct Downloader<'a> {
     pub priority: Priority,
     pub add_progress: &'a (dyn Fn(u64) + Sync),
     pub connections: ConnectionCache,
-    /// Peers that were too slow for an earlier shard. They are tried last.
+    /// Peers that were too slow or unreachable for an earlier shard. They are tried last.
     pub slow_peers: Vec<NodeId>,
 }
 
@@ -154,11 +154,21 @@ impl Downloader<'_> {
                     }
                     sleep(RETRY_INTERVAL).await;
                 }
-                _ => route.reject_peer(peer),
+                Ok(_) => route.reject_peer(peer),
+                // Behind a firewall a peer stays alive in gossip, and would cost every shard a connection timeout.
+                Err(_) => {
+                    self.record_slow_peer(peer);
+                    route.reject_peer(peer);
+                }
             }
         }
         run_blocking(|| partial.finish_download()).await??;
         Ok(true)
+    }
+
+    fn record_slow_peer(&mut self, peer: NodeId) {
+        self.slow_peers.retain(|&other| other != peer);
+        self.slow_peers.push(peer);
     }
 
     /// Selects a usable target. Without one, the next request tells a holder about the rejected ones.
@@ -221,8 +231,7 @@ impl Downloader<'_> {
                     && partial.get_missing_bytes() > window_bytes.max(MIN_SWITCH_BYTES)
                     && exchange.select_holder(shard.model.hash, shard.get_key(), &excluded).is_some()
                 {
-                    self.slow_peers.retain(|&other| other != peer);
-                    self.slow_peers.push(peer);
+                    self.record_slow_peer(peer);
                     return Ok((partial, Err(io::Error::other("the peer is much slower than estimated"))));
                 }
                 window = (Instant::now(), partial.get_offset());
