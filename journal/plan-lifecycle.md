@@ -18,7 +18,17 @@ and workers act every 0.1 s), unless it says "real processes".
 Gossip must be slow, because its verdict is cluster-wide and has to survive busy CPUs. The leader's verdict can be hasty
 because it needs two witnesses: a stage that only the leader cannot reach is left alone while the other stages see
 heartbeats pass through it. Voters are the wired machines, which are also the stages, so the leader is a likely victim.
-That is why the election timeout is 0.6 to 1 s. The worst case is still 0.2 s over the target.
+That is why the election timeout is 0.6 to 1 s. 
+The worst case was 0.2 s over the target of load + 2 s, and came from split votes, each of which costs a second timeout.
+
+| Kill of a leader that is a stage, to serving; 300 seeds each with 3, 5 and 14 nodes | Runs above 2.3 s | Worst |
+| --- | --- | --- |
+| Plain pre-vote | 4 | 2.5 s |
+| A voter that grants a pre-vote postpones its own campaign by 0.1 s | 1 | 2.4 s |
+| And of two simultaneous pre-votes, only that of the lower id continues | 0 | 2.3 s or less |
+
+Two ideas were dropped without a trial. A new leader could count its predecessor as silent at once, but it has no reports yet, so
+one witness would suffice to break a chain. Fixed election slots by rank would split votes for ever on disks that sync slowly.
 
 On real processes (`testbed cases spare-takeover`) the new plan was committed 0.64 s after the kill, and a request was
 answered after 2.07 s and 1.59 s in two runs.

@@ -8,6 +8,9 @@ use std::{
     time::Duration,
 };
 
+/// After granting a pre-vote, a voter leaves the candidate this long to collect votes.
+const CAMPAIGN_DEFERRAL: Duration = Duration::from_millis(100);
+
 pub(super) struct Campaign {
     term: u64,
     /// The voters that granted the pre-vote, with their markers.
@@ -52,6 +55,9 @@ impl Consensus {
             self.become_follower(now);
             self.send_after_write(candidate, reply);
         } else {
+            if is_granted && candidate != self.id {
+                self.yield_to_candidate(now, candidate);
+            }
             self.send_message(candidate, reply);
         }
     }
@@ -78,6 +84,15 @@ impl Consensus {
             }
             _ => {}
         }
+    }
+
+    /// Two campaigns at once would split the votes, which costs a whole election timeout. So this node postpones its
+    /// own, and of two simultaneous pre-votes the one of the lower id continues.
+    fn yield_to_candidate(&mut self, now: Duration, candidate: NodeId) {
+        if candidate < self.id && matches!(self.role, Role::Candidate(Campaign { votes: None, .. })) {
+            (self.role, self.election_deadline) = (Role::Follower, now);
+        }
+        self.election_deadline = self.election_deadline.max(now + CAMPAIGN_DEFERRAL);
     }
 
     fn request_votes(&mut self, term: u64) {

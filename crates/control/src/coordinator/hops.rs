@@ -52,7 +52,9 @@ impl Hops {
         for (id, chain) in step.draft.chains.iter_rows() {
             let Some(diagnosis) = diagnoses.get_diagnosis(&id) else { continue };
             let failure = HopMeasurement { link: None, measured_at_ms: step.clock_ms };
-            self.measurements.extend(diagnosis.failed_hops.iter().map(|hop| (*hop, failure)));
+            // A link needs packets in both directions, so the reversed chain would fail too.
+            let failed_hops = diagnosis.failed_hops.iter().flat_map(|&(from, to)| [(from, to), (to, from)]);
+            self.measurements.extend(failed_hops.map(|hop| (hop, failure)));
             for hop in list_hops(chain).filter(|_| diagnosis.is_linked) {
                 if self.measurements.get(&hop).is_some_and(|measurement| measurement.link.is_none()) {
                     self.measurements.remove(&hop);

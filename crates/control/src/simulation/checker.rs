@@ -146,4 +146,9 @@ impl World {
         };
         self.has_converged() && self.list_views().all(is_settled) && self.count_serving_slots() > 0
     }
+
+    pub fn has_all_slots(&self) -> bool {
+        let session_count = self.list_views().find_map(|view| Some(view.workload.as_ref()?.session_count));
+        session_count == Some(self.count_serving_slots()) && self.has_recovered()
+    }
 }

@@ -14,6 +14,8 @@ use std::time::Duration;
 const FAULT_COUNT: usize = 12;
 /// Covers a cold start's grace period, a stall timeout and the exclusion that follows it.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+/// The largest penalty keeps a node from restoring slots for 879 s.
+const PENALTY_TIMEOUT: Duration = Duration::from_secs(900);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Run {
@@ -76,9 +78,19 @@ impl Run {
             }
         }
         self.heal_faults()?;
-        if self.world.run_until(RECOVERY_TIMEOUT, World::has_recovered)?.is_none() {
+        self.require_condition("recovery", RECOVERY_TIMEOUT, World::has_recovered)?;
+        self.require_condition("return of all slots", PENALTY_TIMEOUT, World::has_all_slots)
+    }
+
+    fn require_condition(
+        &mut self,
+        name: &str,
+        timeout: Duration,
+        condition: fn(&World) -> bool,
+    ) -> Result<(), String> {
+        if self.world.run_until(timeout, condition)?.is_none() {
             let views = self.world.list_views().map(|view| format!("{} (leader {:?})", view.explanation, view.leader));
-            return Err(format!("no recovery: {}", views.collect::<Vec<_>>().join(" | ")));
+            return Err(format!("no {name}: {}", views.collect::<Vec<_>>().join(" | ")));
         }
         Ok(())
     }
@@ -178,7 +190,7 @@ impl Run {
     }
 
     /// Stays within the documented limits: one old disk at a time, and a sole voter, past or present, must find a
-    /// member that is up to date and store what it learns.
+    /// member that is up to date at every start until it has stored what it learns.
     fn restore_old_disk(&mut self, index: usize) -> Result<&'static str, String> {
         let world = &mut self.world;
         let (id, disk_count) = (world.machines[index].id, world.machines[index].disks.len());
@@ -191,16 +203,23 @@ impl Run {
         let is_healthy = world.has_recovered()
             && world.disturbance == 0.0
             && (1..world.machines.len()).all(|other| world.can_connect(0, other))
-            && world.blocked_pairs.is_empty()
-            && !world.machines[index].is_disk_full;
+            && world.blocked_pairs.is_empty();
         if was_sole_voter && (!is_healthy || world.machines.len() == 1) {
             return Ok("skip the old disk of");
         }
         world.machines[index].disks.truncate(kept_count);
+        world.machines[index].is_disk_full |= was_sole_voter && world.random.random();
         world.start_process(index);
         self.restored_machine = Some(index);
         if was_sole_voter {
             world.run_for(Duration::from_secs(5))?;
+        }
+        if was_sole_voter && world.machines[index].is_disk_full {
+            // The disk stays old while it is full, so this restart is from the old copy too.
+            world.start_process(index);
+            world.run_for(Duration::from_secs(10))?;
+            world.machines[index].is_disk_full = false;
+            world.run_for(Duration::from_secs(2))?;
         }
         Ok("old disk")
     }

@@ -2,6 +2,7 @@
 
 use super::{
     machine::{SESSION_COUNT, WIRED_LINK, WIRELESS_LINK, build_workload, compute_budget_bytes, get_machine_index},
+    seeds::assert_seeds_pass,
     worker::{LOAD_TIME, SILENCE_TIMEOUT},
     world::World,
 };
@@ -115,6 +116,21 @@ fn spare_with_the_layers_takes_over_within_two_seconds_of_detection() {
 }
 
 #[test]
+fn spare_takes_over_within_two_seconds_when_the_dead_stage_was_the_leader() {
+    assert_seeds_pass(100, |seed| {
+        let fleet = [&[(6, WIRED_LINK); 3][..], &WIRED_FLEET, &[(3, WIRED_LINK); 14]][seed as usize % 3];
+        let mut world = World::start_serving(seed, fleet, true);
+        (0..fleet.len()).for_each(|index| world.install_model_files(index));
+        world.run_seconds(2);
+        let leader = get_machine_index(world.checker.newest.header.leader.unwrap());
+        assert!(world.list_stage_machines().contains(&leader));
+        world.kill_processes([leader]);
+        let elapsed = world.wait_until(20, World::is_fully_serving);
+        if elapsed <= LOAD_TIME + Duration::from_secs(2) { Ok(()) } else { Err(format!("it took {elapsed:?}")) }
+    });
+}
+
+#[test]
 fn failure_in_one_replica_chain_leaves_the_others_alone() {
     let mut world = World::start_serving(17, &[(12, WIRED_LINK); 30], true);
     world.set_model(0, 1);
@@ -224,6 +240,22 @@ fn small_pool_continues_with_fewer_slots_until_the_machine_returns() {
 }
 
 #[test]
+fn status_names_a_machine_that_keeps_failing_until_its_slots_return() {
+    let mut world = World::start_serving(8, &[(5, WIRED_LINK), (5, WIRED_LINK), (2, WIRED_LINK)], true);
+    let has_explanation = |world: &World, text| world.list_views().all(|view| view.explanation.ends_with(text));
+    for _ in 0..2 {
+        world.wait_until(15, World::is_fully_serving);
+        world.kill_processes([2]);
+        world.run_seconds(25);
+        assert!(has_explanation(&world, "switch on or resume node-2"));
+        world.start_process(2);
+    }
+    world.wait_until(15, |world| has_explanation(world, "have been stable: node-2"));
+    world.assert_throughout(300, |world| has_explanation(world, "have been stable: node-2"));
+    world.wait_until(400, World::is_fully_serving);
+}
+
+#[test]
 fn dead_voters_are_replaced_one_after_another() {
     let mut world = World::start_serving(9, &[(12, WIRED_LINK); 9], true);
     for _ in 0..4 {
@@ -249,6 +281,7 @@ fn cut_between_two_stages_is_routed_around() {
     let stages = world.list_stage_machines();
     world.blocked_pairs.extend([(stages[0], stages[1]), (stages[1], stages[0])]);
     world.wait_until(25, World::is_fully_serving);
+    assert_eq!(world.get_epoch(), 2);
 }
 
 #[test]
