@@ -71,3 +71,22 @@ passed for 30 minutes on a build that did not have aging yet, so that defect is 
 | With the datagram fix; slots hardly checked | 1,024 | 1 of 30: the deadlock | Hung requests in that cluster |
 | With the deadlock fix, and slots checked | 1,003 | 2 of 30: missing slots, and the skipped `recover` | None |
 | With aging, and new seeds | 203 | 1 of 12: missing slots | None |
+
+## A firewall that starts later
+
+A node with blocked inbound connections fetched large states over a connection of its own, but only if it had *never* accepted
+one. A new test turns the firewall on in a serving cluster and then changes the context length. It found two faults.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `model set` did not return in four minutes | The node did not count as blocked, so large replies were sent on connections to it, and it kept its old plan | After two unanswered fetches a node opens the connection itself. The flag from membership is no longer used |
+| With that fix, 5 of 12 runs still did not finish in 30 s | Another node fetched shards. Gossip kept the blocked holder alive, and every shard tried it again and waited for a connection timeout | A holder that did not answer is tried last for the rest of the fetch |
+
+A timeline also showed a repair that reversed a chain across a cut hop, and then loaded until the cut ended. A failed hop now
+counts as failed in both directions.
+
+## A timeout that was no hang
+
+With six clusters on four cores, twice the usual density, three requests of one cluster got no token for 120 s. The record shows a
+queue and no hang: the chain had three slots, 13 anonymous requests shared one turn with six named users, and their predecessors
+were admitted every 2 to 34 s throughout. The limit was left as it is, and campaigns run at five clusters on eight cores.

@@ -31,3 +31,21 @@ A compile-time assertion ties the two instead.
 | The quick-restart case limits disks, and allows bytes that arrive as new files | As strict: a spare that has the layers may take over by design, and a refetched shard is no new file |
 | The simulator restores no sole voter's old disk while that disk is full | Accepted without a replay of the failing seed. It narrows a case that the guarantees already limit: the only voter, on an old disk |
 | After ten of 100 nodes died, the test required every slot while they were still dead; three runs in eight stayed at 49 of 50 | The test asked for more than the planner promises: the only spares left are Wi-Fi laptops, and a repair gives up slots where that is faster. That cause was inferred from the list of spares, not traced. It now also accepts a plan that has lasted 45 s with every chain intact and nine tenths of the slots, and still requires all slots once the nodes are back. This is weaker than before, and three other model readers agreed with it |
+
+## A second reading of the checks that had been loosened
+
+By another model reader, who had written neither the code nor the checks. None of the four was as strict as its promise.
+
+| Check | Promise | Verdict | Now |
+| --- | --- | --- | --- |
+| A stalled client's slot is free within 60 s of its request | 30 s after the buffers fill | Too weak. The buffers fill in a few seconds, so a timeout of 50 s would have passed, and so would one of 1 s. The change itself was needed: the old case never stalled | The stalled body shows how many tokens the buffers held, a parallel stream shows when that many existed, and a waiting request must get the slot 30 s ± 2 s later |
+| A campaign runs `recover` if erased disks leave too few voters to confirm a restart, and there is no leader | `recover` only when too few voters are left | Too weak. With one of three voters erased and the other two *running*, they must elect a leader unaided, and a failure to do so would have been answered with `recover` | It also requires that the voters which ran throughout are no majority, and that status recommends `recover` |
+| One slot suffices while any node has failed repeatedly | Only that node is left out | Too weak. The node need not have been the cause, and five slots could be missing for no reason | Status must blame repeated failures for the missing slots and name the nodes. The checker computes how many slots the other nodes hold, and requires those. Campaigns count these recoveries |
+| The 100-node test accepts nine tenths of the slots while ten nodes are dead | Every chain that can be repaired serves | Hid a fault. The inferred cause explained one traced failure in three ([lost-slots.md](lost-slots.md)) | The original check is back, and the planner is fixed |
+
+The campaign still takes the product's word that a named node failed twice. The simulator checks that its slots do return.
+
+The simulator's exclusion of a sole voter's old disk that is also full was replayed. Seed 1360 of a generator that forces this case
+forks the history: the voter cannot store what it learns, is killed, and starts from the old copy again after its only witness
+was erased. That is the documented limit. The exclusion was wider than the limit, though, so the case now runs, with a second
+start from the old copy, and the disk is freed before the witness may fail.

@@ -145,6 +145,22 @@ async fn restart_of_all_nodes_restores_the_plan_without_transfer() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_node_is_healthy_only_once_its_layers_are_in_memory() -> Result<()> {
+    let testbed = Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 64);
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+    let weight_bytes = cluster.wait_until_serving(TIMEOUT).await?.chains[0].stages[0].weight_bytes;
+    let node = &mut cluster.nodes[0];
+    node.kill_process();
+    node.start_process()?;
+    // Any pause between two polls could hide the loading.
+    tokio::time::timeout(TIMEOUT, async { while node.endpoint.check_health().await.is_err() {} }).await?;
+    let resident_bytes = node.measure_resources()?.anonymous_bytes;
+    assert!(resident_bytes >= weight_bytes, "{resident_bytes} bytes are resident, expected {weight_bytes}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pool_that_is_too_small_waits_and_reports_the_missing_bytes() -> Result<()> {
     let testbed = Testbed::create_uniform(3, "130 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::prepare_nodes(&testbed, &create_options(), 0..3)?;

@@ -1,7 +1,9 @@
 //! Random faults, each aimed at a role and a phase, with a required recovery after each.
 
 use super::harness::{CONTEXT_TOKENS, Harness};
+use super::history::{Outage, OutageKind, get_host_name};
 use super::injection::{ActiveFault, FaultKind};
+use crate::load::get_unix_time;
 use crate::status::{ChainStatus, ClusterStatus};
 use crate::wait_until;
 use anyhow::{Result, ensure};
@@ -79,13 +81,17 @@ pub async fn run_campaign(
         let kind = *kinds.choose(&mut harness.random).expect("not empty");
         let role = *ROLES.choose(&mut harness.random).expect("not empty");
         let phase = *PHASES.choose(&mut harness.random).expect("not empty");
+        let fault_time = get_unix_time();
         for label in run_fault(harness, &status, kind, role, phase).await? {
             *counts.entry(label).or_default() += 1;
         }
-        if recover_if_required(harness).await? {
+        if recover_if_required(harness, fault_time).await? {
             *counts.entry("recover".to_owned()).or_default() += 1;
         }
         status = harness.wait_until_recovered().await?;
+        if status.count_serving_slots() < harness.get_session_count() {
+            *counts.entry("fewer slots under a penalty".to_owned()).or_default() += 1;
+        }
     }
     Ok(())
 }
@@ -198,9 +204,13 @@ fn select_nodes(
     Ok((node_index, stage_nodes[next_position % stage_nodes.len()]))
 }
 
-/// The voters whose identity has not been erased with a disk.
+/// Whether the identity of the node `name` has not been erased with a disk.
+fn is_intact(harness: &Harness, name: &str) -> bool {
+    harness.cluster.nodes.iter().any(|node| node.name == name)
+}
+
 fn count_intact_voters(harness: &Harness, status: &ClusterStatus) -> usize {
-    status.voters.iter().filter(|name| harness.cluster.nodes.iter().any(|node| node.name == **name)).count()
+    status.voters.iter().filter(|name| is_intact(harness, name)).count()
 }
 
 /// A committed plan is only promised to survive while the other voters, with their disks, are a majority.
@@ -210,29 +220,36 @@ fn is_within_guarantee(harness: &Harness, status: &ClusterStatus, kind: FaultKin
     !(loses_state && is_voter) || count_intact_voters(harness, status) - 1 > status.voters.len() / 2
 }
 
-/// A restarted voter needs answers from `n - majority + 1` of the `n` voters besides itself. If erased disks leave
-/// too few for that, and there is no leader, the documented way out is `layerpool recover`. Returns whether it was run.
-async fn recover_if_required(harness: &mut Harness) -> Result<bool> {
+/// A restarted voter needs answers from `n - majority + 1` of the `n` voters besides itself. If erased disks leave too
+/// few for that, and the voters that have run since `fault_time` are no majority, the documented way out is
+/// `layerpool recover`, which status must then recommend. Returns whether it was run.
+async fn recover_if_required(harness: &mut Harness, fault_time: f64) -> Result<bool> {
     let endpoint = &harness.cluster.nodes[0].endpoint;
-    let has_enough_voters = |status: &ClusterStatus| {
-        let intact_count = count_intact_voters(harness, status);
-        intact_count == status.voters.len() || intact_count > status.voters.len().div_ceil(2)
-    };
     // A leader that has lost its quorum stays in status for some seconds, so its presence proves nothing.
     let check_voters = async || {
         let status = endpoint.fetch_status().await?;
-        ensure!(!status.voters.is_empty() && has_enough_voters(&status), "the voters are {:?}", status.voters);
+        let (voter_count, intact_count) = (status.voters.len(), count_intact_voters(harness, &status));
+        let can_confirm = intact_count == voter_count || intact_count > voter_count.div_ceil(2);
+        ensure!(voter_count > 0 && can_confirm, "the voters are {:?}", status.voters);
         Ok(())
     };
-    let is_required = wait_until("erased voters are replaced", ELECTION_LIMIT, check_voters).await.is_err() && {
-        let status = endpoint.fetch_status().await?;
-        status.leader.is_none() && !has_enough_voters(&status)
-    };
-    if is_required {
-        harness.add_note("recover");
-        harness.cluster.nodes[0].run_cli(&["recover"])?;
+    if wait_until("erased voters are replaced", ELECTION_LIMIT, check_voters).await.is_ok() {
+        return Ok(false);
     }
-    Ok(is_required)
+    let status = endpoint.fetch_status().await?;
+    let has_restarted = |name: &str| {
+        let is_restart = |outage: &Outage| outage.kind == OutageKind::ApiDown && outage.start_time >= fault_time;
+        harness.recorder.lock().outages.iter().any(|outage| is_restart(outage) && outage.host == get_host_name(name))
+    };
+    let running_count = status.voters.iter().filter(|name| is_intact(harness, name) && !has_restarted(name)).count();
+    if status.leader.is_some() || status.voters.is_empty() || running_count > status.voters.len() / 2 {
+        return Ok(false);
+    }
+    let recommends_recovery = |status: &ClusterStatus| status.explanation.contains("layerpool recover");
+    harness.cluster.wait_for_status("status recommends recover", ELECTION_LIMIT, recommends_recovery).await?;
+    harness.add_note("recover");
+    harness.cluster.nodes[0].run_cli(&["recover"])?;
+    Ok(true)
 }
 
 async fn hold_fault(harness: &mut Harness, fault: &ActiveFault, kind: FaultKind) -> Result<()> {

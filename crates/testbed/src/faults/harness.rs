@@ -5,12 +5,13 @@ use super::disk::{Disk, copy_directory, list_shard_files};
 use super::fleets::{LAYER_COUNT, Topology};
 use super::history::{Checkpoint, History, OutageKind, Recorder, get_host_name};
 use super::observer::observe_node;
+use super::slots::count_required_slots;
 use super::verdict::Verdict;
 use crate::cluster::find_sibling_binary;
 use crate::load::{
     ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request, get_unix_time,
 };
-use crate::status::{ClusterStatus, MemberStatus};
+use crate::status::ClusterStatus;
 use crate::{
     Cluster, ClusterOptions, Endpoint, Node, Reference, Testbed, TestbedOptions, synthesize_model, wait_until,
 };
@@ -279,15 +280,10 @@ impl Harness {
         let statuses = futures::future::try_join_all(endpoints.iter().map(Endpoint::fetch_status)).await?;
         let first = statuses.first().context("no node is started")?.clone();
         for (&index, status) in indices.iter().zip(&statuses) {
-            // A node that keeps failing is left out on purpose, even if that costs slots.
-            let is_penalized = |member: &MemberStatus| {
-                member.state == "alive" && member.reason.contains("failed recently and repeatedly")
-            };
-            let required_slots = if status.members.iter().any(is_penalized) { 1 } else { self.get_session_count() };
             let is_recovered = status.leader.is_some()
                 && (&status.leader, status.epoch) == (&first.leader, first.epoch)
                 && status.count_alive_members() == indices.len()
-                && status.count_serving_slots() >= required_slots
+                && status.count_serving_slots() >= count_required_slots(status, self.get_session_count())
                 && status.pending_chains.is_empty();
             ensure!(is_recovered, "{} reports {}", self.get_host_name(index), status.describe_state());
         }

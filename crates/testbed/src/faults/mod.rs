@@ -13,6 +13,7 @@ mod harness;
 mod history;
 mod injection;
 mod observer;
+mod slots;
 mod verdict;
 
 pub use campaign::{CampaignOptions, run_campaign};

@@ -13,8 +13,6 @@ use std::time::{Duration, Instant};
 
 const CUT_TIME: Duration = Duration::from_secs(30);
 const CHURN_TIME: Duration = Duration::from_secs(60);
-/// A plan with missing slots that has lasted this long is the planner's choice, and no step on the way to more.
-const SETTLE_TIME: Duration = Duration::from_secs(45);
 
 /// Applies faults to a cluster and watches it through nodes that no fault has touched.
 struct FailureRun<'a> {
@@ -78,42 +76,24 @@ impl FailureRun<'_> {
         Ok(())
     }
 
-    /// The serving chains that have no absent node.
-    fn list_intact_chains<'a>(&self, status: &'a ClusterStatus) -> impl Iterator<Item = &'a ChainStatus> {
-        status.list_serving_chains().filter(|chain| chain.stages.iter().all(|stage| !self.absent.contains(&stage.node)))
-    }
-
+    /// The slots of the serving chains that have no absent node.
     fn count_intact_slots(&self, status: &ClusterStatus) -> u32 {
-        self.list_intact_chains(status).map(|chain| chain.slot_count).sum()
+        let is_intact = |chain: &&ChainStatus| chain.stages.iter().all(|stage| !self.absent.contains(&stage.node));
+        status.list_serving_chains().filter(is_intact).map(|chain| chain.slot_count).sum()
     }
 
     /// Waits until every present node is alive and the cluster serves all sessions without the absent ones.
     async fn wait_for_recovery(&mut self) -> Result<(ClusterStatus, f64)> {
-        self.wait_for_repair(usize::MAX).await
-    }
-
-    /// Like `wait_for_recovery`, but also accepts a settled plan of `chain_count` or more chains, none of them broken,
-    /// that lacks no greater share of the slots than the cluster does of its nodes.
-    async fn wait_for_repair(&mut self, chain_count: usize) -> Result<(ClusterStatus, f64)> {
-        let (start, session_count) = (Instant::now(), self.cluster.options.session_count as usize);
-        let min_slot_count = session_count - session_count * self.absent.len() / self.cluster.nodes.len();
-        let (mut epoch, mut epoch_time) = (0, start);
+        let start = Instant::now();
         loop {
             let status = self.observe_cluster().await?;
-            if status.epoch > epoch {
-                (epoch, epoch_time) = (status.epoch, Instant::now());
-            }
-            let slot_count = self.count_intact_slots(&status) as usize;
-            let has_all_slots = is_fully_serving(&status, self.cluster) && slot_count >= session_count;
-            let is_settled = epoch_time.elapsed() > SETTLE_TIME
-                && slot_count >= min_slot_count
-                && status.pending_chains.is_empty()
-                && self.list_intact_chains(&status).count() >= chain_count.max(status.chains.len());
-            if (has_all_slots || is_settled)
+            if is_fully_serving(&status, self.cluster)
+                && self.count_intact_slots(&status) >= self.cluster.options.session_count
                 && status.count_alive_members() + self.absent.len() >= self.cluster.nodes.len()
             {
                 return Ok((status, start.elapsed().as_secs_f64()));
             }
+            let slot_count = self.count_intact_slots(&status);
             ensure!(start.elapsed() < TIMEOUT, "no recovery, with {slot_count} slots: {}", status.describe_state());
         }
     }
@@ -166,12 +146,10 @@ impl FailureRun<'_> {
         let victims = candidates.choose_multiple(&mut self.random, (self.cluster.nodes.len() / 10).saturating_sub(1));
         victims.into_iter().chain([leader_index]).for_each(|index| self.kill_node(index));
         let slot_count = self.count_intact_slots(before);
-        // A repair gives up slots when only slow spares remain. All of them are required once the nodes are back.
-        let (after, seconds) = self.wait_for_repair(before.chains.len()).await?;
+        let seconds = self.wait_for_recovery().await?.1;
         println!(
-            "{} deaths with the leader: {slot_count} slots left; after {seconds:.1} s, {} slots serve",
-            self.absent.len(),
-            self.count_intact_slots(&after)
+            "{} deaths with the leader: {slot_count} slots left; all serve after {seconds:.1} s",
+            self.absent.len()
         );
         Ok(())
     }

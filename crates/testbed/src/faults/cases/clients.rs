@@ -3,8 +3,7 @@
 use crate::faults::Harness;
 use crate::faults::harness::{CONTEXT_TOKENS, HANG_TIMEOUT};
 use crate::load::{ChatClient, Distribution, get_unix_time};
-use crate::wait_until;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use http_body_util::BodyExt;
 use hyper::Method;
 use layerpool_fleet::Link;
@@ -13,10 +12,11 @@ use tokio::task::JoinSet;
 
 const LONGEST_OUTPUT_TOKENS: usize = CONTEXT_TOKENS as usize - 64;
 const DISCONNECT_LIMIT_SECONDS: f64 = 2.0;
-/// The documented 30 s for which a client may read nothing, and as long again for the server's buffers to fill.
-const STALL_TIMEOUT_SECONDS: f64 = 60.0;
-/// With this delay in each direction, the stalled request would need well over [`STALL_TIMEOUT_SECONDS`] to finish.
+/// The documented time for which a client may read nothing, once the server's buffers are full.
+const STALL_TIMEOUT_SECONDS: f64 = 30.0;
+/// With this delay in each direction, [`COMPANION_OUTPUT_TOKENS`] take well over [`STALL_TIMEOUT_SECONDS`].
 const SLOW_LINK_DELAY_MICROSECONDS: u32 = 40_000;
+const COMPANION_OUTPUT_TOKENS: usize = 600;
 const STALL_MAX_GAP_SECONDS: f64 = 1.0;
 
 /// Fills every slot, lets a seventh request wait, and closes one connection: once on each node.
@@ -52,6 +52,7 @@ pub async fn disconnect_clients(harness: &mut Harness) -> Result<String> {
 }
 
 /// The stalled client asks for the most verbose output, and has a small receive buffer that it never empties.
+/// Other streams fill the remaining slots, and a seventh request shows when its slot is free.
 pub async fn stall_client(harness: &mut Harness) -> Result<String> {
     harness.form_cluster().await?;
     let network = harness.testbed.get_network()?;
@@ -66,28 +67,31 @@ pub async fn stall_client(harness: &mut Harness) -> Result<String> {
     let stream = socket.connect(endpoint.address).await?;
     let response = endpoint.send_request(stream, Method::POST, "/v1/chat/completions", request.to_string()).await?;
     let start_time = get_unix_time();
-    let run_full_set = async || {
-        let set_time = get_unix_time();
-        for _ in 0..harness.get_session_count() {
-            harness.send_request(0, 20, 30);
-        }
-        let records = harness.collect_requests(set_time).await;
-        let last_start = records.iter().filter_map(|record| record.chunk_times.first().copied()).fold(0.0, f64::max);
-        ensure!(records.iter().all(|record| record.end_time > last_start), "a request waited for a slot");
-        Ok(last_start - start_time)
-    };
-    let seconds =
-        wait_until("all slots are free", Duration::from_secs_f64(STALL_TIMEOUT_SECONDS), run_full_set).await?;
-    let body = response.into_body().collect().await?.to_bytes();
-    let last_event = String::from_utf8_lossy(&body).trim_end().lines().last().unwrap_or_default().to_owned();
+    for _ in 1..harness.get_session_count() {
+        harness.send_request(0, 20, COMPANION_OUTPUT_TOKENS).changed().await?;
+    }
+    harness.send_request(0, 20, 30).changed().await?;
+    let free_time = get_unix_time();
+    let body = String::from_utf8(response.into_body().collect().await?.to_bytes().into())?;
+    let last_event = body.trim_end().lines().last().unwrap_or_default();
     ensure!(last_event.contains("client_stalled"), "the stalled stream ends with {last_event:.200}");
     let request_count = harness.check_no_request_failed(start_time).await?;
     let records = harness.collect_requests(start_time).await;
+    ensure!(records.iter().all(|record| record.end_time > free_time), "the case needs streams that outlast the stall");
+    // The buffers were full when the stream that started with the stalled one had as many tokens as they held.
+    let buffered_count = body.matches("top_logprobs").count();
+    let companion = records.iter().min_by(|a, b| a.start_time.total_cmp(&b.start_time)).context("no stream ended")?;
+    let full_time = companion.chunk_times.get(buffered_count).context("the buffers held the whole output")?;
+    let seconds = free_time - full_time;
+    ensure!(
+        (seconds - STALL_TIMEOUT_SECONDS).abs() <= DISCONNECT_LIMIT_SECONDS,
+        "the slot was free {seconds:.1} s after {buffered_count} tokens filled the buffers, expected {STALL_TIMEOUT_SECONDS} s"
+    );
     let gaps: Distribution =
         records.iter().flat_map(|record| record.chunk_times.windows(2)).map(|pair| pair[1] - pair[0]).collect();
     ensure!(gaps.max <= STALL_MAX_GAP_SECONDS, "another stream had a gap of {:.2} s", gaps.max);
     Ok(format!(
-        "all slots were free after {seconds:.1} s; {request_count} other streams had gaps of at most {:.3} s",
+        "the slot was free {seconds:.1} s after {buffered_count} tokens filled the buffers; {request_count} other streams had gaps of at most {:.3} s",
         gaps.max
     ))
 }

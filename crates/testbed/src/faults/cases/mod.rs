@@ -26,6 +26,8 @@ pub enum Case {
     CutOffStage,
     /// A spare that has the layers on disk takes over within detection + load time + 2 s
     SpareTakeover,
+    /// The same when the dead stage was the leader
+    LeaderTakeover,
     /// A stage that restarts within the grace period keeps its plan and its shards
     QuickRestart,
     /// All nodes lose power, and restore the same plan with no transfer
@@ -57,7 +59,7 @@ impl Case {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
-            Self::SpareTakeover => Topology::Triple,
+            Self::SpareTakeover | Self::LeaderTakeover => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
             Self::ClientDisconnects | Self::ClientStalls => Topology::Pair,
             Self::QuorumLoss => Topology::Spacious,
@@ -71,7 +73,8 @@ impl Case {
             Self::KilledStage => stage_failures::time_stream_errors(harness, FaultKind::Kill, 1.0).await,
             Self::PausedStage => stage_failures::time_stream_errors(harness, FaultKind::Pause, 6.0).await,
             Self::CutOffStage => stage_failures::time_stream_errors(harness, FaultKind::OutboundLoss, 6.0).await,
-            Self::SpareTakeover => stage_failures::time_spare_takeover(harness).await,
+            Self::SpareTakeover => stage_failures::time_spare_takeover(harness, false).await,
+            Self::LeaderTakeover => stage_failures::time_spare_takeover(harness, true).await,
             Self::QuickRestart => stage_failures::restart_each_stage(harness).await,
             Self::Blackout => outages::restart_all_nodes(harness).await,
             Self::VotersStayOff => outages::recover_without_quorum(harness).await,

@@ -180,9 +180,13 @@ pub async fn lose_desktop_without_laptops(harness: &mut Harness) -> Result<Strin
         slot_count < harness.get_session_count(),
         "the case needs a fleet that cannot keep {slot_count} slots without the desktop"
     );
+    let victim_name = harness.get_host_name(victim).to_owned();
+    let names_victim = |later: &ClusterStatus| later.explanation.contains(&victim_name);
+    harness.cluster.wait_for_status("status names the missing desktop", RECOVERY_TIMEOUT, names_victim).await?;
     let start = Instant::now();
     harness.undo_fault(fault).await?;
-    harness.wait_until_recovered().await?;
+    let restored = harness.wait_until_recovered().await?;
+    ensure!(restored.count_serving_slots() == harness.get_session_count(), "it reports {}", restored.describe_state());
     let return_seconds = start.elapsed().as_secs_f64();
     Ok(format!(
         "{slot_count} slots {repair_seconds:.1} s after the kill; six slots {return_seconds:.1} s after its return"

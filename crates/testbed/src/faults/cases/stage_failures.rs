@@ -62,22 +62,22 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
     ))
 }
 
-/// Kills a stage after background copying has finished.
-pub async fn time_spare_takeover(harness: &mut Harness) -> Result<String> {
+/// Kills a stage after background copying has finished: the leader if `is_leader_killed`, and otherwise another one.
+pub async fn time_spare_takeover(harness: &mut Harness, is_leader_killed: bool) -> Result<String> {
     let status = harness.form_settled_cluster().await?;
-    let stage_nodes = harness.list_stage_nodes(&status.chains)?;
-    // The creator holds every layer, and is not the victim.
-    let victim = *stage_nodes.iter().find(|&&index| index != 0).context("only the creator is a stage")?;
+    let (stage_nodes, leader) = (harness.list_stage_nodes(&status.chains)?, harness.find_leader(&status)?);
+    let victim = stage_nodes.into_iter().find(|&index| (index == leader) == is_leader_killed);
+    let victim = victim.context("the case needs a leader that is a stage")?;
     harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
     harness.monitor_for(Duration::from_secs(5)).await?;
-    harness.start_load(&[0]);
-    harness.monitor_for(Duration::from_secs(2)).await?;
     let survivors = harness.list_other_nodes(&[victim]);
+    harness.start_load(&survivors[..1]);
+    harness.monitor_for(Duration::from_secs(2)).await?;
     let received_before = sum_received_bytes(harness, &survivors).await?;
     let start = Instant::now();
     harness.inject_fault(FaultKind::Kill, victim, victim).await?;
     let check_repaired = async || {
-        let record = harness.probe_node(0).await?;
+        let record = harness.probe_node(survivors[0]).await?;
         ensure!(record.get_epoch() > Some(status.epoch), "the old epoch still answers");
         Ok(())
     };
