@@ -45,6 +45,9 @@ pub struct SynthOptions {
     /// The seed of the weights [default: the one that synthetic:PRESET uses]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// The number of vocabulary entries, which sets the cost of the output head and the sampler [default: the preset's]
+    #[arg(long = "vocabulary", value_name = "N", value_parser = clap::value_parser!(u32).range(260..=1_000_000))]
+    vocabulary_size: Option<u32>,
 }
 
 pub async fn run_model_command(command: ModelCommand) -> anyhow::Result<()> {
@@ -64,6 +67,7 @@ async fn set_model(options: SetOptions) -> anyhow::Result<()> {
 fn write_synthetic_model(options: &SynthOptions) -> anyhow::Result<()> {
     let mut spec = options.preset.get_spec();
     spec.seed = options.seed.unwrap_or(spec.seed);
+    spec.vocabulary_size = options.vocabulary_size.map_or(spec.vocabulary_size, |size| size as usize);
     let path = options.output.display();
     run_with_progress_bar(|progress| spec.write_file(&options.output, progress))
         .with_context(|| format!("cannot write {path}"))?;
