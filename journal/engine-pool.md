@@ -66,6 +66,6 @@ their iteration counts varied twofold with the host's load even when they ran al
 | Own session, whose group is at nice 15 (chosen) | 89, 97, 97% |
 
 A single loop kept 100% in every case. My wrong guess was that nice 19 suffices: with Linux's automatic grouping, sessions
-share the CPUs equally and priorities count only inside one. A node that leads its session, as a service does, now lowers
-the session's group too. It does not go to 19, because heartbeats run in the same group. A node started from a terminal
-leaves that terminal's group alone, since the setting would outlive it.
+share the CPUs equally and priorities count only inside one. [owner-controls.md](owner-controls.md) describes what replaced the following. A node that led its session lowered
+the session's group too. It did not go to 19, because heartbeats run in the same group. A node started from a terminal
+left that terminal's group alone, since the setting would outlive it.

@@ -33,6 +33,34 @@ A refused `model set` is withdrawn, because a model that changes by itself days 
 `up --model A` compares A with the stored source to tell a new request from a resume. After `model set B` on the same
 machine the stored source is B, so A looked new. The settings now keep the request that was replaced.
 
+## A foreground job in another terminal
+
+Linux shares the CPUs equally between sessions, and between control groups, and compares nice values only inside one. A job
+in another terminal therefore lost a quarter to a third of its time to compute threads at nice 19.
+
+| Option | Verdict |
+| --- | --- |
+| Lower the nice value of the node's session | The first design (`engine-pool.md`). It applied only where the node led its session, lowered the heartbeats too, and does nothing under the CPU controller of control groups |
+| Lower the terminal's session, and restore it at exit | Not built: it slows whatever else runs in that terminal, and outlives a SIGKILL |
+| Re-execute in a new session | Not built: it needs a parent that forwards Ctrl-C, and does nothing for control groups either |
+| Sleep when the thread's run-queue delay is high | Not built: nodes that share cores, as in the demo, would all yield to each other |
+| **Sleep while normal-priority user time fills the cores** | `/proc/stat` counts niced time apart, so other nodes do not look like the owner. It needs no privilege and leaves the network threads alone |
+
+`openssl speed` ran for 6 s on the four cores of a node that served `moe` to six users. Each cell is the job's CPU time as a
+share of its time alone, and in parentheses the tokens that the node delivered meanwhile (444 and 727 without a job), one run each.
+
+| The job | Nice 19 only | Sleeping, taking half of what the owner leaves |
+| --- | --- | --- |
+| Four processes, same session | 100% (23) | 99% (27) |
+| Four processes, another session | 73% (149) | 98% (20) |
+| Four processes, another control group | 77% (109) | 98% (24) |
+| Two processes, another session | 100% (224) | 99% (74) |
+| One process, another session | 99% (338) | 100% (228) |
+
+Taking half cost the node two thirds of its tokens beside a job that had needed no protection, so it now takes four fifths. The
+fraction must stay below 1: at 1, any division of a contended core is stable. The limit is on the thread's CPU time and not on a
+ratio of work to sleep, since a thread that its priority already starves would otherwise sleep on top of that.
+
 ## Sleep, battery and services
 
 | Need | Library considered | Chosen |

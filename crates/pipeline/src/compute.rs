@@ -5,6 +5,7 @@ use crate::{
     frame::{Audit, Fence},
 };
 use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa};
+use layerpool_platform::ComputeThrottle;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -75,7 +76,12 @@ impl ComputeThread {
 
 fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_started_at: &Mutex<Option<Instant>>) {
     let mut executors: BTreeMap<ExecutorId, Box<Executor>> = BTreeMap::new();
+    let mut throttle = ComputeThrottle::new(pool.get_thread_count());
     loop {
+        if throttle.is_limiting() {
+            pool.set_spin_duration(DEFAULT_SPIN_DURATION);
+        }
+        throttle.pause_for_owner();
         let is_idle = !executors.values().any(|executor| executor.has_work());
         let mut first_command = None;
         if is_idle {

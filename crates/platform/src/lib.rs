@@ -9,6 +9,7 @@ mod power;
 mod service;
 mod swap;
 mod thread_priority;
+mod throttle;
 
 pub use heap::release_free_heap;
 pub use huge_pages::HugePageBuffer;
@@ -17,4 +18,5 @@ pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
 pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
-pub use thread_priority::{lower_session_priority, lower_thread_priority};
+pub use thread_priority::lower_thread_priority;
+pub use throttle::ComputeThrottle;

@@ -24,24 +24,6 @@ pub fn lower_thread_priority() -> io::Result<()> {
     if is_lowered { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Lowers the weight of this process's session against other sessions, if this process leads it, as a service does.
-///
-/// With Linux's automatic grouping, sessions share the CPUs equally, and a thread's priority counts only inside its
-/// own. A terminal's session is left alone, because it outlives this process.
-pub fn lower_session_priority() -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    {
-        /// A weight of 36 against 1024. A lower one would delay the network threads, which are in the same session.
-        const SESSION_NICE_VALUE: &str = "15";
-        const GROUP_PATH: &str = "/proc/self/autogroup";
-        // SAFETY: the calls take no pointer.
-        if unsafe { libc::getsid(0) == libc::getpid() } && std::fs::exists(GROUP_PATH)? {
-            std::fs::write(GROUP_PATH, SESSION_NICE_VALUE)?;
-        }
-    }
-    Ok(())
-}
-
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     fn get_nice_value() -> i32 {

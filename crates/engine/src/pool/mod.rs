@@ -75,9 +75,6 @@ impl ComputePool {
             }
         };
         lower_priority();
-        if let Err(error) = layerpool_platform::lower_session_priority() {
-            tracing::warn!(%error, "the process's session keeps its normal priority");
-        }
         Self::start_threads(thread_count, isa, lower_priority)
     }
 
