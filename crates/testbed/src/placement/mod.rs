@@ -5,6 +5,7 @@ mod probes;
 mod quality;
 mod replans;
 mod setup;
+mod transfer;
 
 use anyhow::Result;
 pub use setup::PlacementOptions;
@@ -69,7 +70,7 @@ impl PlacementCase {
             Self::ProbesWifi => probes::check_probe_effect(options, &quality::WIFI_MEMBER).await,
             Self::Worth => quality::check_worth(options).await,
             Self::Traps => quality::check_traps(options).await,
-            Self::Transfer => quality::check_transfer(options).await,
+            Self::Transfer => transfer::check_transfer(options).await,
             Self::Memory => memory::check_memory_limits(options).await,
             Self::Pressure => memory::check_memory_pressure(options).await,
             Self::Noise => replans::check_noise(options).await,

@@ -1,13 +1,12 @@
-//! The first plan: how well it is predicted, what it is worth, whether it avoids traps, and how fast it loads.
+//! The first plan: how well it is predicted, what it is worth, and whether it avoids traps.
 
 use super::setup::*;
 use crate::bench::StageTimes;
-use crate::status::{ChainStatus, ClusterStatus};
+use crate::status::ChainStatus;
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use std::time::{Duration, Instant};
 
 pub const PAIR: [Group; 1] = [("node", 2, 0.6, 4, FAST_CABLE)];
 pub const UNIFORM: [Group; 1] = [("node", 4, 0.28, 2, CABLE)];
@@ -169,67 +168,4 @@ pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
     }
     ensure!(missed.is_empty(), "wrong placement with {missed:?}");
     Ok(())
-}
-
-/// The source has a budget for no layer, so one node fetches the whole model. A restart then loads it from disk.
-pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
-    let mut worst_fraction = f64::INFINITY;
-    for (link, bits_per_second) in [(CABLE, 1e9), (FAST_CABLE, 1e10)] {
-        let mut cluster =
-            options.prepare_cluster(options.build_fleet(&[("source", 1, 0.0, 4, link), ("node", 1, 1.1, 4, link)])?)?;
-        cluster.start_creator().await?;
-        cluster.start_remaining_nodes()?;
-        let model_bytes = options.measure_workload_bytes()?.0 as f64;
-        let mut samples = Vec::new();
-        for fraction in [0.05, 0.9] {
-            let endpoint = &cluster.nodes[1].endpoint;
-            let deadline = Instant::now() + START_TIMEOUT;
-            let received_bytes = loop {
-                let received_bytes =
-                    endpoint.fetch_status().await.map_or(0, |status| status.local.shard_bytes_received) as f64;
-                if received_bytes >= fraction * model_bytes {
-                    break received_bytes;
-                }
-                ensure!(Instant::now() < deadline, "the transfer did not reach {fraction} of the model");
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            };
-            samples.push((Instant::now(), received_bytes));
-        }
-        let bytes_per_second = (samples[1].1 - samples[0].1) / (samples[1].0 - samples[0].0).as_secs_f64();
-        cluster.wait_until_serving(START_TIMEOUT).await?;
-        let disk_bytes_per_second = measure_disk_rate(&cluster.nodes[1].data_directory.join("probe"))?;
-        let fraction = bytes_per_second / (bits_per_second / 8.0f64).min(disk_bytes_per_second);
-        worst_fraction = worst_fraction.min(fraction);
-
-        cluster.nodes[1].kill_process();
-        cluster
-            .wait_for_status("the chain breaks", START_TIMEOUT, |status: &ClusterStatus| status.state != "serving")
-            .await?;
-        let start_time = Instant::now();
-        cluster.nodes[1].start_process()?;
-        cluster.wait_until_serving(START_TIMEOUT).await?;
-        println!(
-            "  {:.0} Gbit/s: {:.0} MB/s, {:.0}% of the slower of link and disk ({:.0} MB/s); serving {:.1} s after a restart",
-            bits_per_second / 1e9,
-            bytes_per_second / 1e6,
-            fraction * 100.0,
-            disk_bytes_per_second / 1e6,
-            start_time.elapsed().as_secs_f64()
-        );
-    }
-    ensure!(worst_fraction >= 0.85, "expected 85%");
-    Ok(())
-}
-
-/// The bytes per second of a sequential write of 1 GiB that is synced at its end.
-fn measure_disk_rate(path: &std::path::Path) -> Result<f64> {
-    use std::io::Write;
-    let (mut file, buffer, start_time) = (std::fs::File::create(path)?, vec![1; 1 << 20], Instant::now());
-    (0..1024)
-        .try_for_each(|_| file.write_all(&buffer))
-        .and_then(|()| file.sync_data())
-        .context("cannot time the disk")?;
-    let seconds = start_time.elapsed().as_secs_f64();
-    std::fs::remove_file(path)?;
-    Ok(f64::from(1 << 30) / seconds)
 }
