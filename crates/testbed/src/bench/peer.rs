@@ -105,6 +105,8 @@ impl PeerServer {
         command.args(["--parallel", &options.session_count.to_string()]);
         command.args(["--ctx-size", &(options.session_count * options.context_tokens).to_string()]);
         command.args(["--fit", "off", "--flash-attn", "on", "--reasoning-format", "none", "--offline"]);
+        // The fastest of the settings in `journal/benchmark.md`. This similarity gave more cache hits than the default.
+        command.args(["--ubatch-size", "2048", "--slot-prompt-similarity", "0.5"]);
         let mut process = testbed.spawn_process(command.args(arguments).args(&peer.peer_arguments), "llama-server")?;
         let endpoint = testbed.create_endpoint(host_index, address);
         endpoint.wait_until_healthy(&mut process, START_TIMEOUT).await?;
