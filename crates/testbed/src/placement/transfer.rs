@@ -3,9 +3,11 @@
 use super::setup::{CABLE, FAST_CABLE, PlacementOptions, START_TIMEOUT};
 use crate::Cluster;
 use anyhow::{Context, Result, ensure};
+use layerpool_platform::HugePageBuffer;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use parking_lot::Mutex;
 use std::fs::File;
-use std::io::{self, BufReader, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -13,6 +15,8 @@ const TARGET_FRACTION: f64 = 0.85;
 /// Rates are measured between these fractions of the model, which excludes the start of the process and of the plan.
 const MEASURED_FRACTIONS: [f64; 2] = [0.05, 0.9];
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A virtual machine returns freed memory to its host within this time. Waiting gives each read equally new memory.
+const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(10);
 const DISK_BUFFER_BYTES: usize = 1 << 20;
 /// As many as a node transfers or loads at once.
 const DISK_STREAM_COUNT: usize = 4;
@@ -43,8 +47,10 @@ pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
         let (limit_name, limit) = if link_rate <= write_rate { ("link", link_rate) } else { ("disk", write_rate) };
         report_rate(&format!("transfer at {gigabits_per_second} Gbit/s"), transfer_rate, limit_name, limit);
         cluster.wait_until_serving(START_TIMEOUT).await?;
-        let (load_rate, read_rate) = measure_cold_load(&mut cluster, model_bytes).await?;
-        report_rate("load with a cold page cache", load_rate, "disk", read_rate);
+        if link == FAST_CABLE {
+            let (load_rate, read_rate) = measure_cold_load(&mut cluster, model_bytes).await?;
+            report_rate("load with a cold page cache", load_rate, "plain read", read_rate);
+        }
     }
     ensure!(worst_fraction >= TARGET_FRACTION, "the worst fraction is {worst_fraction:.2}, expected {TARGET_FRACTION}");
     Ok(())
@@ -57,11 +63,19 @@ async fn measure_cold_load(cluster: &mut Cluster, model_bytes: u64) -> Result<(f
     let node = &mut cluster.nodes[1];
     let entries = std::fs::read_dir(node.data_directory.join("shards/shards"))?;
     let paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    evict_from_page_cache(&paths)?;
+    evict_from_page_cache(&paths).await?;
+    // Into new memory, as any load must. On a virtual machine its first use can be slower than the disk.
+    let buffers = Mutex::new(Vec::new());
     let read_rate = measure_disk_rate(&paths, |path| {
-        io::copy(&mut BufReader::with_capacity(DISK_BUFFER_BYTES, File::open(path)?), &mut io::sink())
+        let mut file = File::open(path)?;
+        let byte_count = file.metadata()?.len();
+        let mut buffer = HugePageBuffer::allocate_bytes(byte_count as usize)?;
+        file.read_exact(&mut buffer)?;
+        buffers.lock().push(buffer);
+        Ok(byte_count)
     })?;
-    evict_from_page_cache(&paths)?;
+    drop(buffers);
+    evict_from_page_cache(&paths).await?;
     node.start_process()?;
     let statistics_path = format!("/proc/{}/io", node.get_process()?.get_id());
     let count_read_bytes = async || {
@@ -116,8 +130,10 @@ fn measure_disk_rate(paths: &[PathBuf], transfer_file: impl Fn(&Path) -> io::Res
     Ok(byte_count.context("cannot time the disk")? as f64 / start_time.elapsed().as_secs_f64())
 }
 
-fn evict_from_page_cache(paths: &[PathBuf]) -> Result<()> {
-    paths
-        .iter()
-        .try_for_each(|path| Ok(posix_fadvise(File::open(path)?, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?))
+async fn evict_from_page_cache(paths: &[PathBuf]) -> Result<()> {
+    for path in paths {
+        posix_fadvise(File::open(path)?, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+    }
+    tokio::time::sleep(MEMORY_RELEASE_DELAY).await;
+    Ok(())
 }
