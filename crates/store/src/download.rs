@@ -11,9 +11,17 @@ use layerpool_transport::Connection;
 use layerpool_types::{MAX_DOWNLOAD_COUNT, NodeId};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 use tokio::{
     io::AsyncReadExt,
+    task::JoinSet,
     time::{Instant, sleep, timeout},
 };
 
@@ -33,12 +41,13 @@ const MIN_SWITCH_BYTES: u64 = 1 << 20;
 /// How often a download checks that its peer is still a live member.
 const LIVENESS_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) struct Downloader<'a> {
-    pub exchange: &'a ShardExchange,
+pub(crate) struct Downloader {
+    pub exchange: ShardExchange,
     /// All shards of this fetch, none of which may be evicted for another.
-    pub requested: &'a [Shard],
+    pub requested: Arc<[Shard]>,
     pub priority: Priority,
-    pub add_progress: &'a (dyn Fn(u64) + Sync),
+    /// The bytes of `requested` that have arrived.
+    pub done_bytes: Arc<AtomicU64>,
     pub connections: ConnectionCache,
     /// Peers that were too slow or unreachable for an earlier shard. They are tried last.
     pub slow_peers: Vec<NodeId>,
@@ -65,19 +74,26 @@ impl Route {
     }
 }
 
-impl Downloader<'_> {
-    pub async fn fetch_queue(mut self, queue: &Mutex<Vec<&Shard>>) -> Result<(), StoreError> {
+impl Downloader {
+    /// A received shard is synced to disk while the next one arrives.
+    pub async fn fetch_queue(mut self, queue: Arc<Mutex<Vec<Shard>>>) -> Result<(), StoreError> {
         let take_shard = || queue.lock().pop();
+        let mut sync_tasks = JoinSet::new();
         while let Some(shard) = take_shard() {
-            self.fetch_shard(shard).await?;
+            let received = self.fetch_shard(&shard).await?;
+            wait_for_sync(&mut sync_tasks).await?;
+            if let Some(partial) = received {
+                sync_tasks.spawn_blocking(|| partial.finish_download());
+            }
         }
-        Ok(())
+        wait_for_sync(&mut sync_tasks).await
     }
 
-    async fn fetch_shard(&mut self, shard: &Shard) -> Result<(), StoreError> {
-        let (exchange, mut route) = (self.exchange, Route::default());
+    /// Returns the complete but unsynced file, or `None` if the store got the shard otherwise.
+    async fn fetch_shard(&mut self, shard: &Shard) -> Result<Option<PartialShard>, StoreError> {
+        let (exchange, mut route, mut received) = (&self.exchange.clone(), Route::default(), None);
         self.slow_peers.iter().for_each(|&peer| route.reject_peer(peer));
-        while !exchange.store.lock_index().has_shard(shard) {
+        while received.is_none() && !exchange.store.lock_index().has_shard(shard) {
             if self.priority == Priority::Background
                 && exchange.download_permits.available_permits() < MAX_DOWNLOAD_COUNT
             {
@@ -85,37 +101,37 @@ impl Downloader<'_> {
                 continue;
             }
             let permit = exchange.download_permits.acquire().await.expect("the semaphore is never closed");
-            let is_finished = match Reservation::reserve_space(&exchange.store, shard) {
+            received = match Reservation::reserve_space(&exchange.store, shard) {
                 ReservationOutcome::Reserved(reservation) => {
                     self.download_shard(shard, reservation, &mut route).await?
                 }
-                ReservationOutcome::Taken => false,
+                ReservationOutcome::Taken => None,
                 ReservationOutcome::OverBudget { missing_bytes } => {
-                    exchange.evict_shard(self.requested, &mut self.connections, missing_bytes).await?;
+                    exchange.evict_shard(&self.requested, &mut self.connections, missing_bytes).await?;
                     continue;
                 }
             };
             drop(permit);
-            if !is_finished {
+            if received.is_none() {
                 sleep(RETRY_INTERVAL).await;
             }
         }
-        (self.add_progress)(shard.get_manifest().byte_count - route.reported_bytes);
-        Ok(())
+        self.add_progress(shard.get_manifest().byte_count - route.reported_bytes);
+        Ok(received)
     }
 
-    /// Returns false if no holder is left to try, or a background download has to yield.
+    /// Returns `None` if no holder is left to try, or a background download has to yield.
     async fn download_shard(
         &mut self,
         shard: &Shard,
         reservation: Reservation,
         route: &mut Route,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<Option<PartialShard>, StoreError> {
         let (model, key) = (shard.model.hash, shard.get_key());
         let mut partial = run_blocking(|| PartialShard::open_reservation(reservation)).await??;
         while partial.get_missing_bytes() > 0 {
             if self.must_yield() {
-                return Ok(false);
+                return Ok(None);
             }
             let target = route.target.take().filter(|(_, redirected_at)| {
                 self.priority == Priority::Foreground || redirected_at.elapsed() < MAX_BUSY_DURATION
@@ -127,12 +143,12 @@ impl Downloader<'_> {
                 target.map(|(peer, _)| peer).or_else(|| self.exchange.select_holder(model, key, &route.rejected));
             let Some(peer) = selected else {
                 route.rejected.clear();
-                return Ok(false);
+                return Ok(None);
             };
             let (offset, rejected) = (partial.get_offset(), route.rejected.clone());
             let request = Request::Shard { model, key, offset, priority: self.priority, rejected };
-            let answer = self.connections.ask_peer(self.exchange, peer, &request, IO_TIMEOUT);
-            match run_while_alive(self.exchange, peer, answer).await {
+            let answer = self.connections.ask_peer(&self.exchange, peer, &request, IO_TIMEOUT);
+            match run_while_alive(&self.exchange, peer, answer).await {
                 Ok((Response::Bytes, connection)) => {
                     let result;
                     (partial, result) = self.receive_bytes(shard, connection, partial, route).await?;
@@ -162,8 +178,7 @@ impl Downloader<'_> {
                 }
             }
         }
-        run_blocking(|| partial.finish_download()).await??;
-        Ok(true)
+        Ok(Some(partial))
     }
 
     fn record_slow_peer(&mut self, peer: NodeId) {
@@ -196,7 +211,7 @@ impl Downloader<'_> {
         mut partial: PartialShard,
         route: &mut Route,
     ) -> Result<(PartialShard, io::Result<()>), StoreError> {
-        let (exchange, peer) = (self.exchange, connection.get_peer());
+        let (exchange, peer) = (&self.exchange, connection.get_peer());
         let mut paced_until = Instant::now();
         let mut window = (Instant::now(), partial.get_offset());
         while partial.get_missing_bytes() > 0 {
@@ -214,7 +229,7 @@ impl Downloader<'_> {
             if let Err(error) = result? {
                 return Ok((partial, Err(error)));
             }
-            (self.add_progress)(partial.get_offset().saturating_sub(route.reported_bytes));
+            self.add_progress(partial.get_offset().saturating_sub(route.reported_bytes));
             route.reported_bytes = route.reported_bytes.max(partial.get_offset());
             let expected_bytes_per_second =
                 exchange.peers.estimate_download_rate(peer).unwrap_or(u64::MAX) as f64 / 8.0;
@@ -250,6 +265,10 @@ impl Downloader<'_> {
         route.reject_peer(peer);
     }
 
+    fn add_progress(&self, byte_count: u64) {
+        self.done_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
     /// Whether this is a background download and another download has started.
     fn must_yield(&self) -> bool {
         self.priority == Priority::Background
@@ -265,6 +284,10 @@ impl ShardExchange {
             connections.ask_peer(self, peer, &request, get_confirmation_timeout(shard.get_manifest().byte_count));
         matches!(run_while_alive(self, peer, answer).await, Ok((Response::Confirmed, _)))
     }
+}
+
+async fn wait_for_sync(sync_tasks: &mut JoinSet<Result<(), StoreError>>) -> Result<(), StoreError> {
+    sync_tasks.join_next().await.map_or(Ok(()), |result| result.map_err(io::Error::from)?)
 }
 
 /// Ends `operation` early when membership has declared `peer` dead.

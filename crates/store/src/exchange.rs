@@ -7,9 +7,8 @@ use crate::{
     store::{Model, Shard},
     upload::Uploader,
 };
-use futures::future::try_join_all;
 use layerpool_transport::{Connection, Service, Transport};
-use layerpool_types::{ContentHash, MAX_DOWNLOAD_COUNT, Manifest, NodeId, ShardKey, ShardSet};
+use layerpool_types::{ContentHash, MAX_DOWNLOAD_COUNT, NodeId, ShardKey, ShardSet};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -27,6 +26,7 @@ use tokio::{sync::Semaphore, task::JoinSet};
 const MIN_CONNECTION_BYTES: u64 = 4 << 20;
 /// A holder is passed over while another one is this many times faster.
 const SLOW_HOLDER_RATIO: u64 = 4;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
 /// What the store needs to know about other nodes. The answers may be stale.
@@ -64,11 +64,6 @@ impl ShardExchange {
         Self { store, peers, download_permits, transport, _server: Arc::new(server) }
     }
 
-    /// Returns the manifest from disk, or fetches it. Retries until it succeeds or is dropped.
-    pub async fn fetch_manifest(&self, model: ContentHash) -> Result<Arc<Manifest>, StoreError> {
-        Ok(self.fetch_model(model, &mut ConnectionCache::default()).await?.manifest.clone())
-    }
-
     /// Fetches the manifest and those of `keys` that the store lacks, calling `progress(done_bytes, total_bytes)`.
     /// Retries until it succeeds or is dropped; only a local problem, such as a full disk, is an error.
     pub async fn fetch_shards(
@@ -81,37 +76,43 @@ impl ShardExchange {
         let mut first_connections = ConnectionCache::default();
         let model = self.fetch_model(model, &mut first_connections).await?;
         let find_shard = |&key| model.find_shard(key).ok_or(StoreError::Missing { model: model.hash, key });
-        let shards: Vec<Shard> = keys.iter().map(find_shard).collect::<Result<_, _>>()?;
-        let mut missing: Vec<&Shard> =
-            shards.iter().filter(|shard| !self.store.lock_index().has_shard(shard)).collect();
+        let shards: Arc<[Shard]> = keys.iter().map(find_shard).collect::<Result<_, _>>()?;
+        let mut missing: Vec<Shard> =
+            shards.iter().filter(|shard| !self.store.lock_index().has_shard(shard)).cloned().collect();
         // Nodes that need the same shards take them in different orders, and so can serve each other sooner.
         missing.shuffle(&mut rand::rng());
         let total_bytes: u64 = shards.iter().map(|shard| shard.get_manifest().byte_count).sum();
         let missing_bytes: u64 = missing.iter().map(|shard| shard.get_manifest().byte_count).sum();
-        let done_bytes = AtomicU64::new(total_bytes - missing_bytes);
-        let add_progress =
-            |byte_count| progress(done_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count, total_bytes);
-        add_progress(0);
+        let done_bytes = Arc::new(AtomicU64::new(total_bytes - missing_bytes));
 
         let downloader_count = match priority {
             Priority::Foreground => (missing_bytes / MIN_CONNECTION_BYTES).clamp(1, MAX_DOWNLOAD_COUNT as u64),
             Priority::Background => 1,
         };
-        let queue = Mutex::new(missing);
-        let mut first_connections = Some(first_connections);
-        let downloads = (0..downloader_count).map(|_| {
-            let connections = first_connections.take().unwrap_or_default();
-            Downloader {
-                exchange: self,
-                requested: &shards,
+        let queue = Arc::new(Mutex::new(missing));
+        // Separate tasks let several threads decrypt.
+        let mut downloads = JoinSet::new();
+        for _ in 0..downloader_count {
+            let downloader = Downloader {
+                exchange: self.clone(),
+                requested: shards.clone(),
                 priority,
-                add_progress: &add_progress,
-                connections,
+                done_bytes: done_bytes.clone(),
+                connections: std::mem::take(&mut first_connections),
                 slow_peers: Vec::new(),
+            };
+            downloads.spawn(downloader.fetch_queue(queue.clone()));
+        }
+        loop {
+            progress(done_bytes.load(Ordering::Relaxed), total_bytes);
+            if downloads.is_empty() {
+                return Ok(());
             }
-            .fetch_queue(&queue)
-        });
-        try_join_all(downloads).await.map(drop)
+            tokio::select! {
+                Some(result) = downloads.join_next() => result.map_err(io::Error::from)??,
+                () = tokio::time::sleep(PROGRESS_INTERVAL) => {}
+            }
+        }
     }
 
     async fn fetch_model(

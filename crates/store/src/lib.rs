@@ -17,4 +17,3 @@ mod verify;
 pub use error::StoreError;
 pub use exchange::{PeerDirectory, Priority, ShardExchange};
 pub use store::Store;
-pub use verify::ShardReader;

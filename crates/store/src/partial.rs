@@ -102,6 +102,7 @@ impl PartialShard {
 
     /// Requires that no byte is missing.
     pub fn finish_download(self) -> Result<(), StoreError> {
+        drop(self.buffer);
         let Reservation { store, shard } = &self.reservation;
         let final_path = store.get_path(shard.get_hash(), FileState::Complete);
         let publish_file = || {

@@ -1,6 +1,6 @@
 //! The index of what this node has: `manifests/HASH`, `shards/HASH`, `shards/HASH.part`, and sources.
 
-use crate::{ShardReader, StoreError};
+use crate::{StoreError, verify::ShardReader};
 use layerpool_transport::{read_state_file, write_state_file};
 use layerpool_types::{
     ContentHash, Manifest, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
+    io::{self, BufReader, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -129,9 +129,10 @@ impl Store {
 
     /// Reads a shard and verifies every chunk, so the caller must read all of it. A corrupt shard gives an
     /// `InvalidData` error and is dropped from the store: fetch it again. Reads block.
-    pub fn open_shard(&self, model: ContentHash, key: ShardKey) -> Result<ShardReader, StoreError> {
+    pub fn open_shard(&self, model: ContentHash, key: ShardKey) -> Result<impl Read + use<>, StoreError> {
         let shard = self.find_shard(model, key).ok_or(StoreError::Missing { model, key })?;
-        Ok(ShardReader::new(self.clone(), shard.clone(), self.open_data(&shard)?))
+        let reader = ShardReader::new(self.clone(), shard.clone(), self.open_data(&shard)?);
+        Ok(BufReader::with_capacity(shard.model.buffer_bytes, reader))
     }
 
     /// The value of `NodeFacts::holdings`.
@@ -255,7 +256,9 @@ impl Index {
 impl Model {
     fn new(manifest: Arc<Manifest>) -> Self {
         let layers = manifest.shards.iter().filter(|shard| matches!(shard.key, ShardKey::Layer(_)));
-        let buffer_bytes = get_transfer_buffer_bytes(layers.map(|shard| shard.byte_count).max().unwrap_or(0)) as usize;
+        let max_buffer_bytes = get_transfer_buffer_bytes(layers.map(|shard| shard.byte_count).max().unwrap_or(0));
+        // BLAKE3 fills its vector lanes only with input that is aligned to a power of two.
+        let buffer_bytes = 1 << max_buffer_bytes.ilog2();
         let shard_hashes = manifest.shards.iter().map(ShardManifest::compute_hash).collect();
         Self { hash: manifest.compute_hash(), manifest, shard_hashes, buffer_bytes }
     }

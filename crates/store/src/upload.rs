@@ -155,9 +155,8 @@ impl Uploader {
         let _permit = self.permits.acquire().await;
         let (store, shard) = (self.store.clone(), shard.clone());
         run_blocking(move || {
-            let Ok(reader) = store.open_shard(shard.model.hash, shard.get_key()) else { return false };
-            let is_intact =
-                io::copy(&mut io::BufReader::with_capacity(shard.model.buffer_bytes, reader), &mut io::sink()).is_ok();
+            let Ok(mut reader) = store.open_shard(shard.model.hash, shard.get_key()) else { return false };
+            let is_intact = io::copy(&mut reader, &mut io::sink()).is_ok();
             let index = store.lock_index();
             is_intact && index.has_shard(&shard) && !index.evicting.contains(&shard.get_hash())
         })

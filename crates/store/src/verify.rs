@@ -38,8 +38,8 @@ impl ChunkVerifier {
     }
 }
 
-/// Returned by [`Store::open_shard`]. Reads of 16 KiB or more hash at full speed.
-pub struct ShardReader {
+/// Reads a shard from the disk or a source, and verifies it.
+pub(crate) struct ShardReader {
     store: Store,
     shard: Shard,
     data: ShardData,

@@ -228,7 +228,7 @@ async fn a_peer_that_sends_a_bad_chunk_drops_its_copy() {
     let model = TestModel::generate_random(4, 1);
     let nodes = start_nodes(3, &model).await;
     nodes[1].fetch_layers(&model, &[0]).await.unwrap();
-    nodes[2].exchange.fetch_manifest(model.get_hash()).await.unwrap();
+    nodes[2].exchange.fetch_shards(model.get_hash(), &ShardSet::new(), Priority::Foreground, |_, _| {}).await.unwrap();
     nodes[1].corrupt_layer(&model, 0);
     nodes[0].announced.lock().clear();
     nodes[1].announce_shards();
