@@ -62,4 +62,5 @@ the day; `docs/` has the current ones.
 ## Testing
 
 - [The testbed: cleanup, shaping and traffic](testbed.md)
+- [A fair comparison with llama.cpp](benchmark.md)
 - [Checking the promises on real processes](fault-checks.md)

@@ -36,7 +36,8 @@ below TCP, so this fleet is the pessimistic reading of "up to 2% loss".
 
 A run ends after a number of output tokens, not after a time. In a fixed time the slow server would see only first turns
 with cold prompts, and the fast one mostly cached follow-ups, which would inflate the ratio between them. For the same
-reason the shared system prompts are sent once before the measurement.
+reason the shared system prompts are sent once before the measurement. That was not enough for short runs;
+[benchmark.md](benchmark.md) has what the benchmark does now.
 
 The first generator drew turn kinds and lengths independently. Its unit test gave 2 to 3 uncached prompt tokens per
 output token over 5,000 requests, but a real run of 3,000 tokens gave 1.29. There were two causes: the test assumed 64

@@ -1,0 +1,67 @@
+# A fair comparison with llama.cpp
+
+## Problem
+
+llama.cpp over RPC delivers about two tokens a second to each session, so a run that it can finish has only a few dozen
+requests. The first benchmark stopped every server after the same number of output tokens, or at a time limit, and still
+compared different work. The peer often reached the time limit. Without it, the requests in flight at the token limit depended
+on the server's speed, and first turns with cold prompts made up much of the run. Runs of 800 tokens reported 2.4 to 5.8
+uncached prompt tokens per output token for layerpool and 5.5 to 7.4 for the peer, and the ratios needed a correction by hand.
+
+## The same requests
+
+| Option | Verdict |
+| --- | --- |
+| Longer runs | Not built: 3,000 tokens of `dense` would take the peer about 20 minutes |
+| A fixed number of requests for each user | Not built: lengths are heavy-tailed, so one user would run alone for much of the time |
+| Keep finished users busy with their next turns | Not built: those prompts stall the peer's remaining timed requests for seconds, with work that is not counted |
+| **An equal share of tokens for each user** | A user's last request is shortened to its share. A finished user regenerates its last answer, which keeps six in flight and needs no new prefill |
+
+First turns are sent before the timing starts. A short script still has anything from one to four new prompt tokens per output
+token, depending on whether it has a pasted document, so 64 are drawn and the one closest to 2.5 is used.
+
+With the first script (720 tokens, 2.54 new per output token), layerpool and one llama-server both reported 2.6431 uncached
+tokens per output token and a mean prompt of 603.9 tokens. Over RPC the peer reported 2.76 to 2.82, and 2.6431 with the
+similarity setting below. Its slots keep separate caches, so it computes a shared system prompt again unless it restores a
+saved copy; that is the only difference that can remain.
+
+## The peer's settings
+
+`moe` in Q8_0, 720 tokens of the same script, on an 8-core VM, one run for each value. The RPC hosts had their full thread
+counts and shared the cores, since only one works at a time. Tokens/s per session, and uncached prompt tokens per output token:
+
+| Setting | RPC | One server, 8 threads | The same, Q4_K_M |
+| --- | --- | --- | --- |
+| Defaults, first and last run | 2.28, 2.24 (2.82) | 4.97, 5.96 (2.64) | 5.84, 6.28 (2.64) |
+| `--ubatch-size 2048` (kept) | 2.30 (2.76) | 5.36 | 6.52 |
+| `--slot-prompt-similarity 0.5` (kept) | 2.32 (2.64) | | |
+| `--batch-size 128 --ubatch-size 128` | 2.17 (2.94) | 4.72 | 5.97 |
+| `--batch-size 32` | | 4.18 | |
+| `--cache-ram 0` | 2.02 (3.71) | 4.96 (3.48) | |
+| `--kv-unified` | 1.72 (3.45) | 4.00 (3.32) | 4.89 (3.50) |
+| `--flash-attn off` | 1.50 (2.99) | 3.89 | 4.88 |
+| Four layers fewer on the second workstation | 2.20 (2.76) | | |
+
+The defaults were already within the noise of the best. I had expected small batches to help, by letting decoding pass a long
+prompt; they shorten the p99 gap (0.37 against 1.0 s with 32) and lower the rate. The split cannot improve: stages never work at
+the same time, and the machines with the most cores are already full. Only Debian's build was tried.
+
+## Backup copies were part of the figure
+
+A new cluster copies every shard to a second disk during its first 40 to 70 s, at 5 to 12% of its cores, and a short run of
+layerpool lay entirely inside that period. Timing now waits for the copies. Later rounds restart from the same data
+directories, so they share one plan.
+
+## The roofline
+
+The old roofline was too easy: a `dense` run reached 103% of it. It already counted KV reads and the memory bus that all hosts
+share. Its faults were these:
+
+- The read loop used base pages and always four streams, while the weights are on huge pages. It now uses huge pages and the
+  best of 1, 2, 4 and 8 streams.
+- Bandwidth was measured once, though it drifts severalfold on a shared VM. Each round now measures it.
+- It tried two placements. It now tries the one with the least total time for each possible time of the slowest stage.
+- The output head was missing from the bus and from the slowest stage, and attention was priced as floats instead of 16-bit integers.
+
+It remains an upper bound that no chain can reach: link latency, wake-ups and synchronization cost nothing, and in chat traffic
+prompt rows read no weights of their own.
