@@ -7,12 +7,15 @@ mod consensus;
 mod coordinator;
 mod distribution;
 mod driver;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod members;
 mod message;
 mod network;
 mod node;
 mod reporter;
-#[cfg(test)]
+#[cfg(any(test, fuzzing))]
+#[cfg_attr(not(test), allow(dead_code, reason = "the fuzz target only forms a cluster"))]
 mod simulation;
 mod state;
 mod storage;

@@ -269,7 +269,7 @@ impl Entry {
         draft.into()
     }
 
-    #[cfg(test)]
+    #[cfg(any(test, fuzzing))]
     pub fn get_checksum(&self) -> ContentHash {
         self.checksum
     }

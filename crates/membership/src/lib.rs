@@ -3,6 +3,8 @@
 mod contacts;
 mod discovery;
 mod driver;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod interfaces;
 mod member;
 mod pairing;

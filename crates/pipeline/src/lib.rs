@@ -12,6 +12,8 @@ mod erasure;
 mod executor;
 mod fair_queue;
 mod frame;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod heartbeat;
 mod host;
 mod link;

@@ -33,7 +33,7 @@ pub struct StageAddress {
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a message exists only while it is encoded or decoded")]
-enum LinkMessage<'a> {
+pub enum LinkMessage<'a> {
     Heartbeat,
     /// Activations of the next bulk frame.
     Fragment(Cow<'a, Bytes>),
@@ -179,7 +179,7 @@ pub async fn run_inbound_link(
 }
 
 /// Returns at a `Handover`.
-async fn read_frames(
+pub async fn read_frames(
     reader: &mut (impl AsyncRead + Unpin),
     max_activation_bytes: usize,
     mut handle_frame: impl FnMut(Frame),
@@ -254,7 +254,7 @@ async fn write_frames<T>(
     Err(io::Error::other("the compute thread has stalled"))
 }
 
-async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {
+pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {
     let activations = if frame.is_bulk() { &[] } else { frame.get_activations() };
     write_message(writer, &LinkMessage::Frame(Cow::Borrowed(frame), Cow::Borrowed(encode_activations(activations))))
         .await

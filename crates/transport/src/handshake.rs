@@ -14,21 +14,21 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-const MAX_HELLO_BYTES: usize = 256;
+pub(crate) const MAX_HELLO_BYTES: usize = 256;
 /// Closes connections whose peer vanished, for services without a heartbeat.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(5));
 
 /// This layout never changes, so that any two releases can report each other's version.
 #[derive(Serialize, Deserialize)]
-struct Hello {
+pub(crate) struct Hello {
     wire_version: u8,
     cluster_id: ClusterId,
     token: Token,
     /// Random for each start. Two processes have one key if a data directory was copied.
     process_id: u64,
     /// The dialer's encoded [`Purpose`], or the acceptor's encoded [`Verdict`].
-    body: Vec<u8>,
+    pub body: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub(crate) struct Purpose {
     pub is_replacement: bool,
 }
 
-type Verdict = Result<(), Incompatibility>;
+pub(crate) type Verdict = Result<(), Incompatibility>;
 
 pub(crate) struct Handshaker {
     node_id: NodeId,

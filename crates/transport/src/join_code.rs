@@ -28,7 +28,7 @@ pub enum JoinCodeError {
     Checksum,
 }
 
-fn compute_checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
+pub(crate) fn compute_checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut checksum = [0; CHECKSUM_BYTES];
     blake3::Hasher::new().update(body).finalize_xof().fill(&mut checksum);
     checksum

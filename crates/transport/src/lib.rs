@@ -12,6 +12,8 @@ mod credentials;
 mod datagram;
 mod endpoint;
 mod error;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod handshake;
 mod identity;
 mod interfaces;

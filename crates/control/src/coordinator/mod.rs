@@ -11,7 +11,7 @@ mod offer;
 mod planning;
 mod voters;
 
-#[cfg(test)]
+#[cfg(any(test, fuzzing))]
 pub use hops::list_hops;
 pub use job::{PlanJob, PlanOutcome};
 

@@ -4,11 +4,14 @@
 //! `LAYERPOOL_SEEDS=FIRST..END` selects the seeds of the randomized tests.
 
 mod checker;
+#[cfg(test)]
 mod faults;
 mod machine;
+#[cfg(test)]
 mod scenarios;
 pub mod seeds;
 mod worker;
 mod world;
 
-pub use machine::build_workload;
+pub use machine::{WIRED_LINK, build_workload};
+pub use world::World;
