@@ -90,3 +90,22 @@ counts as failed in both directions.
 With six clusters on four cores, twice the usual density, three requests of one cluster got no token for 120 s. The record shows a
 queue and no hang: the chain had three slots, 13 anonymous requests shared one turn with six named users, and their predecessors
 were admitted every 2 to 34 s throughout. The limit was left as it is, and campaigns run at five clusters on eight cores.
+
+## Fuzzing the wire
+
+`fuzz/` runs each decoder together with the state machine behind it, seeded with valid messages. One run of 300 s for each
+target, two targets on a core, found nothing.
+
+| Target | What receives the input | Inputs | Edges covered |
+| --- | --- | --- | --- |
+| `control` | A leader with its planner, and a follower | 193,025 | 7,554 |
+| `gossip` | The SWIM core: datagrams, state exchanges and timeouts | 2,480,829 | 2,373 |
+| `discovery` | The mDNS decoder | 10,482,364 | 1,517 |
+| `frames` | The reader of a chain link; the messages of a request | 10,278,718 | 954 |
+| `erasure` | The assembly of pieces | 1,496,435 | 483 |
+| `transport` | Datagram decryption; the first message of a connection | 3,529,223 | 770 |
+| `codes` | Join codes, also with a valid checksum over any body; pairing codes | 4,837,598 | 481 |
+| `sizes` | Sizes and rates | 13,562,063 | 205 |
+
+The edges were read after two of the five minutes. A decoded frame does not go on to a stage's executor, which needs a model, and
+a damaged state delta stops at its checksum. The property tests had drawn new cases in every run; `.cargo/config.toml` now fixes their seed.

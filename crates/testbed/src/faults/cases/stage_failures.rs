@@ -64,7 +64,12 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
 
 /// Kills a stage after background copying has finished: the leader if `is_leader_killed`, and otherwise another one.
 pub async fn time_spare_takeover(harness: &mut Harness, is_leader_killed: bool) -> Result<String> {
-    let status = harness.form_settled_cluster().await?;
+    // The spare joins last, so that the leader is a stage.
+    harness.start_creator().await?;
+    harness.start_nodes(&[1]).await?;
+    harness.wait_until_recovered().await?;
+    harness.start_nodes(&[2]).await?;
+    let status = harness.wait_until_settled().await?;
     let (stage_nodes, leader) = (harness.list_stage_nodes(&status.chains)?, harness.find_leader(&status)?);
     let victim = stage_nodes.into_iter().find(|&index| (index == leader) == is_leader_killed);
     let victim = victim.context("the case needs a leader that is a stage")?;
