@@ -12,13 +12,13 @@ uncached prompt tokens per output token for layerpool and 5.5 to 7.4 for the pee
 
 | Option | Verdict |
 | --- | --- |
-| Longer runs | Not built: 3,000 tokens of `dense` would take the peer about 20 minutes |
+| Longer runs | Not built: a few hundred tokens of `dense` already take the peer minutes |
 | A fixed number of requests for each user | Not built: lengths are heavy-tailed, so one user would run alone for much of the time |
 | Keep finished users busy with their next turns | Not built: those prompts stall the peer's remaining timed requests for seconds, with work that is not counted |
 | **An equal share of tokens for each user** | A user's last request is shortened to its share. A finished user regenerates its last answer, which keeps six in flight and needs no new prefill |
 
-First turns are sent before the timing starts. A short script still has anything from one to four new prompt tokens per output
-token, depending on whether it has a pasted document, so 64 are drawn and the one closest to 2.5 is used.
+First turns are sent before the timing starts. A short script's new prompt tokens per output token still depend
+on whether it has a pasted document, so 64 are drawn and the one closest to 2.5 is used.
 
 With the first script (720 tokens, 2.54 new per output token), layerpool and one llama-server both reported 2.6431 uncached
 tokens per output token and a mean prompt of 603.9 tokens. Over RPC the peer reported 2.76 to 2.82, and 2.6431 with the
