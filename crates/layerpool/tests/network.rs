@@ -6,8 +6,10 @@ use layerpool_testbed::status::ClusterStatus;
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Network, Testbed, TestbedOptions, skip_unless_root, wait_until,
 };
-use std::sync::Arc;
+use layerpool_transport::ClusterCredentials;
 use std::time::{Duration, Instant};
+use std::{fs::File, io::Write, process::Stdio, sync::Arc};
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const CABLE: &str = "{ to = 'core', rate = '1 Gbit/s' }";
@@ -335,4 +337,33 @@ async fn new_machine_joins_only_after_approval_with_its_code() -> Result<()> {
 
     assert_contains(&cluster.nodes[1].run_cli(&["approve", &code.replace('-', " ")])?, "Admitted host-2");
     wait_for_answer(&mut cluster).await.map(drop)
+}
+
+#[tokio::test]
+async fn second_cluster_is_created_only_if_the_user_agrees_on_a_terminal() -> Result<()> {
+    if skip_unless_root("second_cluster_is_created_only_if_the_user_agrees_on_a_terminal") {
+        return Ok(());
+    }
+    let mut cluster = prepare_cluster(&create_testbed(&[CABLE; 2])?, 0..2)?;
+    cluster.start_creator().await?;
+    let first_id = cluster.nodes[0].endpoint.fetch_status().await?.cluster_id;
+    let node = &cluster.nodes[1];
+    for (answer, is_accepted) in [("\n", false), ("no\n", false), (" Y \n", true)] {
+        let terminal = nix::pty::openpty(None, None)?;
+        let mut input = File::from(terminal.master);
+        input.write_all(answer.as_bytes())?;
+        let mut command = node.create_cli_command(&["up", "--model=synthetic:micro", "--memory=14MB", "--threads=1"]);
+        command.stdin(terminal.slave).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut process = tokio::process::Command::from(command).kill_on_drop(true).spawn()?;
+        // A node that creates a cluster continues the prompt's line, and one that does not exits.
+        let mut lines = BufReader::new(process.stdout.take().context("no output")?).lines();
+        let line = tokio::time::timeout(TIMEOUT, lines.next_line()).await??.unwrap_or_default();
+        assert_contains(&line, &format!("cluster {first_id:.8} (machines: 1) is already on this network. Create a"));
+        assert_eq!(line.ends_with("On each other machine, run:"), is_accepted, "{answer:?}: {line}");
+        let credentials = ClusterCredentials::load_from_directory(&node.data_directory)?;
+        let is_new = credentials.map(|credentials| credentials.cluster_id.to_string() != first_id);
+        assert_eq!(is_new, is_accepted.then_some(true), "{answer:?}");
+        process.kill().await?;
+    }
+    Ok(())
 }
