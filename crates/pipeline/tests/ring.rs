@@ -160,9 +160,18 @@ fn make_request(random: &mut ChaCha8Rng, prefix: &[u32], added_count: usize, max
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn random_placements_equal_the_reference() {
-    for seed in 0..24 {
+#[test]
+fn random_placements_equal_the_reference() {
+    let thread_count = std::thread::available_parallelism().unwrap().get().div_ceil(4);
+    let check_seeds = |first_seed: usize| {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        runtime.block_on(check_random_placements((first_seed as u64..24).step_by(thread_count)));
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|index| _ = scope.spawn(move || check_seeds(index))));
+}
+
+async fn check_random_placements(seeds: impl Iterator<Item = u64>) {
+    for seed in seeds {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut cluster = Cluster::start_nodes(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
         let placement = Cluster::create_random_placement(&mut random);

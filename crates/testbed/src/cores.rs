@@ -35,6 +35,11 @@ impl CoreList {
         Self(vec![self.0[index % self.0.len()]])
     }
 
+    /// The `count` cores from `first_index`, which wraps around, or all cores if there are no more.
+    pub fn select_cores(&self, first_index: usize, count: usize) -> Self {
+        Self::merge_lists(&Vec::from_iter((first_index..first_index + count).map(|index| self.select_core(index))))
+    }
+
     pub fn pin_command(&self, command: &mut Command) {
         let set = self.build_set();
         // SAFETY: the closure makes one sched_setaffinity system call, which is async-signal-safe.

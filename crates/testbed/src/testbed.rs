@@ -10,10 +10,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering};
 
 /// Loopback ports are handed out from here, below the kernel's ephemeral range.
 static NEXT_LOOPBACK_PORT: AtomicU16 = AtomicU16::new(11_000);
+/// The uniform testbeds of a process take the cores in turn, since tests run many of them at once.
+static NEXT_CORE_INDEX: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Isolation {
@@ -85,7 +87,9 @@ impl Testbed {
             "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = {host_count}\nbudget = '{budget}'\ncores = 1\n\
              links = [{{ to = 'core', rate = '1 Gbit/s' }}]"
         );
-        Self::create_for_fleet(fleet.parse()?, &TestbedOptions::new(isolation))
+        let first_index = NEXT_CORE_INDEX.fetch_add(host_count, Ordering::Relaxed);
+        let cores = Some(CoreList::read_affinity()?.select_cores(first_index, host_count));
+        Self::create_for_fleet(fleet.parse()?, &TestbedOptions { cores, ..TestbedOptions::new(isolation) })
     }
 
     pub fn get_isolation(&self) -> Isolation {
