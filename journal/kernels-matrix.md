@@ -60,6 +60,7 @@ On cold weights, memory hides part of that: the gain at 4 to 14 rows was 1.03 to
 | One bounds check and no loop for each output row, one dispatch for all groups, prefetch addresses as constant offsets, and a compiler fence that stops LLVM from hoisting broadcasts | 768 columns: 0 to 12% on AVX-512, 1 to 5% on AVX2; 256 columns: 5 to 19% and 5 to 10% |
 | Five rows on AVX2 instead of four | K types: 5 rows 10 to 15%, 60 rows 1 to 3%. Six rows spill, and lost 3 to 5% in large batches of Q8_0 and Q4_K |
 | Four vectors for each broadcast with one or two rows on AVX2, and a block's F16 scales converted once | 1 row of a K type: 15 to 17% on AVX2, 3 to 8% on AVX-512; Q6_K batches on AVX-512: 6% |
+| A block's unpacked scales as local variables, whose zeroing LLVM removes | K types, one group for each call: 3 to 7% with 1 row, 0 to 3% with 60 |
 
 The price is 3 to 5% in large batches of K types on AVX2, which unpack once for five rows instead of 32. Unpacking a group into
 a buffer first would gain about 14% there by instruction count, for a second set of compiled tiles. It was not built: in `moe`

@@ -21,6 +21,12 @@ impl Prefetcher {
         }
     }
 
+    /// The same prefetcher with its start `byte_count` bytes later.
+    #[inline(always)]
+    pub fn skip_bytes(self, byte_count: usize) -> Prefetcher {
+        Prefetcher { address: self.address.wrapping_add(byte_count), ..self }
+    }
+
     /// Prefetches one line of the current share, without advancing. With several passes, successive shares overlap.
     #[inline(always)]
     pub fn prefetch_line(&self, line: usize) {

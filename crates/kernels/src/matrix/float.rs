@@ -35,7 +35,6 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for FloatKernel<TYPE> {
 
     #[inline(always)]
     fn multiply_tile<const ROWS: usize>(
-        &mut self,
         simd: S,
         group: &[u8],
         rows: [&[f32]; ROWS],

@@ -113,11 +113,11 @@ pub fn multiply_matrix(
     with_constant_type!(shape.tensor_type, |TYPE|
         float: {
             let rows = InputRows::new(input.values, shape.column_count, input.row_indices);
-            dispatch!(isa, |simd| product.compute_products(simd, FloatKernel::<TYPE>, rows))
+            dispatch!(isa, |simd| product.compute_products::<_, FloatKernel<TYPE>>(simd, rows))
         },
         quantized: {
             let rows = InputRows::new(input.blocks, input.block_stride, input.row_indices);
-            dispatch!(isa, |simd| product.compute_products(simd, QuantizedKernel::<TYPE>::new(), rows))
+            dispatch!(isa, |simd| product.compute_products::<_, QuantizedKernel<TYPE>>(simd, rows))
         }
     )
 }

@@ -12,6 +12,7 @@
 //! A tile of up to six input rows passes over a group once. Its dot products stay in registers, and each vector of
 //! weights is unpacked just before the rows use it.
 
+use std::mem::MaybeUninit;
 use std::sync::atomic::{Ordering, compiler_fence};
 
 use bytemuck::Zeroable;
@@ -23,24 +24,17 @@ use super::tiles::{RowSums, TileKernel};
 use crate::block_format::{BlockFormat, IQ4_CODES, MAX_SUBSCALES};
 use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher};
 use crate::simd::{MAX_LANES, Simd, read_prefix, unroll_eight, write_prefix};
-use crate::tiling::{Aligned, REGISTER_TILE_ROWS};
+use crate::tiling::{Aligned, REGISTER_TILE_ROWS, zero_prefix};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
-
-/// The factors of one block, for each row of a group.
-#[derive(Zeroable)]
-#[repr(C, align(64))]
-struct BlockScales {
-    /// The scales, then the minimums. Types without subscales use each once, and read it from the block.
-    factors: [[f32; GROUP_ROWS]; 2],
-    /// Subscale `i` of row `r` is byte `i * GROUP_ROWS + r`.
-    subscales: [u8; MAX_SUBSCALES * GROUP_ROWS],
-}
 
 /// 32 columns of a group.
 #[derive(Clone, Copy)]
 struct Segment<'a> {
     block: &'a [u8],
-    scales: &'a BlockScales,
+    /// The block's scales, then its minimums. Types without subscales use each once, and read it from `block`.
+    factors: &'a [[f32; GROUP_ROWS]; 2],
+    /// Subscale `i` of row `r` is byte `i * GROUP_ROWS + r`.
+    subscales: &'a [u8],
     index_in_block: usize,
 }
 
@@ -51,16 +45,7 @@ struct PartScales<S: Simd> {
     minimum: S::Floats,
 }
 
-pub struct QuantizedKernel<const TYPE: u32> {
-    scales: BlockScales,
-}
-
-impl<const TYPE: u32> QuantizedKernel<TYPE> {
-    #[inline(always)]
-    pub fn new() -> Self {
-        QuantizedKernel { scales: BlockScales::zeroed() }
-    }
-}
+pub struct QuantizedKernel<const TYPE: u32>;
 
 impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
     type Input = InputBlock;
@@ -73,7 +58,6 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
 
     #[inline(always)]
     fn multiply_tile<const ROWS: usize>(
-        &mut self,
         simd: S,
         group: &[u8],
         mut rows: [&[InputBlock]; ROWS],
@@ -88,9 +72,12 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
         let mut sums = Aligned([[0.0; GROUP_ROWS]; ROWS]);
         for (block_index, block) in blocks.enumerate() {
             prefetcher.prefetch_bytes(format.get_code_section_start());
-            unpack_block_scales::<S, TYPE>(simd, block, &mut self.scales);
+            let mut factors = Aligned([[0.0; GROUP_ROWS]; 2]);
+            let mut buffer = Aligned([MaybeUninit::uninit(); MAX_SUBSCALES * GROUP_ROWS]);
+            let subscales = zero_prefix(&mut buffer.0, format.get_subscale_fields().field_count * LINE_BYTES);
+            unpack_block_scales::<S, TYPE>(simd, block, &mut factors.0, subscales);
             for index_in_block in 0..block_segments {
-                let segment = Segment { block, scales: &self.scales, index_in_block };
+                let segment = Segment { block, factors: &factors.0, subscales, index_in_block };
                 let mut inputs = [&rows[0][0]; ROWS];
                 for row in 0..ROWS {
                     // SAFETY: every row has been cut to `block_segments` elements for each of `blocks`.
@@ -254,7 +241,12 @@ fn unpack_scales<S: Simd, const TYPE: u32, const VECTORS: usize>(
 }
 
 #[inline(always)]
-fn unpack_block_scales<S: Simd, const TYPE: u32>(simd: S, block: &[u8], scales: &mut BlockScales) {
+fn unpack_block_scales<S: Simd, const TYPE: u32>(
+    simd: S,
+    block: &[u8],
+    factors: &mut [[f32; GROUP_ROWS]; 2],
+    subscales: &mut [u8],
+) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     let fields = format.get_subscale_fields();
     if format.subscale_bits == 0 {
@@ -263,13 +255,13 @@ fn unpack_block_scales<S: Simd, const TYPE: u32>(simd: S, block: &[u8], scales: 
     for vector in 0..GROUP_ROWS / S::LANES {
         let (lane, offset) = (vector * S::LANES, 4 * vector * S::LANES);
         for section in 0..=usize::from(format.has_minimum) {
-            simd.store_floats(load_factor(simd, block, section, lane), &mut scales.factors[section][lane..]);
+            simd.store_floats(load_factor(simd, block, section, lane), &mut factors[section][lane..]);
         }
         let lines = &block[format.get_subscale_section_start() + offset..];
         unroll_eight!(|field| {
             if field < fields.field_count {
                 let bytes = fields.unpack_field(simd, lines, field);
-                write_prefix(bytes, &mut scales.subscales[field * LINE_BYTES + offset..]);
+                write_prefix(bytes, &mut subscales[field * LINE_BYTES + offset..]);
             }
         });
     }
@@ -285,7 +277,7 @@ fn load_factor<S: Simd>(simd: S, block: &[u8], section: usize, lane: usize) -> S
 #[inline(always)]
 fn load_scale<S: Simd, const TYPE: u32>(
     simd: S,
-    Segment { block, scales, .. }: Segment,
+    Segment { block, factors, subscales, .. }: Segment,
     section: usize,
     index: usize,
     lane: usize,
@@ -294,8 +286,8 @@ fn load_scale<S: Simd, const TYPE: u32>(
     if format.subscale_bits == 0 {
         return load_factor(simd, block, section, lane);
     }
-    let scale = simd.load_floats(&scales.factors[section][lane..]);
-    let stored = simd.load_i8(&scales.subscales[(section * format.count_parts() + index) * GROUP_ROWS + lane..]);
+    let scale = simd.load_floats(&factors[section][lane..]);
+    let stored = simd.load_i8(&subscales[(section * format.count_parts() + index) * GROUP_ROWS + lane..]);
     let subscale = simd.subtract_words(stored, simd.splat_word(format.subscale_offset.into()));
     simd.multiply_floats(scale, simd.convert_integers(subscale))
 }

@@ -23,7 +23,6 @@ pub trait TileKernel<S: Simd> {
 
     /// Reads `group` once, and advances `prefetcher` by that much.
     fn multiply_tile<const ROWS: usize>(
-        &mut self,
         simd: S,
         group: &[u8],
         rows: [&[Self::Input]; ROWS],
@@ -49,33 +48,25 @@ struct Group<'a> {
 
 impl Product<'_, '_> {
     #[inline(always)]
-    pub fn compute_products<S: Simd, K: TileKernel<S>>(&mut self, simd: S, mut kernel: K, inputs: InputRows<K::Input>) {
+    pub fn compute_products<S: Simd, K: TileKernel<S>>(&mut self, simd: S, inputs: InputRows<K::Input>) {
         let (tiles, group_bytes) = (split_evenly(inputs.get_row_count(), K::ROW_LIMIT), self.shape.get_group_bytes());
         // One pass prefetches just ahead of itself. Several passes prefetch the next group between them.
         let distance = if tiles.len() > 1 { group_bytes } else { 0 }.max(PREFETCH_DISTANCE_BYTES);
+        let first_prefetcher = Prefetcher::new(self.packed.as_ptr().wrapping_add(distance), tiles.len());
         for index in self.groups.clone() {
             let bytes = &self.packed[index * group_bytes..][..group_bytes];
             let mut group = Group {
                 bytes,
                 first_column: (index - self.groups.start) * GROUP_ROWS,
                 column_count: GROUP_ROWS.min(self.shape.get_row_count() - index * GROUP_ROWS),
-                prefetcher: Prefetcher::new(bytes.as_ptr().wrapping_add(distance), tiles.len()),
+                prefetcher: first_prefetcher.skip_bytes(index * group_bytes),
             };
             for tile in tiles.clone() {
                 with_constant_rows!(tile.len(), |ROWS| if const { ROWS <= K::ROW_LIMIT } {
                     // One function for each row count compiles much faster than one for all.
                     simd.call_compiled(
                         #[inline(always)]
-                        || {
-                            compute_tile::<S, K, ROWS>(
-                                simd,
-                                &mut kernel,
-                                &mut group,
-                                &inputs,
-                                tile.start,
-                                &mut self.output,
-                            )
-                        },
+                        || compute_tile::<S, K, ROWS>(simd, &mut group, &inputs, tile.start, &mut self.output),
                     )
                 });
             }
@@ -86,7 +77,6 @@ impl Product<'_, '_> {
 #[inline(always)]
 fn compute_tile<S: Simd, K: TileKernel<S>, const ROWS: usize>(
     simd: S,
-    kernel: &mut K,
     group: &mut Group,
     inputs: &InputRows<K::Input>,
     first_row: usize,
@@ -99,7 +89,7 @@ fn compute_tile<S: Simd, K: TileKernel<S>, const ROWS: usize>(
             prefetch_for_writing(output.get_address(first_row + row, group.first_column + column));
         }
     }
-    let sums = kernel.multiply_tile(simd, group.bytes, rows, &mut group.prefetcher);
+    let sums = K::multiply_tile(simd, group.bytes, rows, &mut group.prefetcher);
     if group.column_count == GROUP_ROWS {
         for row in 0..ROWS {
             output.get_columns(first_row + row, group.first_column, GROUP_ROWS).copy_from_slice(&sums[row]);
