@@ -62,9 +62,10 @@ On cold weights, memory hides part of that: the gain at 4 to 14 rows was 1.03 to
 | Four vectors for each broadcast with one or two rows on AVX2, and a block's F16 scales converted once | 1 row of a K type: 15 to 17% on AVX2, 3 to 8% on AVX-512; Q6_K batches on AVX-512: 6% |
 | A block's unpacked scales as local variables, whose zeroing LLVM removes | K types, one group for each call: 3 to 7% with 1 row, 0 to 3% with 60 |
 
-The price is 3 to 5% in large batches of K types on AVX2, which unpack once for five rows instead of 32. Unpacking a group into
-a buffer first would gain about 14% there by instruction count, for a second set of compiled tiles. It was not built: in `moe`
-it applies to the attention matrices only.
+The price was paid in large batches on AVX2, which now unpacked once for five rows instead of 32: 2 to 8% in Q4_K and Q6_K,
+and 13% in Q5_0. So from 12 rows, AVX2 and NEON unpack 256 columns of a narrow type into the first-level cache, and up to 80 rows
+pass by them in the same tiles. With 60 to 256 rows that gained 9 to 13% by itself, and 4 to 8% over the first design. AVX-512 needs
+no such path: its unpacking runs on ports that the dot products leave idle.
 
 Two things that we learned by timing loops in assembly on Zen 5:
 

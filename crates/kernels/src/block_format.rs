@@ -88,6 +88,12 @@ impl BlockFormat {
         self.codes.bits != self.stored_bits
     }
 
+    /// The input blocks that one block is multiplied with.
+    #[inline(always)]
+    pub const fn count_segments(self) -> usize {
+        self.column_count / crate::INPUT_BLOCK_COLUMNS
+    }
+
     #[inline(always)]
     pub const fn count_parts(self) -> usize {
         self.column_count / self.part_columns

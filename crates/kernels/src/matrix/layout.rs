@@ -40,7 +40,7 @@ impl BlockFormat {
 
     #[inline(always)]
     pub(super) const fn get_packed_bytes(self) -> usize {
-        self.get_code_section_start() + self.column_count / INPUT_BLOCK_COLUMNS * self.stored_bits * LINE_BYTES
+        self.get_code_section_start() + self.count_segments() * self.stored_bits * LINE_BYTES
     }
 }
 

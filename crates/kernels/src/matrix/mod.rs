@@ -1,9 +1,11 @@
 //! Packed weight matrices and their products.
 
+mod batch;
 mod bit_fields;
 mod float;
 mod layout;
 mod quantized;
+mod segment;
 mod tiles;
 
 use std::ops::Range;
@@ -13,9 +15,9 @@ use self::quantized::QuantizedKernel;
 use self::tiles::Product;
 use crate::block_format::BlockFormat;
 use crate::input::InputRows;
-use crate::simd::dispatch;
+use crate::simd::{Simd, dispatch};
 use crate::tensor_type::with_constant_type;
-use crate::{Isa, MatrixInput, OutputRows, ShapeError, TensorType};
+use crate::{InputBlock, Isa, MatrixInput, OutputRows, ShapeError, TensorType};
 
 /// Matrix rows (outputs) that are packed and computed together: the unit of loading and of work splitting.
 pub const GROUP_ROWS: usize = 32;
@@ -113,11 +115,23 @@ pub fn multiply_matrix(
     with_constant_type!(shape.tensor_type, |TYPE|
         float: {
             let rows = InputRows::new(input.values, shape.column_count, input.row_indices);
-            dispatch!(isa, |simd| product.compute_products::<_, FloatKernel<TYPE>>(simd, rows))
+            dispatch!(isa, |simd| product.compute_tiles::<_, FloatKernel<TYPE>>(simd, rows))
         },
         quantized: {
             let rows = InputRows::new(input.blocks, input.block_stride, input.row_indices);
-            dispatch!(isa, |simd| product.compute_products::<_, QuantizedKernel<TYPE>>(simd, rows))
+            dispatch!(isa, |simd| multiply_quantized::<_, TYPE>(simd, &mut product, rows))
         }
     )
+}
+
+#[inline(always)]
+fn multiply_quantized<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, rows: InputRows<InputBlock>) {
+    if const { batch::is_costly_to_unpack::<S, TYPE>() } && rows.get_row_count() >= batch::MIN_ROWS {
+        simd.call_compiled(
+            #[inline(always)]
+            || batch::multiply_batch::<S, TYPE>(simd, product, rows),
+        )
+    } else {
+        product.compute_tiles::<S, QuantizedKernel<TYPE>>(simd, rows)
+    }
 }

@@ -30,7 +30,7 @@ pub trait TileKernel<S: Simd> {
     ) -> [RowSums; ROWS];
 }
 
-/// The matrix side of `multiply_matrix`.
+/// The arguments of `multiply_matrix`, except for the input.
 pub struct Product<'a, 'b> {
     pub shape: &'a MatrixShape,
     pub packed: &'a [u8],
@@ -38,29 +38,11 @@ pub struct Product<'a, 'b> {
     pub output: OutputRows<'b>,
 }
 
-/// One packed group and its output columns.
-struct Group<'a> {
-    bytes: &'a [u8],
-    first_column: usize,
-    column_count: usize,
-    prefetcher: Prefetcher,
-}
-
-impl Product<'_, '_> {
+impl<'a> Product<'a, '_> {
     #[inline(always)]
-    pub fn compute_products<S: Simd, K: TileKernel<S>>(&mut self, simd: S, inputs: InputRows<K::Input>) {
-        let (tiles, group_bytes) = (split_evenly(inputs.get_row_count(), K::ROW_LIMIT), self.shape.get_group_bytes());
-        // One pass prefetches just ahead of itself. Several passes prefetch the next group between them.
-        let distance = if tiles.len() > 1 { group_bytes } else { 0 }.max(PREFETCH_DISTANCE_BYTES);
-        let first_prefetcher = Prefetcher::new(self.packed.as_ptr().wrapping_add(distance), tiles.len());
-        for index in self.groups.clone() {
-            let bytes = &self.packed[index * group_bytes..][..group_bytes];
-            let mut group = Group {
-                bytes,
-                first_column: (index - self.groups.start) * GROUP_ROWS,
-                column_count: GROUP_ROWS.min(self.shape.get_row_count() - index * GROUP_ROWS),
-                prefetcher: first_prefetcher.skip_bytes(index * group_bytes),
-            };
+    pub fn compute_tiles<S: Simd, K: TileKernel<S>>(&mut self, simd: S, inputs: InputRows<K::Input>) {
+        let tiles = split_evenly(inputs.get_row_count(), K::ROW_LIMIT);
+        for mut group in self.list_groups(tiles.len(), tiles.len() > 1) {
             for tile in tiles.clone() {
                 with_constant_rows!(tile.len(), |ROWS| if const { ROWS <= K::ROW_LIMIT } {
                     // One function for each row count compiles much faster than one for all.
@@ -71,6 +53,22 @@ impl Product<'_, '_> {
                 });
             }
         }
+    }
+
+    /// Each group's prefetcher is shared by `tile_count` tiles. It runs just ahead of a single pass over the weights,
+    /// and through the next group if the weights are read again.
+    #[inline(always)]
+    pub fn list_groups(&self, tile_count: usize, is_read_again: bool) -> impl Iterator<Item = Group<'a>> + use<'a> {
+        let (shape, packed, first_index, group_bytes) =
+            (self.shape, self.packed, self.groups.start, self.shape.get_group_bytes());
+        let distance = if is_read_again { group_bytes } else { 0 }.max(PREFETCH_DISTANCE_BYTES);
+        let prefetcher = Prefetcher::new(packed.as_ptr().wrapping_add(distance), tile_count);
+        self.groups.clone().map(move |index| Group {
+            bytes: &packed[index * group_bytes..][..group_bytes],
+            prefetcher: prefetcher.skip_bytes(index * group_bytes),
+            first_column: (index - first_index) * GROUP_ROWS,
+            column_count: GROUP_ROWS.min(shape.get_row_count() - index * GROUP_ROWS),
+        })
     }
 }
 
@@ -85,24 +83,45 @@ fn compute_tile<S: Simd, K: TileKernel<S>, const ROWS: usize>(
     let mut rows: [&[K::Input]; ROWS] = [&[]; ROWS];
     for row in 0..ROWS {
         rows[row] = inputs.get_row(first_row + row);
-        for column in (0..GROUP_ROWS).step_by(CACHE_LINE_BYTES / size_of::<f32>()) {
-            prefetch_for_writing(output.get_address(first_row + row, group.first_column + column));
-        }
+        group.prefetch_output(output, first_row + row);
     }
     let sums = K::multiply_tile(simd, group.bytes, rows, &mut group.prefetcher);
     if group.column_count == GROUP_ROWS {
-        for row in 0..ROWS {
-            output.get_columns(first_row + row, group.first_column, GROUP_ROWS).copy_from_slice(&sums[row]);
-        }
+        group.write_whole_sums(output, first_row, &sums);
     } else {
-        write_partial_group(&{ sums }, group, first_row, output);
+        // The copy lets the sums stay in registers in the usual case.
+        group.write_sums(output, first_row, &{ sums });
     }
 }
 
-#[cold]
-#[inline(never)]
-fn write_partial_group(sums: &[RowSums], group: &Group, first_row: usize, output: &mut OutputRows) {
-    for (row, sums) in (first_row..).zip(sums) {
-        output.get_columns(row, group.first_column, group.column_count).copy_from_slice(&sums[..group.column_count]);
+/// One packed group and its output columns.
+pub struct Group<'a> {
+    pub bytes: &'a [u8],
+    pub prefetcher: Prefetcher,
+    first_column: usize,
+    column_count: usize,
+}
+
+impl Group<'_> {
+    #[inline(always)]
+    pub fn prefetch_output(&self, output: &OutputRows, row: usize) {
+        for column in (0..GROUP_ROWS).step_by(CACHE_LINE_BYTES / size_of::<f32>()) {
+            prefetch_for_writing(output.get_address(row, self.first_column + column));
+        }
+    }
+
+    #[inline(never)]
+    pub fn write_sums(&self, output: &mut OutputRows, first_row: usize, sums: &[RowSums]) {
+        for (row, sums) in (first_row..).zip(sums) {
+            output.get_columns(row, self.first_column, self.column_count).copy_from_slice(&sums[..self.column_count]);
+        }
+    }
+
+    /// `write_sums` for a group of `GROUP_ROWS` columns.
+    #[inline(always)]
+    fn write_whole_sums<const ROWS: usize>(&self, output: &mut OutputRows, first_row: usize, sums: &[RowSums; ROWS]) {
+        for row in 0..ROWS {
+            output.get_columns(first_row + row, self.first_column, GROUP_ROWS).copy_from_slice(&sums[row]);
+        }
     }
 }

@@ -1,0 +1,119 @@
+//! Products of large batches with types that are costly to unpack (`journal/kernels-matrix.md`).
+//!
+//! A strip of a group's columns is unpacked into the first-level cache once, and then multiplied by many tiles.
+
+use std::mem::MaybeUninit;
+
+use bytemuck::Zeroable;
+
+use super::quantized::{NARROW_TILE_ROWS, add_segment};
+use super::segment::{UnpackedSegment, visit_segments};
+use super::tiles::{Product, RowSums};
+use crate::block_format::{BlockFormat, MAX_BLOCK_COLUMNS};
+use crate::input::InputRows;
+use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher, prefetch_lines};
+use crate::simd::{MAX_LANES, Simd};
+use crate::tiling::{Aligned, split_evenly, zero_prefix};
+use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
+
+const STRIP_SEGMENTS: usize = MAX_BLOCK_COLUMNS / INPUT_BLOCK_COLUMNS;
+
+/// The fewest tiles for which unpacking first is faster.
+const MIN_TILE_COUNT: usize = 3;
+
+/// From this many rows, every tile has one of the two largest sizes.
+pub const MIN_ROWS: usize = MIN_TILE_COUNT * (NARROW_TILE_ROWS - 1);
+
+/// The most input rows that share an unpacked strip. Their sums take 128 bytes each.
+const PASS_ROWS: usize = 16 * NARROW_TILE_ROWS;
+
+/// AVX-512 unpacks on ports that its dot products leave idle.
+pub const fn is_costly_to_unpack<S: Simd, const TYPE: u32>() -> bool {
+    S::LANES > 1 && S::LANES < MAX_LANES && BlockFormat::from_ggml_id(TYPE).stored_bits < 8
+}
+
+#[inline(always)]
+pub fn multiply_batch<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, inputs: InputRows<InputBlock>) {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    let strip_bytes = STRIP_SEGMENTS / format.count_segments() * format.get_packed_bytes();
+    let passes = split_evenly(inputs.get_row_count(), PASS_ROWS);
+    let mut unpacked = [UnpackedSegment::zeroed(); STRIP_SEGMENTS];
+    let mut sum_buffer = Aligned([MaybeUninit::<RowSums>::uninit(); PASS_ROWS]);
+    let tile_count = passes.clone().map(|pass| pass.len().div_ceil(NARROW_TILE_ROWS)).sum();
+    for mut group in product.list_groups(tile_count, passes.len() > 1) {
+        for pass in passes.clone() {
+            let mut rows: [&[InputBlock]; PASS_ROWS] = [&[]; _];
+            for (row, index) in rows.iter_mut().zip(pass.clone()) {
+                *row = inputs.get_row(index);
+                group.prefetch_output(&product.output, index);
+            }
+            let sums = zero_prefix(&mut sum_buffer.0, pass.len());
+            for (strip_index, blocks) in group.bytes.chunks(strip_bytes).enumerate() {
+                visit_segments::<S, TYPE>(
+                    simd,
+                    blocks,
+                    None,
+                    #[inline(always)]
+                    |index, segment| unpacked[index].store_segment(simd, segment),
+                );
+                let segments = &unpacked[..blocks.len() / format.get_packed_bytes() * format.count_segments()];
+                let strip = Strip { segments, first_segment: strip_index * STRIP_SEGMENTS };
+                for tile in split_evenly(pass.len(), NARROW_TILE_ROWS) {
+                    let (rows, sums, prefetcher) = (&rows[tile.clone()], &mut sums[tile], &mut group.prefetcher);
+                    if rows.len() == NARROW_TILE_ROWS {
+                        strip.add_tile::<S, TYPE, NARROW_TILE_ROWS>(simd, rows, sums, prefetcher);
+                    } else {
+                        strip.add_tile::<S, TYPE, { NARROW_TILE_ROWS - 1 }>(simd, rows, sums, prefetcher);
+                    }
+                }
+            }
+            group.write_sums(&mut product.output, pass.start, sums);
+        }
+    }
+}
+
+/// Consecutive segments of a group, of which the first is multiplied with input block `first_segment`.
+#[derive(Clone, Copy)]
+struct Strip<'a> {
+    segments: &'a [UnpackedSegment],
+    first_segment: usize,
+}
+
+impl Strip<'_> {
+    /// Advances the recurrences of a tile of `ROWS` rows.
+    #[inline(always)]
+    fn add_tile<S: Simd, const TYPE: u32, const ROWS: usize>(
+        self,
+        simd: S,
+        rows: &[&[InputBlock]],
+        sums: &mut [RowSums],
+        shared_prefetcher: &mut Prefetcher,
+    ) {
+        let sums: &mut [RowSums; ROWS] = sums.try_into().expect("a tile has one of the two largest sizes");
+        simd.call_compiled(
+            #[inline(always)]
+            move || {
+                let format = const { BlockFormat::from_ggml_id(TYPE) };
+                let segment_bytes = format.get_packed_bytes() / format.count_segments();
+                let (mut prefetcher, mut blocks) = (*shared_prefetcher, [&[][..]; ROWS]);
+                for row in 0..ROWS {
+                    blocks[row] = &rows[row][self.first_segment..][..self.segments.len()];
+                }
+                for (index, segment) in self.segments.iter().enumerate() {
+                    for line in 0..segment_bytes.div_ceil(MIN_TILE_COUNT * CACHE_LINE_BYTES) {
+                        prefetcher.prefetch_line(line);
+                    }
+                    prefetcher.advance_bytes(segment_bytes);
+                    let mut inputs = [&blocks[0][index]; ROWS];
+                    for row in 0..ROWS {
+                        inputs[row] = &blocks[row][index];
+                        // A pass has more rows than the CPU prefetches by itself.
+                        prefetch_lines(std::ptr::from_ref(inputs[row]).wrapping_add(STRIP_SEGMENTS).cast(), 0..1);
+                    }
+                    add_segment::<S, TYPE, ROWS>(simd, segment, inputs, sums);
+                }
+                *shared_prefetcher = prefetcher;
+            },
+        )
+    }
+}
