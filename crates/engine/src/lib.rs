@@ -28,5 +28,5 @@ pub use profile::{INTERLEAVED_ROWS, MAX_CONCURRENT_LOAD_COUNT, build_profile};
 pub use reference::{Reference, load_all_shards};
 pub use sampler::Sampler;
 pub use shard::{LoadedShard, load_shard};
-pub use speed::{SpeedMeasurement, combine_speeds, measure_speed};
+pub use speed::{SpeedMeasurement, combine_measured_speeds, measure_speed};
 pub use stage::StageModel;

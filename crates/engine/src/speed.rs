@@ -27,7 +27,7 @@ const SHORT_ROUND_COUNT: usize = 12;
 const MAX_DURATION: Duration = Duration::from_millis(200);
 /// A sample that takes longer than this multiple of the fastest lost its core or its memory bandwidth, and is left out.
 /// Smaller variation remains while the node serves, so the fastest sample alone would be about 15% too good.
-const MAX_SAMPLE_RATIO: f64 = 1.6;
+const MAX_SAMPLE_RATIO: f64 = 2.0;
 /// A mean of all samples above this multiple of the result shows other load.
 const MAX_UNDISTURBED_RATIO: f64 = 1.25;
 
@@ -108,6 +108,7 @@ fn time_kernels(
         matrix_operations_per_second: (batch_operations as f64 / batch_time.seconds) as u64,
         attention_operations_per_second: (attention_operations as f64 / attention_time.seconds) as u64,
         layer_overhead_nanoseconds: (layer_time.seconds * 1e9) as u64,
+        hardware_class: None,
     };
     // A sample of the layer overhead is so short that one interrupt dominates its mean.
     let is_disturbed = stream_time.is_disturbed || batch_time.is_disturbed || attention_time.is_disturbed;
@@ -115,19 +116,8 @@ fn time_kernels(
 }
 
 /// Combines measurements from different times in the way that one measurement combines its samples.
-pub fn combine_speeds(speeds: &[ComputeSpeed]) -> ComputeSpeed {
-    let combine_times = |get_time: &dyn Fn(&ComputeSpeed) -> f64| {
-        SampleSummary::compute_from_samples(speeds.iter().map(get_time).collect()).seconds
-    };
-    let combine_rates = |get_rate: fn(&ComputeSpeed) -> u64| {
-        (1.0 / combine_times(&|speed| 1.0 / get_rate(speed) as f64)).round() as u64
-    };
-    ComputeSpeed {
-        read_bytes_per_second: combine_rates(|speed| speed.read_bytes_per_second),
-        matrix_operations_per_second: combine_rates(|speed| speed.matrix_operations_per_second),
-        attention_operations_per_second: combine_rates(|speed| speed.attention_operations_per_second),
-        layer_overhead_nanoseconds: combine_times(&|speed| speed.layer_overhead_nanoseconds as f64).round() as u64,
-    }
+pub fn combine_measured_speeds(speeds: &[ComputeSpeed]) -> ComputeSpeed {
+    ComputeSpeed::combine_speeds(speeds, |times| SampleSummary::compute_from_samples(times).seconds)
 }
 
 #[derive(Debug, PartialEq)]

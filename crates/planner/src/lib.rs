@@ -28,6 +28,7 @@ mod restoration;
 mod search;
 mod search_trigger;
 mod shortfall;
+mod speeds;
 
 pub use backup::assign_backups;
 pub use context::list_hops;

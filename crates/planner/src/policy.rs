@@ -65,8 +65,8 @@ struct Cache {
 
 /// The model, sessions and context; and each chain with its health.
 type CacheKey = ((ContentHash, u32, u32), Vec<(ChainId, Health)>);
-/// A node's memory and disk budgets, its availability, and the magnitude of its link's rate.
-type Offer = (u64, u64, Availability, Option<u32>);
+/// A node's memory and disk budgets, its availability, and the magnitudes of its link's and its memory's rates.
+type Offer = (u64, u64, Availability, [Option<u32>; 2]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
@@ -120,19 +120,7 @@ impl Planner {
             chain_ids.zip(healths.iter().copied()).collect(),
         );
         let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers());
-        let offers: BTreeMap<NodeId, Offer> = usable
-            .map(|(&id, node)| {
-                (
-                    id,
-                    (
-                        node.budget_bytes,
-                        node.disk_budget_bytes,
-                        node.availability,
-                        node.uplink.and_then(|link| link.bits_per_second.checked_ilog(8)),
-                    ),
-                )
-            })
-            .collect();
+        let offers: BTreeMap<NodeId, Offer> = usable.map(|(&id, node)| (id, build_offer(node))).collect();
         let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &offers));
         let cache = cache.and_then(|cache| cache.confirm_speeds(context, inputs)).unwrap_or_else(|| {
             let result = propose_changes(context, state, now_ms, inputs, healths);
@@ -228,6 +216,12 @@ impl Proposal {
             reason,
         }
     }
+}
+
+fn build_offer(node: &PoolNode) -> Offer {
+    let link_magnitude = node.uplink.and_then(|link| link.bits_per_second.checked_ilog(8));
+    let read_magnitude = node.speed.and_then(|speed| speed.read_bytes_per_second.checked_ilog2());
+    (node.budget_bytes, node.disk_budget_bytes, node.availability, [link_magnitude, read_magnitude])
 }
 
 fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {

@@ -66,6 +66,37 @@ pub struct ComputeSpeed {
     pub attention_operations_per_second: u64,
     /// Fixed cost of one layer's pass: thread synchronization, norms, routing.
     pub layer_overhead_nanoseconds: u64,
+    /// Equal on nodes with the same processor model, thread count, kernels and release. `None` for a nominal speed.
+    pub hardware_class: Option<u32>,
+}
+
+impl ComputeSpeed {
+    /// Applies `combine_times` to the times of each quantity, which for a rate are its reciprocals. The class is that of
+    /// the last of `speeds`.
+    pub fn combine_speeds(speeds: &[Self], combine_times: impl Fn(Vec<f64>) -> f64) -> Self {
+        let combine_quantity = |get_time: &dyn Fn(&Self) -> f64| combine_times(speeds.iter().map(get_time).collect());
+        let combine_rates = |get_rate: fn(&Self) -> u64| {
+            combine_quantity(&|speed| (get_rate(speed) as f64).recip()).recip().round() as u64
+        };
+        Self {
+            read_bytes_per_second: combine_rates(|speed| speed.read_bytes_per_second),
+            matrix_operations_per_second: combine_rates(|speed| speed.matrix_operations_per_second),
+            attention_operations_per_second: combine_rates(|speed| speed.attention_operations_per_second),
+            layer_overhead_nanoseconds: combine_quantity(&|speed| speed.layer_overhead_nanoseconds as f64).round()
+                as u64,
+            hardware_class: speeds.last().and_then(|speed| speed.hardware_class),
+        }
+    }
+
+    /// Whether the read, matrix and attention rates are all within `factor` of those of `other`.
+    pub fn has_similar_rates(&self, other: &Self, factor: f64) -> bool {
+        let pairs = [
+            (self.read_bytes_per_second, other.read_bytes_per_second),
+            (self.matrix_operations_per_second, other.matrix_operations_per_second),
+            (self.attention_operations_per_second, other.attention_operations_per_second),
+        ];
+        pairs.iter().all(|&(first, second)| first.max(second) as f64 <= first.min(second) as f64 * factor)
+    }
 }
 
 /// One direction of a path, or a node's access link.

@@ -173,6 +173,7 @@ impl PlanJob {
         });
         let mut pool = Pool { nodes: nodes.collect(), hops: self.hops.clone() };
         pool.correct_access_links();
+        pool.average_similar_speeds();
         pool
     }
 

@@ -28,6 +28,7 @@ const SPEED: ComputeSpeed = ComputeSpeed {
     matrix_operations_per_second: 200_000_000_000,
     attention_operations_per_second: 50_000_000_000,
     layer_overhead_nanoseconds: 10_000,
+    hardware_class: None,
 };
 
 /// Both models need the same memory. Model 1 has many short sessions, for which the planner prefers replica chains.

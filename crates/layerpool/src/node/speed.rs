@@ -8,7 +8,7 @@ use layerpool_engine::{Isa, measure_speed};
 use layerpool_kernels::{NUMERICS_VERSION, run_self_test};
 use layerpool_pipeline::ComputeThread;
 use layerpool_transport::{WIRE_VERSION, read_state_file, write_state_file};
-use layerpool_types::{Availability, ComputeSpeed};
+use layerpool_types::{Availability, ComputeSpeed, ContentHash};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -31,7 +31,7 @@ const _: () = assert!(
 pub struct SpeedMonitor {
     compute: ComputeThread,
     path: PathBuf,
-    /// The release, the thread count and the kernels, on which a stored speed depends.
+    /// The release, the processor model, the thread count and the kernels, on which the speed depends.
     conditions: String,
     history: SpeedHistory,
     published_speed: ComputeSpeed,
@@ -47,7 +47,8 @@ impl SpeedMonitor {
     ) -> anyhow::Result<Self> {
         compute.run_task(move |_| run_self_test(isa)).await?;
         let path = data_directory.join("speed");
-        let conditions = format!("{} {thread_count} {}", env!("CARGO_PKG_VERSION"), isa.get_name());
+        let processor = layerpool_platform::read_processor_model();
+        let conditions = format!("{} {processor} {thread_count} {}", env!("CARGO_PKG_VERSION"), isa.get_name());
         let stored_speed = read_recent_speed(&path, &conditions);
         let speed = match stored_speed {
             Some(speed) => speed,
@@ -62,7 +63,9 @@ impl SpeedMonitor {
     }
 
     pub fn get_speed(&self) -> ComputeSpeed {
-        self.published_speed
+        let hash = ContentHash::hash_bytes(self.conditions.as_bytes());
+        let hardware_class = hash.0.first_chunk().copied().map(u32::from_le_bytes);
+        ComputeSpeed { hardware_class, ..self.published_speed }
     }
 
     pub async fn repeat_measurements(mut self, node: Arc<Node>) {
@@ -84,7 +87,7 @@ impl SpeedMonitor {
             let speed = self.history.record_measurement(Instant::now(), result.ok());
             if is_significant_change(&self.published_speed, &speed) {
                 self.published_speed = speed;
-                node.membership.update_facts(|facts| facts.speed = Some(speed));
+                node.membership.update_facts(|facts| facts.speed = Some(self.get_speed()));
                 self.store_speed();
             }
         }

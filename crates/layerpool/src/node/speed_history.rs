@@ -3,7 +3,7 @@
 //! Other load only lowers a measurement. So a much better one replaces all earlier ones at once, and much worse ones
 //! count only after hours: the speed cannot oscillate with the owner's work. `journal/compute-speed.md` has the alternatives.
 
-use layerpool_engine::{SpeedMeasurement, combine_speeds};
+use layerpool_engine::{SpeedMeasurement, combine_measured_speeds};
 use layerpool_types::ComputeSpeed;
 use std::time::{Duration, Instant};
 
@@ -48,19 +48,15 @@ impl SpeedHistory {
             }
             self.speeds.push((now, speed));
         }
-        combine_speeds(&Vec::from_iter(self.speeds.iter().map(|(_, speed)| *speed)))
+        combine_measured_speeds(&Vec::from_iter(self.speeds.iter().map(|(_, speed)| *speed)))
     }
-}
-
-fn list_rates(speed: &ComputeSpeed) -> [u64; 3] {
-    [speed.read_bytes_per_second, speed.matrix_operations_per_second, speed.attention_operations_per_second]
 }
 
 /// Whether `new` differs enough from `old` to be sent to every member.
 pub fn is_significant_change(old: &ComputeSpeed, new: &ComputeSpeed) -> bool {
-    let differs = |old: u64, new: u64, factor: f64| old.max(new) as f64 > old.min(new) as f64 * factor;
-    list_rates(old).into_iter().zip(list_rates(new)).any(|(old, new)| differs(old, new, MIN_CHANGE_FACTOR))
-        || differs(old.layer_overhead_nanoseconds, new.layer_overhead_nanoseconds, 2.0)
+    let overheads = [old, new].map(|speed| speed.layer_overhead_nanoseconds);
+    !old.has_similar_rates(new, MIN_CHANGE_FACTOR)
+        || overheads[0].abs_diff(overheads[1]) > overheads[0].min(overheads[1])
 }
 
 #[cfg(test)]
@@ -75,6 +71,7 @@ mod tests {
             matrix_operations_per_second: 10 * rate,
             attention_operations_per_second: 5 * rate,
             layer_overhead_nanoseconds: 1_000_000 / rate,
+            hardware_class: None,
         }
     }
 
@@ -100,9 +97,9 @@ mod tests {
     fn speed_falls_only_after_hours_and_never_from_a_disturbed_measurement() {
         let start = Instant::now();
         let mut history = SpeedHistory::new(start, build_speed(100));
-        assert_eq!(record_rate(&mut history, start + HOUR, 50, false), build_speed(100));
+        assert_eq!(record_rate(&mut history, start + HOUR, 40, false), build_speed(100));
         assert_eq!(record_rate(&mut history, start + 9 * HOUR, 10, true), build_speed(100));
-        assert_eq!(record_rate(&mut history, start + 10 * HOUR, 50, false), build_speed(50));
+        assert_eq!(record_rate(&mut history, start + 10 * HOUR, 40, false), build_speed(40));
     }
 
     #[test]

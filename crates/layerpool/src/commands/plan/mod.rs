@@ -108,7 +108,9 @@ fn build_live_pool(status: &ClusterStatus) -> Pool {
         shards: ShardSet::new(),
     };
     let nodes = status.members.iter().enumerate().map(|(index, member)| (build_node_id(index), build_node(member)));
-    Pool { nodes: nodes.collect(), hops: Default::default() }
+    let mut pool = Pool { nodes: nodes.collect(), hops: Default::default() };
+    pool.average_similar_speeds();
+    pool
 }
 
 /// Adds the serving chains' measured hops to `pool`, and predicts their speed if they serve the model of `workload`.
