@@ -26,8 +26,8 @@ const FULL_PROBE_BYTES: u64 = 32 << 20;
 /// Up to this size, accuracy matters most. In a larger cluster one underestimated node costs little, and the bytes on
 /// shared links matter more.
 const SMALL_CLUSTER_SIZE: usize = 32;
-/// 1 Gbit/s for 12 ms. Faster paths are still in slow start by then, and are underestimated.
-const LARGE_CLUSTER_PROBE_BYTES: u64 = 1536 << 10;
+/// 1 Gbit/s for 6 ms, which is two slices. Faster paths are still in slow start by then, and are underestimated.
+const LARGE_CLUSTER_PROBE_BYTES: u64 = 768 << 10;
 /// A hop that reads low is sampled twice, and then again within this time and count. At 10 Gbit/s each end needs a
 /// whole core for the 25 ms of a sample, so any other thread on it lowers the result.
 const HOP_SAMPLE_PERIOD: Duration = Duration::from_millis(200);
