@@ -3,9 +3,12 @@
 use super::client::ClientOptions;
 use super::terminal::{format_table, sanitize_line, write_output};
 use console::style;
-use layerpool_api::{ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus};
+use layerpool_api::{ChainState, ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus};
 use layerpool_types::{format_bit_rate, format_size};
 use serde::Serialize;
+
+/// The tables of a larger cluster would scroll the summary and any failure out of the terminal.
+const MAX_FULL_MEMBER_COUNT: usize = 64;
 
 #[derive(clap::Args)]
 pub struct StatusOptions {
@@ -14,13 +17,16 @@ pub struct StatusOptions {
     /// Print the JSON of /cluster/status
     #[arg(long)]
     json: bool,
+    /// Also list the serving chains and available machines of a cluster of more than 64
+    #[arg(long, conflicts_with = "json")]
+    all: bool,
 }
 
 pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
     let client = options.client.build_client()?;
     write_output(&match options.json {
         true => format!("{:#}\n", client.fetch_json::<serde_json::Value>("/cluster/status").await?),
-        false => format_status(&client.fetch_status().await?),
+        false => format_status(&client.fetch_status().await?, options.all),
     });
     Ok(())
 }
@@ -37,7 +43,8 @@ pub fn format_summary(status: &ClusterStatus) -> String {
     format!("{summary}. {}", sanitize_line(&status.explanation))
 }
 
-pub fn format_status(status: &ClusterStatus) -> String {
+/// Unless `lists_all`, the tables of a large cluster have only this machine, its chains and what is out of service.
+pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     let mut text = format_summary(status) + "\n\n";
     let mut add_fact = |label: &str, value: String| {
         if !value.is_empty() {
@@ -58,11 +65,19 @@ pub fn format_status(status: &ClusterStatus) -> String {
     for warning in &status.warnings {
         add_fact("Warning", warning.clone());
     }
-    for chain in status.chains.iter().chain(&status.pending_chains) {
-        text += &format_chain(chain);
+    let mut chains: Vec<_> = status.chains.iter().chain(&status.pending_chains).collect();
+    let mut members: Vec<_> = status.members.iter().collect();
+    if !lists_all && members.len() > MAX_FULL_MEMBER_COUNT {
+        let local_name = &status.local.name;
+        let is_local = |chain: &ChainStatus| chain.stages.iter().any(|stage| stage.node == *local_name);
+        let chain_count = chains.extract_if(.., |chain| chain.state == ChainState::Serving && !is_local(chain)).count();
+        let member_count = members.extract_if(.., |member| is_available(member) && member.name != *local_name).count();
+        let omitted = format!("{chain_count} serving chains and {member_count} available machines; --all lists them");
+        add_fact("Omitted", omitted);
     }
+    text.extend(chains.into_iter().map(format_chain));
     let heading = ["MACHINE", "STATE", "ASSIGNED", "BUDGET", "LINK", "VERSION", "REASON"].map(str::to_owned);
-    let rows: Vec<_> = std::iter::once(heading).chain(status.members.iter().map(build_member_row)).collect();
+    let rows: Vec<_> = std::iter::once(heading).chain(members.into_iter().map(build_member_row)).collect();
     text + "\n" + &format_table(&rows)
 }
 
@@ -91,9 +106,12 @@ fn format_chain(chain: &ChainStatus) -> String {
     format!("\n{}\n{}", style(title).bold(), format_table(&rows))
 }
 
+fn is_available(member: &MemberStatus) -> bool {
+    member.state == MemberState::Alive && member.availability == Default::default()
+}
+
 fn build_member_row(member: &MemberStatus) -> [String; 7] {
-    let is_available = member.availability == Default::default();
-    let state = match member.state == MemberState::Alive && !is_available {
+    let state = match member.state == MemberState::Alive && !is_available(member) {
         true => get_variant_name(member.availability),
         false => get_variant_name(member.state),
     };
@@ -118,4 +136,28 @@ fn format_link(link: Option<LinkStatus>) -> String {
 /// The name that the JSON uses, in words.
 fn get_variant_name(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().replace('_', " ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_api::StageStatus;
+
+    #[test]
+    fn large_cluster_lists_only_this_machine_and_failures() {
+        let mut status = ClusterStatus::default();
+        for index in 0..=MAX_FULL_MEMBER_COUNT {
+            let (name, is_failed) = (format!("node-{index:02}"), index == 7);
+            let stages = vec![StageStatus { node: name.clone(), ..Default::default() }];
+            let state = if is_failed { ChainState::Broken } else { ChainState::Serving };
+            status.chains.push(ChainStatus { epoch: 1, state, slot_count: 1, context_tokens: 1, stages });
+            let state = if is_failed { MemberState::Dead } else { MemberState::Alive };
+            status.members.push(MemberStatus { name, state, ..Default::default() });
+        }
+        status.local.name = "node-03".to_owned();
+        let text = format_status(&status, false);
+        assert_eq!(["node-", "node-03", "node-07"].map(|name| text.matches(name).count()), [4, 2, 2], "{text}");
+        assert!(text.contains("63 serving chains and 63 available machines"), "{text}");
+        assert_eq!(format_status(&status, true).matches("node-").count(), 2 * status.members.len());
+    }
 }

@@ -13,7 +13,7 @@ pub async fn time_interfaces(cluster: &Cluster) -> Result<()> {
     for path in ["/health", "/metrics", "/cluster/status", "/cluster/plans"] {
         figures.push(time_request(path, async || Ok(node.endpoint.fetch_body(path).await?.len())).await?);
     }
-    for arguments in [&["status"][..], &["status", "--json"]] {
+    for arguments in [&["status"][..], &["status", "--all"], &["status", "--json"]] {
         figures.push(time_request(&arguments.join(" "), async || Ok(node.run_cli(arguments)?.len())).await?);
     }
     println!("interfaces, median (max) ms and kB: {}", figures.join("; "));

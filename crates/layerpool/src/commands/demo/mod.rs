@@ -90,7 +90,11 @@ async fn run_scenario(options: &DemoOptions, group: &mut ProcessGroup) -> anyhow
     let status = tokio::time::timeout(FORMATION_TIMEOUT, wait_until_serving(group, &clients))
         .await
         .with_context(|| format!("the cluster did not serve within {FORMATION_TIMEOUT:?}"))??;
-    write_output(&format!("\nAfter {:.1} s it is {}\n", start_time.elapsed().as_secs_f64(), format_status(&status)));
+    write_output(&format!(
+        "\nAfter {:.1} s it is {}\n",
+        start_time.elapsed().as_secs_f64(),
+        format_status(&status, true)
+    ));
 
     let chats = chats::run_chats(&clients).await?;
     write_output("\nRepeating each request on the single-process reference.\n");
