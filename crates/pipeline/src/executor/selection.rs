@@ -5,7 +5,11 @@
 //! See `journal/batching.md`.
 
 use super::{Executor, Job};
-use crate::{frame::BatchPolicy, frame::WorkKind, prompt_priority::PromptPriority};
+use crate::{
+    frame::{BatchPolicy, WorkKind},
+    prompt_priority::PromptPriority,
+};
+use std::ops::Range;
 
 /// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own time.
 const MAX_PROMPT_TIME_SHARE: f32 = 1.0;
@@ -56,23 +60,27 @@ impl Executor {
             ((!work.is_decode()).then_some(priority), *received_at)
         });
         let leader = &candidates.first()?.1.work;
+        let mut layer = leader.next_layer;
         let (mut free_rows, mut free_total_rows) =
             (self.batch_limits, self.resources.model.get_max_batch_rows() as u32);
         if let WorkKind::Decode { policy, .. } = leader.kind {
             free_rows.decode_rows = policy.row_limit.clamp(1, free_rows.decode_rows);
+            let works = candidates.iter().map(|(_, job)| &job.work).filter(|work| work.is_decode());
+            let other_layers = works.take(free_rows.decode_rows as usize).map(|work| work.next_layer);
+            layer = select_decode_layer(layer..self.layers.end, other_layers, policy);
         }
         candidates.retain(|(_, Job { work, .. })| {
             let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
             let certain_row_count = work.row_count - work.draft_tokens.len() as u32;
             let fits = certain_row_count <= *free_rows && work.row_count <= free_total_rows;
-            let is_selected = fits && work.next_layer == leader.next_layer;
+            let is_selected = fits && work.next_layer == layer;
             if is_selected {
                 *free_rows -= certain_row_count;
                 free_total_rows -= work.row_count;
             }
             is_selected
         });
-        Some(Batch { layer: leader.next_layer, slots: candidates.iter().map(|&(index, _)| index).collect() })
+        Some(Batch { layer, slots: candidates.iter().map(|&(index, _)| index).collect() })
     }
 
     pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, policy: BatchPolicy) {
@@ -82,5 +90,33 @@ impl Executor {
         // A chunk that joins decode rows can run only while they pass its layer, so it needs savings. A step does not.
         let credit_limit = earned_seconds * step_share.map_or(self.layers.len() as f32 / 2.0, |_| 1.0);
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
+    }
+}
+
+/// The oldest decode job, which has `remaining_layers`, waits for jobs at `other_layers` to catch up where that lowers
+/// the sum of their completion times. The rows of one batch arrive one by one, and would otherwise never meet again.
+fn select_decode_layer(
+    remaining_layers: Range<u32>,
+    other_layers: impl Iterator<Item = u32>,
+    policy: BatchPolicy,
+) -> u32 {
+    let max_distance = remaining_layers.len() as f32 * (1.0 - 2.0 * policy.marginal_cost);
+    let first_layer = remaining_layers.start.saturating_sub(max_distance as u32);
+    other_layers.filter(|&layer| layer >= first_layer).fold(remaining_layers.start, u32::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_decode_job_waits_only_for_near_jobs_that_batch_cheaply() {
+        let select_layer = |remaining_layers, marginal_cost| {
+            select_decode_layer(remaining_layers, [10, 14].into_iter(), BatchPolicy { row_limit: 3, marginal_cost })
+        };
+        assert_eq!(select_layer(15..30, 0.1), 10);
+        assert_eq!(select_layer(20..30, 0.1), 14);
+        assert_eq!(select_layer(25..30, 0.1), 25);
+        assert_eq!(select_layer(15..30, 0.6), 15);
     }
 }
