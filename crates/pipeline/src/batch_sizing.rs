@@ -122,7 +122,7 @@ impl RingTimes {
         let trip = self.solo_compute * factor + self.estimate_transit(draft_rows);
         let bottleneck = self.slowest_solo_compute * factor * session_count as f32 / policy.row_limit as f32;
         // A smooth maximum, since groups queue where the two bounds are close.
-        (trip.powi(4) + bottleneck.powi(4)).sqrt().sqrt()
+        trip.hypot(bottleneck)
     }
 
     fn estimate_transit(&self, draft_rows: u32) -> f32 {
@@ -179,8 +179,8 @@ mod tests {
         let experts = DecodeCost { per_batch: 35.0, per_row: 65.0, per_row_and_position: 0.01 };
         let dense = DecodeCost { per_batch: 92.0, per_row: 8.0, per_row_and_position: 0.01 };
         assert_eq!(six_stages.select_policy(experts, 6, 0.0).row_limit, 1);
-        assert_eq!(six_stages.select_policy(experts, 24, 0.0).row_limit, 4);
-        assert_eq!(six_stages.select_policy(dense, 6, 0.0).row_limit, 2);
+        assert_eq!(six_stages.select_policy(experts, 24, 0.0).row_limit, 3);
+        assert_eq!(six_stages.select_policy(dense, 6, 0.0).row_limit, 3);
         assert_eq!(six_stages.select_policy(dense, 6, 30_000.0).row_limit, 1);
         assert_eq!(one_stage.select_policy(dense, 6, 0.0).row_limit, 6);
     }
