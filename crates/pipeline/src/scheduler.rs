@@ -2,6 +2,7 @@
 //!
 //! Inputs are the `handle_*` methods. After each, call `poll_output` until it returns `None`.
 
+mod chunking;
 mod speculation;
 
 use crate::{
@@ -12,6 +13,7 @@ use crate::{
     prompt_priority::PromptPriority,
     statistics::DecodeStep,
 };
+use chunking::choose_chunk_rows;
 use layerpool_types::{
     FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, SampledToken, count_pages,
 };
@@ -311,8 +313,7 @@ impl Scheduler {
         }
     }
 
-    /// Picks a session by `PromptPriority`, and splits its remaining prompt rows into chunks of equal size. Returns
-    /// the slot, the rows of the chunk and the rows after it.
+    /// Picks a session by `PromptPriority`. Returns the slot, the rows of its next chunk and the rows after it.
     fn select_prompt_chunk(&self) -> Option<(usize, u32, u32)> {
         let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
         let (_, remaining_rows, slot) = sessions
@@ -327,7 +328,9 @@ impl Scheduler {
                 )
             })
             .min()?;
-        let row_count = remaining_rows.div_ceil(remaining_rows.div_ceil(self.config.chunk_rows));
+        let issued_rows = self.slots[slot].as_ref().map(|session| session.issued_count - session.cached_tokens)? as u32;
+        let row_count =
+            choose_chunk_rows(issued_rows, remaining_rows, self.config.chunk_rows, self.count_running() == 1);
         (self.window_row_count + row_count <= self.config.window_rows).then_some((
             slot,
             row_count,
