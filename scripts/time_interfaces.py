@@ -1,18 +1,23 @@
 #!/usr/bin/env python3
 """Times commands and endpoints on a usual input and on one ten times as large, and prints Markdown tables.
 
-Usage: scripts/time_interfaces.py LAYERPOOL. Its nodes run on loopback with discovery off. Needs 10 GB of memory.
+Usage: scripts/time_interfaces.py LAYERPOOL. Its nodes run on loopback with discovery off. Needs 10 GB of memory,
+and 14 GB in the temporary directory.
 """
 
 import http.client
 import itertools
 import json
+import os
+import shutil
 import statistics
+import struct
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -20,42 +25,61 @@ from pathlib import Path
 BINARY = sys.argv[1]
 DIRECTORY = tempfile.TemporaryDirectory()
 ROOT = Path(DIRECTORY.name)
-LOOPBACK_OPTIONS = ["--no-discovery", "--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0", "--threads=4"]
+SERVER_OPTIONS = ["--api-listen=127.0.0.1:0", "--threads=4"]
+LOOPBACK_OPTIONS = ["--no-discovery", "--listen=127.0.0.1:0", *SERVER_OPTIONS]
+os.environ["LAYERPOOL_CACHE_DIR"] = str(ROOT / "cache")
 TIMEOUT_SECONDS = 600
+STUDIO_PATH = Path(__file__).parent.parent / "fleets/studio.toml"
 CHAT_PATH = "/v1/chat/completions"
 # Each prompt that must miss the prefix cache starts with the next of these.
 PROMPT_NUMBERS = itertools.count()
 
 
-def run_command(*arguments: object) -> str:
+def run_command(*arguments: object, expected_status: int = 0) -> str:
     command = [BINARY, *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, check=True, text=True, timeout=TIMEOUT_SECONDS).stdout
+    result = subprocess.run(command, capture_output=True, check=False, text=True, timeout=TIMEOUT_SECONDS)
+    if result.returncode != expected_status:
+        raise RuntimeError(f"{arguments[0]}: status {result.returncode}, expected {expected_status}: {result.stderr}")
+    return result.stdout
+
+
+def run_on_node(node: Path, *arguments: object, expected_status: int = 0) -> str:
+    return run_command(*arguments, f"--data-dir={node}", expected_status=expected_status)
 
 
 def send_request(node: Path, path: str, body: str | None = None, expected_status: int = 200) -> None:
     connection = http.client.HTTPConnection((node / "api-address").read_text().strip(), timeout=TIMEOUT_SECONDS)
-    connection.request("POST" if body else "GET", path, body, {"Content-Type": "application/json"})
+    headers = {
+        "Content-Type": "application/json",
+        "Authorization": f"Bearer {(node / 'admin-key').read_text().strip()}",
+    }
+    connection.request("POST" if body else "GET", path, body, headers)
     response = connection.getresponse()
     text = response.read()
     if response.status != expected_status:
         raise ConnectionError(f"{path}: status {response.status}, expected {expected_status}: {text[:200]!r}")
 
 
+def wait_until_serving(node: Path) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while True:
+        try:
+            return send_request(node, "/health")
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.02)
+
+
 @contextmanager
 def run_node(name: str, *arguments: str) -> Iterator[Path]:
     """Yields the node's data directory once its cluster serves."""
-    node, deadline = ROOT / name, time.monotonic() + TIMEOUT_SECONDS
+    node = ROOT / name
+    (node / "api-address").unlink(missing_ok=True)
     command = [BINARY, "up", f"--data-dir={node}", f"--name={name}", *LOOPBACK_OPTIONS, *arguments]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         try:
-            while True:
-                try:
-                    send_request(node, "/health")
-                    break
-                except OSError:
-                    if process.poll() is not None or time.monotonic() > deadline:
-                        raise
-                    time.sleep(0.02)
+            wait_until_serving(node)
             yield node
         finally:
             process.terminate()
@@ -67,8 +91,11 @@ def measure_median(action: Callable[[], object], run_count: int = 5) -> str:
         start = time.perf_counter()
         action()
         seconds.append(time.perf_counter() - start)
-    median = statistics.median(seconds)
-    return f"{median:.1f} s" if median >= 1 else f"{median * 1000:.{int(median < 0.01)}f} ms"
+    return format_seconds(statistics.median(seconds))
+
+
+def format_seconds(seconds: float) -> str:
+    return f"{seconds:.1f} s" if seconds >= 1 else f"{seconds * 1000:.{int(seconds < 0.01)}f} ms"
 
 
 def print_row(*cells: str) -> None:
@@ -103,20 +130,29 @@ def time_requests(node: Path) -> None:
     def prepare_stream(count: int) -> Callable[[], None]:
         return prepare_chat(["x"], max_tokens=count, stream=True, logprobs=True, top_logprobs=20)
 
-    print_scaling("Chat, uncached prompt tokens", 3200, lambda count: partial(send_new_prompt, count), 1)
-    print_scaling("Chat, cached prompt tokens", 3200, lambda count: prepare_chat(["x" * count]))
-    print_scaling("Chat, cached messages", 200, lambda count: prepare_chat(["x"] * count))
-    print_scaling("Completion, cached token ids", 3200, prepare_token_ids)
-    print_scaling("Stream with 20 `top_logprobs`, output tokens", 100, prepare_stream)
-    print_scaling("100 output tokens, stop strings", 6, prepare_stop_strings)
-    print_scaling("`chat`, cached bytes", 3200, lambda n: partial(run_command, *format_chat_command(node, n)))
+    def prepare_concurrent_chats(count: int) -> Callable[[], object]:
+        send_chat = prepare_chat(["x"])
+
+        def send_chats() -> None:
+            with ThreadPoolExecutor(count) as executor:
+                list(executor.map(lambda _: send_chat(), range(count)))
+
+        return send_chats
+
+    def prepare_command(byte_count: int) -> Callable[[], str]:
+        return partial(run_on_node, node, "chat", "--max-tokens=1", "x" * byte_count)
+
+    print_scaling("Chat; uncached prompt tokens", 3200, lambda count: partial(send_new_prompt, count), 1)
+    print_scaling("Chat; cached prompt tokens", 3200, lambda count: prepare_chat(["x" * count]))
+    print_scaling("Chat; cached messages", 200, lambda count: prepare_chat(["x"] * count))
+    print_scaling("Completion; cached token ids", 3200, prepare_token_ids)
+    print_scaling("Stream with 20 `top_logprobs`; output tokens", 100, prepare_stream)
+    print_scaling("100 output tokens; stop strings", 6, prepare_stop_strings)
+    print_scaling("`chat`; cached bytes", 3200, prepare_command)
+    print_scaling("Chats of one token; number at once", 20, prepare_concurrent_chats)
 
 
-def format_chat_command(node: Path, byte_count: int) -> list[str]:
-    return ["chat", f"--data-dir={node}", "--max-tokens=1", "x" * byte_count]
-
-
-def prepare_plan(machine_count: int) -> Callable[[], str]:
+def prepare_plan(machine_count: int, expected_status: int = 0) -> Callable[[], str]:
     path = ROOT / "fleet.toml"
     groups = (
         f"[[machine]]\nname = 'm{budget}'\ncount = {machine_count // 2}\nbudget = '{budget} GB'\ncores = 8\n"
@@ -124,47 +160,136 @@ def prepare_plan(machine_count: int) -> Callable[[], str]:
         for budget, rate in [(28, 1), (120, 10)]
     )
     path.write_text("switch = [{ name = 'core' }]\n" + "".join(groups))
-    return partial(run_command, "plan", "--model=synthetic:studio", f"--fleet={path}")
+    return partial(run_command, "plan", "--model=synthetic:studio", f"--fleet={path}", expected_status=expected_status)
+
+
+def time_model_commands(preset: str) -> Iterator[tuple[str, str]]:
+    """Takes one model through the commands whose time depends on its size."""
+    path, clock = ROOT / f"{preset}.gguf", [time.perf_counter()]
+
+    def end_step(name: str) -> tuple[str, str]:
+        clock.append(time.perf_counter())
+        return name, format_seconds(clock[-1] - clock[-2])
+
+    run_command("model", "synth", preset, f"--output={path}")
+    yield end_step("`model synth`")
+    model_options = [f"--model={path}", "--context=512"]
+    with subprocess.Popen([BINARY, "reference", *model_options, *SERVER_OPTIONS], stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None and b"serving" in process.stdout.readline()
+        yield end_step("`reference`, until it serves")
+        process.terminate()
+    for name in ["First `up`", "Later `up`"]:
+        end_step("exit")
+        with run_node("source", "--new", *model_options, "--memory=6GB") as source:
+            send_request(source, CHAT_PATH, format_chat(["x"]))
+            yield end_step(f"{name}, to the first token")
+    with run_node("source") as source:
+        end_step("restart")
+        run_on_node(source, "pause")
+        yield end_step("`pause`")
+        run_on_node(source, "resume")
+        wait_until_serving(source)
+        yield end_step("`resume`, until it serves")
+        run_on_node(source, "model", "set", "--sessions=2")
+        yield end_step("`model set --sessions`")
+        join_code = run_on_node(source, "invite").strip()
+        with run_node("member", f"--join={join_code}", "--memory=6GB") as member:
+            yield end_step("`up --join`, until it answers")
+            run_on_node(source, "drain")
+            yield end_step("`drain` to that node")
+            run_on_node(source, "leave")
+            yield end_step("`leave`")
+    end_step("exit")
+    with run_node("member"):
+        send_request(member, CHAT_PATH, format_chat(["x"]))
+        yield end_step("`up` with a full shard cache, to the first token")
+    for directory in [source, member]:
+        shutil.rmtree(directory)
+    path.unlink()
 
 
 def time_model_files() -> None:
-    rows: dict[str, list[str]] = {"`model synth`": [], "First `up` to the first token": [], "Later `up`": []}
-    for preset in ["tiny", "moe"]:
-        path = ROOT / f"{preset}.gguf"
+    for (name, small_time), (_, large_time) in zip(*(list(time_model_commands(preset)) for preset in ["tiny", "moe"])):
+        print_row(f"{name}; MB of model", "422", small_time, large_time)
 
-        def start_node(name: str = preset, model_path: Path = path) -> None:
-            with run_node(name, "--new", f"--model={model_path}", "--context=512", "--memory=6GB") as node:
-                send_request(node, CHAT_PATH, format_chat(["x"]))
 
-        write_model = partial(run_command, "model", "synth", preset, f"--output={path}")
-        actions: list[Callable[[], object]] = [write_model, start_node, start_node]
-        for cells, action in zip(rows.values(), actions):
-            cells.append(measure_median(action, 1))
-    for name, cells in rows.items():
-        print_row(f"{name}, MB of model", "422", *cells)
+def time_vocabulary(token_count: int) -> list[str]:
+    path = ROOT / f"vocabulary-{token_count}.gguf"
+    run_command("model", "synth", "micro", f"--vocabulary={token_count}", f"--output={path}")
+    times = [measure_median(partial(run_command, "plan", f"--model={path}", f"--fleet={STUDIO_PATH}"))]
+    with run_node(path.stem, "--new", f"--model={path}", "--context=512", "--memory=1GB") as node:
+        biases = {str(index): 1 for index in range(1024)}
+        for fields in [{}, {"top_p": 0.9, "logprobs": True, "top_logprobs": 20, "logit_bias": biases}]:
+            body = format_chat(["x"], max_tokens=100, ignore_eos=True, **fields)
+            times.append(measure_median(partial(send_request, node, CHAT_PATH, body)))
+    return times
+
+
+def time_vocabularies() -> None:
+    names = ["`plan`", "100 output tokens", "The same with `top_p`, `top_logprobs` and 1,024 biases"]
+    for name, *times in zip(names, time_vocabulary(15_000), time_vocabulary(150_000)):
+        print_row(f"{name}; vocabulary entries", "15,000", *times)
 
 
 def time_fixed_inputs(node: Path) -> None:
     print("\n| Request or command | Time |\n| --- | --- |")
-    for path in ["/health", "/v1/models", "/cluster/status", "/cluster/plans", "/cluster/activity", "/metrics", "/"]:
+    paths = ["/health", "/v1/models", "/v1/models/synthetic-micro", "/metrics", "/", "/chat"]
+    for path in [*paths, "/cluster/status", "/cluster/plans", "/cluster/activity"]:
         print_row(f"`GET {path}`", measure_median(partial(send_request, node, path)))
-    for command in ["status", "invite", "dashboard"]:
-        print_row(f"`{command}`", measure_median(partial(run_command, command, f"--data-dir={node}")))
-    refusals = [
-        ("a prompt of 2 MB", format_chat(["x" * 2_000_000]), 400),
+    print_row("`GET /admin/access`", measure_median(partial(send_request, node, "/admin/access", None, 204)))
+    commands = [
+        "status",
+        "status --json",
+        "invite",
+        "dashboard",
+        "memory 2GB",
+        "plan --model=synthetic:micro --sessions=2",
+    ]
+    for command in [*commands, "share --listen=127.0.0.1:0", "share --stop", "doctor"]:
+        print_row(f"`{command}`", measure_median(partial(run_on_node, node, *command.split())))
+    with run_node("removed", f"--join={run_on_node(node, 'invite').strip()}", "--memory=0"):
+        print_row("`remove`", measure_median(partial(run_on_node, node, "remove", "removed"), 1))
+    print_row("`demo`", measure_median(partial(run_command, "demo"), 1))
+
+
+def time_refusals(node: Path) -> None:
+    print("\n| Refused input | Time |\n| --- | --- |")
+    requests = [
+        ("A prompt of 2 MB", format_chat(["x" * 2_000_000]), 400),
         ("20,000 messages, beyond the context", format_chat(["x"] * 20_000), 400),
         ("20,001 messages", format_chat(["x"] * 20_001), 400),
+        ("513 tools", format_chat(["x"], tools=[{"function": {"name": "f"}}] * 513), 400),
+        ("65 stop strings", format_chat(["x"], stop=["x"] * 65), 400),
+        ("1,025 biases", format_chat(["x"], logit_bias={str(index): 1 for index in range(1025)}), 400),
         ("100,000 levels of nesting", "[" * 100_000, 400),
-        ("a body of 2.2 MB", format_chat(["x" * 2_200_000]), 413),
+        ("A body of 2.2 MB", format_chat(["x" * 2_200_000]), 413),
     ]
-    for name, body, status in refusals:
-        print_row(f"Refusal of {name}", measure_median(partial(send_request, node, CHAT_PATH, body, status)))
+    for name, body, status in requests:
+        print_row(name, measure_median(partial(send_request, node, CHAT_PATH, body, status)))
+    header_path = ROOT / "large-header.gguf"
+    header_path.write_bytes(b"GGUF" + struct.pack("<IQQQ", 3, 0, 1, 129 << 20))
+    commands = [
+        "model set --sessions=100001",
+        "model set --context=32769",
+        "model set --sessions=1000",
+        "plan --model=synthetic:micro --fleet=/dev/zero",
+        f"plan --model={header_path}",
+        "recover",
+        "approve 12-345-678",
+    ]
+    for command in commands:
+        refuse_command = partial(run_on_node, node, *command.split(), expected_status=1)
+        print_row(f"`{command.replace(f'{ROOT}/', '')}`", measure_median(refuse_command, 3))
+    print_row("`plan` for 100,002 machines", measure_median(prepare_plan(100_002, expected_status=1)))
 
 
 if __name__ == "__main__":
-    print("| Interface, input | Size | Time | At 10 times the size |\n| --- | --- | --- | --- |")
-    print_scaling("`plan`, machines", 100, prepare_plan)
+    print("| Interface; input | Size | Time | At 10 times the size |\n| --- | --- | --- | --- |")
+    print_scaling("`plan`; machines", 100, prepare_plan)
+    print_scaling("`plan`; machines", 10_000, prepare_plan, 1)
     time_model_files()
+    time_vocabularies()
     with run_node("micro", "--new", "--model=synthetic:micro", "--sessions=2", "--memory=2GB") as micro_node:
         time_requests(micro_node)
         time_fixed_inputs(micro_node)
+        time_refusals(micro_node)
