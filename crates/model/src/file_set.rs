@@ -2,12 +2,12 @@
 
 use crate::assembly::assemble_model;
 use crate::bytes::{Extent, open_file};
-use crate::error::invalid;
+use crate::error::{invalid, require};
 use crate::{ModelError, ModelFile, Result, gguf, safetensors};
 use layerpool_types::ContentHash;
 use std::collections::BTreeSet;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The choice of llama.cpp and Ollama when a repository has several quantizations and none is named.
 const DEFAULT_QUANTIZATION: &str = "Q4_K_M";
@@ -18,6 +18,11 @@ pub type FileOpener<'a> = &'a mut dyn FnMut(&str) -> Result<Extent>;
 /// Opens a GGUF file or a directory. The hash changes whenever one of the model's files does.
 pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
     let path = std::path::absolute(path).map_err(ModelError::attach_path(path))?;
+    require!(
+        !matches!(path.try_exists(), Ok(false)),
+        "the file or directory does not exist: {}; a model on a hub is named hf:OWNER/REPO",
+        path.display()
+    );
     let is_directory = path.metadata().map_err(ModelError::attach_path(&path))?.is_dir();
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let directory = path.parent().filter(|_| !is_directory).unwrap_or(&path);
@@ -83,18 +88,23 @@ fn contains_label(file_name: &str, label: &str) -> bool {
     })
 }
 
-/// Creates the parent directories of `path`, and a temporary file to be renamed to it.
-pub fn create_temporary_file(path: &Path) -> std::io::Result<tempfile::NamedTempFile> {
+/// Creates the parent directories of `path`, and returns the one that contains it.
+pub fn create_parent_directory(path: &Path) -> std::io::Result<PathBuf> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().unwrap_or(&path);
-    std::fs::create_dir_all(directory)?;
-    // The default of `tempfile` would make the result unreadable for other users.
-    tempfile::Builder::new().make_in(directory, |path| std::fs::File::create_new(path))
+    std::fs::create_dir_all(directory).map(|()| directory.to_owned())
+}
+
+/// The name of a large file until it is complete.
+pub fn get_partial_path(path: &Path) -> PathBuf {
+    path.with_added_extension("partial")
 }
 
 pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> Result<()> {
     let write = || {
-        let mut file = create_temporary_file(path)?;
+        // The default of `tempfile` would make the result unreadable for other users.
+        let mut file =
+            tempfile::Builder::new().make_in(create_parent_directory(path)?, |path| std::fs::File::create_new(path))?;
         file.write_all(bytes)?;
         file.persist(path)?.sync_all()
     };

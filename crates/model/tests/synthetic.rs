@@ -151,3 +151,12 @@ fn narrow_moe_keeps_its_scale_and_routes_uniformly() {
 fn moe_preset_keeps_its_scale_and_routes_uniformly() {
     check_scale_and_routing(&Preset::Moe.get_spec(), 256);
 }
+
+#[test]
+fn file_that_exceeds_the_free_space_is_refused_before_it_is_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let spec_of_280_terabytes = SyntheticSpec { feed_forward_size: 1 << 20, ..Preset::Studio.get_spec() };
+    let error = spec_of_280_terabytes.write_file(&directory.path().join("model.gguf"), &|_| {}).unwrap_err();
+    assert!(error.to_string().contains("TB, and"), "{error}");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}

@@ -16,7 +16,7 @@ pub enum QuantityError {
 
 /// Parses a size in bytes. `48G` and `48 GB` are decimal, `48GiB` is binary, and letter case is ignored.
 pub fn parse_size(text: &str) -> Result<u64, QuantityError> {
-    let normalized = text.trim().to_ascii_lowercase();
+    let normalized = text.trim_start_matches('\u{feff}').trim().to_ascii_lowercase();
     let value = parse_prefixed_number(normalized.strip_suffix('b').unwrap_or(&normalized))
         .ok_or_else(|| QuantityError::InvalidSize(text.to_owned()))?;
     value.try_into().map_err(|_| QuantityError::TooLarge(text.to_owned()))
@@ -82,7 +82,7 @@ mod tests {
 
     #[test]
     fn parses_sizes_as_typed() {
-        for text in ["48G", "48 GB", "48gb", " 48 g\r\n", "48000MB", "0.048T", "48000000000", "48000000000 B"] {
+        for text in ["48G", "48 GB", "48gb", "\u{feff} 48 g\r\n", "48000MB", "0.048T", "48000000000", "48000000000 B"] {
             assert_eq!(parse_size(text), Ok(48_000_000_000), "{text:?}");
         }
         assert_eq!(parse_size("48GiB"), Ok(48 << 30));

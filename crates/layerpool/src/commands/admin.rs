@@ -2,10 +2,10 @@
 
 use super::client::ClientOptions;
 use super::terminal::{sanitize_text, write_output};
+use super::values::{parse_budget, parse_duration};
 use layerpool_api::AdminCommand;
-use layerpool_types::parse_size;
-use std::time::Duration;
 
+// A value that may contain a space is a list of words, so that it needs no quotes.
 #[derive(clap::Subcommand)]
 pub enum AdminSubcommand {
     /// Print the join code for other machines
@@ -21,8 +21,7 @@ pub enum AdminSubcommand {
     /// Free this machine's memory now, even if service stops
     Pause {
         /// Such as 45m or 2h [default: until `layerpool resume`]
-        #[arg(value_parser = parse_duration)]
-        duration: Option<Duration>,
+        duration: Vec<String>,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -31,8 +30,8 @@ pub enum AdminSubcommand {
     /// Change how much memory this machine gives
     Memory {
         /// Such as 48GB
-        #[arg(value_parser = parse_size)]
-        size: u64,
+        #[arg(required = true)]
+        size: Vec<String>,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -58,10 +57,13 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
         AdminSubcommand::Invite(client) => (client, AdminCommand::Invite),
         AdminSubcommand::Approve { code, client } => (client, AdminCommand::Approve { code: code.join(" ") }),
         AdminSubcommand::Pause { duration, client } => {
+            let duration = (!duration.is_empty()).then(|| parse_duration(&duration.join(" "))).transpose()?;
             (client, AdminCommand::Pause { duration_seconds: duration.map(|duration| duration.as_secs()) })
         }
         AdminSubcommand::Resume(client) => (client, AdminCommand::Resume),
-        AdminSubcommand::Memory { size, client } => (client, AdminCommand::SetMemory { budget_bytes: size }),
+        AdminSubcommand::Memory { size, client } => {
+            (client, AdminCommand::SetMemory { budget_bytes: parse_budget(&size.join(" "))? })
+        }
         AdminSubcommand::Drain(client) => (client, AdminCommand::Drain),
         AdminSubcommand::Leave(client) => (client, AdminCommand::Leave),
         AdminSubcommand::Remove { node, client } => (client, AdminCommand::Remove { node }),
@@ -80,9 +82,4 @@ pub async fn send_command(options: &ClientOptions, command: &AdminCommand) -> an
     };
     write_output(&format!("{}\n", sanitize_text(message.trim_end())));
     Ok(())
-}
-
-fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
-    // humantime reads `M` as months, which nobody means for a pause.
-    humantime::parse_duration(&text.trim().to_lowercase())
 }

@@ -16,7 +16,7 @@ pub struct ChatOptions {
     #[command(flatten)]
     client: ClientOptions,
     /// Ask this and exit. Without it, each line of input is one message
-    message: Option<String>,
+    message: Vec<String>,
     /// A system prompt
     #[arg(long, value_name = "TEXT")]
     system: Option<String>,
@@ -35,8 +35,8 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let client = options.client.build_client()?;
     // User and assistant messages alternate; the last one is the user's only after a failure.
     let mut messages = Vec::new();
-    if let Some(message) = &options.message {
-        messages.push(build_message("user", message));
+    if !options.message.is_empty() {
+        messages.push(build_message("user", &options.message.join(" ")));
         return stream_answer(&client, &options, &messages).await.map(drop);
     }
     let is_interactive = std::io::stdin().is_terminal();

@@ -16,6 +16,7 @@ mod share;
 mod status;
 pub mod terminal;
 mod up;
+mod values;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -4,6 +4,7 @@ use super::admin::send_command;
 use super::client::ClientOptions;
 use super::progress::run_with_progress_bar;
 use super::terminal::write_output;
+use super::values::parse_token_count;
 use crate::node::source::format_absolute_source;
 use anyhow::Context;
 use layerpool_api::AdminCommand;
@@ -31,7 +32,7 @@ pub struct SetOptions {
     #[arg(long, value_name = "N", group = "change")]
     sessions: Option<u32>,
     /// The most tokens in one session
-    #[arg(long, value_name = "TOKENS", group = "change")]
+    #[arg(long, value_name = "TOKENS", group = "change", value_parser = parse_token_count)]
     context: Option<u32>,
 }
 
@@ -69,8 +70,7 @@ fn write_synthetic_model(options: &SynthOptions) -> anyhow::Result<()> {
     spec.seed = options.seed.unwrap_or(spec.seed);
     spec.vocabulary_size = options.vocabulary_size.map_or(spec.vocabulary_size, |size| size as usize);
     let path = options.output.display();
-    run_with_progress_bar(|progress| spec.write_file(&options.output, progress))
-        .with_context(|| format!("cannot write {path}"))?;
+    run_with_progress_bar(|progress| spec.write_file(&options.output, progress)).context("cannot write the model")?;
     write_output(&format!("Wrote {path} ({}).\n", format_size(options.output.metadata()?.len())));
     Ok(())
 }

@@ -3,6 +3,7 @@
 use super::options::{ComputeOptions, DEFAULT_API_ADDRESS};
 use super::progress::run_with_progress_bar;
 use super::terminal::write_output;
+use super::values::{parse_listen_address, parse_token_count};
 use crate::node::defaults::{resolve_cache_directory, resolve_context_tokens};
 use layerpool_api::{
     AdminCommand, AdminError, Backend, ClusterState, ClusterStatus, ModelStatus, PlanRecord, ServedModel, async_trait,
@@ -26,10 +27,10 @@ pub struct ReferenceOptions {
     #[arg(long, value_name = "SOURCE")]
     model: ModelSource,
     /// The most tokens in one request [default: 32768, or the model's limit if that is lower]
-    #[arg(long, value_name = "TOKENS")]
+    #[arg(long, value_name = "TOKENS", value_parser = parse_token_count)]
     context: Option<u32>,
     /// The address of the HTTP API
-    #[arg(long, value_name = "ADDR:PORT", default_value = DEFAULT_API_ADDRESS)]
+    #[arg(long, value_name = "ADDR:PORT", default_value = DEFAULT_API_ADDRESS, value_parser = parse_listen_address)]
     api_listen: SocketAddr,
     #[command(flatten)]
     compute: ComputeOptions,

@@ -2,6 +2,7 @@
 
 use super::client::ClientOptions;
 use super::terminal::write_output;
+use super::values::parse_listen_address;
 use layerpool_api::{ShareReply, ShareRequest};
 use std::net::SocketAddr;
 
@@ -10,7 +11,7 @@ pub struct ShareOptions {
     #[command(flatten)]
     client: ClientOptions,
     /// The address that colleagues connect to
-    #[arg(long, value_name = "ADDR:PORT", default_value = "0.0.0.0:7182")]
+    #[arg(long, value_name = "ADDR:PORT", default_value = "0.0.0.0:7182", value_parser = parse_listen_address)]
     listen: SocketAddr,
     /// Stop sharing, and make the old key useless
     #[arg(long, conflicts_with = "listen")]

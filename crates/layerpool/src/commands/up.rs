@@ -4,6 +4,7 @@ use super::{
     foreground::run_foreground,
     options::{ComputeOptions, DEFAULT_API_ADDRESS, DataDirectoryOption},
     pairing::{confirm_new_cluster, pair_machine},
+    values::{parse_budget, parse_listen_address, parse_token_count, read_option_file},
 };
 use crate::node::{
     Node, NodeBackend,
@@ -17,7 +18,6 @@ use layerpool_engine::Isa;
 use layerpool_model::ModelSource;
 use layerpool_planner::ForcedStage;
 use layerpool_transport::{ClusterCredentials, JoinCode};
-use layerpool_types::parse_size;
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 /// Network tasks need little CPU time. A second thread keeps heartbeats going while the first encrypts shards.
@@ -33,7 +33,7 @@ pub struct UpOptions {
     #[arg(long, value_name = "N", requires = "model")]
     sessions: Option<u32>,
     /// The tokens that each chat may hold [default: the smaller of 32768 and the model's limit]
-    #[arg(long, value_name = "TOKENS", requires = "model")]
+    #[arg(long, value_name = "TOKENS", requires = "model", value_parser = parse_token_count)]
     context: Option<u32>,
     /// A TOML file of [[stage]] tables with node and layer_count, which replaces the planner's choice
     #[arg(long, value_name = "FILE", requires = "model")]
@@ -52,19 +52,19 @@ pub struct UpOptions {
 #[command(next_help_heading = "Node options (all but --kernels are remembered for the next start)")]
 struct NodeOptions {
     /// The memory that this node may use [default: RAM less the larger of 4 GiB and 10%]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_budget)]
     memory: Option<u64>,
     /// The disk space that this node's shards may use [default: most of the free space]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_budget)]
     disk: Option<u64>,
     /// This node's name in status [default: the host name]
     #[arg(long, value_parser = parse_name)]
     name: Option<String>,
     /// The address for other nodes, TCP and UDP [default: 0.0.0.0:7181]
-    #[arg(long, value_name = "ADDR:PORT")]
+    #[arg(long, value_name = "ADDR:PORT", value_parser = parse_listen_address)]
     listen: Option<SocketAddr>,
     /// The address of the HTTP API [default: 127.0.0.1:7180]
-    #[arg(long, value_name = "ADDR:PORT")]
+    #[arg(long, value_name = "ADDR:PORT", value_parser = parse_listen_address)]
     api_listen: Option<SocketAddr>,
     /// A node to contact besides those that discovery finds; repeatable
     #[arg(long = "peer", value_name = "HOST:PORT", value_parser = parse_peer)]
@@ -197,8 +197,7 @@ impl UpOptions {
     fn build_model_request(&self) -> anyhow::Result<Option<ModelRequest>> {
         let Some(source) = &self.model else { return Ok(None) };
         let read_placement = |path: &PathBuf| {
-            let parse_file = || anyhow::Ok(toml::from_str::<PlacementFile>(&std::fs::read_to_string(path)?)?.stage);
-            parse_file().with_context(|| format!("cannot read --placement {}", path.display()))
+            read_option_file("--placement", path, |text| toml::from_str(text).map(|file: PlacementFile| file.stage))
         };
         Ok(Some(ModelRequest {
             source: format_absolute_source(source)?,

@@ -2,19 +2,16 @@
 
 use super::ListedFile;
 use crate::bytes::{Extent, ReadAt};
+use crate::file_set::{create_parent_directory, get_partial_path};
 use crate::progress::ProgressCounter;
 use crate::{ModelError, Result};
 use ring::digest::{Context, SHA256};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// The size of one request. Each has its own retries.
 const REQUEST_BYTES: u64 = 16 << 20;
-
-pub(super) fn get_partial_path(path: &Path) -> PathBuf {
-    path.with_added_extension("partial")
-}
 
 /// Appends to `PATH.partial`, and renames that once it is complete, synced and equal to the listed checksum.
 pub(super) fn download_file(
@@ -25,7 +22,7 @@ pub(super) fn download_file(
 ) -> Result<()> {
     let partial_path = get_partial_path(path);
     let download = || {
-        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        create_parent_directory(path)?;
         // Several processes may share a cache. The lock file is separate because the partial file is renamed.
         let lock_file = File::create(path.with_added_extension("lock"))?;
         lock_file.lock()?;

@@ -8,7 +8,7 @@ mod download;
 mod readahead;
 
 use crate::bytes::{Extent, open_file};
-use crate::file_set::{read_model, write_file_atomically};
+use crate::file_set::{get_partial_path, read_model, write_file_atomically};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::{Activity, ModelCache, ModelError, ModelFile, ProgressCallback, Result};
 use client::{HubClient, RemoteFile};
@@ -84,7 +84,7 @@ impl Repository {
             return Ok((model, version));
         }
         let get_partial_bytes = |file: &&ListedFile| {
-            download::get_partial_path(&self.directory.join(&file.name)).metadata().map_or(0, |metadata| metadata.len())
+            get_partial_path(&self.directory.join(&file.name)).metadata().map_or(0, |metadata| metadata.len())
         };
         let remaining_bytes =
             count_bytes(&missing_files).saturating_sub(missing_files.iter().map(get_partial_bytes).sum());

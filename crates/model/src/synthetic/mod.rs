@@ -11,15 +11,18 @@ pub use presets::Preset;
 use crate::architecture::{Architecture, find_architecture};
 use crate::assembly::{StoredTensor, assemble_model};
 use crate::bytes::Extent;
-use crate::file_set::create_temporary_file;
+use crate::file_set::{create_parent_directory, get_partial_path};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::properties::{Properties, Property};
 use crate::tensor_list::{list_tensors, list_weight_shards, qualify_name};
 use crate::tokenizer::encode_byte_level;
 use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
 use layerpool_kernels::TensorType;
-use std::io::Write;
+use layerpool_types::format_size;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
+use tempfile::TempPath;
 
 /// Tokens 0 to 255 are the bytes, and these follow them.
 const CONTROL_TOKENS: [&str; 3] = ["<|endoftext|>", "<|im_start|>", "<|im_end|>"];
@@ -73,12 +76,12 @@ impl SyntheticSpec {
         }
     }
 
-    /// Writes a GGUF file, atomically.
+    /// Writes a GGUF file, atomically. An interrupted process leaves `PATH.partial`, which the next attempt replaces.
     pub fn write_file(&self, path: &Path, progress: ProgressCallback) -> Result<()> {
         let content = self.build_file()?;
         let counter = ProgressCounter::new(Activity::Synthesizing, content.get_length(), progress);
         let attach_path = ModelError::attach_path(path);
-        let (file, temporary_path) = create_temporary_file(path).map_err(&attach_path)?.into_parts();
+        let (file, temporary_path) = create_partial_file(path, content.get_length()).map_err(&attach_path)?;
         let file = positioned_io::RandomAccessFile::try_new(file).map_err(&attach_path)?;
         let offsets: Vec<u64> = (0..content.get_length()).step_by(WRITE_CHUNK_BYTES).collect();
         map_in_parallel(&offsets, |&offset| {
@@ -211,4 +214,19 @@ fn build_tokenizer_properties(vocabulary_size: usize) -> Properties {
     properties.set_value("tokenizer.ggml.add_bos_token", false);
     properties.set_value("tokenizer.chat_template", include_str!("chat_template.jinja").to_owned());
     properties
+}
+
+/// Fails at once if `path` cannot be replaced by a file of `byte_count` bytes.
+fn create_partial_file(path: &Path, byte_count: u64) -> io::Result<(File, TempPath)> {
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return Err(io::Error::other("it exists and is not a regular file"));
+    }
+    let (directory, partial_path) = (create_parent_directory(path)?, get_partial_path(path));
+    let partial_file = (File::create(&partial_path)?, TempPath::try_from_path(partial_path)?);
+    let free_bytes = fs4::available_space(directory)?;
+    if byte_count > free_bytes {
+        let [size, free_size] = [byte_count, free_bytes].map(format_size);
+        return Err(io::Error::new(io::ErrorKind::StorageFull, format!("it needs {size}, and {free_size} are free")));
+    }
+    Ok(partial_file)
 }

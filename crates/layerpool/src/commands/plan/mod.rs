@@ -2,7 +2,11 @@
 
 mod report;
 
-use super::{client::ClientOptions, terminal::write_output};
+use super::{
+    client::ClientOptions,
+    terminal::write_output,
+    values::{parse_token_count, read_option_file},
+};
 use crate::node::{data_directory::ModelRequest, defaults::DEFAULT_SESSION_COUNT};
 use anyhow::{Context, bail};
 use layerpool_api::{ChainState, ClusterStatus, MemberState, MemberStatus};
@@ -14,10 +18,7 @@ use layerpool_planner::{
 };
 use layerpool_types::{Availability, ContentHash, NodeId, ShardSet, Stage};
 use report::{PlanReport, Prediction};
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct PlanOptions {
@@ -34,7 +35,7 @@ pub struct PlanOptions {
     #[arg(long, value_name = "N", default_value_t = DEFAULT_SESSION_COUNT)]
     sessions: u32,
     /// The tokens that each chat may hold [default: the smaller of 32768 and the model's limit]
-    #[arg(long, value_name = "TOKENS")]
+    #[arg(long, value_name = "TOKENS", value_parser = parse_token_count)]
     context: Option<u32>,
     /// Print JSON
     #[arg(long)]
@@ -55,7 +56,7 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
     let mut serving = None;
     let (mut pool, source_index, fleet) = match &options.fleet {
         Some(path) => {
-            let mut fleet = read_fleet(path)?;
+            let mut fleet = read_option_file("--fleet", path, str::parse::<Fleet>)?;
             if options.scale {
                 scale_fleet(&mut fleet, &workload.profile);
             }
@@ -83,11 +84,6 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
         Some(problem) => bail!("the model does not fit: {problem}"),
         None => Ok(()),
     }
-}
-
-fn read_fleet(path: &Path) -> anyhow::Result<Fleet> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read --fleet {}", path.display()))?;
-    text.parse().with_context(|| format!("cannot use --fleet {}", path.display()))
 }
 
 fn build_live_pool(status: &ClusterStatus) -> Pool {
