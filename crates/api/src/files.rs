@@ -1,7 +1,7 @@
 //! The small files that the API keeps in a node's data directory.
 
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use layerpool_platform::{read_optional_file, write_private_file};
+use std::{io, path::PathBuf};
 
 /// Holds the `HOST:PORT` at which client commands reach the running node.
 pub const ADDRESS_FILE_NAME: &str = "api-address";
@@ -17,12 +17,9 @@ impl ApiFiles {
     /// Returns the trimmed content, or `None` for a file that is missing or empty.
     pub fn read_value(&self, file_name: &str) -> io::Result<Option<String>> {
         let Some(directory) = &self.0 else { return Ok(None) };
-        let path = directory.join(file_name);
-        match std::fs::read_to_string(&path) {
-            Ok(text) => Ok(Some(text.trim_start_matches('\u{feff}').trim().to_owned()).filter(|text| !text.is_empty())),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(name_path(&path, error)),
-        }
+        let bytes = read_optional_file(&directory.join(file_name))?.unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}').trim().to_owned();
+        Ok(Some(text).filter(|text| !text.is_empty()))
     }
 
     /// Replaces the file atomically, unless it has that value already. Only its owner can read it.
@@ -31,15 +28,7 @@ impl ApiFiles {
         if self.read_value(file_name)?.unwrap_or_default() == value {
             return Ok(());
         }
-        let path = directory.join(file_name);
-        let write_file = || {
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            writeln!(file, "{value}")?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            Ok(())
-        };
-        write_file().map_err(|error| name_path(&path, error))
+        write_private_file(&directory.join(file_name), format!("{value}\n").as_bytes())
     }
 
     /// Returns the key in `file_name`, which is created if necessary.
@@ -52,8 +41,4 @@ impl ApiFiles {
         self.write_value(file_name, &key)?;
         Ok(key)
     }
-}
-
-fn name_path(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }

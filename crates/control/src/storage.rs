@@ -86,7 +86,8 @@ impl Storage {
     /// The file gets its name only once it is a valid database, since a power cut may interrupt this.
     fn create_file(&self) -> Result<(), redb::Error> {
         let temporary_path = self.path.with_extension("new");
-        File::create(&temporary_path)?;
+        // The state holds the join secret after a rotation.
+        layerpool_platform::write_private_file(&temporary_path, b"")?;
         drop(Database::create(&temporary_path)?);
         std::fs::rename(&temporary_path, &self.path)?;
         #[cfg(unix)]
@@ -135,6 +136,16 @@ mod tests {
         assert_eq!((loaded.term, loaded.voted_for), (4, Some(node)));
         assert_eq!(loaded.accepted.get_checksum(), expected.accepted.get_checksum());
         assert_eq!(loaded.committed.get_checksum(), expected.committed.get_checksum());
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn only_the_owner_can_read_the_file() {
+        use std::os::unix::fs::MetadataExt;
+        let directory = tempfile::tempdir().unwrap();
+        let mut storage = Storage::new(directory.path());
+        storage.save_state(&DurableState::create_cluster(NodeId([7; 32]))).unwrap();
+        assert_eq!(storage.get_path().metadata().unwrap().mode() & 0o777, 0o600);
     }
 
     #[test]

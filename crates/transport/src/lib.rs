@@ -38,7 +38,7 @@ pub use join_code::{JoinCode, JoinCodeError};
 pub use message::{read_message, write_message};
 pub use pairing::{PairingCode, PairingCodeError};
 pub use service::{Service, TrafficCounts};
-pub use storage::{read_state_file, write_file_durably, write_state_file};
+pub use storage::{read_state_file, write_state_file};
 
 /// Nodes talk only to nodes of the same wire version. Increment it with any incompatible change to any message.
 pub const WIRE_VERSION: u8 = 2;

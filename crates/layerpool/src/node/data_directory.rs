@@ -2,10 +2,10 @@
 
 use anyhow::{Context, bail, ensure};
 use layerpool_planner::ForcedStage;
+use layerpool_platform::{read_optional_file, write_private_file};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
-    io,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
@@ -109,7 +109,7 @@ impl DataDirectory {
         if content != *stored {
             let text = serde_json::to_string_pretty(&Versioned { format_version: FORMAT_VERSION, content: &content })?;
             let path = self.path.join(SETTINGS_FILE_NAME);
-            layerpool_transport::write_file_durably(&path, text.as_bytes())?;
+            write_private_file(&path, text.as_bytes())?;
             *stored = content;
         }
         Ok(())
@@ -117,13 +117,10 @@ impl DataDirectory {
 }
 
 fn read_settings(path: &Path) -> anyhow::Result<Settings> {
-    let text = match fs::read_to_string(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Settings::default()),
-        result => result?,
-    };
+    let Some(bytes) = read_optional_file(path)? else { return Ok(Settings::default()) };
     let describe_error = || format!("{SETTINGS_FILE_NAME} is corrupt");
     let Versioned { format_version, content } =
-        serde_json::from_str::<Versioned<serde_json::Value>>(&text).with_context(describe_error)?;
+        serde_json::from_slice::<Versioned<serde_json::Value>>(&bytes).with_context(describe_error)?;
     ensure!(
         format_version == FORMAT_VERSION,
         "it has format version {format_version} and this release reads version {FORMAT_VERSION}; install a newer release"
