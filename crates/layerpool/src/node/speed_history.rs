@@ -9,16 +9,16 @@ use std::time::{Duration, Instant};
 
 /// How long a measurement counts.
 pub const SPEED_LIFETIME: Duration = Duration::from_secs(4 * 3600);
-/// Two repeats precede the first plan. The interval grows by `INTERVAL_FACTOR` with each.
+/// Two or three repeats precede the first plan. The interval grows by `INTERVAL_FACTOR` with each.
 const FIRST_INTERVAL: Duration = Duration::from_millis(400);
-const INTERVAL_FACTOR: u32 = 3;
+const INTERVAL_FACTOR: u32 = 2;
 const MAX_INTERVAL: Duration = Duration::from_secs(3600);
-/// After this many undisturbed repeats, the interval is `MAX_INTERVAL`.
-const REQUIRED_UNDISTURBED_COUNT: u32 = 4;
+/// After this many undisturbed repeats, the interval is `MAX_INTERVAL`. Single ones differ by a third on a virtual machine.
+const REQUIRED_UNDISTURBED_COUNT: u32 = 6;
 /// More than the measurements of one `SPEED_LIFETIME`. A machine that is always disturbed forgets at this length.
 const MAX_HISTORY_LENGTH: usize = 32;
 /// A smaller change of every rate is not published.
-const MIN_CHANGE_FACTOR: f64 = 1.1;
+const MIN_CHANGE_FACTOR: f64 = 1.05;
 
 pub struct SpeedHistory {
     /// Never empty.
@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn noise_is_not_published() {
-        assert!(!is_significant_change(&build_speed(100), &build_speed(108)));
+        assert!(!is_significant_change(&build_speed(100), &build_speed(104)));
         assert!(is_significant_change(&build_speed(100), &build_speed(115)));
     }
 }

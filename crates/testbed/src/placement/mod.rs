@@ -46,7 +46,7 @@ pub enum PlacementCase {
     BetterMachine,
     /// The best machine is down one minute in five
     Unreliable,
-    /// The same when the last slots need that machine
+    /// The same when the last slots need that machine, whose first return adds a restoration and a repair
     UnreliableNeeded,
     /// The bytes that a repair moves
     Movement,
@@ -76,8 +76,10 @@ impl PlacementCase {
             Self::Noise => replans::check_noise(options).await,
             Self::CollapsedLink => replans::check_collapsed_link(options).await,
             Self::BetterMachine => replans::check_better_machine(options).await,
-            Self::Unreliable => replans::check_unreliable_machine(options, &replans::WITH_BETTER_MACHINE).await,
-            Self::UnreliableNeeded => replans::check_unreliable_machine(options, &replans::WITH_NEEDED_MACHINE).await,
+            Self::Unreliable => replans::check_unreliable_machine(options, &replans::WITH_BETTER_MACHINE, 2).await,
+            Self::UnreliableNeeded => {
+                replans::check_unreliable_machine(options, &replans::WITH_NEEDED_MACHINE, 3).await
+            }
             Self::Movement => replans::check_movement(options).await,
             Self::Formation => replans::check_formation(options).await,
         }

@@ -68,9 +68,7 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
         println!("  hop from {}: {}", stage["node"], stage["link"]);
     }
     for member in status["members"].as_array().into_iter().flatten() {
-        let values = member["compute_speed"].as_object().into_iter().flat_map(|speed| speed.values());
-        let values: Vec<String> = values.filter_map(|value| Some(format!("{:.2e}", value.as_f64()?))).collect();
-        println!("  speed of {}: {}", member["name"], values.join(" "));
+        println!("  speed of {}: {}", member["name"], member["compute_speed"]);
     }
     ensure!(worst_error <= 0.2, "a prediction is off by {:.0}%", worst_error * 100.0);
     Ok(())

@@ -116,7 +116,11 @@ pub async fn check_better_machine(options: &PlacementOptions) -> Result<()> {
     expect_one_replan(options, cluster, chain, Cluster::start_remaining_nodes).await
 }
 
-pub async fn check_unreliable_machine(options: &PlacementOptions, groups: &[Group]) -> Result<()> {
+pub async fn check_unreliable_machine(
+    options: &PlacementOptions,
+    groups: &[Group],
+    max_replan_count: usize,
+) -> Result<()> {
     let mut cluster = options.prepare_cluster(options.build_fleet(groups)?)?;
     cluster.nodes[1..].reverse();
     let chain = start_nodes(&mut cluster, usize::MAX).await?;
@@ -132,7 +136,10 @@ pub async fn check_unreliable_machine(options: &PlacementOptions, groups: &[Grou
     let member = status.members.iter().find(|member| member.name == "better-0").context("better-0 is no member")?;
     let slot_count = status.count_serving_slots();
     println!("  {replan_count} replans in three periods; {slot_count} slots; better-0: {}", member.reason);
-    ensure!(replan_count <= 2 && member.assigned_bytes == 0, "expected at most two replans, and better-0 as a spare");
+    ensure!(
+        replan_count <= max_replan_count && member.assigned_bytes == 0,
+        "expected at most {max_replan_count} replans, and better-0 as a spare"
+    );
     Ok(())
 }
 
