@@ -33,6 +33,7 @@ the day; `docs/` has the current ones.
 
 ## Placement and shards
 
+- [Measuring a node's compute speed](compute-speed.md)
 - [Predicting the main number](cost-model.md)
 - [The search for subset, order and cuts](placement-search.md)
 - [When to replan](replan-policy.md)

@@ -1,0 +1,49 @@
+# Measuring a node's compute speed
+
+## Problem
+
+A node timed its kernels once, for a second at start, and kept the median for the life of the process. Three faults
+followed from it. All figures are from 8-core virtual machines unless stated.
+
+- **A Wi-Fi laptop in the first plan,** in 1 of 10 starts of the studio with half its cores. In that start one workstation
+  read 13 GB/s and the other 23, since all 14 nodes measured at once.
+- **Missing slots.** In a fault campaign one of four identical nodes read 0.38 GB/s against 11 to 19. Its budget was small,
+  so it took three short samples, and the stored result survived restarts.
+- **Unequal stages on equal machines.** Two workstations got 32 and 24 layers, and were 95% and 58% busy.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Correct from the times of real batches | Not built. It helps neither the first plan nor an idle cluster. It would also rate stages on the real model and spares on a synthetic one, so that any difference between the two looks like a gain from swapping them |
+| Repeat while idle, and keep the best | Built first. No laptop in 12 starts, but predictions for `moe` were 13 to 32% too high, against errors of -18 to +16% before. The host varies a virtual core's speed by up to 1.7 times, and serving gets the mean |
+| Repeat while idle, and keep the mean of what is within twice the best | Chosen. A starved sample is 2.5 to 40 times slower and is dropped; ordinary variation is averaged |
+| Pool nodes whose measurements are close | Rejected on paper: identical machines differ by more than three cores do from four |
+| Pool nodes with the same processor model, threads and kernels | Chosen. Four equal nodes got 26, 21, 23 and 26 layers without it, and 24 each with it |
+
+## The schedule
+
+A measurement takes a quarter of a second. The repeats start after 0.4 s and their interval doubles, with jitter, so two or
+three precede the first plan and nodes that started together measure apart. After six undisturbed ones the interval is an
+hour. A fixed schedule would have charged a quiet machine 1% of a core in its second minute.
+
+A much better measurement replaces the others at once, and a much worse one counts only after four hours. A symmetric
+rule would move layers away whenever the owner compiles, and back afterwards.
+
+## Memory
+
+A read rate needs far more memory than the last-level cache, and a stage may have filled its budget. It therefore multiplies
+with its resident weights, read as Q8_0 whatever they are; the time does not depend on the values. A spare borrows its free
+budget. A reservation waits for that loan, because a failed reservation tells the leader to retire the serving chain.
+
+## What went wrong
+
+- The first version took five rounds at least instead of three. With 60 runnable threads on 15 cores, a node at the lowest
+  priority then needed over a minute to start, and a test timed out. Only short rounds are now repeated more often.
+- A cached proposal ignored speeds, so a correction could arrive before the commit and still not count. The magnitude of the
+  read rate is now part of what invalidates it.
+
+## Not solved
+
+Dropping slow samples also hides a lasting shortage of CPU time, from a cgroup quota or from an owner who keeps the cores busy
+all day. And a stage that never rests for two seconds is never measured again.
