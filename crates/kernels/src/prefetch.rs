@@ -33,6 +33,15 @@ impl Prefetcher {
         prefetch_lines(self.address, line..line + 1);
     }
 
+    /// Prefetches one of `part_count` parts of the next `byte_count` bytes, without advancing.
+    #[inline(always)]
+    pub fn prefetch_part(&self, byte_count: usize, part: usize, part_count: usize) {
+        let line_count = byte_count.div_ceil(CACHE_LINE_BYTES);
+        for line in (part * line_count).div_ceil(part_count)..((part + 1) * line_count).div_ceil(part_count) {
+            self.prefetch_line(line);
+        }
+    }
+
     /// Moves past the share that corresponds to reading `byte_count` bytes.
     #[inline(always)]
     pub fn advance_bytes(&mut self, byte_count: usize) {

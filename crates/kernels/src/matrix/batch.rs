@@ -7,22 +7,19 @@ use std::mem::MaybeUninit;
 use bytemuck::Zeroable;
 
 use super::quantized::{NARROW_TILE_ROWS, add_segment};
-use super::segment::{UnpackedSegment, visit_segments};
+use super::segment::{MIN_UNPACKED_TILE_COUNT, UnpackedSegment, visit_segments};
 use super::tiles::{Product, RowSums};
 use crate::block_format::{BlockFormat, MAX_BLOCK_COLUMNS};
 use crate::input::InputRows;
-use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher, prefetch_lines};
+use crate::prefetch::{Prefetcher, prefetch_lines};
 use crate::simd::{MAX_LANES, Simd};
 use crate::tiling::{Aligned, split_evenly, zero_prefix};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 
 const STRIP_SEGMENTS: usize = MAX_BLOCK_COLUMNS / INPUT_BLOCK_COLUMNS;
 
-/// The fewest tiles for which unpacking first is faster.
-const MIN_TILE_COUNT: usize = 3;
-
 /// From this many rows, every tile has one of the two largest sizes.
-pub const MIN_ROWS: usize = MIN_TILE_COUNT * (NARROW_TILE_ROWS - 1);
+pub const MIN_ROWS: usize = MIN_UNPACKED_TILE_COUNT * (NARROW_TILE_ROWS - 1);
 
 /// The most input rows that share an unpacked strip. Their sums take 128 bytes each.
 const PASS_ROWS: usize = 16 * NARROW_TILE_ROWS;
@@ -52,7 +49,6 @@ pub fn multiply_batch<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, 
                 visit_segments::<S, TYPE>(
                     simd,
                     blocks,
-                    None,
                     #[inline(always)]
                     |index, segment| unpacked[index].store_segment(simd, segment),
                 );
@@ -93,24 +89,18 @@ impl Strip<'_> {
         simd.call_compiled(
             #[inline(always)]
             move || {
-                let format = const { BlockFormat::from_ggml_id(TYPE) };
-                let segment_bytes = format.get_packed_bytes() / format.count_segments();
                 let (mut prefetcher, mut blocks) = (*shared_prefetcher, [&[][..]; ROWS]);
                 for row in 0..ROWS {
                     blocks[row] = &rows[row][self.first_segment..][..self.segments.len()];
                 }
                 for (index, segment) in self.segments.iter().enumerate() {
-                    for line in 0..segment_bytes.div_ceil(MIN_TILE_COUNT * CACHE_LINE_BYTES) {
-                        prefetcher.prefetch_line(line);
-                    }
-                    prefetcher.advance_bytes(segment_bytes);
                     let mut inputs = [&blocks[0][index]; ROWS];
                     for row in 0..ROWS {
                         inputs[row] = &blocks[row][index];
                         // A pass has more rows than the CPU prefetches by itself.
                         prefetch_lines(std::ptr::from_ref(inputs[row]).wrapping_add(STRIP_SEGMENTS).cast(), 0..1);
                     }
-                    add_segment::<S, TYPE, ROWS>(simd, segment, inputs, sums);
+                    add_segment::<S, TYPE, ROWS>(simd, segment, inputs, sums, &mut prefetcher);
                 }
                 *shared_prefetcher = prefetcher;
             },

@@ -61,7 +61,6 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
         visit_segments::<S, TYPE>(
             simd,
             group,
-            Some(prefetcher),
             #[inline(always)]
             |index, segment| {
                 let mut inputs = [&rows[0][0]; ROWS];
@@ -69,7 +68,7 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
                     // SAFETY: every row has been cut to one element for each segment of `group`, which `index` counts.
                     inputs[row] = unsafe { rows[row].get_unchecked(index) };
                 }
-                add_segment::<S, TYPE, ROWS>(simd, segment, inputs, &mut sums.0);
+                add_segment::<S, TYPE, ROWS>(simd, segment, inputs, &mut sums.0, prefetcher);
             },
         );
         sums.0
@@ -83,30 +82,35 @@ pub fn add_segment<S: Simd, const TYPE: u32, const ROWS: usize>(
     segment: impl Segment<S>,
     inputs: [&InputBlock; ROWS],
     sums: &mut [RowSums; ROWS],
+    prefetcher: &mut Prefetcher,
 ) {
     // More vectors of weights share each broadcast of the input, if the registers hold their dot products.
     if const { S::LANES < MAX_LANES && ROWS <= 2 } {
         for slice in 0..GROUP_ROWS / (4 * S::LANES) {
-            add_products::<S, TYPE, ROWS, 4>(simd, segment, inputs, sums, slice);
+            add_products::<S, _, TYPE, ROWS, 4>(simd, segment, inputs, sums, slice, prefetcher);
         }
     } else {
         for slice in 0..GROUP_ROWS / (2 * S::LANES) {
-            add_products::<S, TYPE, ROWS, 2>(simd, segment, inputs, sums, slice);
+            add_products::<S, _, TYPE, ROWS, 2>(simd, segment, inputs, sums, slice, prefetcher);
         }
     }
 }
 
 /// Advances the recurrences of the `slice`-th `VECTORS` vectors of outputs by one segment.
 #[inline(always)]
-fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usize>(
+fn add_products<S: Simd, W: Segment<S>, const TYPE: u32, const ROWS: usize, const VECTORS: usize>(
     simd: S,
-    segment: impl Segment<S>,
+    segment: W,
     inputs: [&InputBlock; ROWS],
     sums: &mut [RowSums; ROWS],
     slice: usize,
+    prefetcher: &mut Prefetcher,
 ) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     let (range, steps_per_part, first_lane) = (format.codes, format.part_columns / 4, slice * VECTORS * S::LANES);
+    // Zen 3 loses a quarter of its bandwidth unless prefetches are evenly spaced: one part for each step, and one more.
+    let slice_bytes = format.get_packed_bytes() / format.count_segments() * VECTORS * S::LANES / GROUP_ROWS;
+    let prefetch_bytes = slice_bytes.div_ceil(W::MIN_TILE_COUNT);
     let mut dots = [[simd.splat_word(0); VECTORS]; ROWS];
     let mut terms = [[simd.splat_floats(0.0); VECTORS]; ROWS];
     unroll_eight!(|step| {
@@ -115,6 +119,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usiz
             compiler_fence(Ordering::SeqCst);
         }
         let part = step / steps_per_part;
+        prefetcher.prefetch_part(prefetch_bytes, step, 9);
         let mut codes = [simd.splat_word(0); VECTORS];
         for vector in 0..VECTORS {
             codes[vector] = segment.load_codes(simd, step, first_lane + vector * S::LANES);
@@ -131,6 +136,9 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usiz
             }
         }
         if (step + 1).is_multiple_of(steps_per_part) {
+            if step == 7 {
+                prefetcher.prefetch_part(prefetch_bytes, 8, 9);
+            }
             let scales = load_scales::<S, TYPE, VECTORS>(simd, segment, part, first_lane);
             for row in 0..ROWS {
                 for vector in 0..VECTORS {
@@ -144,6 +152,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usiz
             }
         }
     });
+    prefetcher.advance_bytes(slice_bytes);
 }
 
 /// Scales the dot product of `part`, and adds it to the `term` of the parts before it.

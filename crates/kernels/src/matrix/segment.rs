@@ -9,9 +9,11 @@ use super::bit_fields::LINE_BYTES;
 use super::layout::SCALE_SECTION_BYTES;
 use crate::INPUT_BLOCK_COLUMNS;
 use crate::block_format::{BlockFormat, IQ4_CODES, MAX_SUBSCALES};
-use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher};
 use crate::simd::{Simd, read_prefix, unroll_eight, write_prefix};
 use crate::tiling::{Aligned, zero_prefix};
+
+/// The fewest tiles for which unpacking first is faster.
+pub const MIN_UNPACKED_TILE_COUNT: usize = 3;
 
 /// A factor that each part of a segment has.
 #[derive(Clone, Copy)]
@@ -22,6 +24,9 @@ pub enum Factor {
 
 /// `lane` is the first of the `S::LANES` rows of the group that a result holds.
 pub trait Segment<S: Simd>: Copy {
+    /// The fewest tiles that use a segment, and so share its prefetch instructions.
+    const MIN_TILE_COUNT: usize;
+
     /// Columns `4 * step..4 * step + 4`, as `add_code_products` takes them.
     fn load_codes(self, simd: S, step: usize, lane: usize) -> S::Words;
 
@@ -37,23 +42,17 @@ pub struct PackedSegment<'a, const TYPE: u32> {
     block_factors: &'a [[f32; GROUP_ROWS]; 2],
     /// Subscale `i` of row `r` is byte `i * GROUP_ROWS + r`.
     subscales: &'a [u8],
-    /// Each load of a new cache line of codes prefetches one line.
-    prefetcher: Option<Prefetcher>,
 }
 
-/// Calls `visit` with the index and the weights of each segment of `blocks`, and advances `prefetcher` by `blocks`.
+/// Calls `visit` with the index and the weights of each segment of `blocks`.
 #[inline(always)]
 pub fn visit_segments<S: Simd, const TYPE: u32>(
     simd: S,
     blocks: &[u8],
-    mut prefetcher: Option<&mut Prefetcher>,
     mut visit: impl FnMut(usize, PackedSegment<TYPE>),
 ) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     for (block_index, block) in blocks.chunks_exact(format.get_packed_bytes()).enumerate() {
-        if let Some(prefetcher) = &mut prefetcher {
-            prefetcher.prefetch_bytes(format.get_code_section_start());
-        }
         let mut block_factors = Aligned([[0.0; GROUP_ROWS]; 2]);
         let mut buffer = Aligned([MaybeUninit::uninit(); MAX_SUBSCALES * GROUP_ROWS]);
         let subscales = zero_prefix(&mut buffer.0, format.get_subscale_fields().field_count * LINE_BYTES);
@@ -61,12 +60,8 @@ pub fn visit_segments<S: Simd, const TYPE: u32>(
             unpack_block_factors::<S, TYPE>(simd, block, &mut block_factors.0, subscales);
         }
         for index_in_block in 0..format.count_segments() {
-            let (block_factors, start) = (&block_factors.0, prefetcher.as_deref().copied());
-            let segment = PackedSegment { block, index_in_block, block_factors, subscales, prefetcher: start };
+            let segment = PackedSegment { block, index_in_block, block_factors: &block_factors.0, subscales };
             visit(block_index * format.count_segments() + index_in_block, segment);
-            if let Some(prefetcher) = &mut prefetcher {
-                prefetcher.advance_bytes(format.stored_bits * LINE_BYTES);
-            }
         }
     }
 }
@@ -100,15 +95,11 @@ fn load_block_factor<S: Simd>(simd: S, block: &[u8], section: usize, lane: usize
 }
 
 impl<S: Simd, const TYPE: u32> Segment<S> for PackedSegment<'_, TYPE> {
+    const MIN_TILE_COUNT: usize = 1;
+
     #[inline(always)]
     fn load_codes(self, simd: S, step: usize, lane: usize) -> S::Words {
         let format = const { BlockFormat::from_ggml_id(TYPE) };
-        if let Some(prefetcher) = self.prefetcher
-            && step < format.stored_bits
-            && (4 * lane).is_multiple_of(CACHE_LINE_BYTES)
-        {
-            prefetcher.prefetch_line((step * LINE_BYTES + 4 * lane) / CACHE_LINE_BYTES);
-        }
         let segment_bytes = format.stored_bits * LINE_BYTES;
         let lines =
             &self.block[format.get_code_section_start() + self.index_in_block * segment_bytes..][..segment_bytes];
@@ -161,6 +152,8 @@ impl UnpackedSegment {
 }
 
 impl<S: Simd> Segment<S> for &UnpackedSegment {
+    const MIN_TILE_COUNT: usize = MIN_UNPACKED_TILE_COUNT;
+
     #[inline(always)]
     fn load_codes(self, _simd: S, step: usize, lane: usize) -> S::Words {
         read_prefix(&self.codes[step][lane..])
