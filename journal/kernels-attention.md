@@ -74,8 +74,10 @@ boundary.
 
 **Prefetching the next matrix during attention.** Decode attention is bound by arithmetic and the matrix after it by memory, so
 we let the products prefetch that matrix into the second-level cache. Attention plus 470 KB of weights ran 4 to 10% faster on AVX2,
-which is 1 to 6 µs of a layer, and no faster on AVX-512, where attention already uses most of the bandwidth. We did not keep it:
-every task would have to know its thread's next weights, for about 3% of a decode step on one instruction set.
+which is 1 to 6 µs of a layer, and no faster on AVX-512, where attention already uses most of the bandwidth. In the whole engine
+(`moe`, 2 and 4 threads, 400 to 3,000 positions, variants alternating in one process) the gain vanished. A second stream gave 0.93
+to 1.05, and reusing the idle prefetch instructions of a task's last chunk 0.91 to 1.04. Waiting threads already prefetch that
+matrix. We kept neither. Dividing a decode row by heads instead of chunks, which balances the threads and needs no merge, gave 0.70 to 1.02.
 
 ## What remains
 

@@ -80,6 +80,32 @@ takes 57 s, at the same speed.
 Quantizing 16 input blocks together, with vector divisions, was 2 to 3 times *slower*, because LLVM summed the codes lane by lane.
 Input quantization is about 2% of a prefill, so we left it.
 
+## Zen 3 needs evenly spaced prefetches
+
+All of the above was tuned on Zen 5, where it did no harm to decoding. On Zen 3, one row of Q4_K had fallen from 20 to 14.5 GB/s, while
+two rows read 19. With four vectors for each broadcast, a segment's eight prefetches all came in its first quarter. Probably the CPU drops
+prefetches when its miss buffers are full, and a kernel that has caught up with memory keeps them full.
+
+One Zen 3 core, one row, cold 512 x 768 matrices, in GB/s; three separate runs each:
+
+| Variant | Q8_0 | Q4_K |
+| --- | --- | --- |
+| First design | 16.6 to 16.9 | 19.9 to 20.5 |
+| The tile, with a prefetch beside each load of a new line | 16.4 to 18.6 | 12.8 to 14.6 |
+| The same into the second-level cache; non-temporal; no prefetch at all | 18.8 to 19.0; 16.4 to 19.1; 19.2 to 19.4 | 13.4 to 14.9; 14.5 to 16.0; 14.6 to 15.3 |
+| Every line prefetched twice | 15.4 to 18.4 | 13.3 to 14.9 |
+| One prefetch in each of the eight steps (chosen; the header has since become a ninth) | 17.6 to 19.0 | 17.2 to 19.7 |
+
+Even spacing changed nothing on Zen 5. No distance from 0.5 to 16 KiB was best for both types: 1 KiB gave Q8_0 about 10% more and Q4_K less.
+
+A plain loop on Zen 3 reads 18 GB/s in one stream and 24 in three. Prefetching two pages alternately, while still reading in order, gained
+Q8_0 about 10% there, but a cheaper form of it lost 7 to 20% on Zen 5, so we did not keep it. One stream is therefore at about 78% of Zen 3's roofline.
+
+## Not built: a narrow last group
+
+The F32 router of `moe` has 68 rows, which are padded to 96. Reading an eighth of its last group, as a trial with wrong results, made
+decoding about 3% faster on two threads. In real models the router is a far smaller share of a layer, so only the preset would gain.
+
 ## AVX2 without a sign step
 
 `vpmaddubsw` adds two products of an unsigned and a signed byte into 16 bits, and saturates. With 8-bit weights the usual
