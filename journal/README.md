@@ -26,7 +26,8 @@ the day; `docs/` has the current ones.
 ## Pipeline
 
 - [Keeping a chain's stages in step](ring-protocol.md)
-- [Batching, prompt chunks and waiting](batching.md)
+- [Batching and prompt chunks](batching.md)
+- [Waiting between tokens, and why a layer was slower in a chain](waiting.md)
 - [Decode frames on lossy hops](lossy-hops.md)
 - [Speculative decoding from n-grams](speculation.md)
 - [The width of activations on the wire](activation-width.md)

@@ -1,4 +1,4 @@
-# Batching, prompt chunks and waiting
+# Batching and prompt chunks
 
 ## Problem
 
@@ -33,8 +33,8 @@ limit was not varied on `dense`.
 
 ## Prompt chunks and priority
 
-Stages run one layer at a time. Decode rows choose the layer; a prompt chunk that waits at that layer joins them while it has
-time credit. So a chunk can be long enough to share expert reads, and still delays a token by about one layer per stage.
+At first every model ran one whole layer at a time. Decode rows chose the layer; a prompt chunk that waited at that layer
+joined them while it had time credit. Dense models still run so.
 
 | Separate A | Chat | Follow-up TTFT, s | Prefill | p99 gap beside a prefill, ms |
 | --- | --- | --- | --- | --- |
@@ -46,22 +46,80 @@ time credit. So a chunk can be long enough to share expert reads, and still dela
 
 Long chunks and a large credit lose. 64 rows and a small credit look slightly better than the choice, within the noise. The
 development profile makes arithmetic dearer and so favours short chunks, while a release build in one process takes 33 µs a
-token and layer in 50-row chunks and 25 in 136-row ones. 64 rows deserve a quieter test.
+token and layer in 50-row chunks and 25 in 136-row ones.
 
-## Spinning between tokens
+## Prompts in steps
 
-A stage's threads park 200 to 500 µs after their last work. The guess was that waking cold threads explains why a layer takes
-about 40% longer in a chain than in one busy process.
+A trace of every batch showed that a `moe` chunk's layer takes 2.2 ms on a workstation and a decode row's 0.12 ms. A token that
+arrived during a chunk waited for it, on up to six stages, and joining saved almost nothing: the two share 3% of their reads.
 
-| Chat | Separate B | Shared |
+Real runs differ by more than most policies do, so a throwaway event simulation with the traced costs compared them first
+(six sessions, layers 10/10/28/28/10/10, 60,000 tokens). The share is the time that prompts may take from waiting decode rows.
+
+| Simulated `moe` | Tokens/s | p99 gap, ms | Median TTFT, ms | Workstations busy |
+| --- | --- | --- | --- | --- |
+| Whole layers, joined, share 1 (before) | 32.1 | 39 | 524 | 85% |
+| The same with share 0.3; 3 | 33.3; 29.5 | 34; 54 | 550; 442 | 88%; 77% |
+| The same with chunks of 32; 64; 256 rows | 30.7; 30.9; 31.5 | 36; 39; 42 | 543; 517; 567 | 94%; 90%; 79% |
+| Steps of 0.2 ms, share 0.3 | 34.7 | 22 | 603 | 93% |
+| Steps of 0.05; 0.2; 0.5 ms, share 0.1 | 34.8; 35.4; 35.4 | 20; 20; 21 | 676; 640; 625 | 95% |
+
+So scheduling could give a tenth at most, steps need not be short, and 64-row chunks were a wrong guess. On `dense`, steps lost
+(7.0 against 7.8), because there a chunk that joins a decode row gets its weights for free.
+
+A layer now has attention steps of up to 64 rows and three steps of experts, with their buffers kept at the start of the
+scratch memory. Calling the decode rows from inside the layer would have needed less engine code, but a reset could then arrive in
+the middle of a batch. With steps the executor stays one loop, and a reset drops the suspended batch.
+
+The wired studio on 16 cores of a busy machine, variants alternating every 12 s in one running cluster, four rounds:
+
+| Chat on `moe` | Tokens/s | Median ratio | Median gap, ms | p99 gap, ms | Median TTFT, ms |
+| --- | --- | --- | --- | --- | --- |
+| Whole layers, parked threads | 26.4, 21.8, 23.0, 22.6 | 1 | 33 | 58 | 525 |
+| Spinning alone (`waiting.md`) | 26.2, 24.0, 24.7, 23.8 | 1.06 | 30 | 51 | 536 |
+| Steps alone | 24.0, 27.8, 23.2, 25.8 | 1.07 | 26 | 37 | 671 |
+| Both (chosen) | 26.8, 24.7, 29.7, 28.0 | 1.19 | 22 | 36 | 646 |
+| Both, share 0.1 | 25.4, 25.3, 27.6, 28.1 | 1.18 | 21 | 34 | 791 |
+
+The price is a first token that comes about a quarter later. A step costs 5% more for each prompt row than a whole layer.
+
+These runs let the chunks of two prompts share a batch of up to 256 rows. Eight more rounds compared that with a limit of 136 (ratio
+1.03) and with chunks of 256 rows (1.01, although a prompt row became 12 to 17% cheaper). Both are within the noise, so 136 stays.
+
+## Batches that fell apart
+
+With a limit of two or more, most `dense` passes still had one row: 74% of a workstation's time, against 15% in batches. The rows
+of a batch leave a stage as separate frames. The next stage started on the first, which then chose every layer, so the second
+trailed it for good. The simulation had the same defect, which I had read as "the limit does not matter".
+
+The oldest row now waits for others to catch up if they are at most `remaining layers x (1 - 2 x marginal cost)` behind, which
+is where the sum of both completion times falls. That never holds for `moe`, where the simulation lost a tenth by always waiting.
+
+| `dense`, six sessions decoding | Tokens/s each | Median ratio |
 | --- | --- | --- |
-| Park | 23.3, 25.5, 21.9 | 13.4, 12.5, 9.0 |
-| Spin for 50 ms | 24.1, 22.0, 23.3 | 14.4, 13.8, 10.2 |
+| No catching up | 6.6, 6.0, 5.9, 6.6 | 1 |
+| Catching up, the first rule's limit (1 or 2) | 8.9, 7.0, 6.6, 3.1 | 1.14 |
+| Limit 2; 3; 6 | 8.0, 6.7, 7.4, 2.5; 9.6, 7.4, 7.5, 2.8; 8.3, 7.3, 8.2, 3.9 | 1.17; 1.25; 1.24 |
 
-The guess was wrong for separate machines, where a token's compute time did not change. Spinning gains about 10% only where
-all nodes share one kernel. It would keep every core of a colleague's machine busy throughout a chat, so threads park.
+The host withheld CPU time during the last round. The rule's smooth maximum is now a hypotenuse instead of a fourth-power norm,
+which selects 3 here.
 
-## Open
+## Filling the chain with one prompt
 
-On the studio on one machine, the time of a token outside the stages rose from 2 to 4 ms between `97cd6af` and `49219a6`.
-The cause is unknown. One candidate is that wired hops under load pass the 3 ms threshold of `lossy-hops.md`.
+2,048 rows are 15 chunks, and the chain needs three or four chunk times to fill and drain, so the slowest stage cannot be busy much more than
+80% of the time. Eight noisy rounds (the first variant alone ranged from 810 to 1,770 tokens/s):
+
+| Chunks | Median ratio of the rate | First workstation busy |
+| --- | --- | --- |
+| 136 rows | 1 | 79% |
+| 100; 256 rows | 1.00; 1.10 | 82%; 71% |
+| 136, tapered to 32 at both ends (chosen for a prompt that is alone) | 1.11 | 84% |
+| 192; 256, tapered | 1.21; 1.21 | 80%; 76% |
+
+Busy time and rate pull in opposite directions: shorter chunks keep a stage busy by reading its experts more often.
+
+## Two lanes on one stage (not built)
+
+Four threads run a decode layer in about 100 µs and two in 155, so a workstation would finish more work as two halves. A fluid
+simulation gave 10% at that ratio on one machine, 3% with the hop times of separate machines, and nothing where threads scale
+well, as they do on a full-size layer. It needs concurrent batches on one KV cache, which did not seem worth that.

@@ -17,7 +17,8 @@ loss on two hops, more than one token in ten meets a loss.
 | Reed-Solomon datagrams, TCP only if unacknowledged (chosen) | Measured below |
 
 A message of k pieces gets 2 + k/4 recovery pieces. A decode frame has no predecessor in flight, so it needs no order,
-only a serial number against duplicates. Hops without loss and under 3 ms keep TCP, which costs less CPU time.
+only a serial number against duplicates. Wired hops keep TCP, which costs less CPU time. The first rule for
+them, no loss and under 3 ms, failed under load (`waiting.md`).
 
 ## Measurement
 
