@@ -29,6 +29,9 @@ A restoration now tries the spares alone, then each intact chain with the spares
 It stops there, because rebuilding every chain for one slot would empty every prefix cache; status says so if that is the obstacle.
 Each attempt first asks for one more slot only, so that a pool that is really full fails quickly.
 
+With both changes the 100-node test had all 50 slots after 21 to 24 s in five runs of five, on a fleet that had meanwhile been changed
+to longer chains. With a third of 1,000 simulated nodes gone for good, the failed search takes 0.35 s and is repeated every 10 s.
+
 A repair may still give up slots, to serve sooner. The restoration then loads while the repair serves.
 
 ## Reasons in status

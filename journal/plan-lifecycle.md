@@ -27,6 +27,10 @@ The worst case was 0.2 s over the target of load + 2 s, and came from split vote
 | A voter that grants a pre-vote postpones its own campaign by 0.1 s | 1 | 2.4 s |
 | And of two simultaneous pre-votes, only that of the lower id continues | 0 | 2.3 s or less |
 
+On real processes (`testbed cases leader-takeover`) a new chain answered 1.73 to 2.11 s after the kill in eight runs, and 1.04 to
+1.19 s when another stage died. Beside two other clusters on the same four cores one run took 3.00 s: the plan was committed after
+1.4 s as usual, and loading took 1.5 s instead of 0.4. The case's limit of 3 s leaves out the load time, so it needs cores of its own.
+
 Two ideas were dropped without a trial. A new leader could count its predecessor as silent at once, but it has no reports yet, so
 one witness would suffice to break a chain. Fixed election slots by rank would split votes for ever on disks that sync slowly.
 
