@@ -31,6 +31,8 @@ enum Suitability {
     Wireless,
     /// On battery, or being drained.
     Departing,
+    /// It became a voter before its firewall was detected, and can receive no entry that needs a connection.
+    InboundBlocked,
 }
 
 #[derive(Default)]
@@ -122,6 +124,7 @@ impl VoterSelector {
 
 fn rate_member(member: &Member) -> Suitability {
     match member.facts.availability {
+        _ if member.link.is_inbound_blocked => Suitability::InboundBlocked,
         Availability::OnBattery | Availability::Draining => Suitability::Departing,
         _ if member.link.uplink.is_some_and(LinkEstimate::is_wired) => Suitability::Wired,
         _ => Suitability::Wireless,
