@@ -36,6 +36,9 @@ The stopping rule began as that of BBR's start-up. Slices last at least a round 
 - **A probe sends more than it times.** By the time the receiver stops it, the sender has filled the bottleneck's queue: the
   mean was 2.8 MB. A cap of 1.5 MiB in large clusters made it 1.5 MB, and the busiest uplink of 300 nodes 7.6% full where it
   had been 10.0-12.1%. The price is that such clusters cannot tell 2.5 from 10 Gbit/s.
+- **That cap left too little margin at 1,000 nodes.** In three runs of each, the busiest uplink was 7.2-9.6% full with 1.5 MiB and
+  5.1-5.6% with 768 KiB. A node's CPU time until the first plan fell from 0.43-0.50 s to 0.35-0.40 s. Of 780 wired links,
+  660-667 were within a factor of 2 before (two runs) and 616-656 after; the rest probably met a core that 31 nodes share.
 - **One good run proved nothing.** A later run read 0.47 of a 300 Mbit/s hop. We guessed at a single disturbed transfer, and
   repeated any hop that read an eighth below its access links. Four runs then had only 23 of 32 hops within 20%, some at 0.43.
   The low results were from a fast sender to a slower link, where the rate dips for a few slices, probably around a loss or

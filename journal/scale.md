@@ -23,6 +23,44 @@ as spares, so it made six chains of eight sessions on 32 machines, and delivered
 independent clusters on all 48. That compared different machine counts, so the run was repeated with spares to keep,
 and gave 671 against 684.
 
+## Chains of ten
+
+The campus fleet first had workstations of 100 GB and old desktops of 28 GB. The planner then formed 125 chains of four
+sessions on four to seven nodes, because it takes the most chains that leave 15% of the nodes spare. Smaller budgets for all
+cannot change that: KV is most of a stage, so fewer chains need almost the same memory, and the plan then stops fitting.
+With budgets closer together, 100 and 125 chains both need more than 850 nodes, and it forms 84 of six sessions on about 825.
+
+## Formation on 50 machines
+
+1,000 processes on 50 one-core machines took 86 s to serve, against 24 s on one machine with fewer cores. Our guess was the
+tunnel's cost for each packet of a probe. CPU time and packet counts, sampled on every machine, showed otherwise: 49 machines
+were 55-65% idle, and the creator's was saturated for 30 s. Without discovery every joiner has only that address, and it
+opened another connection each second while the first was still waiting. The creator spent its time on handshakes whose
+dialers had already timed out. One run each, at the tunnel's own MTU, on different sets of machines:
+
+| | Every node knows every member | First chain | All chains | Failed first contacts that were logged |
+| --- | --- | --- | --- | --- |
+| Before | 29.3 s | 52.9 s | 55.9 s | over 2,000 |
+| One attempt at a time for each address, and the dial-back below | 10.5 s | 32.0 s | 37.5 s | none |
+
+The logs of the first run also named dozens of nodes as blocked by a firewall. A peer that had not yet heard of a node had no
+address to dial it back at, and its failure counted. It now does not answer, and the node asks again.
+
+## The leader's 91 MB were not the leader's
+
+We blamed the planner twice: first its threads, then its table of inferred bottlenecks. But `layerpool plan` needs 15 MB for
+1,000 machines, and the successor of a killed leader needed 30 MB. On separate machines another node led, with under 26 MB,
+while the creator grew from 10 to 48 MB within 6 s and had 845 descriptors open. It is the model's source, every stage
+asks it first, and each waiting connection held a 32 KiB read buffer, which the allocator kept. On one machine the creator
+usually leads as well. The buffer now exists only while it holds unread bytes, which took that node from 70 to 45 MB.
+
+Not done: the stages still all ask the source first, which saturates a one-core source for about 8 s.
+
+## Status at 1,000 nodes
+
+No interface was slow: the slowest, the dashboard, drew its machines in about 0.13 s. The gap was that `layerpool status`
+printed 197 kB in over 2,000 lines, so the summary and any dead machine left the terminal. It now omits what is healthy.
+
 ## At 10,000 nodes
 
 Gossip holds in simulation. The simulator has no CPU or bandwidth limit, and the figures below extrapolate those of

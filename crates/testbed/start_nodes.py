@@ -36,7 +36,8 @@ def start_node(arguments: argparse.Namespace, node_index: int) -> int:
     """Returns the process id."""
     options = {
         "join": arguments.join,
-        "name": f"{arguments.address}-{node_index}",
+        # `testbed record` takes names that are equal up to their first dot for one host.
+        "name": f"{arguments.address}-{node_index}".replace(".", "-"),
         "memory": arguments.memory,
         "threads": 1,
         "data-dir": arguments.work_directory / str(node_index),
