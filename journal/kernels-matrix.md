@@ -101,6 +101,29 @@ Even spacing changed nothing on Zen 5. No distance from 0.5 to 16 KiB was best f
 A plain loop on Zen 3 reads 18 GB/s in one stream and 24 in three. Prefetching two pages alternately, while still reading in order, gained
 Q8_0 about 10% there, but a cheaper form of it lost 7 to 20% on Zen 5, so we did not keep it. One stream is therefore at about 78% of Zen 3's roofline.
 
+### The result on Zen 3
+
+The same engine with the first design's kernels and with today's, including the changes of `kernels-attention.md`. Three alternating runs
+of `benchmark --model synthetic:moe --threads 2 --depth 1000`, in µs for each layer:
+
+| Rows | Before | After |
+| --- | --- | --- |
+| 1 | 191, 192, 184 | 173, 177, 176 |
+| 32 | 2,195, 2,115, 2,154 | 2,005, 2,043, 2,000 |
+| 136 | 6,483, 7,037, 6,774 | 6,275, 6,523, 6,492 |
+
+One core on cold 512 x 768 matrices, medians of the same runs, in GB/s before and after:
+
+| Rows | Q8_0 | Q4_K | Q6_K |
+| --- | --- | --- | --- |
+| 1 | 15.6, 18.0 | 19.4, 19.7 | 18.2, **16.9** |
+| 2 | 19.2, 19.8 | 14.1, 20.5 | 16.1, 20.5 |
+| 4 | 15.7, 19.5 | 10.3, 12.5 | 11.8, 13.4 |
+| 8 | 9.2, 10.5 | 6.0, 6.4 | 7.1, 7.0 |
+
+One row of Q6_K is still 7% slower than it was, and one row of any of these types is slower than two. We do not know why. A distance of
+16 KiB gave one row of Q4_K and Q6_K 6 to 18% more on this CPU, but each thread's run of weights would then start later and end with more waste.
+
 ## Not built: a narrow last group
 
 The F32 router of `moe` has 68 rows, which are padded to 96. Reading an eighth of its last group, as a trial with wrong results, made
