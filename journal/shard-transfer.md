@@ -34,6 +34,43 @@ chain was still loading eight minutes after the cut. The downloads chose among h
 dropped node held exactly the layers that had to move. A download now leaves a peer that delivers under 1/32 of its estimate
 for two seconds, if another holder exists, and tries that peer last from then on.
 
+## 10 Gbit/s
+
+A transfer of `moe` over a shaped 10 Gbit/s link reached 56% of it. `vmstat` showed the disk writing in steps of four shards:
+the four downloads had equal sizes and equal shares of the link, so they finished together and then all waited for `fdatasync`
+while the link stood idle. They were also polled by one task, so one thread decrypted everything.
+
+`testbed placement transfer`, four cores at each end, on an 8-core VM, one run each:
+
+| | MB/s |
+| --- | --- |
+| Before | 542 (695 in an earlier run) |
+| All three changes | 902 |
+| Without syncing a shard during the next download | 712 |
+| Without a task for each download | 644 |
+| Without buffers of a power of two, which BLAKE3 needs to fill its lanes | 695 |
+
+Three further ideas gained nothing and were dropped. Each had three runs, alternating with the kept code.
+
+| | MB/s | The kept code |
+| --- | --- | --- |
+| Reading the next buffer while the last is written | 1,000, 893, 953 | 1,012, 908, 922 |
+| Buffers four times as large | 968, 934, 962 | the same runs |
+| The whole upload on a blocking thread, since the sender's two network threads were 90% busy | 910, 831, 839 | 817, 896, 881 |
+
+On that VM both ends were short of CPU time: the sender's threads also run the emulated network, and waking a thread took a
+tenth of the sender's samples. On a VM with reserved CPUs the kept code reached 1,194 MB/s.
+
+## Loading with a cold page cache
+
+The first measurement gave 1.2 GB/s, 42% of a plain read of the same files. I expected hashing and repacking to be the
+cause, but 70% of the loading threads' time was in the kernel's `clear_page`: that VM returns free memory to its host, and
+the first write to a page faults there. A plain read into new memory, which any load needs, was slower than the load itself
+(0.55 to 0.78 GB/s). The test now compares with that read.
+
+Loading had hashed each group of 16 rows as it read it, about 13 kB at arbitrary offsets, so two fifths of BLAKE3's time went
+to its one-block path. It now reads through an aligned buffer.
+
 ## Rejected
 
 - Checking only that a cached file exists (cake), or a 64-bit hash (llama.cpp RPC): a bad shard gives wrong tokens silently.
