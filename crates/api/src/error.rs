@@ -78,6 +78,7 @@ impl From<GenerationError> for ApiError {
             GenerationError::QueueFull => (StatusCode::TOO_MANY_REQUESTS, "queue_full"),
             GenerationError::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "not_serving"),
             GenerationError::ChainFailed(_) => (StatusCode::SERVICE_UNAVAILABLE, "chain_failed"),
+            GenerationError::ModelChanged => (StatusCode::SERVICE_UNAVAILABLE, "model_changed"),
             GenerationError::Invalid(_) => (StatusCode::BAD_REQUEST, "invalid_request"),
         };
         Self::new(status, code, error.to_string())

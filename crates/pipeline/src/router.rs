@@ -47,6 +47,13 @@ pub struct RoutingTable {
     pub explanation: String,
 }
 
+impl RoutingTable {
+    /// Whether chains are active, and no active or loading one has `model`.
+    fn has_replaced_model(&self, model: ContentHash) -> bool {
+        !self.routes.is_empty() && list_routes(self, model).is_empty() && !self.loading_models.contains(&model)
+    }
+}
+
 #[derive(Clone)]
 pub struct Router {
     transport: Transport,
@@ -103,9 +110,15 @@ impl Router {
                 start_count += 1;
                 (waiting_since, loading_seen_at) = (Instant::now(), Instant::now());
             }
-            let is_final = matches!(error, GenerationError::Invalid(_) | GenerationError::QueueFull);
+            let is_final = matches!(
+                error,
+                GenerationError::Invalid(_) | GenerationError::QueueFull | GenerationError::ModelChanged
+            );
             if is_final || relay.has_started || start_count == MAX_START_COUNT {
                 return Err(error);
+            }
+            if self.table.borrow().has_replaced_model(model) {
+                return Err(GenerationError::ModelChanged);
             }
             if self.table.borrow().loading_models.contains(&model) {
                 loading_seen_at = Instant::now();

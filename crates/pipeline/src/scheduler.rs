@@ -229,11 +229,14 @@ impl Scheduler {
     fn check_request(&self, request: &GenerationRequest) -> Result<(), GenerationError> {
         let SchedulerConfig { context_tokens, vocabulary_size, .. } = self.config;
         let (prompt_length, max_tokens) = (request.prompt.len() as u64, u64::from(request.max_tokens));
-        if prompt_length == 0 || max_tokens == 0 || prompt_length + max_tokens > u64::from(context_tokens) {
+        if prompt_length == 0 || max_tokens == 0 {
             return Err(GenerationError::Invalid(format!(
-                "{prompt_length} prompt tokens and max_tokens {max_tokens} must both be positive and together at most \
-                 the context of {context_tokens}"
+                "{prompt_length} prompt tokens and max_tokens {max_tokens} must both be positive"
             )));
+        }
+        // The API fitted the request to the context length that was served when it arrived.
+        if prompt_length + max_tokens > u64::from(context_tokens) {
+            return Err(GenerationError::ModelChanged);
         }
         if let Some(token) = request.prompt.iter().find(|&&token| token >= vocabulary_size) {
             return Err(GenerationError::Invalid(format!(

@@ -287,3 +287,18 @@ async fn draining_chain_finishes_its_streams_and_follow_ups_find_their_prefix() 
     assert_eq!(outcome.read_until(&mut events, usize::MAX).await.tokens, cluster.generate_expected(&follow_up));
     first_stage.watch_status().wait_for(|status| status.is_drained).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waiting_request_fails_when_another_model_activates() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let cluster = Cluster::start_nodes("llama", &mut random).await;
+    cluster.table.send_modify(|table| table.loading_models.push(MODEL_HASH));
+    let mut events = cluster.submit_request(0, &make_request(&mut random, &[], 10, 5));
+    assert_eq!(events.recv().await, Some(GenerationEvent::Queued { position: 0 }));
+
+    let chain = cluster.build_chain(1, &[(0, 0)]);
+    let first_node = chain.stages[0].node;
+    let route = Route { chain: chain.compute_id(), model: ContentHash([2; 32]), first_node, is_broken: false };
+    cluster.table.send_replace(RoutingTable { routes: vec![route], ..RoutingTable::default() });
+    assert_eq!(collect_outcome(events).await.end, Some(GenerationEvent::Failed(GenerationError::ModelChanged)));
+}

@@ -97,6 +97,9 @@ pub enum GenerationError {
     /// Retrying cannot help.
     #[error("invalid request: {0}")]
     Invalid(String),
+    /// A retry is tokenized and validated for the new model.
+    #[error("the cluster's model or context length changed while the request waited")]
+    ModelChanged,
 }
 
 impl GenerationEvent {

@@ -230,9 +230,10 @@ fn long_prompt_is_not_starved_by_a_stream_of_short_ones() {
 #[test]
 fn invalid_and_excess_requests_are_refused() {
     let mut chain = MockChain::new(CONFIG);
-    for (id, request) in
-        [(0, make_request(vec![0; 300], 21)), (1, make_request(vec![4], 1)), (2, make_request(vec![], 1))]
-    {
+    chain.scheduler.handle_request(0, make_request(vec![0; 300], 21), Instant::now());
+    chain.collect_outputs();
+    assert_eq!(chain.events[&0], [GenerationEvent::Failed(GenerationError::ModelChanged)]);
+    for (id, request) in [(1, make_request(vec![4], 1)), (2, make_request(vec![], 1))] {
         chain.scheduler.handle_request(id, request, Instant::now());
         chain.collect_outputs();
         assert!(matches!(chain.events[&id][..], [GenerationEvent::Failed(GenerationError::Invalid(_))]));
