@@ -60,6 +60,7 @@ the day; `docs/` has the current ones.
 - [The HTTP edge: ending streams, slow clients and long waits](http-edge.md)
 - [The dashboard and the chat page](dashboard.md)
 - [Pause, drain and changes of model](owner-controls.md)
+- [Input as people type it](input.md)
 
 ## Testing
 

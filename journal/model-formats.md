@@ -49,6 +49,28 @@ second path through planning and verification. The creator therefore streams the
 Each request to the hub is redirected to signed storage. Reusing the signed URL until it fails keeps a relay at one hub
 request for each file, instead of one for each range.
 
+## Buffers outside the budget
+
+Hashing held a chunk of up to 4 MiB on each of eight threads, and a download 16 MiB for each of eight files: 128 MiB
+that neither the planner nor the fixed overhead of 64 MiB covered. Charging them to the budget would have made
+`model set` on a full node wait for memory that only the change itself frees. Instead an extent can stream a range
+through 256 KiB, and a hub file does so from one response, so the requests stay as large as they were.
+
+| Peak resident memory of a source with no layers (one run each) | Before (development build) | After (release build) |
+| --- | --- | --- |
+| Hashing `dense`, whose chunks have 1 MiB | 39 MB | 26 MB |
+| Downloading and hashing SmolLM2-135M, one file | 74 MB | 55 MB |
+
+A relay's read-ahead windows remain, and so does the peak while a large vocabulary is parsed.
+
+## DeepSeek's cache is stored twice
+
+Latent attention reads one vector as both key and value. A page pairs keys by dimension and values by position, since
+each product sums over its pairs, so the two sections are transposes of each other, with separate roundings. One copy
+would need a common scale and a transposition of every 64 x 64 panel at each read. It would change that architecture's
+output bits and the profiles in stored plans, and save 12 of 430 GB for DeepSeek V3 with six sessions of 32k tokens. It
+was not built, so its cost in attention time is unknown.
+
 ## Wrong guesses
 
 - The first relay sent one range request for each read, on the assumption that the store reads whole chunks. It reads
