@@ -11,7 +11,7 @@ found faults of another kind: input that parsed, and then did harm.
 | `plan --fleet` with a huge file | It was read into memory, and had not ended after 60 s | Refused at 16 MiB |
 | `model synth studio` | It wrote 25 GB in 60 s, and left them in a hidden temporary file when it was ended | Refused if the model exceeds the free space. The temporary file is `FILE.partial` |
 | `model synth --output` with a directory or a device | Found only at the final rename, which root may do over a device | Refused first |
-| `memory 48 GB`, `pause 2 h`, `chat hello there` | "unexpected argument" | The words are joined |
+| `up --memory 48 GB`, `pause 2 h`, `chat hello there` | "unexpected argument" | The words are joined |
 | `--context 32k`, `--listen localhost:7181` | "invalid digit", "invalid socket address syntax" | Accepted |
 | `model set --context` | Limited by the model alone, while `up` also applied the limit of the pipeline's messages | One check for all commands |
 
@@ -21,5 +21,3 @@ found faults of another kind: input that parsed, and then did harm.
   would then have two meanings with a threshold between them. A refusal has the threshold too, and no wrong result.
 - **`32k` is 32,768, while `48G` is decimal.** Each follows the convention of its subject. The plan and status print the
   resulting number.
-- **`up --memory 48 GB` still needs quotes.** An option with a variable number of words would swallow what follows it.
-  The refusal of `48` says how to write it.

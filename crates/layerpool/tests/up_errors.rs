@@ -27,6 +27,8 @@ fn bad_options_and_files_create_no_cluster() {
     damaged_code.truncate(damaged_code.len() - 3);
     let cases: &[(&[&str], &str)] = &[
         (&["--memory=plenty"], "plenty"),
+        (&["--memory=48"], "no unit"),
+        (&["--disk", "48", "GX"], "--disk: invalid size \"48 GX\""),
         (&["--threads=0"], "--threads"),
         (&["--kernels=sse"], "sse"),
         (&["--peer=workstation"], "HOST:PORT"),

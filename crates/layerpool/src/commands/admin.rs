@@ -2,10 +2,9 @@
 
 use super::client::ClientOptions;
 use super::terminal::{sanitize_text, write_output};
-use super::values::{parse_budget, parse_duration};
+use super::values::{parse_budget, parse_duration, parse_words};
 use layerpool_api::AdminCommand;
 
-// A value that may contain a space is a list of words, so that it needs no quotes.
 #[derive(clap::Subcommand)]
 pub enum AdminSubcommand {
     /// Print the join code for other machines
@@ -57,7 +56,7 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
         AdminSubcommand::Invite(client) => (client, AdminCommand::Invite),
         AdminSubcommand::Approve { code, client } => (client, AdminCommand::Approve { code: code.join(" ") }),
         AdminSubcommand::Pause { duration, client } => {
-            let duration = (!duration.is_empty()).then(|| parse_duration(&duration.join(" "))).transpose()?;
+            let duration = parse_words(&duration, parse_duration)?;
             (client, AdminCommand::Pause { duration_seconds: duration.map(|duration| duration.as_secs()) })
         }
         AdminSubcommand::Resume(client) => (client, AdminCommand::Resume),

@@ -4,7 +4,7 @@ use super::{
     foreground::run_foreground,
     options::{ComputeOptions, DEFAULT_API_ADDRESS, DataDirectoryOption},
     pairing::{confirm_new_cluster, pair_machine},
-    values::{parse_budget, parse_listen_address, parse_token_count, read_option_file},
+    values::{parse_budget, parse_listen_address, parse_token_count, parse_words, read_option_file},
 };
 use crate::node::{
     Node, NodeBackend,
@@ -13,7 +13,7 @@ use crate::node::{
     source::format_absolute_source,
 };
 use anyhow::{Context, ensure};
-use clap::builder::BoolishValueParser;
+use clap::{ArgAction, builder::BoolishValueParser};
 use layerpool_engine::Isa;
 use layerpool_model::ModelSource;
 use layerpool_planner::ForcedStage;
@@ -52,11 +52,11 @@ pub struct UpOptions {
 #[command(next_help_heading = "Node options (all but --kernels are remembered for the next start)")]
 struct NodeOptions {
     /// The memory that this node may use [default: RAM less the larger of 4 GiB and 10%]
-    #[arg(long, value_name = "SIZE", value_parser = parse_budget)]
-    memory: Option<u64>,
+    #[arg(long, value_name = "SIZE", num_args = 1..=2, action = ArgAction::Set)]
+    memory: Vec<String>,
     /// The disk space that this node's shards may use [default: most of the free space]
-    #[arg(long, value_name = "SIZE", value_parser = parse_budget)]
-    disk: Option<u64>,
+    #[arg(long, value_name = "SIZE", num_args = 1..=2, action = ArgAction::Set)]
+    disk: Vec<String>,
     /// This node's name in status [default: the host name]
     #[arg(long, value_parser = parse_name)]
     name: Option<String>,
@@ -94,6 +94,8 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     // The code is parsed here, because a command-line error would repeat the secret.
     let join_code = (!options.join.is_empty()).then(|| options.join.concat().parse::<JoinCode>()).transpose()?;
     let request = options.build_model_request()?;
+    let memory_bytes = parse_words(&options.node.memory, parse_budget).context("--memory")?;
+    let disk_bytes = parse_words(&options.node.disk, parse_budget).context("--disk")?;
     let directory = DataDirectory::open_directory(options.node.data_directory.resolve_path()?)?;
     ensure!(
         !directory.get_settings().has_left,
@@ -105,7 +107,11 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     {
         request.inspect_source().with_context(|| format!("cannot serve {}", request.source))?;
     }
-    directory.update_settings(|settings| options.node.override_settings(settings))?;
+    directory.update_settings(|settings| {
+        settings.memory_bytes = memory_bytes.or(settings.memory_bytes);
+        settings.disk_bytes = disk_bytes.or(settings.disk_bytes);
+        options.node.override_settings(settings);
+    })?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
     let result = runtime.block_on(async {
@@ -211,8 +217,6 @@ impl UpOptions {
 impl NodeOptions {
     fn override_settings(&self, settings: &mut Settings) {
         settings.name = self.name.clone().or(settings.name.take());
-        settings.memory_bytes = self.memory.or(settings.memory_bytes);
-        settings.disk_bytes = self.disk.or(settings.disk_bytes);
         settings.thread_count = self.compute.threads.or(settings.thread_count);
         settings.listen = self.listen.or(settings.listen);
         settings.api_listen = self.api_listen.or(settings.api_listen);

@@ -9,13 +9,18 @@ const MIN_UNITLESS_BYTES: u64 = 1_000_000;
 /// A fleet that lists 100,000 machines one by one has about 12 MB.
 const MAX_TOML_BYTES: u64 = 16 << 20;
 
+/// Parses a value that the shell has split into `words`, since it was typed with a space and no quotes.
+pub fn parse_words<T>(words: &[String], parse_text: fn(&str) -> anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    (!words.is_empty()).then(|| parse_text(&words.join(" "))).transpose()
+}
+
 /// A memory or disk budget.
 pub fn parse_budget(text: &str) -> anyhow::Result<u64> {
     let byte_count = parse_size(text)?;
     let has_unit = text.contains(char::is_alphabetic);
     ensure!(
         has_unit || !(1..MIN_UNITLESS_BYTES).contains(&byte_count),
-        "the size {0} has no unit; write {0}GB or {0}MB, without a space",
+        "the size {0} has no unit; write {0}GB or {0}MB",
         text.trim()
     );
     Ok(byte_count)
