@@ -253,8 +253,8 @@ async fn doctor_names_a_one_way_udp_filter_and_a_slow_link() -> Result<()> {
 }
 
 #[tokio::test]
-async fn restarts_leave_no_ghosts_and_equal_names_are_told_apart() -> Result<()> {
-    if skip_unless_root("restarts_leave_no_ghosts_and_equal_names_are_told_apart") {
+async fn restarts_leave_no_stale_members_and_equal_names_are_told_apart() -> Result<()> {
+    if skip_unless_root("restarts_leave_no_stale_members_and_equal_names_are_told_apart") {
         return Ok(());
     }
     let mut cluster = start_cluster(&create_testbed(&[CABLE; 3])?, 0..3).await?;
@@ -281,18 +281,18 @@ async fn two_clusters_with_equal_names_crossed_peers_and_swapped_addresses_stay_
     }
     let testbed = create_testbed(&[CABLE; 6])?;
     let mut clusters = [prepare_cluster(&testbed, 0..3)?, prepare_cluster(&testbed, 3..6)?];
-    let get_twin_address = |host_index: usize| Network::get_address((host_index + 3) % 6, 0);
+    let get_counterpart_address = |host_index: usize| Network::get_address((host_index + 3) % 6, 0);
     for cluster in &mut clusters {
         for node in &mut cluster.nodes {
-            node.name = format!("twin-{}", node.host_index % 3);
-            node.extra_arguments.push(format!("--peer={}:7181", get_twin_address(node.host_index)));
+            node.name = format!("machine-{}", node.host_index % 3);
+            node.extra_arguments.push(format!("--peer={}:7181", get_counterpart_address(node.host_index)));
         }
         cluster.start_creator().await?;
         cluster.start_remaining_nodes()?;
     }
     let before = [wait_for_answer(&mut clusters[0]).await?, wait_for_answer(&mut clusters[1]).await?];
     for host_index in [1, 4] {
-        testbed.get_network()?.change_address(host_index, get_twin_address(host_index))?;
+        testbed.get_network()?.change_address(host_index, get_counterpart_address(host_index))?;
     }
     (0..6).try_for_each(|host_index| testbed.get_network()?.get_namespace(host_index).run_ip("neighbour flush all"))?;
     tokio::time::sleep(Duration::from_secs(10)).await;

@@ -91,8 +91,8 @@ async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Res
     let mut cluster = Cluster::start_on_all_hosts(&testbed, &create_options()).await?;
     let before = cluster.wait_until_serving(TIMEOUT).await?;
     let chain = before.chains.iter().max_by_key(|chain| chain.stages.len()).unwrap();
-    let victim = chain.stages.iter().map(|stage| stage.node.clone()).find(|name| name != "node-0").unwrap();
-    let victim_index = cluster.find_node(&victim)?;
+    let target = chain.stages.iter().map(|stage| stage.node.clone()).find(|name| name != "node-0").unwrap();
+    let target_index = cluster.find_node(&target)?;
 
     let clients = (0..6).map(|_| ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT)).collect::<Vec<_>>();
     let (started, mut started_count) = tokio::sync::watch::channel(0);
@@ -101,18 +101,18 @@ async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Res
             |record: &RequestRecord| started.send_modify(|count| *count += usize::from(record.chunk_times.len() == 1));
         client.observe_request(create_single_turn_request(20, 1900, seed), count_start).await
     };
-    let kill_victim = async {
+    let kill_target = async {
         started_count.wait_for(|&count| count == clients.len()).await.unwrap();
-        cluster.nodes[victim_index].kill_process();
+        cluster.nodes[target_index].kill_process();
     };
-    let (mut records, ()) = tokio::join!(join_all(clients.iter().zip(0..).map(run_stream)), kill_victim);
+    let (mut records, ()) = tokio::join!(join_all(clients.iter().zip(0..).map(run_stream)), kill_target);
     assert!(records.iter().any(|record| matches!(record.outcome, Outcome::ErrorEvent(_))));
     assert!(records.iter().all(|record| matches!(record.outcome, Outcome::ErrorEvent(_) | Outcome::Completed)));
 
     let is_repaired =
         |status: &layerpool_testbed::status::ClusterStatus| status.epoch > before.epoch && status.state == "serving";
     let after = cluster.wait_for_status("a new plan serves", TIMEOUT, is_repaired).await?;
-    assert!(after.list_serving_chains().flat_map(|chain| &chain.stages).all(|stage| stage.node != victim));
+    assert!(after.list_serving_chains().flat_map(|chain| &chain.stages).all(|stage| stage.node != target));
     records.extend(run_requests(&cluster, 6, 1).await);
     verify_records(&testbed, &records).await
 }

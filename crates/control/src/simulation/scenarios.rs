@@ -62,7 +62,7 @@ impl World {
     }
 
     /// A stage's machine other than the one with the model files.
-    fn find_victim(&self) -> usize {
+    fn find_target(&self) -> usize {
         self.list_stage_machines().into_iter().find(|index| *index != 0).unwrap()
     }
 
@@ -103,9 +103,9 @@ fn spare_with_the_layers_takes_over_within_two_seconds_of_detection() {
         let mut world = World::start_serving(seed, &WIRED_FLEET, true);
         (0..WIRED_FLEET.len()).for_each(|index| world.install_model_files(index));
         world.run_seconds(2);
-        let victim = world.list_stage_machines()[seed as usize % 3];
+        let target = world.list_stage_machines()[seed as usize % 3];
         let is_killed = seed % 2 == 0;
-        match &mut world.machines[victim].process {
+        match &mut world.machines[target].process {
             Some(process) if !is_killed => process.held_inputs = Some(Vec::new()),
             process => *process = None,
         }
@@ -138,7 +138,7 @@ fn failure_in_one_replica_chain_leaves_the_others_alone() {
     world.wait_until(20, |world| world.has_recovered() && world.count_serving_slots() == session_count);
     let chain_ids = world.list_chain_ids();
     assert!(chain_ids.len() > 2, "the plan has only {} chains", chain_ids.len());
-    world.kill_processes([world.find_victim()]);
+    world.kill_processes([world.find_target()]);
     world.wait_until(1, |world| world.count_serving_slots() < session_count);
     world.wait_until(20, |world| world.has_recovered() && world.count_serving_slots() == session_count);
     assert_eq!(world.list_chain_ids().iter().filter(|id| chain_ids.contains(id)).count(), chain_ids.len() - 1);
@@ -148,11 +148,11 @@ fn failure_in_one_replica_chain_leaves_the_others_alone() {
 fn restart_within_the_grace_period_keeps_the_plan() {
     let mut world =
         World::start_serving(2, &[(1, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK)], false);
-    let (chain_ids, transfer_count, victim) = (world.list_chain_ids(), world.transfer_count, world.find_victim());
-    world.kill_processes([victim]);
+    let (chain_ids, transfer_count, target) = (world.list_chain_ids(), world.transfer_count, world.find_target());
+    world.kill_processes([target]);
     world.run_seconds(8);
-    assert!(world.list_views().all(|view| view.explanation.contains(&format!("node-{victim} to return"))));
-    world.start_process(victim);
+    assert!(world.list_views().all(|view| view.explanation.contains(&format!("node-{target} to return"))));
+    world.start_process(target);
     world.wait_until(3, World::is_fully_serving);
     world.run_seconds(30);
     assert_eq!((world.list_chain_ids(), world.transfer_count), (chain_ids, transfer_count));
@@ -199,12 +199,12 @@ fn intact_chain_serves_after_a_power_cut_without_a_quorum() {
 fn recover_restores_service_and_the_lost_voters_can_return() {
     let mut world = World::start_serving(5, &WIRED_FLEET, true);
     assert!(matches!(world.run_request(0, Request::Recover), Err(ControlError::Refused(_))));
-    let victim = world.find_victim();
-    let absent = [victim, (1..5).find(|index| *index != victim).unwrap()];
+    let target = world.find_target();
+    let absent = [target, (1..5).find(|index| *index != target).unwrap()];
     world.kill_processes(0..5);
     (0..5).filter(|index| !absent.contains(index)).for_each(|index| world.start_process(index));
     world.run_seconds(10);
-    assert!(world.list_views().all(|view| view.explanation.contains(&format!("node-{victim}"))));
+    assert!(world.list_views().all(|view| view.explanation.contains(&format!("node-{target}"))));
     world.run_request(0, Request::Recover).unwrap();
     world.wait_until(15, World::is_fully_serving);
     absent.into_iter().for_each(|index| world.start_process(index));
@@ -287,9 +287,9 @@ fn cut_between_two_stages_is_routed_around() {
 #[test]
 fn restart_with_a_smaller_budget_moves_layers() {
     let mut world = World::start_serving(12, &[(5, WIRED_LINK); 3], true);
-    let victim = world.find_victim();
-    world.machines[victim].budget_bytes = compute_budget_bytes(2);
-    world.start_process(victim);
+    let target = world.find_target();
+    world.machines[target].budget_bytes = compute_budget_bytes(2);
+    world.start_process(target);
     world.wait_until(8, |world| world.is_fully_serving() && world.get_epoch() > 1);
 }
 
@@ -297,12 +297,12 @@ fn restart_with_a_smaller_budget_moves_layers() {
 fn drain_moves_layers_without_a_penalty() {
     for availability in [Availability::Draining, Availability::Paused] {
         let mut world = World::start_serving(13, &WIRED_FLEET, false);
-        let victim = world.find_victim();
-        world.set_availability(victim, availability);
-        world.wait_until(8, |world| world.is_fully_serving() && !world.list_stage_machines().contains(&victim));
-        world.kill_processes([victim]);
+        let target = world.find_target();
+        world.set_availability(target, availability);
+        world.wait_until(8, |world| world.is_fully_serving() && !world.list_stage_machines().contains(&target));
+        world.kill_processes([target]);
         world.assert_throughout(20, World::is_fully_serving);
-        assert_eq!(world.get_penalty(world.machines[victim].id), 0.0);
+        assert_eq!(world.get_penalty(world.machines[target].id), 0.0);
     }
 }
 
@@ -310,12 +310,12 @@ fn drain_moves_layers_without_a_penalty() {
 fn penalty_survives_a_change_of_leader() {
     let mut world = World::start_serving(14, &WIRED_FLEET, true);
     let leader = get_machine_index(world.checker.newest.header.leader.unwrap());
-    let victim = (leader + 1) % 5;
-    world.kill_processes([victim]);
+    let target = (leader + 1) % 5;
+    world.kill_processes([target]);
     world.run_seconds(15);
     world.kill_processes([leader]);
     world.run_seconds(15);
-    assert!(world.get_penalty(world.machines[victim].id) > 0.9);
+    assert!(world.get_penalty(world.machines[target].id) > 0.9);
 }
 
 #[test]
@@ -326,7 +326,7 @@ fn model_that_does_not_fit_leaves_the_old_one_serving_and_repairable() {
     world.run_request(3, Request::SetWorkload(oversized.into())).unwrap();
     world.assert_throughout(10, World::is_fully_serving);
     assert!(world.list_views().all(|view| view.shortfall_bytes > 0));
-    world.kill_processes([world.find_victim()]);
+    world.kill_processes([world.find_target()]);
     world.wait_until(15, World::is_fully_serving);
 
     world.set_model(0, 1);

@@ -68,12 +68,12 @@ fn idle_traffic_does_not_grow_with_the_cluster() {
 fn crashes_are_detected_and_restarts_replace_the_old_record() {
     for (seed, node_count) in (0..30).zip([2, 3, 14, 14, 60].into_iter().cycle()) {
         let mut world = form_cluster(seed, node_count);
-        let first_victim = world.rng.random_range(1..node_count);
-        world.machines[first_victim..].iter_mut().for_each(|machine| machine.swim = None);
+        let first_target = world.rng.random_range(1..node_count);
+        world.machines[first_target..].iter_mut().for_each(|machine| machine.swim = None);
         world.run_until(World::is_converged);
-        assert!(world.deaths.iter().all(|(_, subject)| *subject >= first_victim), "seed {seed}");
+        assert!(world.deaths.iter().all(|(_, subject)| *subject >= first_target), "seed {seed}");
         for _ in 0..5 {
-            (first_victim..node_count).for_each(|index| world.start_node(index, 0));
+            (first_target..node_count).for_each(|index| world.start_node(index, 0));
             world.run_for(SECOND / 4);
         }
         world.run_until(|world| {

@@ -143,8 +143,8 @@ impl FailureRun<'_> {
         // A majority of the voters must survive, or the cluster waits for `layerpool recover`, as designed.
         let candidates =
             (0..self.cluster.nodes.len()).filter(|&index| !before.voters.contains(&self.cluster.nodes[index].name));
-        let victims = candidates.choose_multiple(&mut self.random, (self.cluster.nodes.len() / 10).saturating_sub(1));
-        victims.into_iter().chain([leader_index]).for_each(|index| self.kill_node(index));
+        let targets = candidates.choose_multiple(&mut self.random, (self.cluster.nodes.len() / 10).saturating_sub(1));
+        targets.into_iter().chain([leader_index]).for_each(|index| self.kill_node(index));
         let slot_count = self.count_intact_slots(before);
         let seconds = self.wait_for_recovery().await?.1;
         println!(

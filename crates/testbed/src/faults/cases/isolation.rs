@@ -17,10 +17,10 @@ pub async fn run_two_clusters(harness: &mut Harness) -> Result<String> {
     let (testbed, options) = (harness.testbed.clone(), harness.cluster.options.clone());
     harness.cluster.nodes.truncate(CLUSTER_SIZE);
     let mut other = Cluster::prepare_nodes(&testbed, &options, CLUSTER_SIZE..2 * CLUSTER_SIZE)?;
-    for (node, twin) in harness.cluster.nodes.iter_mut().zip(&mut other.nodes) {
-        twin.name = node.name.clone();
-        node.extra_arguments.push(format!("--peer={}:{NODE_PORT}", Network::get_address(twin.host_index, 0)));
-        twin.extra_arguments.push(format!("--peer={}:{NODE_PORT}", Network::get_address(node.host_index, 0)));
+    for (node, counterpart) in harness.cluster.nodes.iter_mut().zip(&mut other.nodes) {
+        counterpart.name = node.name.clone();
+        node.extra_arguments.push(format!("--peer={}:{NODE_PORT}", Network::get_address(counterpart.host_index, 0)));
+        counterpart.extra_arguments.push(format!("--peer={}:{NODE_PORT}", Network::get_address(node.host_index, 0)));
     }
     other.start_creator().await?;
     other.start_remaining_nodes()?;

@@ -164,10 +164,10 @@ pub async fn lose_desktop_without_laptops(harness: &mut Harness) -> Result<Strin
     harness.start_load(&wired[..2]);
     harness.wait_until_recovered().await?;
     let is_desktop = |index: &usize| harness.get_host_name(*index).starts_with("desktop");
-    let victim =
+    let target =
         harness.list_stage_nodes(&status.chains)?.into_iter().find(is_desktop).context("no desktop is a stage")?;
     let start = Instant::now();
-    let fault = harness.inject_fault(FaultKind::Kill, victim, victim).await?;
+    let fault = harness.inject_fault(FaultKind::Kill, target, target).await?;
     let is_repaired = |later: &ClusterStatus| later.epoch > status.epoch && later.count_serving_slots() > 0;
     let slot_count = harness
         .cluster
@@ -180,9 +180,9 @@ pub async fn lose_desktop_without_laptops(harness: &mut Harness) -> Result<Strin
         slot_count < harness.get_session_count(),
         "the case needs a fleet that cannot keep {slot_count} slots without the desktop"
     );
-    let victim_name = harness.get_host_name(victim).to_owned();
-    let names_victim = |later: &ClusterStatus| later.explanation.contains(&victim_name);
-    harness.cluster.wait_for_status("status names the missing desktop", RECOVERY_TIMEOUT, names_victim).await?;
+    let target_name = harness.get_host_name(target).to_owned();
+    let names_target = |later: &ClusterStatus| later.explanation.contains(&target_name);
+    harness.cluster.wait_for_status("status names the missing desktop", RECOVERY_TIMEOUT, names_target).await?;
     let start = Instant::now();
     harness.undo_fault(fault).await?;
     let restored = harness.wait_until_recovered().await?;

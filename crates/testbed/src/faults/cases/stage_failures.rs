@@ -23,21 +23,21 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
     for position_share in [0.0, 0.5, 0.99] {
         let status = harness.wait_until_settled().await?;
         let stage_nodes = harness.list_stage_nodes(status.chains.first())?;
-        let victim = stage_nodes[(position_share * stage_nodes.len() as f64) as usize];
-        let contains_victim =
-            |chain: &&_| harness.list_stage_nodes([*chain]).is_ok_and(|nodes| nodes.contains(&victim));
-        let affected_slots: u32 = status.chains.iter().filter(contains_victim).map(|chain| chain.slot_count).sum();
+        let target = stage_nodes[(position_share * stage_nodes.len() as f64) as usize];
+        let contains_target =
+            |chain: &&_| harness.list_stage_nodes([*chain]).is_ok_and(|nodes| nodes.contains(&target));
+        let affected_slots: u32 = status.chains.iter().filter(contains_target).map(|chain| chain.slot_count).sum();
         // A request may queue for a fast chain while a slow one has room, so filling all slots takes more requests.
         let slot_count = harness.get_session_count() as usize;
         let first_tokens = FuturesUnordered::new();
-        for client_index in harness.list_other_nodes(&[victim]).into_iter().cycle().take(slot_count * 3 / 2) {
+        for client_index in harness.list_other_nodes(&[target]).into_iter().cycle().take(slot_count * 3 / 2) {
             let mut progress = harness.send_request(client_index, 20, 900);
             first_tokens.push(async move { progress.changed().await });
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
         first_tokens.take(slot_count).count().await;
         let fault_time = get_unix_time();
-        let fault = harness.inject_fault(kind, victim, victim).await?;
+        let fault = harness.inject_fault(kind, target, target).await?;
         let records = harness.collect_requests(fault_time).await;
         let was_open = |record: &&RequestRecord| record.chunk_times.first().is_some_and(|&time| time < fault_time);
         let open_count = records.iter().filter(was_open).count();
@@ -71,16 +71,16 @@ pub async fn time_spare_takeover(harness: &mut Harness, is_leader_killed: bool) 
     harness.start_nodes(&[2]).await?;
     let status = harness.wait_until_settled().await?;
     let (stage_nodes, leader) = (harness.list_stage_nodes(&status.chains)?, harness.find_leader(&status)?);
-    let victim = stage_nodes.into_iter().find(|&index| (index == leader) == is_leader_killed);
-    let victim = victim.context("the case needs a leader that is a stage")?;
+    let target = stage_nodes.into_iter().find(|&index| (index == leader) == is_leader_killed);
+    let target = target.context("the case needs a leader that is a stage")?;
     harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
     harness.monitor_for(Duration::from_secs(5)).await?;
-    let survivors = harness.list_other_nodes(&[victim]);
+    let survivors = harness.list_other_nodes(&[target]);
     harness.start_load(&survivors[..1]);
     harness.monitor_for(Duration::from_secs(2)).await?;
     let received_before = sum_received_bytes(harness, &survivors).await?;
     let start = Instant::now();
-    harness.inject_fault(FaultKind::Kill, victim, victim).await?;
+    harness.inject_fault(FaultKind::Kill, target, target).await?;
     let check_repaired = async || {
         let record = harness.probe_node(survivors[0]).await?;
         ensure!(record.get_epoch() > Some(status.epoch), "the old epoch still answers");
