@@ -33,7 +33,7 @@ pub async fn check_probe_effect(options: &PlacementOptions, groups: &[Group]) ->
         let [p50, p99, max] = [gaps.p50, gaps.p99, gaps.max].map(|seconds| seconds * 1e3);
         println!("  {} gaps {name}: median {p50:.1} ms, p99 {p99:.1} ms, longest {max:.1} ms", gaps.count);
     }
-    ensure!(probed.count > 0, "no probe ran; increase --duration");
+    ensure!(probed.count > 0, "no probe ran; increase --tokens");
     let ratio = summary.gap_seconds.p99 / quiet.p99;
     ensure!(ratio <= MAX_P99_RATIO, "probes raise the p99 gap {ratio:.2} times, expected at most {MAX_P99_RATIO}");
     Ok(())

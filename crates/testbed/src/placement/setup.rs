@@ -1,10 +1,12 @@
 //! The fleets of the placement cases, and what the cases ask of a cluster.
 
-use crate::load::{LoadOptions, LoadSummary, RequestRecord, run_warm_load};
+use crate::load::{ChatScript, LoadSummary, RequestRecord};
 use crate::status::{ChainStatus, ClusterStatus};
 use crate::{Cluster, ClusterOptions, Testbed, TestbedOptions};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use std::process::Command;
 use std::time::Duration;
@@ -27,9 +29,9 @@ pub struct PlacementOptions {
     pub cluster: ClusterOptions,
     #[command(flatten)]
     pub testbed: TestbedOptions,
-    /// The length of each speed measurement
-    #[arg(long = "duration", value_name = "SECONDS", default_value_t = 60)]
-    pub duration_seconds: u64,
+    /// The output tokens of each speed measurement. A single session gets a third
+    #[arg(long = "tokens", value_name = "N", default_value_t = 2400, value_parser = clap::value_parser!(u32).range(1..))]
+    pub token_count: u32,
     /// Divide the cores of the studio's machines by this number, rounding up
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub core_divisor: u32,
@@ -116,16 +118,19 @@ impl PlacementOptions {
         Ok((cluster, chain))
     }
 
+    /// Runs the benchmark's chat scenario. Equal options give equal requests.
     pub async fn measure_speed(
         &self,
         cluster: &Cluster,
         user_count: usize,
     ) -> Result<(LoadSummary, Vec<RequestRecord>)> {
-        let load = LoadOptions { requests_logprobs: false, ..LoadOptions::new(user_count, self.duration_seconds) };
-        let endpoints = [cluster.nodes[0].endpoint.clone()];
-        let records = run_warm_load(&endpoints, &load, self.cluster.context_tokens, self.testbed.seed).await?;
-        check_no_failure(&records)?;
-        Ok((LoadSummary::from_records(&records, user_count), records))
+        let random = &mut ChaCha8Rng::seed_from_u64(self.testbed.seed);
+        let token_count = if user_count == 1 { self.token_count.div_ceil(3) } else { self.token_count };
+        let script = ChatScript::draw_script(random, user_count, self.cluster.context_tokens, token_count as usize);
+        let opened_script = script.open_conversations(&[cluster.nodes[0].endpoint.clone()], START_TIMEOUT).await?;
+        let records = opened_script.run_timed_turns().await?;
+        // The script keeps all users in flight, so every request-second counts.
+        Ok((LoadSummary::from_records(&records, 1), records))
     }
 }
 
