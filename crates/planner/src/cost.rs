@@ -5,7 +5,7 @@
 //! which lets the search minimize the cycle by dynamic programming. `journal/cost-model.md` has the validation.
 
 use crate::{Pool, Workload, links::Links};
-use layerpool_types::{ComputeSpeed, LinkEstimate, ModelProfile, NodeId, ShardProfile, Stage};
+use layerpool_types::{ComputeSpeed, LinkEstimate, MAX_PROMPT_TIME_SHARE, ModelProfile, NodeId, ShardProfile, Stage};
 use std::{
     iter::Sum,
     ops::{Add, Sub},
@@ -13,8 +13,6 @@ use std::{
 
 /// The uncached tokens of a mean request.
 const MEAN_PROMPT_TOKENS: f64 = 180.0;
-/// The time that a stage lets prompt rows add to a batch of decode rows, as a multiple of that batch's own time.
-const PROMPT_TIME_SHARE: f64 = 1.0;
 /// Encryption, system calls and the wake-up of idle cores on both ends of a hop. This and the next constant come from
 /// the pipeline's counters on virtual machines.
 const HOP_OVERHEAD_SECONDS: f64 = 700e-6;
@@ -74,22 +72,24 @@ pub(crate) struct Load {
     pub parallel_seconds: f64,
     /// The node's share of the layers.
     pub layer_fraction: f64,
-    /// Equal for all layers, and so not summed: the most time that prompts add to decode rows, as a multiple of theirs.
-    pub prompt_time_share: f64,
+    /// Equal for all layers, and so not summed: the rows that join a decode batch at a fully loaded node.
+    pub joining_row_count: f64,
 }
 
 impl Load {
     /// The time that a cycle spends at the node while other sessions arrive `arrival_rate` times a second.
     ///
     /// Decode rows go first, and prompts get the remaining time but at least their share. Where that is too
-    /// small, sessions pile up in their prompts, and the few that decode hardly batch.
+    /// small, sessions pile up in their prompts.
     #[inline]
     pub fn get_residence_seconds(self, arrival_rate: f64) -> f64 {
-        let decode_seconds = self.batch_seconds + self.row_seconds;
-        let prompt_stretch =
-            compute_queue_factor(arrival_rate * decode_seconds).min(1.0 + 1.0 / self.prompt_time_share);
+        let (decode_seconds, prompt_share) = (self.batch_seconds + self.row_seconds, f64::from(MAX_PROMPT_TIME_SHARE));
+        let unbatched_fraction = arrival_rate * self.batch_seconds;
+        let batch_row_count = 1.0 + self.joining_row_count * unbatched_fraction;
+        let decode_busy_fraction = unbatched_fraction / batch_row_count + arrival_rate * self.row_seconds;
+        let prompt_stretch = compute_queue_factor(decode_busy_fraction).min(1.0 + 1.0 / prompt_share);
         let prompt_busy_fraction = arrival_rate * self.prompt_seconds * prompt_stretch;
-        let decode_stretch = 1.0 + self.prompt_time_share * prompt_busy_fraction.min(1.0);
+        let decode_stretch = 1.0 + prompt_share * prompt_busy_fraction.min(1.0);
         let row_busy_fraction = arrival_rate * self.row_seconds * decode_stretch;
         // Chunks leave a stage evenly spaced, so the stages of a chain have one queue between them and not one each.
         let queue_seconds = self.prompt_seconds * (compute_queue_factor(prompt_busy_fraction) - 1.0);
@@ -106,7 +106,7 @@ impl Load {
             prompt_seconds: operation(self.prompt_seconds, other.prompt_seconds),
             parallel_seconds: operation(self.parallel_seconds, other.parallel_seconds),
             layer_fraction: operation(self.layer_fraction, other.layer_fraction),
-            prompt_time_share: self.prompt_time_share.max(other.prompt_time_share),
+            joining_row_count: self.joining_row_count.max(other.joining_row_count),
         }
     }
 }
@@ -311,7 +311,7 @@ impl<'a> CostModel<'a> {
             prompt_seconds: prompt_ratio * prompt_row_seconds,
             parallel_seconds: self.parallel_fraction * prompt_ratio * prompt_row_seconds,
             layer_fraction: 0.0,
-            prompt_time_share: PROMPT_TIME_SHARE,
+            joining_row_count: self.decode.row_count - 1.0,
         }
     }
 }

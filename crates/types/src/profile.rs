@@ -8,6 +8,9 @@ pub const PAGE_TOKENS: u32 = 64;
 /// A chain has at most this many batches of `ModelProfile::max_batch_rows` rows in flight.
 pub const WINDOW_BATCH_COUNT: u32 = 6;
 
+/// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own time.
+pub const MAX_PROMPT_TIME_SHARE: f32 = 1.0;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardProfile {
     pub disk_bytes: u64,

@@ -9,10 +9,9 @@ use crate::{
     frame::{BatchPolicy, WorkKind},
     prompt_priority::PromptPriority,
 };
+use layerpool_types::MAX_PROMPT_TIME_SHARE;
 use std::ops::Range;
 
-/// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own time.
-const MAX_PROMPT_TIME_SHARE: f32 = 1.0;
 /// Decode rows that are not batched leave idle time, in which steps run for free. The share of steps therefore grows
 /// with the batch limit, by this much for each row.
 const STEP_TIME_SHARE: f32 = 0.3;
