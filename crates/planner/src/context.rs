@@ -1,8 +1,11 @@
 //! The inputs of one decision, indexed for the searches.
 
 use crate::{
-    ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Traffic, Workload, compute_stage_memory, cost::CostModel,
-    get_shard_disk_bytes, get_usable_bytes, links::Links, list_weight_shards,
+    ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Workload, compute_stage_memory,
+    cost::{CostModel, Traffic},
+    get_shard_disk_bytes, get_usable_bytes,
+    links::Links,
+    list_weight_shards,
 };
 use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Stage};
 use std::{

@@ -21,6 +21,9 @@ const EXPERT_STARTUP_BYTES: f64 = 400e3;
 const PACKET_BYTES: f64 = 1400.0;
 /// The mean stall for a lost packet, beyond one round trip. Forward error correction hides most losses of decode rows.
 const LOSS_RECOVERY_SECONDS: f64 = 0.03;
+/// What a wireless hop sustains of its probed rate. A probe ends before losses have shrunk TCP's window, and has the
+/// channel to itself, whereas a stage receives and sends at once.
+const WIRELESS_RATE_FRACTION: f64 = 0.5;
 /// The size of the frame that returns a token to the first stage.
 const TOKEN_FRAME_BYTES: f64 = 100.0;
 /// Keeps an overloaded server's residence time finite, so that the search can still compare such chains.
@@ -28,7 +31,7 @@ const MIN_IDLE_FRACTION: f64 = 1e-6;
 
 /// What the sessions do.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Traffic {
+pub(crate) struct Traffic {
     /// Prompt tokens that miss the prefix cache, per output token.
     pub prompt_ratio: f64,
     /// The mean position of a token in its session.
@@ -45,18 +48,8 @@ impl Traffic {
 /// Output tokens per second that each of `session_count` sessions sees on one chain, counting queueing and prefill.
 /// Zero if a node of `stages` has no measured speed or a hop is unreachable.
 pub fn predict_tokens_per_second(workload: &Workload, pool: &Pool, stages: &[Stage], session_count: u32) -> f64 {
-    predict_for_traffic(&workload.profile, pool, stages, session_count, Traffic::assume_chat(workload.context_tokens))
-}
-
-/// [`predict_tokens_per_second`] for other traffic than chat.
-pub fn predict_for_traffic(
-    profile: &ModelProfile,
-    pool: &Pool,
-    stages: &[Stage],
-    session_count: u32,
-    traffic: Traffic,
-) -> f64 {
-    CostModel::new(profile, traffic, session_count).predict_tokens_per_second(pool, &Links::new(pool, 0), stages)
+    let cost_model = CostModel::new(&workload.profile, Traffic::assume_chat(workload.context_tokens), session_count);
+    cost_model.predict_tokens_per_second(pool, &Links::new(pool, 0), stages)
 }
 
 /// The time that one cycle takes from a node's compute threads.
@@ -254,7 +247,9 @@ impl<'a> CostModel<'a> {
         let round_trip_seconds = f64::from(link.round_trip_microseconds) * 1e-6;
         let lost_packets = (frame_bytes / PACKET_BYTES).ceil() * f64::from(link.loss_per_million) * 1e-6;
         let recovery_seconds = lost_packets.min(1.0) * (round_trip_seconds + LOSS_RECOVERY_SECONDS);
-        let transfer_seconds = frames_per_token * frame_bytes * 8.0 / link.bits_per_second.max(1) as f64;
+        let rate_fraction = if link.is_wired() { 1.0 } else { WIRELESS_RATE_FRACTION };
+        let transfer_seconds =
+            frames_per_token * frame_bytes * 8.0 / (link.bits_per_second.max(1) as f64 * rate_fraction);
         HopCost { delay_seconds: HOP_OVERHEAD_SECONDS + round_trip_seconds / 2.0 + recovery_seconds, transfer_seconds }
     }
 

@@ -160,7 +160,7 @@ impl Case {
     fn find_optimal_speed(&self) -> f64 {
         let (node_count, layer_count) = (self.pool.nodes.len(), self.workload.profile.layers.len());
         let cost_model =
-            cost::CostModel::new(&self.workload.profile, Traffic::assume_chat(4096), self.workload.session_count);
+            cost::CostModel::new(&self.workload.profile, cost::Traffic::assume_chat(4096), self.workload.session_count);
         let list_loads = |node: usize, start: usize| -> Vec<Load> {
             let speed = self.pool.nodes[&build_node_id(node)].speed.unwrap();
             let layers = (start..layer_count).take_while(|layer| self.build_stage(node, start..layer + 1).is_some());

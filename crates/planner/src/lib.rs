@@ -32,7 +32,7 @@ mod speeds;
 
 pub use backup::assign_backups;
 pub use context::list_hops;
-pub use cost::{Traffic, predict_for_traffic, predict_tokens_per_second};
+pub use cost::predict_tokens_per_second;
 pub use decision::*;
 pub use dry_run::*;
 pub use explain::explain_nodes;
