@@ -21,6 +21,8 @@ const TRANSFER_SURCHARGE: f64 = 0.25;
 const MAX_MOVEMENT_RATIO: f64 = 1.25;
 /// A transfer of this length, during which nothing serves, is worth half the speed. Slots can be restored afterwards.
 const OUTAGE_SECONDS: f64 = 600.0;
+/// A repair that both transfers and gives up slots must end the outage this much sooner than one with more slots.
+const MIN_SAVED_OUTAGE_SECONDS: f64 = 120.0;
 /// A repair that moves only the lost layers, keeps all slots, and meets these two limits ends the search.
 const SUFFICIENT_TRANSFER_SECONDS: f64 = 2.0;
 const SUFFICIENT_SPEED_FRACTION: f64 = 0.85;
@@ -100,7 +102,7 @@ pub(crate) fn repair_chain<'a>(
         match &best {
             _ if is_serving => return Some(repair.layout),
             Some(best) if repair.score < best.score * MIN_EXPLORED_SCORE_FRACTION => break,
-            Some(best) if repair.score <= best.score => {}
+            Some(best) if repair.score <= best.score || repair.adds_needless_transfer(best) => {}
             _ => best = Some(repair),
         }
     }
@@ -113,6 +115,15 @@ struct Repair {
     is_small: bool,
     transfer_seconds: f64,
     score: f64,
+}
+
+impl Repair {
+    /// Slots that fit are restored afterwards, which moves layers a second time.
+    fn adds_needless_transfer(&self, with_more_slots: &Self) -> bool {
+        with_more_slots.is_small
+            && self.transfer_seconds > 0.0
+            && with_more_slots.transfer_seconds < self.transfer_seconds + MIN_SAVED_OUTAGE_SECONDS
+    }
 }
 
 struct Damage<'a> {
