@@ -92,8 +92,13 @@ impl Node {
         let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
 
         let compute = ComputeThread::start_threads(thread_count, isa)?;
-        let speed_monitor =
-            SpeedMonitor::start(compute.clone(), &path, (thread_count, isa), get_usable_bytes(budget_bytes)).await;
+        let speed_monitor = SpeedMonitor::obtain_first_speed(
+            compute.clone(),
+            &path,
+            (thread_count, isa),
+            get_usable_bytes(budget_bytes),
+        )
+        .await;
         let speed_monitor =
             speed_monitor.inspect_err(|error| tracing::error!("this node will take no layers: {error:#}")).ok();
         let store = Store::open_directory(&path.join("shards"), 0)?;

@@ -39,7 +39,7 @@ pub struct SpeedMonitor {
 
 impl SpeedMonitor {
     /// Fails if the kernels fail their self-test. A recent stored speed stands in for the first measurement.
-    pub async fn start(
+    pub async fn obtain_first_speed(
         compute: ComputeThread,
         data_directory: &Path,
         (thread_count, isa): (usize, Isa),
