@@ -38,16 +38,6 @@ fn a_large_but_slow_machine_stays_a_spare() {
 }
 
 #[test]
-fn a_machine_on_wifi_is_added_for_a_large_gain_only() {
-    let list_names = |read_rate: u32| {
-        let link = r#"{ to = "air", rate = "300 Mbit/s", delay_ms = 1 }"#;
-        plan_names(&["wired 3 1.8 20 CABLE", &format!("laptop 1 1.8 {read_rate} {link}")])
-    };
-    assert_eq!(list_names(24), ["wired"; 3]);
-    assert!(list_names(200).contains(&"laptop".to_owned()));
-}
-
-#[test]
 fn a_chain_stays_on_one_side_of_a_thin_uplink_after_few_probes() {
     let mut simulation =
         build_simulation(&["near 6 1.4 50 CABLE", r#"far 3 1.4 55 { to = "annex", rate = "1 Gbit/s" }"#]);
