@@ -88,8 +88,6 @@ impl Node {
         let budget_bytes = settings.memory_bytes.unwrap_or_else(layerpool_platform::get_default_memory_budget);
         let thread_count = settings.thread_count.unwrap_or_else(defaults::get_default_thread_count);
         let listen = settings.get_listen_address();
-        let transport = Transport::bind_address(Identity::load_or_create(&path)?, credentials, listen).await;
-        let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
 
         let compute = ComputeThread::start_threads(thread_count, isa)?;
         let speed_monitor = SpeedMonitor::obtain_first_speed(
@@ -114,6 +112,9 @@ impl Node {
             availability: Availability::Available,
             holdings: store.watch_holdings().borrow().clone(),
         };
+        // Until `Control` has read the stored state, the transport knows no removal, so nothing slow comes between them.
+        let transport = Transport::bind_address(Identity::load_or_create(&path)?, credentials, listen).await;
+        let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
         let config = MembershipConfig {
             is_discovery_enabled: settings.uses_discovery(),
             is_founder: settings.is_creator,
