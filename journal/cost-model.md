@@ -6,7 +6,7 @@ One session pays the sum of all stages and hops, and many sessions are paced by 
 batching helps a dense model much more than a mixture of experts. The search evaluates thousands of chains, so the model
 must also be cheap.
 
-## The form
+## The first form
 
 Neither the sum nor the maximum covers both cases, and a simulation of the pipeline would be too slow and could not be
 optimized exactly. The model treats each node and link as a server in a closed loop. A stage's time is linearized into a
@@ -15,7 +15,7 @@ idle fraction. The rate is `(sessions - 1) / cycle`, solved by bisection. With o
 full batch, and with one session the sum. At a fixed rate every term depends on one stage alone, which the
 [search](placement-search.md) relies on.
 
-## Calibration
+## Its calibration
 
 Errors of predicted against measured tokens/s on four equal two-core nodes, for one session / six. Each figure is one run of 40
 to 90 s on a virtual machine, and the pipeline and engine changed between the rows too, so the steps are not isolated.
@@ -37,12 +37,57 @@ The pipeline's own counters showed where the rest was:
 
 The constants come from virtual machines and the development build. They have not been checked on physical machines.
 
-## What is still wrong
+## Two classes of work
 
-- `dense` with six sessions is predicted too fast where a link is slow or lossy. The median gap between tokens is as
-  expected there, so the time goes to prompts, whose chunks are 262 kB. The model has no term for a chunk that delays decode
-  rows on a link.
-- The input is noisy. Equal nodes on one virtual machine measured 36 and 61 GB/s in the same minute, and were given 43 and
-  53 layers. Feeding the stages' real times back into the planner would remove that, and is not built.
-- The main number is itself noisy in short runs, because one pasted document moves it. Three splits of the studio that differ by
-  at most two layers a node measured 7.9, 7.9 and 8.7 tokens/s.
+That form predicted `dense` with six sessions 30 to 46% too fast on 100 Mbit/s links and on Wi-Fi. The guess was contention
+on the links, and it was wrong: they were 5% full. Those two fleets happen to have one or two dominant stages. Such a stage was
+99% busy, and gave prompts half of its time, which is the scheduler's limit beside decode rows. So 3.4 of the six sessions
+waited in their prompts, and the others were too few to batch.
+
+A real run takes minutes and varies by 15%, which cannot tell formulas apart. They were compared with a throwaway event
+simulation of the stages, one layer at a time, with known speeds: 240 random chains of 1 to 8 stages, for 1 to 24 sessions.
+The scheduler changed in between, so there are two series. Regret is the simulated speed of the split that a formula picks among
+eight, over the best one's, on 20 fleets.
+
+| Scheduler | Formula | RMS error | Range | Over 20% | Worst regret |
+| --- | --- | --- | --- | --- | --- |
+| Rows batch where they meet | One class, fitted waiting fraction | 13.9% | -22 to +53% | 22 | 0.82 |
+| | Two classes, a prompt queue at every stage, half a batch of waiting | 16.3% | -39 to +9% | 49 | |
+| | Two classes, the stages share one prompt queue | 7.5% | -28 to +10% | 3 | 0.95 |
+| Dense rows wait for each other; experts' prompts run in steps | One class | 12.7% | -25 to +45% | 24 | 0.78 |
+| | Two classes, one queue | 13.4% | -37 to +9% | 26 | 0.89 |
+| | **+ batches grow with load, up to half the sessions** | 7.0% | -18 to +18% | 0 | 0.91 |
+
+The second row was exact for one stage and far too slow for several: chunks leave a stage evenly spaced, so a chain does
+not queue at each stage as random arrivals would. The last row has no fitted queueing constant. Its regret includes the
+simulation's own noise, of a few percent.
+
+## Wi-Fi
+
+A prompt row took about 1.3 ms longer on a chain with one Wi-Fi hop than on cables, which is 19 Mbit/s, while the probes of that
+link read 31 to 78. Wireless hops are therefore charged half of their probed rate. The alternative, TCP's rate as a function of
+loss, needs a loss of 0.5% to be measured, which 128 pings cannot do.
+
+## Laptops for 24 sessions
+
+With four wired machines of six cores in all and two one-core laptops, the planner used the laptops for 24 sessions.
+
+| Chain | 24 sessions, tokens/s each | One session | Its p99 gap |
+| --- | --- | --- | --- |
+| With the laptops | 3.59, 3.83 | 13.1 | 132 ms |
+| Wired only | 3.59 | 33.3 | 37 ms |
+
+So it was the wrong choice there: at most 7% at full load, for 60% of a lone session's speed. Halving the wireless rate lowered
+the predicted gain on the studio from 16 to 9% for 24 sessions, and removed the laptop that 12 sessions got for 1%. A rule that Wi-Fi
+stages must gain 15% removed them for 24 too. It was reverted (commit "Revert the extra gain for Wi-Fi stages"), because it left 2 of
+44 random fleets more than 2% below the optimum of the stated objective.
+
+## Measuring the error
+
+- A run of fixed duration had 1.7 to 4.3 prompt tokens for each output token, where the model assumes 2.5, and a slow cluster
+  spent much of it on the six first prompts. The cases now use the benchmark's fixed script.
+- The host moves a virtual machine's cores. Four threads read 56 GB/s in one measurement and 98 GB/s half a minute later, and the same
+  `dense` chain computed a token in 103, 110 and 168 ms in three runs. No measurement before the load predicts that.
+  [compute-speed.md](compute-speed.md) has what averaging gained.
+- In one process a `moe` layer needs no charge for starting its experts (predicted over measured 0.9 to 1.0 on one thread). In a chain
+  on a shared machine it does, so the constant stands for a slowdown whose cause is still unknown.

@@ -44,9 +44,14 @@ The stopping rule began as that of BBR's start-up. Slices last at least a round 
   The low results were from a fast sender to a slower link, where the rate dips for a few slices, probably around a loss or
   while both ends share a core, and a dip also satisfies "stopped growing". Now the last three slices must agree within 15%
   too. Seven runs had 54 of 56 within 20%, the lowest at 0.75.
+- **Two samples were too few at 10 Gbit/s,** where each end needs a whole core. Twelve more runs had 95 of 96 hops within 20% and
+  one at 0.67. A hop that reads low now gets up to five samples within 200 ms.
+- **A workstation reported round trips of 8 to 20 ms** in 4 of 6 starts of the studio. Its first probe had been against a laptop,
+  so pings to laptops counted as pings to equals, and stayed after its rate was corrected. They are now dropped then; none of the
+  next nine starts showed it. One lost ping also made a cable look 1.6% lossy, and is now ignored.
 - **One ping history for all interfaces** gave a cable the round trip of the Wi-Fi beside it.
 
 ## Not done
 
 Real traffic does not refresh the estimates. A decode frame is too small to show a rate, and a shard transfer is limited by
-disks and by other transfers. The effect of a check on the gap between tokens was not measured.
+disks and by other transfers.

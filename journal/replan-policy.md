@@ -45,6 +45,22 @@ A node that failed once is kept out of speed-ups for 154 s, and the trial adds 1
 bring back missing slots at once, since a desktop that was switched off once should be used again without delay. A machine that
 is both unreliable and needed for the slots therefore causes three replans instead of one: repair, restoration, repair.
 
+Two would need the first restoration to wait more than four minutes. After one outage of a minute, an unreliable machine and
+one that rebooted have the same history, so every reboot would then cost a slot for that long. We kept the three.
+
+## Searching only after a change
+
+A search every 30 s was about half of the idle leader's 1.8% of a core. Comparing the inputs for equality would skip nothing,
+since some Wi-Fi estimate always moves. The leader instead keeps the best that each node has offered, and searches when one beats
+its own record by 7%, when the chain slows by as much, and otherwise every ten minutes.
+
+The first version remembered nodes alone and failed a scenario test. A node had looked fast during a search that a slow
+measurement of its hop made fruitless, so its recovery was no record. Hops now have records too.
+
+The leader then took 1.0% in a release build, with the planner at 0.1% of the profile's samples. A spare takes 0.3%, a stage 0.1%
+more, and a voter 0.2% more; the leader pays for four voters' heartbeats every 150 ms. Half of its time is in the kernel, and a third
+of that is the emulated network. Under 0.5% would take about one heartbeat a second, and an election that much slower.
+
 ## Two wrong turns during loading
 
 Shard transfers saturate the links that are being measured, so trials were first forbidden while a chain loads. The next
