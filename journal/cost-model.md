@@ -89,5 +89,8 @@ stages must gain 15% removed them for 24 too. It was reverted (commit "Revert th
 - The host moves a virtual machine's cores. Four threads read 56 GB/s in one measurement and 98 GB/s half a minute later, and the same
   `dense` chain computed a token in 103, 110 and 168 ms in three runs. No measurement before the load predicts that.
   [compute-speed.md](compute-speed.md) has what averaging gained.
+- `dense` decode in a chain read its weights at 0.75 to 0.95 of the measured rate in six runs, and three predictions in a row were
+  14 to 21% too high. The model now takes 0.87, and the charge for an expert went from 400 to 300 kB to keep `moe` nearly where it
+  was. Both are fitted; the figures in the manual are from later runs with other seeds.
 - In one process a `moe` layer needs no charge for starting its experts (predicted over measured 0.9 to 1.0 on one thread). In a chain
   on a shared machine it does, so the constant stands for a slowdown whose cause is still unknown.

@@ -13,11 +13,13 @@ use std::{
 
 /// The uncached tokens of a mean request.
 const MEAN_PROMPT_TOKENS: f64 = 180.0;
-/// Encryption, system calls and the wake-up of idle cores on both ends of a hop. This and the next constant come from
+/// Encryption, system calls and the wake-up of idle cores on both ends of a hop. This and the next two constants come from
 /// the pipeline's counters on virtual machines.
 const HOP_OVERHEAD_SECONDS: f64 = 700e-6;
+/// What a stage, which works in bursts, sustains of its measured read rate.
+const STAGE_READ_FRACTION: f64 = 0.87;
 /// Each selected expert's matrices start cold, which costs as much time as reading this many further bytes.
-const EXPERT_STARTUP_BYTES: f64 = 400e3;
+const EXPERT_STARTUP_BYTES: f64 = 300e3;
 const PACKET_BYTES: f64 = 1400.0;
 /// The mean stall for a lost packet, beyond one round trip. Forward error correction hides most losses of decode rows.
 const LOSS_RECOVERY_SECONDS: f64 = 0.03;
@@ -273,7 +275,7 @@ impl<'a> CostModel<'a> {
     }
 
     fn compute_shard_load(&self, speed: &ComputeSpeed, shard: &ShardProfile, prompt_ratio: f64) -> Load {
-        let read_rate = speed.read_bytes_per_second.max(1) as f64;
+        let read_rate = speed.read_bytes_per_second.max(1) as f64 * STAGE_READ_FRACTION;
         let operation_rate = speed.matrix_operations_per_second.max(1) as f64;
         let active_expert_bytes = shard.expert_bytes as f64 * self.single.expert_fraction;
         let expert_share = active_expert_bytes / (active_expert_bytes + shard.shared_read_bytes as f64).max(1.0);
