@@ -20,7 +20,7 @@ use tokio::time::sleep;
 const IDLE_PERIOD: Duration = Duration::from_secs(2);
 /// Each new speed is gossiped to every member, so in a larger cluster measurements are this far apart for each member.
 const MAX_SMALL_CLUSTER_SIZE: usize = 32;
-const LARGE_CLUSTER_INTERVAL: Duration = Duration::from_secs(2);
+const LARGE_CLUSTER_INTERVAL: Duration = Duration::from_secs(6);
 
 // The self-test compares a node with its own release alone. Only the wire version keeps other releases out of a chain.
 const _: () = assert!(
@@ -73,9 +73,15 @@ impl SpeedMonitor {
             // Nodes that share a machine and started together must not measure together.
             let jitter_factor = rand::random_range(0.5..1.5);
             sleep(self.history.get_interval().mul_f64(jitter_factor)).await;
-            let member_count = node.membership.watch_members().borrow().len();
-            if member_count > MAX_SMALL_CLUSTER_SIZE {
-                sleep((LARGE_CLUSTER_INTERVAL * member_count as u32).mul_f64(jitter_factor)).await;
+            // A node that has just joined knows few members, so the count is read again after each wait.
+            let mut awaited_count = 0;
+            loop {
+                let member_count = node.membership.watch_members().borrow().len();
+                if member_count <= MAX_SMALL_CLUSTER_SIZE.max(awaited_count) {
+                    break;
+                }
+                sleep((LARGE_CLUSTER_INTERVAL * (member_count - awaited_count) as u32).mul_f64(jitter_factor)).await;
+                awaited_count = member_count;
             }
             let budget_bytes = node.wait_until_idle().await.budget_bytes;
             let loan = node.ledger.lend_memory(budget_bytes).await;
