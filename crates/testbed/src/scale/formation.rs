@@ -45,9 +45,14 @@ pub async fn form_cluster(cluster: &mut Cluster) -> Result<()> {
     cluster.start_creator().await?;
     let first_start = Instant::now();
     let mut start_times = tokio::time::interval(START_SPACING);
-    for node in &mut cluster.nodes[1..] {
+    // A start lasts until the new process gets its busy core, so the next one must not wait for it.
+    let mut starts = Vec::new();
+    for mut node in cluster.nodes.split_off(1) {
         start_times.tick().await;
-        node.start_process()?;
+        starts.push(tokio::task::spawn_blocking(move || node.start_process().map(|()| node)));
+    }
+    for start in starts {
+        cluster.nodes.push(start.await??);
     }
     let last_start = Instant::now();
     println!("start: {node_count} nodes within {:.1} s", (last_start - first_start).as_secs_f64());
