@@ -294,7 +294,9 @@ async fn two_clusters_with_equal_names_crossed_peers_and_swapped_addresses_stay_
     for host_index in [1, 4] {
         testbed.get_network()?.change_address(host_index, get_counterpart_address(host_index))?;
     }
-    (0..6).try_for_each(|host_index| testbed.get_network()?.get_namespace(host_index).run_ip("neighbour flush all"))?;
+    // This empties the neighbour table at once. `neighbour flush` fails if the node keeps adding entries meanwhile.
+    let flush_commands = "link set eth0 arp off\nlink set eth0 arp on";
+    (0..6).try_for_each(|host_index| testbed.get_network()?.get_namespace(host_index).run_ip(flush_commands))?;
     tokio::time::sleep(Duration::from_secs(10)).await;
 
     let list_ids = |status: &ClusterStatus| status.members.iter().map(|member| member.id.clone()).collect::<Vec<_>>();
