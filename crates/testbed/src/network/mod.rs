@@ -78,8 +78,8 @@ impl Network {
             !shaping::needs_relay(link),
             "link {link_index} of host {host_index} is not relayed: only its rate can change"
         );
-        namespace.run_tc(&shaping::format_qdisc_command(&connection.device, link.upload_bits_per_second))?;
-        self.fabric.run_tc(&shaping::format_qdisc_command(&connection.port, link.download_bits_per_second))
+        namespace.run_tc(&shaping::format_rate_change(&connection.device, link.upload_bits_per_second))?;
+        self.fabric.run_tc(&shaping::format_rate_change(&connection.port, link.download_bits_per_second))
     }
 
     /// Plugs or pulls the cable of a host's link. The host loses the carrier, unless the link is relayed.

@@ -30,6 +30,11 @@ pub fn format_qdisc_command(device: &str, bits_per_second: u64) -> String {
     format!("qdisc replace dev {device} root tbf rate {bits_per_second}bit burst {burst_bytes} latency 20ms\n")
 }
 
+/// Drops the queue first. A queued offload packet that exceeds the new burst would block the device for good.
+pub fn format_rate_change(device: &str, bits_per_second: u64) -> String {
+    format!("qdisc delete dev {device} root\n{}", format_qdisc_command(device, bits_per_second))
+}
+
 /// The largest number of frames in one segmentation-offload packet. Packets of half the burst pass the token bucket
 /// unsplit, which is what lets it reach 1 Gbit/s.
 pub fn get_max_offload_segments(link: &Link) -> u64 {
