@@ -30,7 +30,9 @@ impl Reference {
         let mut servers = Vec::new();
         for _ in 0..process_count {
             let address = Testbed::allocate_loopback_address();
-            let mut command = testbed.create_pinned_command(0, &options.binary, &cores);
+            // The nodes of a concurrent testbed would yield to a normal priority, as to their machine's owner.
+            let mut command = testbed.create_pinned_command(0, "nice", &cores);
+            command.args(["-n", "19"]).arg(&options.binary);
             command.args(["reference", "--model", &options.model, &format!("--context={}", options.context_tokens)]);
             command.args([format!("--threads={thread_count}"), format!("--api-listen={address}")]);
             let endpoint = Endpoint { name: "reference".to_owned(), ..testbed.create_endpoint(0, address) };
