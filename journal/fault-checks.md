@@ -109,3 +109,14 @@ target, two targets on a core, found nothing.
 
 The edges were read after two of the five minutes. A decoded frame does not go on to a stage's executor, which needs a model, and
 a damaged state delta stops at its checksum. The property tests had drawn new cases in every run; `.cargo/config.toml` now fixes their seed.
+
+## A repair with no source
+
+The campaign with the stricter checks (1,050 faults) left five requests of one cluster without an event for 120 s. A background copy
+had been corrupted earlier, unnoticed. When the machine with the model file died, the repair was planned on that copy, which failed
+its verification after the commit. The planner checked sources only for a plan that was incomplete, and a pending chain is complete.
+So the chain stayed `loading`, status gave no reason, and requests waited for it, as they may for 15 minutes.
+
+The planner now checks sources while a chain is pending too. Without one the chain counts as broken, so requests get a 503 that names
+the shard, and it resumes when a source returns. Aborting it was rejected: a source that only restarts would then cost the plan.
+The case `corrupt-last-copy` reproduces this.

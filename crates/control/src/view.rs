@@ -58,6 +58,7 @@ pub struct ChainView {
     pub chain: Arc<Chain>,
     pub phase: ChainPhase,
     /// The leader has seen a stage or a hop fail. The stages keep running, since the chain may relink.
+    /// A pending chain is broken while a shard has no source.
     pub is_broken: bool,
     /// The hop after each stage, where it was measured before the commit. The last one returns to the first stage.
     pub hops: Vec<Option<LinkEstimate>>,

@@ -12,7 +12,7 @@ use crate::{
     restoration::propose_restoration,
     shortfall::{check_sources, find_shortfall},
 };
-use layerpool_types::{Availability, ChainId, ContentHash, NodeId, Stage};
+use layerpool_types::{Availability, ChainId, ChainPhase, ContentHash, NodeId, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     slice::from_ref,
@@ -85,7 +85,11 @@ impl Planner {
         let is_complete = is_intact && !is_outdated(inputs) && sum_slots(chains.iter()) == workload.session_count;
         if is_complete && workload.forced_placement.is_none() {
             (self.cache, self.incomplete_since_ms) = (None, None);
-            return self.improvement.decide_improvement(state, now_ms, inputs);
+            let is_loading = chains.iter().any(|current| current.phase == ChainPhase::Pending);
+            return match is_loading.then(|| check_sources(&Context::new(state, now_ms, inputs))) {
+                Some(Err(error)) => Decision { error: Some(error), ..Decision::default() },
+                _ => self.improvement.decide_improvement(state, now_ms, inputs),
+            };
         }
         self.improvement.cancel_trial();
         let context = Context::new(state, now_ms, inputs);

@@ -126,7 +126,7 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
             tracing::info!("aborting a chain of plan {}: {reason}", id.epoch);
             remove_pending_chain(state, id, &[]);
         } else if diagnosis.is_linked && diagnosis.is_fetched {
-            state.statuses.update_row(id, |status| status.phase = ChainPhase::Active);
+            state.statuses.update_row(id, |status| (status.phase, status.is_broken) = (ChainPhase::Active, false));
             if id.epoch > state.header.active_epoch {
                 tracing::info!("activating plan {}", id.epoch);
                 state.header.active_epoch = id.epoch;
@@ -135,6 +135,14 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
     }
     update_served_workload(state);
     retire_superseded_chains(state, diagnoses);
+}
+
+/// While a shard has no source, a pending chain that is still fetching counts as broken, so that no request waits for it.
+pub(super) fn mark_unloadable_chains(state: &mut State, diagnoses: &Diagnoses, lacks_source: bool) {
+    for (id, _) in state.statuses.clone().iter_rows().filter(|(_, status)| status.phase == ChainPhase::Pending) {
+        let is_fetching = diagnoses.get_diagnosis(&id).is_some_and(|diagnosis| !diagnosis.is_fetched);
+        state.statuses.update_row(id, |status| status.is_broken = lacks_source && is_fetching);
+    }
 }
 
 fn find_abort_reason(state: &State, id: ChainId, chain: &Chain, diagnosis: &Diagnosis) -> Option<&'static str> {

@@ -6,12 +6,12 @@ use super::{
     health::Health,
     hops::Hops,
     job::{Basis, Findings, PlanJob, PlanOutcome, Planners, Proposal, Survey},
-    lifecycle::{Replacement, list_target_chains},
+    lifecycle::{Replacement, list_target_chains, mark_unloadable_chains},
     offer::Offer,
 };
 use crate::{members::is_reachable, node::Effects};
 use layerpool_membership::HopError;
-use layerpool_planner::{Change, ChangeKind, Hop};
+use layerpool_planner::{Change, ChangeKind, Hop, PlacementError};
 use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -236,6 +236,8 @@ impl Planning {
     fn review_proposal(&mut self, step: &mut Step, health: &Health, diagnoses: &Diagnoses, proposal: Proposal) {
         let Proposal { basis, workload, decision, problem, shortfall_bytes } = proposal;
         let chain_ids: Vec<ChainId> = basis.chains.keys().copied().collect();
+        let lacks_source = matches!(decision.error, Some(PlacementError::NoSource { .. }));
+        mark_unloadable_chains(&mut step.draft, diagnoses, lacks_source);
         let is_optional = |change: &Change| change.kind != ChangeKind::Repair;
         let is_settled = self.check_settled(step.now, decision.changes.iter().any(is_optional));
         let needs_hops = |change: &Change| is_settled && is_optional(change) && !change.unmeasured_hops.is_empty();

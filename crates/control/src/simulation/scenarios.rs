@@ -6,8 +6,8 @@ use super::{
     worker::{LOAD_TIME, SILENCE_TIMEOUT},
     world::World,
 };
-use crate::{ControlError, commands::Request};
-use layerpool_types::{Availability, ChainId, LinkEstimate, NodeId};
+use crate::{ChainView, ControlError, commands::Request};
+use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
 use std::{collections::BTreeSet, time::Duration};
 
 /// Five machines of which any three hold the model.
@@ -253,6 +253,26 @@ fn status_names_a_machine_that_keeps_failing_until_its_slots_return() {
     world.wait_until(15, |world| has_explanation(world, "have been stable: node-2"));
     world.assert_throughout(300, |world| has_explanation(world, "have been stable: node-2"));
     world.wait_until(400, World::is_fully_serving);
+}
+
+#[test]
+fn repair_whose_last_source_loses_a_shard_is_reported_until_a_source_returns() {
+    let mut world = World::start_serving(8, &[(6, WIRED_LINK); 3], false);
+    let victim = world.find_target();
+    let has_pending_chain = |world: &World, is_broken| {
+        let is_match = |chain: &ChainView| (chain.phase, chain.is_broken) == (ChainPhase::Pending, is_broken);
+        world.list_views().all(|view| view.chains.iter().any(is_match))
+    };
+    world.ticks_per_shard = 20;
+    world.kill_processes([victim]);
+    world.wait_until(15, |world| has_pending_chain(world, false));
+    world.machines[0].shards.clear();
+    world.publish_facts(0);
+    world.wait_until(3, |world| has_pending_chain(world, true));
+    assert!(world.list_views().all(|view| view.explanation.contains("no present node has")));
+    world.install_model_files(0);
+    world.wait_until(3, |world| has_pending_chain(world, false));
+    world.wait_until(40, World::is_fully_serving);
 }
 
 #[test]

@@ -249,7 +249,7 @@ impl Node {
                 routes: list_chains(ChainPhase::Active).map(build_route).collect(),
                 // Without a leader, no pending chain can activate.
                 loading_models: list_chains(ChainPhase::Pending)
-                    .filter(|_| view.leader.is_some())
+                    .filter(|chain| view.leader.is_some() && !chain.is_broken)
                     .map(|chain| chain.chain.model)
                     .collect(),
                 explanation: view.explanation.clone(),

@@ -28,6 +28,8 @@ pub enum Case {
     SpareTakeover,
     /// The same when the dead stage was the leader
     LeaderTakeover,
+    /// Requests get an error, and do not wait, when the last reachable copy of a shard is corrupt
+    CorruptLastCopy,
     /// A stage that restarts within the grace period keeps its plan and its shards
     QuickRestart,
     /// All nodes lose power, and restore the same plan with no transfer
@@ -59,7 +61,7 @@ impl Case {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
-            Self::SpareTakeover | Self::LeaderTakeover => Topology::Triple,
+            Self::SpareTakeover | Self::LeaderTakeover | Self::CorruptLastCopy => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
             Self::ClientDisconnects | Self::ClientStalls => Topology::Pair,
             Self::QuorumLoss => Topology::Spacious,
@@ -75,6 +77,7 @@ impl Case {
             Self::CutOffStage => stage_failures::time_stream_errors(harness, FaultKind::OutboundLoss, 6.0).await,
             Self::SpareTakeover => stage_failures::time_spare_takeover(harness, false).await,
             Self::LeaderTakeover => stage_failures::time_spare_takeover(harness, true).await,
+            Self::CorruptLastCopy => stage_failures::corrupt_last_copies(harness).await,
             Self::QuickRestart => stage_failures::restart_each_stage(harness).await,
             Self::Blackout => outages::restart_all_nodes(harness).await,
             Self::VotersStayOff => outages::recover_without_quorum(harness).await,

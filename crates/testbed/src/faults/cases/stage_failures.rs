@@ -3,9 +3,11 @@
 use super::check_same_plan;
 use super::outages::add_extra_node;
 use crate::faults::disk::{list_shard_files, sum_new_shard_bytes};
+use crate::faults::fleets::LAYER_COUNT;
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::{Outcome, RequestRecord, get_unix_time};
+use crate::status::ClusterStatus;
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -62,19 +64,43 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
     ))
 }
 
-/// Kills a stage after background copying has finished: the leader if `is_leader_killed`, and otherwise another one.
-pub async fn time_spare_takeover(harness: &mut Harness, is_leader_killed: bool) -> Result<String> {
-    // The spare joins last, so that the leader is a stage.
+/// Node 2 joins last, so that the creator is the leader and a stage. Returns when background copying has finished.
+async fn form_pair_with_spare(harness: &mut Harness) -> Result<ClusterStatus> {
     harness.start_creator().await?;
     harness.start_nodes(&[1]).await?;
     harness.wait_until_recovered().await?;
     harness.start_nodes(&[2]).await?;
     let status = harness.wait_until_settled().await?;
+    harness.wait_until_stored(&[1, 2]).await?;
+    harness.monitor_for(Duration::from_secs(5)).await?;
+    Ok(status)
+}
+
+/// Truncates the spare's layers and kills the creator, so that the repair commits and then finds no source.
+pub async fn corrupt_last_copies(harness: &mut Harness) -> Result<String> {
+    form_pair_with_spare(harness).await?;
+    let min_layer_bytes = std::fs::metadata(&harness.cluster.options.model)?.len() / LAYER_COUNT / 2;
+    for path in list_shard_files(&harness.cluster.nodes[2].data_directory) {
+        if path.metadata()?.len() > min_layer_bytes {
+            std::fs::File::options().write(true).open(path)?.set_len(min_layer_bytes)?;
+        }
+    }
+    let start = Instant::now();
+    let fault = harness.inject_fault(FaultKind::Kill, 0, 0).await?;
+    let error = harness.probe_node(1).await.err().context("the case needs a shard that only the creator has")?;
+    let seconds = start.elapsed().as_secs_f64();
+    ensure!(error.to_string().contains("no present node has"), "after {seconds:.1} s, {error}");
+    harness.undo_fault(fault).await?;
+    harness.wait_until_recovered().await?;
+    Ok(format!("a request was refused with the cause after {seconds:.1} s; service returned with the creator"))
+}
+
+/// Kills a stage after background copying has finished: the leader if `is_leader_killed`, and otherwise another one.
+pub async fn time_spare_takeover(harness: &mut Harness, is_leader_killed: bool) -> Result<String> {
+    let status = form_pair_with_spare(harness).await?;
     let (stage_nodes, leader) = (harness.list_stage_nodes(&status.chains)?, harness.find_leader(&status)?);
     let target = stage_nodes.into_iter().find(|&index| (index == leader) == is_leader_killed);
     let target = target.context("the case needs a leader that is a stage")?;
-    harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
-    harness.monitor_for(Duration::from_secs(5)).await?;
     let survivors = harness.list_other_nodes(&[target]);
     harness.start_load(&survivors[..1]);
     harness.monitor_for(Duration::from_secs(2)).await?;
