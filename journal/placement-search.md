@@ -42,6 +42,8 @@ asymmetric links and, in one fleet of five, failed connections. Each row adds to
 | + orders enumerated without repetition | from 100,000 | 1,025 | 0 | 0.1% |
 | The same on new fleets | from 300,000 | 1,039 | 1 | no plan found |
 | + the surcharge of a failed hop raised from 10^4 to 10^9 | from 500,000 (new) | 1,039 | 0 | 0.6% |
+| The two-class cost model | from 700,000 (new) | 1,043 | 0 | 1.3% |
+| The same, with the final read rate | from 900,000 (new) | 1,001 | 1 | 12.5%, not examined |
 
 What went wrong on the way:
 

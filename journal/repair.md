@@ -51,3 +51,8 @@ for each member would use, including the layers that it would shift between surv
 
 Not done: the laptops get no copies for the loss of a workstation, which the wired machines cannot absorb. That repair
 takes 73 minutes at full scale. Copying ahead would put about 240 GB on the Wi-Fi channel.
+
+## Fewer slots only for a shorter outage
+
+Once lost slots were always restored, a simulated `dense` repair chose five wired slots over six with a laptop, and the restoration
+moved layers again a second later. A repair that needs a transfer now gives up slots only if that ends the outage two minutes sooner.

@@ -24,7 +24,9 @@ the first row then became 2,586 and 1,578, and every other rule gave 0. How much
 
 With all wired machines present no rule replans, so that case proves nothing; the first version of the test had only such cases.
 
-Six checks in a row do as well here. The trial was kept for two reasons that this simulation does not measure. It follows
+With wireless hops charged at half their rate, `dense` gives 1,578, 1,526, 86, 2 and 0 for the five rules.
+
+Six checks in a row do nearly as well. The trial was kept for two reasons that this simulation does not measure. It follows
 *one* candidate, whereas with several equal laptops some candidate wins every check. And it compares the candidate's worst
 prediction with the current plan's best, so one good moment of the current plan ends it. It also measures the hops of both
 every 10 s, because a single sample from a bad minute would otherwise stand for the whole trial.
@@ -74,3 +76,9 @@ The next run showed a deeper cause. Each node measures its link against the best
 behind the thin uplink, the three machines on the main switch all reported under 3 Mbit/s, no search tried the hops between them,
 and so nothing disproved the estimate. The planner now asks for one hop in each direction between nodes that look slow,
 and a hop five times faster than both estimates replaces them. It does this only in pools of up to 32 nodes.
+
+## A collapse that was an outage
+
+One run of `collapsed-link` lost a stream after 18 s, with the node reported absent. The fault was the testbed's. It changed the
+shaper's rate in place, and a queued offload packet larger than the new burst can never be sent. With `iperf3` running, the link
+carried 0 bytes/s after such a change, and 646 kB/s once the queue was deleted first. The case's limits are unchanged.
