@@ -67,3 +67,4 @@ the day; `docs/` has the current ones.
 - [The testbed: cleanup, shaping and traffic](testbed.md)
 - [A fair comparison with llama.cpp](benchmark.md)
 - [Checking the promises on real processes](fault-checks.md)
+- [The time of CI](continuous-integration.md)

@@ -1,0 +1,35 @@
+# The time of CI
+
+## Problem
+
+`.ci/run` took 1,289 s on 32 cores. After the builds its six test steps ran one after another, and most of them wait
+for timers: grace periods, elections and injected pauses.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| cargo-nextest, which runs all test binaries at once | Not tried. The README's command would need a tool that Rust does not ship, and the fault steps, not the workspace's tests, take longest |
+| All steps at once on all cores | Not tried. Compute threads run at the lowest priority, so the compiler of the installation check starves them: a prompt of 32,000 tokens took 152 s on cores that compilers filled, and 52 s on an idle VM |
+| Three groups, each on its own cores | Chosen, from 32 cores. Smaller machines run the groups in turn |
+
+## Steps
+
+One run on an idle 32-core AMD EPYC VM with nothing cached, after only the groups had been introduced, took 814 s. That
+machine could not download the test models, so two tests and the client group failed early; the total is a lower bound.
+
+| Phase | Longest step | Others |
+| --- | --- | --- |
+| Installing tools | 96 s | |
+| Builds and linters | Cross check, 330 s | Tests 198 s, release 147 s, Python 117 s, clippy 100 s |
+| Tests | About 385 s for the workspace, on 16 cores: `serving` 147 s, `scale` 65 s, `ring` 50 s | Faults 321 s and the studio 49 s, on 8 cores |
+
+Three changes followed, whose gains were not measured on an idle machine.
+
+- The cross check runs its two emulated builds and its type checks at once.
+- Every uniform testbed pinned its nodes to the first cores of the machine, so the concurrent tests of a binary shared
+  three to five cores. They now take the cores in turn.
+- The ring test runs its 24 seeds on several threads: 15 to 28 s instead of 53 s, all on busy cores.
+
+The tokenizer checks had also rebuilt the dependencies twice, because `cargo run -p` selects other features than a
+build of the workspace.
