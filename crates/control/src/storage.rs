@@ -78,6 +78,9 @@ impl Storage {
                 if !self.path.try_exists()? {
                     self.create_file()?;
                 }
+                // The first release left the file readable by other users.
+                #[cfg(unix)]
+                std::fs::set_permissions(&self.path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
                 Ok(Database::builder().set_cache_size(CACHE_BYTES).open(&self.path)?)
             }
         }
@@ -141,11 +144,16 @@ mod tests {
     #[cfg(unix)]
     #[test]
     fn only_the_owner_can_read_the_file() {
-        use std::os::unix::fs::MetadataExt;
+        use std::os::unix::fs::{MetadataExt, PermissionsExt};
         let directory = tempfile::tempdir().unwrap();
         let mut storage = Storage::new(directory.path());
         storage.save_state(&DurableState::create_cluster(NodeId([7; 32]))).unwrap();
-        assert_eq!(storage.get_path().metadata().unwrap().mode() & 0o777, 0o600);
+        let path = storage.get_path().to_owned();
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
+        drop(storage);
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+        Storage::new(directory.path()).load_state().unwrap();
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
     }
 
     #[test]
