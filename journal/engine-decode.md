@@ -92,6 +92,10 @@ sum. On 12,000 scored tokens of a manual the differences were -0.5% and -0.1%. F
 median divergence tightly and the mean loosely. In the 96 layers of `moe` such selections compound: the mean
 divergence is 0.12, and llama.cpp differs from itself by 0.12 too when only `-fa` changes.
 
+With that divergence, a perplexity over 12,000 tokens has a standard error of about 0.4%, so the 1% limit is marginal for `moe`. A
+first measurement differed from llama.cpp by 0.2% (492.8 and 491.9). A second, with the same kernel hashes and a text that was rebuilt and is not identical,
+differed by 1.06% and failed. We left the limit as it is.
+
 When the kernels changed the scale of quantized inputs, the divergence on Q8_0 files
 grew two- to sevenfold while F32 files stayed put: before, both programs had made largely the same rounding errors.
 

@@ -81,6 +81,10 @@ matrix. We kept neither. Dividing a decode row by heads instead of chunks, which
 
 ## What remains
 
+AVX-512 prefill at 32k positions went from 54 to 58% of the roofline to a median of 59%, with single runs from 44 to 70%. The high figures
+came with the high rates, so we suspect the core's other hardware thread: it slows our loop more than the loop that measures the peak
+(`kernels-matrix.md`).
+
 The exponentials use the addition ports, which are idle during the products. Interleaving the softmax of one tile with the
 products of the next could hide about a tenth of the time on AVX-512, but only on a core that runs nothing else, and AVX2 has
 neither the ports nor the registers. It was not built.
