@@ -49,3 +49,55 @@ The simulator's exclusion of a sole voter's old disk that is also full was repla
 forks the history: the voter cannot store what it learns, is killed, and starts from the old copy again after its only witness
 was erased. That is the documented limit. The exclusion was wider than the limit, though, so the case now runs, with a second
 start from the old copy, and the disk is freed before the witness may fail.
+
+## A second client and checker
+
+A further model-made check used a client and a checker that share no code with the testbed, and are not in the repository.
+Its nodes ran on loopback in a private network namespace, with mixed kernels and thread counts.
+
+| | |
+| --- | --- |
+| Requests | Both endpoints, streamed and whole; follow-ups, edits, regenerations, shared documents and prompts of up to 14,000 tokens beside decoding sessions; every sampling parameter; up to 20 `top_logprobs`; biases that provoke drafts. A fifth had a cancellation planned, in prefill or in decode |
+| Clusters | `sparse` with 6 slots, with 40, and as three chains with 1% packet loss; `moe`; Granite 1B; `tiny`. In the first row below also SmolLM2 360M, `micro` with a context of 32,768, and 400 s of near idleness |
+| Faults | SIGKILL, SIGTERM, SIGSTOP, a kill of all nodes, partitions, one-way loss, TCP resets, damaged shards, `pause`; in some runs up to half overlapped a second fault |
+| Planned changes | `drain`, `memory`, `leave`, `remove`, Ctrl-C, `model set` of the model, the sessions and the context, and busy loops on the nodes' cores |
+| Checks | The six promises of [guarantees.md](../docs/guarantees.md), recovery within 120 s, no failed request without an unplanned fault, and no leaked request. The cache's size in a plan was not recomputed |
+
+The references were those of the first release (238dcf1) and of the commit under test, in turn, so a change of result bits in both
+the pipeline and the reference would have shown. Against a reference with other weights the checker rejected 36 of 38 streams.
+
+| Commit | Seeds | Faults and changes | Requests | Streams compared | Tokens compared | Wrong or truncated |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0f71740 to 1fd7c2d | 7101 to 7111 | 137 | 9,018 | 8,015 | 331,290 | 0 |
+| f8f9066 | 8201 to 8207 | 112 | 6,343 | 5,612 | 235,229 | 0 |
+| 273bd4e | 9201 to 9207 | 118 | 5,805 | 5,081 | 205,870 | 0 |
+| f1e0f8e | 9501 | 18 | 460 | 373 | 15,643 | 0 |
+
+At 273bd4e, 27,592 of 33,451 draft tokens were accepted, so both outcomes of speculation were covered.
+The testbed ran with new seeds too:
+
+| Commit | `testbed faults` | `testbed cases` |
+| --- | --- | --- |
+| 0f71740 | Seed 71000: 72 faults, 7,246 requests, no violation | |
+| f8f9066 | Seed 82000: 180 faults, 12,232 requests, no violation | Seed 8300: 15 of 16; see below |
+| 273bd4e | Seed 92000: 100 faults, 9,874 requests, no violation | Seed 9300: 17 of 17 |
+
+`testbed load` on a new fleet of six machines, with a 100 Mbit/s uplink and three on Wi-Fi with 3% loss, completed 75 of 75 requests
+at 273bd4e, equal to the reference. A cluster written by 238dcf1 served under f1e0f8e after 1.6 s, with the same plan, keys, join code
+and text, and no transfer. Nodes of the two releases refuse each other in both directions, and name both wire versions.
+
+| Finding | Why no test saw it | Outcome |
+| --- | --- | --- |
+| During a change of model, each queued request waited 15 s and then failed with "no complete chain is serving: Serving …". By the code, a shorter context gave them a 400 | `planned-changes` changes only the number of sessions | They fail at once with the retryable `model_changed`. Tokenizing them again was rejected: token ids and `logit_bias` would silently mean something else |
+| After a `remove`, a restarted node warned of a replaced join code at a good member. It listened with the original secret during its self-test and speed measurement, before it had read the removal | No test restarts the remaining members after a removal | It now listens after the measurement. The interval until the stored state is read remains, and was not measured |
+| `remove` of a chain member fails that chain's streams | The case removes a node that has exited | Right for a revocation; the manual says to drain first |
+| With eight busy loops on three cores in the nodes' control group, streams stalled for up to 10 s, the whole burst | The soak has one loop for each core | No request failed. The manual no longer promises 6% of a core |
+| `client-stalls` failed with a gap of 1.21 s. The gaps began in the second in which two parallel cases started their references, to which nodes yield as to an owner | It depends on which cases overlap | The reference runs at the lowest priority. The gap was then 0.88 s with that seed and 0.48 s with another, and below 0.1 s in three runs on cores of their own. The limit stays 1 s |
+
+These remain:
+
+- A node that had failed repeatedly, and was serving again, was left out after a `pause` and `resume`. The cluster had four of six
+  slots for the 120 s that were observed. This is the documented exception, which the checker accepted from then on; no later run needed it.
+- A removed node's status recommends `recover`, beside the warning that it was removed. So does a node of the other release.
+- `remove` does not warn when the node has the only copy of a shard. Service then stops, and status names the shard.
+- A plan of the first release keeps its scratch size, which is now 0.7 MB too low for Granite 1B.
