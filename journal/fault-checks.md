@@ -120,3 +120,16 @@ So the chain stayed `loading`, status gave no reason, and requests waited for it
 The planner now checks sources while a chain is pending too. Without one the chain counts as broken, so requests get a 503 that names
 the shard, and it resumes when a source returns. Aborting it was rejected: a source that only restarts would then cost the plan.
 The case `corrupt-last-copy` reproduces this.
+Without the fix its request times out after 120 s, and with it the error arrives after 17 s.
+
+| Build | Faults | Clusters that failed | Recoveries with fewer slots, under a penalty | Uses of `recover` |
+| --- | --- | --- | --- | --- |
+| With the stricter checks | 1,050 | 1 of 30: the repair with no source | 42 | 6 |
+| With that fixed; ten seeds repeated, the failed one among them, and twenty new | 1,050 | 0 of 30 | 36 | 2 |
+
+The 30-minute soak passed on the first of these builds, and was not repeated after the fix, which affects only pending chains.
+A new run of 100,000 simulator seeds on that build was cut off after 37 minutes on eight cores. It reports only at its end, so it shows
+nothing; run large ranges in parts. Consensus alone passed its 100,000.
+
+The stalled-client case once saw gaps of 1.2 s while other cases started their reference processes on the same cores, to which nodes
+yield as to an owner. The reference now runs at nice 19. A second model reader confirmed that this changes no limit or workload.
