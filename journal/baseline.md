@@ -22,9 +22,10 @@ The baseline's first plan put two layers on a laptop, which added 15 to 20 ms to
 
 ## Gain since
 
-On this kind of machine the main number has not moved beyond the noise: `49219a6` gave 13.5, 13.5 and 13.9 in shorter runs
-on another such VM. That comparison is not side by side, because the benchmark could not parse the baseline's status
-at the time. The p99 gap fell by a fifth in the side-by-side runs. On separate machines the batch limit of `batching.md` alone gains
-about a quarter.
+At first the main number did not move beyond the noise on this kind of machine: `49219a6` gave 13.5, 13.5 and 13.9 in shorter runs
+on another such VM, and the p99 gap fell by a fifth. On separate machines the batch limit of `batching.md` alone gained about a quarter.
+
+At `f8f9066`, side by side and with the same requests ([benchmark.md](benchmark.md)), `moe` runs 1.6 to 1.8 times as fast as the
+baseline on separate machines, with a quarter of its p99 gap. [docs/performance.md](../docs/performance.md) has the runs.
 
 The numerics version changed after the baseline, so each build is compared with its own reference.

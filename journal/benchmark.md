@@ -63,5 +63,7 @@ share. Its faults were these:
 - It tried two placements. It now tries the one with the least total time for each possible time of the slowest stage.
 - The output head was missing from the bus and from the slowest stage, and attention was priced as floats instead of 16-bit integers.
 
-It remains an upper bound that no chain can reach: link latency, wake-ups and synchronization cost nothing, and in chat traffic
-prompt rows read no weights of their own.
+For given hardware rates it is an upper bound that no chain can reach: link latency, wake-ups and synchronization cost nothing, and in chat traffic
+prompt rows read no weights of their own. Its weakness is the measurement: on a VM that shares its memory bus, single runs still
+reached 122% and 140% of a roofline that had been measured half a minute earlier, and `dense` passed even the best of three by 16%.
+Drift is the suspected cause, but the read loop may also be slower than the kernels' prefetching. Measuring beside each scenario was not built.
