@@ -21,6 +21,7 @@ about 2 ms there, against about 0.3 s for a whole cluster in the development pro
 | First 100,000 seeds | About a dozen failures. Those we read were the simulator's own faults, below |
 | 100,000 seeds with more replans | No failure, in 2.4 core-hours |
 | 100,000 seeds with up to 18 nodes, slow transfers and the invariant below | No failure, in 12 minutes on 56 cores |
+| 100,000 new seeds that must also regain all slots | No failure, in 8 minutes on 80 cores |
 
 - A `recover` committed a removal that had only been accepted, and the simulated operator never rejoined that machine.
 - A sole voter with an old disk that was also *full* could not store what it had learned, restarted during a partition and
