@@ -21,7 +21,7 @@ Keeping the proposal's nodes once their hops are measured should save several se
 Goodput on separate machines was first measured with budgets that needed all 48 machines for 12 chains. The planner keeps 15%
 as spares, so it made six chains of eight sessions on 32 machines, and delivered 526 tokens/s against 731 for twelve
 independent clusters on all 48. That compared different machine counts, so the run was repeated with spares to keep,
-and gave 671 against 684.
+and gave 671 against 684. That 98% was one run: three later ones gave 85-92%, and we did not look for the rest.
 
 ## Chains of ten
 
@@ -46,6 +46,9 @@ dialers had already timed out. One run each, at the tunnel's own MTU, on differe
 The logs of the first run also named dozens of nodes as blocked by a firewall. A peer that had not yet heard of a node had no
 address to dial it back at, and its failure counted. It now does not answer, and the node asks again.
 
+With an MTU of 1,500 on one set of machines, the old release knew all members after 76 s and served all chains after 104 s (one
+run). These two changes, the smaller probes of [link-probing.md](link-probing.md) and the read buffers below gave 11-15 s and 39-48 s.
+
 ## The leader's 91 MB were not the leader's
 
 We blamed the planner twice: first its threads, then its table of inferred bottlenecks. But `layerpool plan` needs 15 MB for
@@ -55,6 +58,15 @@ asks it first, and each waiting connection held a 32 KiB read buffer, which the 
 usually leads as well. The buffer now exists only while it holds unread bytes, which took that node from 70 to 45 MB.
 
 Not done: the stages still all ask the source first, which saturates a one-core source for about 8 s.
+
+## Two late findings
+
+- **A rate limit read the cluster's size too early.** Repeated speed measurements wait in proportion to the member count, but a node
+  read it 0.4 s after joining, when it knew about 48 members. Idle gossip at 1,000 nodes rose from 0.25 to 2.35 kB/s. The count is now
+  read again after each wait, and the wait is three times as long.
+- **Starved cores are worse than missing ones.** On 19 cores of a busy machine, compilers took about 90% of two cores, which 105 nodes
+  were pinned to. Live nodes were reported dead, the gossip about them filled all other cores, and the first chain served after 107 s.
+  Without those two cores it served after 34 s.
 
 ## Status at 1,000 nodes
 
