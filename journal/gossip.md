@@ -45,5 +45,10 @@ would fix it, at 1,000 ARP lookups for each real death. Chosen: a death that arr
 is accepted; any other is checked with four pings. Eight seeds at 1,000 nodes then evicted nobody, and healing took
 4.2-4.9 s.
 
+**That check is probably incomplete.** In one of three real runs at 1,000 nodes, two live nodes of the majority were listed as
+dead during the switch phase. 32 seeds of the simulator, which has no CPU limit, evicted nobody. Our guess is that the returning side
+sends both the suspicion and the death as rumors, 2 s apart, while the refutation waits in a congested queue. If so, a node should
+also check a death whenever its own rumor queue is congested. Neither the guess nor that change has been tested.
+
 **A timed-out test connection is no firewall.** Under overload, a node reported its inbound port as blocked. It now does
 so only if no member has ever connected to it.

@@ -63,7 +63,7 @@ Not done: the stages still all ask the source first, which saturates a one-core 
 
 - **A rate limit read the cluster's size too early.** Repeated speed measurements wait in proportion to the member count, but a node
   read it 0.4 s after joining, when it knew about 48 members. Idle gossip at 1,000 nodes rose from 0.25 to 2.35 kB/s. The count is now
-  read again after each wait, and the wait is three times as long.
+  read again after each wait, and the wait is three times as long. The next run had 0.31 kB/s.
 - **Starved cores are worse than missing ones.** On 19 cores of a busy machine, compilers took about 90% of two cores, which 105 nodes
   were pinned to. Live nodes were reported dead, the gossip about them filled all other cores, and the first chain served after 107 s.
   Without those two cores it served after 34 s.
