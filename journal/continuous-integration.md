@@ -24,7 +24,8 @@ machine could not download the test models, so two tests and the client group fa
 | Builds and linters | Cross check, 330 s | Tests 198 s, release 147 s, Python 117 s, clippy 100 s |
 | Tests | About 385 s for the workspace, on 16 cores: `serving` 147 s, `scale` 65 s, `ring` 50 s | Faults 321 s and the studio 49 s, on 8 cores |
 
-Three changes followed, whose gains were not measured on an idle machine.
+Three changes followed. With all of them a fresh clone passed in 724 s on another 32-core VM, where the system packages and crates were
+already downloaded: 66 s for tools, 268 s for builds and 389 s for tests. Their gains were not measured one by one.
 
 - The cross check runs its two emulated builds and its type checks at once.
 - Every uniform testbed pinned its nodes to the first cores of the machine, so the concurrent tests of a binary shared
