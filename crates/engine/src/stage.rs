@@ -154,8 +154,12 @@ impl StageModel {
         let (weights, _) = &self.layers[(layer - self.layer_range.start) as usize];
         let row_count =
             segments.iter().map(|segment| segment.activations.len()).sum::<usize>() / self.config.hidden_size;
-        let retained_bytes = weights.count_retained_bytes(row_count);
-        let state = self.suspended.unwrap_or(SuspendedLayer { layer, row_count, next_step_index: 0, retained_bytes });
+        let state = self.suspended.unwrap_or_else(|| SuspendedLayer {
+            layer,
+            row_count,
+            next_step_index: 0,
+            retained_bytes: weights.count_retained_bytes(row_count),
+        });
         ensure_argument!(
             (state.layer, state.row_count) == (layer, row_count),
             "a step has {row_count} rows at layer {layer}; expected {} rows at layer {}",

@@ -14,7 +14,7 @@ pub mod swim;
 pub use discovery::list_clusters;
 pub use member::*;
 pub use pairing::{PairingError, wait_for_approval};
-pub use probe::{HopError, Reachability, Reception};
+pub use probe::{HopError, Reachability, Reception, SMALL_CLUSTER_SIZE};
 
 use contacts::RememberedPeers;
 use discovery::{Discovery, DiscoverySocket, DiscoveryState};

@@ -258,13 +258,13 @@ fn status_names_a_machine_that_keeps_failing_until_its_slots_return() {
 #[test]
 fn repair_whose_last_source_loses_a_shard_is_reported_until_a_source_returns() {
     let mut world = World::start_serving(8, &[(6, WIRED_LINK); 3], false);
-    let victim = world.find_target();
+    let target = world.find_target();
     let has_pending_chain = |world: &World, is_broken| {
         let is_match = |chain: &ChainView| (chain.phase, chain.is_broken) == (ChainPhase::Pending, is_broken);
         world.list_views().all(|view| view.chains.iter().any(is_match))
     };
     world.ticks_per_shard = 20;
-    world.kill_processes([victim]);
+    world.kill_processes([target]);
     world.wait_until(15, |world| has_pending_chain(world, false));
     world.machines[0].shards.clear();
     world.publish_facts(0);

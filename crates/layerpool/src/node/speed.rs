@@ -6,6 +6,7 @@ use super::{
 };
 use layerpool_engine::{Isa, measure_speed};
 use layerpool_kernels::{NUMERICS_VERSION, run_self_test};
+use layerpool_membership::SMALL_CLUSTER_SIZE;
 use layerpool_pipeline::ComputeThread;
 use layerpool_transport::{WIRE_VERSION, read_state_file, write_state_file};
 use layerpool_types::{Availability, ComputeSpeed, ContentHash};
@@ -18,8 +19,7 @@ use tokio::time::sleep;
 
 /// A measurement holds up requests, so it starts only after this long without one.
 const IDLE_PERIOD: Duration = Duration::from_secs(2);
-/// Each new speed is gossiped to every member, so in a larger cluster measurements are this far apart for each member.
-const MAX_SMALL_CLUSTER_SIZE: usize = 32;
+/// Each new speed is gossiped to every member, so above `SMALL_CLUSTER_SIZE` measurements are this far apart per member.
 const LARGE_CLUSTER_INTERVAL: Duration = Duration::from_secs(6);
 
 // The self-test compares a node with its own release alone. Only the wire version keeps other releases out of a chain.
@@ -77,7 +77,7 @@ impl SpeedMonitor {
             let mut awaited_count = 0;
             loop {
                 let member_count = node.membership.watch_members().borrow().len();
-                if member_count <= MAX_SMALL_CLUSTER_SIZE.max(awaited_count) {
+                if member_count <= SMALL_CLUSTER_SIZE.max(awaited_count) {
                     break;
                 }
                 sleep((LARGE_CLUSTER_INTERVAL * (member_count - awaited_count) as u32).mul_f64(jitter_factor)).await;

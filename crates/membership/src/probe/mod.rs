@@ -25,7 +25,7 @@ use transfer::{Measurement, receive_filler, send_filler};
 const FULL_PROBE_BYTES: u64 = 32 << 20;
 /// Up to this size, accuracy matters most. In a larger cluster one underestimated node costs little, and the bytes on
 /// shared links matter more.
-const SMALL_CLUSTER_SIZE: usize = 32;
+pub const SMALL_CLUSTER_SIZE: usize = 32;
 /// 1 Gbit/s for 6 ms, which is two slices. Faster paths are still in slow start by then, and are underestimated.
 const LARGE_CLUSTER_PROBE_BYTES: u64 = 768 << 10;
 /// A hop that reads low is sampled twice, and then again within this time and count. At 10 Gbit/s each end needs a

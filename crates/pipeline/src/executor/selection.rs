@@ -31,7 +31,7 @@ pub(super) struct Batch {
 }
 
 impl Executor {
-    pub(super) fn list_front_jobs(&self) -> impl Iterator<Item = (usize, &Job)> {
+    fn list_front_jobs(&self) -> impl Iterator<Item = (usize, &Job)> {
         self.slots.iter().enumerate().filter_map(|(index, slot)| Some((index, slot.jobs.front()?)))
     }
 
@@ -83,11 +83,14 @@ impl Executor {
     }
 
     pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, policy: BatchPolicy) {
-        let step_share = self.batch_limits.runs_prompts_in_steps.then_some(STEP_TIME_SHARE * policy.row_limit as f32);
-        let share = step_share.map_or(MAX_PROMPT_TIME_SHARE, |share| share.min(MAX_PROMPT_TIME_SHARE));
+        let (share, accumulated_layer_count) = if self.batch_limits.runs_prompts_in_steps {
+            (MAX_PROMPT_TIME_SHARE.min(STEP_TIME_SHARE * policy.row_limit as f32), 1.0)
+        } else {
+            // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
+            (MAX_PROMPT_TIME_SHARE, self.layers.len() as f32 / 2.0)
+        };
         let earned_seconds = share * decode_seconds;
-        // A chunk that joins decode rows can run only while they pass its layer, so it needs savings. A step does not.
-        let credit_limit = earned_seconds * step_share.map_or(self.layers.len() as f32 / 2.0, |_| 1.0);
+        let credit_limit = earned_seconds * accumulated_layer_count;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
     }
 }
