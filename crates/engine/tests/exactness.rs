@@ -6,7 +6,7 @@ use layerpool_engine::{
 };
 use layerpool_kernels::TensorType;
 use layerpool_model::{ModelFile, Preset, SyntheticSpec};
-use layerpool_types::{FinishReason, GenerationEvent, GenerationRequest, PAGE_TOKENS, SamplingParameters, ShardKey};
+use layerpool_types::{FinishReason, GenerationEvent, GenerationRequest, PAGE_TOKENS, ShardKey};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -234,16 +234,7 @@ fn the_reference_ends_at_the_length_or_a_stop_token() {
     let model = SyntheticSpec::build_small("llama").open_model().unwrap();
     let mut reference = Reference::load_model(&model, 64, 2, Isa::detect_best()).unwrap();
     let mut generate = |max_tokens, stop_tokens| {
-        let sampling = SamplingParameters::default();
-        let request = GenerationRequest {
-            prompt: vec![1, 2, 3],
-            max_tokens,
-            stop_tokens,
-            sampling,
-            user_key: 0,
-            conversation_key: 0,
-            is_follow_up: false,
-        };
+        let request = GenerationRequest { stop_tokens, ..GenerationRequest::new(vec![1, 2, 3], max_tokens) };
         let mut events = Vec::new();
         reference.generate_tokens(&request, |event| {
             events.push(event);

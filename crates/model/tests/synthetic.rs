@@ -13,15 +13,7 @@ const THREAD_COUNT: usize = 2;
 fn generate_tokens(reference: &mut Reference, prompt: &str, max_tokens: usize, temperature: f32) -> Vec<u32> {
     let sampling = SamplingParameters { temperature, seed: prompt.bytes().map(u64::from).sum(), ..Default::default() };
     let prompt = prompt.bytes().map(u32::from).collect();
-    let request = GenerationRequest {
-        prompt,
-        max_tokens: max_tokens as u32,
-        stop_tokens: Vec::new(),
-        sampling,
-        user_key: 0,
-        conversation_key: 0,
-        is_follow_up: false,
-    };
+    let request = GenerationRequest { sampling, ..GenerationRequest::new(prompt, max_tokens as u32) };
     let mut tokens = Vec::new();
     reference.generate_tokens(&request, |event| {
         if let GenerationEvent::Token(token) = event {

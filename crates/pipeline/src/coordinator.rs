@@ -126,7 +126,7 @@ impl Coordinator {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scheduler::tests::{CONFIG, make_request};
+    use crate::scheduler::tests::CONFIG;
 
     #[test]
     fn work_is_lost_once_two_consecutive_audits_miss_it() {
@@ -135,7 +135,7 @@ mod tests {
         coordinator.handle_command(CoordinatorCommand::SetPhase(ChainPhase::Active));
         coordinator.handle_command(CoordinatorCommand::Submit(
             0,
-            make_request(vec![1; 5], 1),
+            GenerationRequest::new(vec![1; 5], 1),
             mpsc::unbounded_channel().0,
         ));
         let missed = Audit { slot: 0, end_position: 5, is_found: false };

@@ -149,15 +149,7 @@ fn make_request(random: &mut ChaCha8Rng, prefix: &[u32], added_count: usize, max
         top_logprob_count: Some(3),
         ..SamplingParameters::default()
     };
-    GenerationRequest {
-        prompt,
-        max_tokens,
-        stop_tokens: Vec::new(),
-        sampling,
-        user_key: 0,
-        conversation_key: 5,
-        is_follow_up: false,
-    }
+    GenerationRequest { sampling, conversation_key: 5, ..GenerationRequest::new(prompt, max_tokens) }
 }
 
 #[test]

@@ -52,6 +52,21 @@ pub struct GenerationRequest {
     pub is_follow_up: bool,
 }
 
+impl GenerationRequest {
+    /// The first turn of an anonymous conversation, with default sampling and no stop token.
+    pub fn new(prompt: Vec<u32>, max_tokens: u32) -> Self {
+        Self {
+            prompt,
+            max_tokens,
+            stop_tokens: Vec::new(),
+            sampling: SamplingParameters::default(),
+            user_key: 0,
+            conversation_key: 0,
+            is_follow_up: false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SampledToken {
     pub id: u32,

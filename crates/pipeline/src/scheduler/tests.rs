@@ -2,7 +2,6 @@
 //! overwritten or wrongly shared page changes the output.
 
 use super::*;
-use layerpool_types::SamplingParameters;
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,19 +42,6 @@ fn generate_expected(request: &GenerationRequest) -> Vec<u32> {
 
 fn ends_with_stop_token(request: &GenerationRequest, tokens: &[u32]) -> bool {
     tokens.last().is_some_and(|token| request.stop_tokens.contains(token))
-}
-
-pub fn make_request(prompt: Vec<u32>, max_tokens: u32) -> GenerationRequest {
-    let sampling = SamplingParameters::default();
-    GenerationRequest {
-        prompt,
-        max_tokens,
-        stop_tokens: Vec::new(),
-        sampling,
-        user_key: 0,
-        conversation_key: 0,
-        is_follow_up: false,
-    }
 }
 
 struct MockChain {
@@ -164,7 +150,7 @@ fn random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact() {
             prompt.truncate(CONFIG.context_tokens as usize - 1);
             let max_tokens = random.random_range(1..40).min(CONFIG.context_tokens - prompt.len() as u32);
             let stop_tokens = random.random_bool(0.2).then_some(0).into_iter().collect();
-            requests.push(GenerationRequest { stop_tokens, ..make_request(prompt, max_tokens) });
+            requests.push(GenerationRequest { stop_tokens, ..GenerationRequest::new(prompt, max_tokens) });
             chain.scheduler.handle_request(id, requests[id as usize].clone(), Instant::now());
             (0..random.random_range(0..30)).for_each(|_| _ = chain.run_step(&mut random));
             if random.random_bool(0.2) {
@@ -194,8 +180,8 @@ fn random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact() {
 #[test]
 fn follow_up_and_regeneration_reuse_every_computed_token() {
     let mut chain = MockChain::new(CONFIG);
-    let first = make_request((0..100).map(|index| index % 3).collect(), 20);
-    let follow_up = make_request([first.prompt.clone(), generate_expected(&first), vec![1; 30]].concat(), 5);
+    let first = GenerationRequest::new((0..100).map(|index| index % 3).collect(), 20);
+    let follow_up = GenerationRequest::new([first.prompt.clone(), generate_expected(&first), vec![1; 30]].concat(), 5);
     for (id, request, cached_tokens) in [(0, &first, 0), (1, &follow_up, 119), (2, &first, 99)] {
         chain.scheduler.handle_request(id, request.clone(), Instant::now());
         chain.run_until_idle();
@@ -206,8 +192,8 @@ fn follow_up_and_regeneration_reuse_every_computed_token() {
 #[test]
 fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
     let mut chain = MockChain::new(CONFIG);
-    chain.scheduler.handle_request(0, make_request(vec![0; 300], 1), Instant::now());
-    chain.scheduler.handle_request(1, make_request(vec![1; 10], 1), Instant::now());
+    chain.scheduler.handle_request(0, GenerationRequest::new(vec![0; 300], 1), Instant::now());
+    chain.scheduler.handle_request(1, GenerationRequest::new(vec![1; 10], 1), Instant::now());
     chain.collect_outputs();
     assert_eq!(chain.pending[&0].len(), CONFIG.session_chunk_count);
     assert_eq!(chain.pending[&1][0].0.kind, WorkKind::Prompt { remaining_rows: 0 });
@@ -219,7 +205,7 @@ fn long_prompt_is_not_starved_by_a_stream_of_short_ones() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     for id in 0..100 {
         let prompt = (0..if id == 2 { 300 } else { 40 }).map(|_| random.random_range(0..CONFIG.vocabulary_size));
-        chain.scheduler.handle_request(id, make_request(prompt.collect(), 1), Instant::now());
+        chain.scheduler.handle_request(id, GenerationRequest::new(prompt.collect(), 1), Instant::now());
     }
     for _ in 0..60 {
         assert!(chain.run_step(&mut random));
@@ -230,16 +216,17 @@ fn long_prompt_is_not_starved_by_a_stream_of_short_ones() {
 #[test]
 fn invalid_and_excess_requests_are_refused() {
     let mut chain = MockChain::new(CONFIG);
-    chain.scheduler.handle_request(0, make_request(vec![0; 300], 21), Instant::now());
+    chain.scheduler.handle_request(0, GenerationRequest::new(vec![0; 300], 21), Instant::now());
     chain.collect_outputs();
     assert_eq!(chain.events[&0], [GenerationEvent::Failed(GenerationError::ModelChanged)]);
-    for (id, request) in [(1, make_request(vec![4], 1)), (2, make_request(vec![], 1))] {
+    for (id, request) in [(1, GenerationRequest::new(vec![4], 1)), (2, GenerationRequest::new(vec![], 1))] {
         chain.scheduler.handle_request(id, request, Instant::now());
         chain.collect_outputs();
         assert!(matches!(chain.events[&id][..], [GenerationEvent::Failed(GenerationError::Invalid(_))]));
     }
     let last_id = 10 + QUEUE_CAPACITY as u64 + u64::from(CONFIG.slot_count);
-    (10..=last_id).for_each(|id| chain.scheduler.handle_request(id, make_request(vec![0], 1), Instant::now()));
+    (10..=last_id)
+        .for_each(|id| chain.scheduler.handle_request(id, GenerationRequest::new(vec![0], 1), Instant::now()));
     chain.collect_outputs();
     assert_eq!(chain.events[&(last_id - 1)][0], GenerationEvent::Queued { position: QUEUE_CAPACITY as u32 });
     assert_eq!(chain.events[&last_id], [GenerationEvent::Failed(GenerationError::QueueFull)]);
