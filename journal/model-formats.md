@@ -61,7 +61,18 @@ through 256 KiB, and a hub file does so from one response, so the requests stay 
 | Hashing `dense`, whose chunks have 1 MiB | 39 MB | 26 MB |
 | Downloading and hashing SmolLM2-135M, one file | 74 MB | 55 MB |
 
-A relay's read-ahead windows remain, and so does the peak while a large vocabulary is parsed.
+A relay's read-ahead windows remain.
+
+A large vocabulary was documented as taking 80 MB, which was true of GGUF only. Each of 300,000 tokens and merges was a
+`String` (two for a merge in JSON), the merges were collected again as pairs, and `up` reads the header three times, on
+threads whose freed memory stayed resident. Now strings share one allocation, merges are resolved as they are
+visited, and the heap is trimmed after each reading. The three changes were measured only together.
+
+| Peak resident memory with Qwen's 151,643 tokens, of a source with no layers (one run each) | Before (release build) | After (development build) |
+| --- | --- | --- |
+| GGUF | 88 MB | 37 MB |
+| `tokenizer.json` of 11 MB | 134 MB | 62 MB |
+| A byte-level vocabulary, for comparison | 22 MB | 26 MB |
 
 ## DeepSeek's cache is stored twice
 
@@ -70,6 +81,12 @@ each product sums over its pairs, so the two sections are transposes of each oth
 would need a common scale and a transposition of every 64 x 64 panel at each read. It would change that architecture's
 output bits and the profiles in stored plans, and save 12 of 430 GB for DeepSeek V3 with six sessions of 32k tokens. It
 was not built, so its cost in attention time is unknown.
+
+No layout with one copy keeps the bits. A key is rounded with the scale `norm / 32,700` and a value with
+`largest element / 8,191`, so a key's step is `norm / (4 x largest element)` times a value's: about twice as coarse for a
+Gaussian vector of 576 elements, and without bound when the rotary part dominates the norm. The value codes therefore
+cannot be derived from the key codes. Keeping the `f32` vector and rounding it twice at each read takes 2,304 bytes, more
+than both copies.
 
 ## Wrong guesses
 

@@ -24,6 +24,7 @@ mod synthetic;
 mod tensor_list;
 #[cfg(test)]
 mod tests;
+mod text_list;
 mod tokenizer;
 
 pub use chat::{ChatError, ChatInput, ChatPrompt, ChatTemplate, OutputEvent, OutputParser};

@@ -2,6 +2,7 @@
 
 use crate::Result;
 use crate::error::invalid;
+use crate::text_list::TextList;
 use std::collections::BTreeMap;
 
 /// The largest count or dimension. It keeps the product of two far from overflow.
@@ -15,7 +16,7 @@ pub enum Property {
     Text(String),
     Integers(Vec<i64>),
     Floats(Vec<f64>),
-    Texts(Vec<String>),
+    Texts(TextList),
 }
 
 /// A type as which a property can be read and written.
@@ -105,7 +106,7 @@ impl Properties {
         Ok(self.get_optional(key)?.filter(|&factor| factor != 0.0))
     }
 
-    pub fn get_texts(&self, key: &str) -> Result<&[String]> {
+    pub fn get_texts(&self, key: &str) -> Result<&TextList> {
         match self.0.get(key) {
             Some(Property::Texts(texts)) => Ok(texts),
             _ => Err(invalid!("{key} is missing or is not an array of strings")),

@@ -29,7 +29,10 @@ impl ModelRequest {
     pub fn inspect_source(&self) -> anyhow::Result<(Workload, bool)> {
         let cache = ModelCache { download_limit_bytes: 0, ..ModelCache::new(resolve_cache_directory()?) };
         let model = open_model(&self.source.parse()?, &cache, &|_| {})?;
-        Ok((self.build_workload(model.get_header())?, model.is_remote()))
+        let (workload, is_remote) = (self.build_workload(model.get_header())?, model.is_remote());
+        drop(model);
+        layerpool_platform::release_free_heap();
+        Ok((workload, is_remote))
     }
 
     /// The model hash is zero, since the weights have not been read.

@@ -1,8 +1,10 @@
 //! Reads the `tokenizer.ggml.*` keys, with the meaning that llama.cpp gives them.
 
-use crate::error::{invalid, require};
+use crate::error::require;
 use crate::properties::Properties;
-use crate::tokenizer::{Alphabet, GPT2_PATTERN, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary};
+use crate::tokenizer::{
+    Alphabet, GPT2_PATTERN, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, split_merge,
+};
 use crate::{ModelError, Result};
 
 const LLAMA3_PATTERN: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
@@ -15,15 +17,15 @@ const DEEPSEEK_V3_PATTERNS: [&str; 3] = [
 ];
 
 pub fn read_vocabulary(properties: &Properties) -> Result<Vocabulary> {
-    let texts = properties.get_texts("tokenizer.ggml.tokens")?;
-    let type_ids = properties.get_optional("tokenizer.ggml.token_type")?.unwrap_or_else(|| vec![1i64; texts.len()]);
+    let texts = properties.get_texts("tokenizer.ggml.tokens")?.iter_texts();
+    let token_count = texts.len();
+    let type_ids = properties.get_optional("tokenizer.ggml.token_type")?.unwrap_or_else(|| vec![1i64; token_count]);
     require!(
-        type_ids.len() == texts.len(),
-        "tokenizer.ggml.token_type has {} entries for {} tokens",
-        type_ids.len(),
-        texts.len()
+        type_ids.len() == token_count,
+        "tokenizer.ggml.token_type has {} entries for {token_count} tokens",
+        type_ids.len()
     );
-    let tokens = texts.iter().zip(type_ids).map(|(text, type_id)| {
+    let tokens = texts.zip(type_ids).map(|(text, type_id)| {
         let kind = match type_id {
             2 | 3 => TokenKind::Control,
             4 => TokenKind::Added,
@@ -31,7 +33,7 @@ pub fn read_vocabulary(properties: &Properties) -> Result<Vocabulary> {
             6 => TokenKind::Byte,
             _ => TokenKind::Normal,
         };
-        (text.as_str(), kind)
+        (text, kind)
     });
 
     let mut options = TokenizerOptions::default();
@@ -41,17 +43,15 @@ pub fn read_vocabulary(properties: &Properties) -> Result<Vocabulary> {
                 &properties.get_optional("tokenizer.ggml.pre")?.unwrap_or("default".to_owned()),
                 &mut options,
             )?;
-            let merges = properties.get_texts("tokenizer.ggml.merges")?.iter();
-            let pairs =
-                merges.map(|merge| merge.split_once(' ').ok_or_else(|| invalid!("the merge {merge:?} has no space")));
-            MergeSource::Pairs(pairs.collect::<Result<_>>()?)
+            let merges = properties.get_texts("tokenizer.ggml.merges")?;
+            MergeSource::Pairs(Box::new(merges.iter_texts().map(split_merge)))
         }
         "llama" => {
             let has_prefix = properties.get_optional("tokenizer.ggml.add_space_prefix")?.unwrap_or(true);
             options.alphabet = Alphabet::Characters(if has_prefix { SpacePrefix::Always } else { SpacePrefix::Never });
             (options.adds_bos, options.bos_token, options.eos_token) = (true, Some(1), Some(2));
             MergeSource::Scores(
-                properties.get_optional("tokenizer.ggml.scores")?.unwrap_or_else(|| vec![0.0; texts.len()]),
+                properties.get_optional("tokenizer.ggml.scores")?.unwrap_or_else(|| vec![0.0; token_count]),
             )
         }
         other => return Err(ModelError::refuse_feature("tokenizer model", other)),

@@ -47,11 +47,16 @@ impl HeaderWriter {
         self.0.extend(text.as_bytes());
     }
 
-    fn write_array<T>(&mut self, type_id: u32, elements: &[T], write_element: impl Fn(&mut Self, &T)) {
+    fn write_array<T>(
+        &mut self,
+        type_id: u32,
+        elements: impl ExactSizeIterator<Item = T>,
+        write_element: impl Fn(&mut Self, T),
+    ) {
         self.write_u32(value_type::ARRAY);
         self.write_u32(type_id);
         self.write_count(elements.len());
-        elements.iter().for_each(|element| write_element(self, element));
+        elements.for_each(|element| write_element(self, element));
     }
 
     fn write_property(&mut self, property: &Property) {
@@ -71,13 +76,13 @@ impl HeaderWriter {
                 self.write_string(text);
             }
             Property::Integers(values) => {
-                self.write_array(value_type::I32, values, |writer, &value| writer.write_u32(value as u32))
+                self.write_array(value_type::I32, values.iter(), |writer, &value| writer.write_u32(value as u32))
             }
-            Property::Floats(values) => {
-                self.write_array(value_type::F32, values, |writer, &value| writer.write_u32((value as f32).to_bits()))
-            }
+            Property::Floats(values) => self.write_array(value_type::F32, values.iter(), |writer, &value| {
+                writer.write_u32((value as f32).to_bits())
+            }),
             Property::Texts(texts) => {
-                self.write_array(value_type::STRING, texts, |writer, text| writer.write_string(text))
+                self.write_array(value_type::STRING, texts.iter_texts(), |writer, text| writer.write_string(text))
             }
         }
     }

@@ -1,10 +1,12 @@
 //! Reads a BPE `tokenizer.json`, with the meaning that Hugging Face's `tokenizers` gives it.
 
-use crate::error::{invalid, require};
+use crate::error::require;
+use crate::text_list::TextList;
 use crate::tokenizer::*;
 use crate::{ModelError, Result};
 use rustc_hash::FxHashMap;
-use serde::Deserialize;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 #[derive(Deserialize)]
@@ -24,7 +26,7 @@ pub struct TokenizerFile {
 #[serde(default)]
 struct AddedToken {
     id: usize,
-    content: String,
+    content: Box<str>,
     special: bool,
     lstrip: bool,
     rstrip: bool,
@@ -33,8 +35,8 @@ struct AddedToken {
 
 #[derive(Deserialize)]
 struct BpeModel {
-    vocab: FxHashMap<String, usize>,
-    merges: Vec<MergeEntry>,
+    vocab: FxHashMap<Box<str>, usize>,
+    merges: MergeList,
     #[serde(default)]
     byte_fallback: bool,
     #[serde(default)]
@@ -46,6 +48,39 @@ struct BpeModel {
 enum MergeEntry {
     Joined(String),
     Pair(String, String),
+}
+
+/// The two tokens of each merge.
+#[derive(Default)]
+struct MergeList {
+    left_tokens: TextList,
+    right_tokens: TextList,
+}
+
+impl<'de> Deserialize<'de> for MergeList {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for MergeList {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an array of merges")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut entries: A) -> Result<Self, A::Error> {
+        while let Some(entry) = entries.next_element()? {
+            let (left, right) = match &entry {
+                MergeEntry::Pair(left, right) => (left.as_str(), right.as_str()),
+                MergeEntry::Joined(text) => split_merge(text).map_err(A::Error::custom)?,
+            };
+            self.left_tokens.push_text(left);
+            self.right_tokens.push_text(right);
+        }
+        Ok(self)
+    }
 }
 
 /// `model_configs` are `config.json` and `generation_config.json`, which name stop tokens.
@@ -71,18 +106,16 @@ pub fn read_vocabulary(
         let ids = ids.as_array().map_or(std::slice::from_ref(ids), Vec::as_slice);
         options.stop_tokens.extend(ids.iter().filter_map(|id| u32::try_from(id.as_u64()?).ok()));
     }
-    let pairs = file.model.merges.iter().map(|merge| match merge {
-        MergeEntry::Pair(left, right) => Ok((left.as_str(), right.as_str())),
-        MergeEntry::Joined(text) => text.split_once(' ').ok_or_else(|| invalid!("the merge {text:?} has no space")),
-    });
-    Vocabulary::new(&tokens, MergeSource::Pairs(pairs.collect::<Result<_>>()?), options)
+    let MergeList { left_tokens, right_tokens } = &file.model.merges;
+    let pairs = left_tokens.iter_texts().zip(right_tokens.iter_texts());
+    Vocabulary::new(&tokens, MergeSource::Pairs(Box::new(pairs.map(Ok))), options)
 }
 
 fn list_tokens(file: &TokenizerFile) -> Result<Vec<(&str, TokenKind)>> {
     if let Some(token) = file.added_tokens.iter().find(|token| token.lstrip || token.rstrip || token.single_word) {
         return Err(ModelError::refuse_feature(
             "lstrip, rstrip or single_word option of the added token",
-            &token.content,
+            &*token.content,
         ));
     }
     let is_byte = |text: &str| file.model.byte_fallback && parse_byte_token(text).is_some();
@@ -100,7 +133,7 @@ fn list_tokens(file: &TokenizerFile) -> Result<Vec<(&str, TokenKind)>> {
     for (id, text, kind) in learned.chain(added) {
         require!(id < id_limit, "tokenizer.json: the token {text:?} has the id {id}; expected less than {id_limit}");
         tokens.resize(tokens.len().max(id + 1), ("", TokenKind::Unused));
-        tokens[id] = (text.as_str(), kind);
+        tokens[id] = (&**text, kind);
     }
     Ok(tokens)
 }

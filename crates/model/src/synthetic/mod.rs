@@ -204,8 +204,8 @@ fn build_tokenizer_properties(vocabulary_size: usize) -> Properties {
     let merge = format!("{} {}", encode_byte_level(&merged_bytes[..1]), encode_byte_level(&merged_bytes[1..]));
 
     let mut properties = Properties::default();
-    properties.0.insert("tokenizer.ggml.tokens".to_owned(), Property::Texts(texts));
-    properties.0.insert("tokenizer.ggml.merges".to_owned(), Property::Texts(vec![merge]));
+    properties.0.insert("tokenizer.ggml.tokens".to_owned(), Property::Texts(texts.iter().collect()));
+    properties.0.insert("tokenizer.ggml.merges".to_owned(), Property::Texts([merge].iter().collect()));
     properties.set_value("tokenizer.ggml.token_type", type_ids);
     properties.set_value("tokenizer.ggml.model", "gpt2".to_owned());
     properties.set_value("tokenizer.ggml.pre", "gpt-2".to_owned());

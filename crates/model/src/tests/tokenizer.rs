@@ -37,8 +37,10 @@ fn sentencepiece_merges_by_score_and_falls_back_to_bytes() {
 fn role_tokens_stay_text_and_tool_markers_are_decoded() {
     let tokens =
         [("<｜User｜>", TokenKind::Added), ("<think>", TokenKind::Added), ("<|tool_call|>", TokenKind::Control)];
-    let tokenizer =
-        Tokenizer::new(&Vocabulary::new(&tokens, MergeSource::Pairs(vec![]), Default::default()).unwrap()).unwrap();
+    let tokenizer = Tokenizer::new(
+        &Vocabulary::new(&tokens, MergeSource::Pairs(Box::new(std::iter::empty())), Default::default()).unwrap(),
+    )
+    .unwrap();
     assert_eq!(tokenizer.encode_prompt("<｜User｜><think><|tool_call|>"), [0, 1, 2]);
     assert_eq!(tokenizer.encode_text("<｜User｜><think><|tool_call|>"), [1]);
     assert_eq!(decode_tokens(&tokenizer, &[0, 1, 2, 99]), "<think><|tool_call|>");

@@ -12,7 +12,9 @@ mod vocabulary;
 pub use byte_level::encode_byte_level;
 pub use decoder::StreamDecoder;
 pub use splitter::GPT2_PATTERN;
-pub use vocabulary::{Alphabet, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, parse_byte_token};
+pub use vocabulary::{
+    Alphabet, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, parse_byte_token, split_merge,
+};
 
 use crate::Result;
 use crate::error::{invalid, require};

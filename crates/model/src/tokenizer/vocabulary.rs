@@ -3,7 +3,7 @@
 use super::byte_level::decode_byte_level;
 use super::splitter::Splitter;
 use crate::Result;
-use crate::error::require;
+use crate::error::{invalid, require};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +64,7 @@ pub struct TokenizerOptions {
 
 pub enum MergeSource<'a> {
     /// The texts of the two tokens, highest priority first.
-    Pairs(Vec<(&'a str, &'a str)>),
+    Pairs(Box<dyn Iterator<Item = Result<(&'a str, &'a str)>> + 'a>),
     /// One per token. Any two tokens whose concatenation is a token merge, highest score first.
     Scores(Vec<f64>),
 }
@@ -130,6 +130,11 @@ pub fn parse_byte_token(text: &str) -> Option<u8> {
     u8::from_str_radix(text.strip_prefix("<0x")?.strip_suffix('>')?, 16).ok()
 }
 
+/// The two tokens of a merge that is written as one string.
+pub fn split_merge(text: &str) -> Result<(&str, &str)> {
+    text.split_once(' ').ok_or_else(|| invalid!("the merge {text:?} has no space"))
+}
+
 impl Vocabulary {
     /// `tokens` has each token's text as model files spell it. The EOS token becomes a stop token.
     pub(crate) fn new(
@@ -177,7 +182,7 @@ impl Vocabulary {
             );
         }
         let merges = match merges {
-            MergeSource::Pairs(pairs) => resolve_pairs(&pairs, &ids),
+            MergeSource::Pairs(pairs) => resolve_pairs(pairs, &ids)?,
             MergeSource::Scores(scores) => {
                 require!(scores.len() == tokens.len(), "there are {} scores for {} tokens", scores.len(), tokens.len());
                 derive_merges(&scores, &ids)
@@ -199,15 +204,18 @@ impl Vocabulary {
 }
 
 /// Omits merges that name no token, since they can never apply.
-fn resolve_pairs(pairs: &[(&str, &str)], ids: &FxHashMap<&str, u32>) -> Vec<Merge> {
-    let resolve = |(rank, &(left, right)): (u32, &(&str, &str))| {
+fn resolve_pairs<'a>(
+    pairs: impl Iterator<Item = Result<(&'a str, &'a str)>>,
+    ids: &FxHashMap<&str, u32>,
+) -> Result<Vec<Merge>> {
+    let resolve_pair = |rank, (left, right): (&str, &str)| {
         Some(Merge {
             pair: (*ids.get(left)?, *ids.get(right)?),
             result: *ids.get([left, right].concat().as_str())?,
             rank,
         })
     };
-    (0..).zip(pairs).filter_map(resolve).collect()
+    (0..).zip(pairs).filter_map(|(rank, pair)| pair.map(|pair| resolve_pair(rank, pair)).transpose()).collect()
 }
 
 fn derive_merges(scores: &[f64], ids: &FxHashMap<&str, u32>) -> Vec<Merge> {
