@@ -17,6 +17,7 @@ const WATCHDOG_SCRIPT: &str = r#"read -r _; setsid --fork --wait sh -c "$1" clea
 
 /// Arguments: the process group, the directory. A cgroup is busy until its killed process has exited.
 const CLEANUP_SCRIPT: &str = r#"
+for id in $(pgrep --pgroup "$1"); do rm -f "/dev/shm/faketime_shm_$id" "/dev/shm/sem.faketime_sem_$id"; done
 kill -KILL "-$1"
 for image in "$2"/*/*.image; do [ -e "$image" ] && umount --lazy "${image%.image}"; done
 for link in "$2"/*/cgroup; do
@@ -93,6 +94,17 @@ impl Process {
         Ok(self.child.try_wait()?)
     }
 
+    fn kill_child(&mut self) -> std::io::Result<()> {
+        if self.child.try_wait()?.is_none() {
+            self.child.kill()?;
+            // libfaketime removes these only at a normal exit. Until the wait, no other process can have this id.
+            for prefix in ["faketime_shm", "sem.faketime_sem"] {
+                _ = std::fs::remove_file(format!("/dev/shm/{prefix}_{}", self.get_id()));
+            }
+        }
+        self.child.wait().map(drop)
+    }
+
     /// Fails with the exit status and the end of the log if the process has exited.
     pub fn check_running(&mut self) -> Result<()> {
         let Some(status) = self.poll_exit_status()? else { return Ok(()) };
@@ -106,7 +118,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        if let Err(error) = self.child.kill().and_then(|()| self.child.wait()) {
+        if let Err(error) = self.kill_child() {
             eprintln!("cannot end process {}: {error}", self.child.id());
         }
     }
