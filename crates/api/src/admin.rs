@@ -23,8 +23,13 @@ pub enum AdminCommand {
     Drain,
     /// Drains this node, removes it from the cluster and ends its process.
     Leave,
-    /// Revokes the node whose name or id prefix is `node`, and rotates the cluster's secrets.
-    Remove { node: String },
+    /// Revokes the node whose name or id prefix is `node`, and rotates the cluster's secrets. Unless `force`, it is
+    /// refused if the model would lose the last copy of a shard.
+    Remove {
+        node: String,
+        #[serde(default)]
+        force: bool,
+    },
     /// Forms a new voter set after the permanent loss of a quorum.
     Recover,
     /// Replies with a diagnosis of this node's network and memory.

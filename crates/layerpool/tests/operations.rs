@@ -162,7 +162,7 @@ async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
     cluster.wait_for_status("all three nodes vote", TIMEOUT, has_voters).await?;
     cluster.nodes[2].kill_process();
     expect_error(&cluster.nodes[0], &["remove", "node-9"], "no member");
-    cluster.nodes[0].run_cli(&["remove", " NODE-2 "])?;
+    assert!(!cluster.nodes[0].run_cli(&["remove", " NODE-2 "])?.contains("Warning"));
     let new_code = cluster.nodes[0].run_cli(&["invite"])?;
     assert_ne!(new_code.trim(), old_code);
 
@@ -180,6 +180,35 @@ async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
     cluster.set_join_code(3.., new_code.trim());
     cluster.nodes[3].start_process()?;
     cluster.wait_for_status("the new code admits", TIMEOUT, |status| status.count_alive_members() == 3).await?;
+    Ok(())
+}
+
+/// Node 0 has the source, and the other nodes have no room on their disks for a copy of every shard.
+async fn start_cluster_with_one_copy() -> Result<Cluster> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
+    let mut cluster =
+        Cluster::prepare_nodes(&Testbed::create_uniform(3, BUDGET, Isolation::Loopback)?, &options, 0..3)?;
+    cluster.nodes[1..].iter_mut().for_each(|node| node.extra_arguments.push("--disk=1MB".to_owned()));
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn holder_of_the_last_copy_is_removed_only_by_force() -> Result<()> {
+    let cluster = start_cluster_with_one_copy().await?;
+    expect_error(&cluster.nodes[1], &["remove", "node-0"], "no other running machine has");
+    check_answer(&cluster.nodes[0]).await?;
+    assert!(cluster.nodes[1].run_cli(&["remove", "node-0", "--force"])?.contains("Warning: no other running machine"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_holder_of_the_last_copy_leaves_with_a_warning() -> Result<()> {
+    let cluster = start_cluster_with_one_copy().await?;
+    cluster.nodes[0].run_cli(&["pause"])?;
+    assert!(cluster.nodes[0].run_cli(&["leave"])?.contains("Warning: no other running machine"));
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! What each node declares about itself through gossip.
 
-use crate::{ComputeSpeed, ContentHash, ShardSet};
+use crate::{ComputeSpeed, ContentHash, ShardKey, ShardSet};
 use serde::{Deserialize, Serialize};
 
 /// Every change reaches every member, so only slowly changing values belong here.
@@ -15,6 +15,12 @@ pub struct NodeFacts {
     pub availability: Availability,
     /// Verified shards that this node can serve from its disk, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
+}
+
+impl NodeFacts {
+    pub fn has_shard(&self, model: ContentHash, key: ShardKey) -> bool {
+        self.holdings.iter().any(|(hash, keys)| *hash == model && keys.contains(&key))
+    }
 }
 
 /// Whether the machine's owner lets the cluster use it.

@@ -42,6 +42,9 @@ pub enum AdminSubcommand {
     Remove {
         /// The machine's name, or the start of its id
         node: String,
+        /// Expel it even if no other machine has some of its layers
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -65,7 +68,7 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
         }
         AdminSubcommand::Drain(client) => (client, AdminCommand::Drain),
         AdminSubcommand::Leave(client) => (client, AdminCommand::Leave),
-        AdminSubcommand::Remove { node, client } => (client, AdminCommand::Remove { node }),
+        AdminSubcommand::Remove { node, force, client } => (client, AdminCommand::Remove { node, force }),
         AdminSubcommand::Recover(client) => (client, AdminCommand::Recover),
         AdminSubcommand::Doctor(client) => (client, AdminCommand::Doctor),
     };

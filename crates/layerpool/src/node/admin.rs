@@ -1,10 +1,15 @@
 //! Carries out administration commands.
 
-use super::{Node, status::DisplayNames};
+use super::{
+    Node,
+    status::{DisplayNames, is_removed},
+};
 use anyhow::{bail, ensure};
 use layerpool_api::{AdminCommand, AdminError};
 use layerpool_control::ControlError;
-use layerpool_types::NodeId;
+use layerpool_membership::{Member, MemberState};
+use layerpool_planner::list_weight_shards;
+use layerpool_types::{NodeId, ShardKey};
 use std::sync::Arc;
 
 /// A shorter prefix of an id could match a machine by accident.
@@ -22,7 +27,7 @@ impl Node {
             AdminCommand::SetMemory { budget_bytes } => self.set_memory_budget(budget_bytes),
             AdminCommand::Drain => self.drain_node().await,
             AdminCommand::Leave => self.leave_cluster().await,
-            AdminCommand::Remove { node } => self.remove_member(&node).await,
+            AdminCommand::Remove { node, force } => self.remove_member(&node, force).await,
             AdminCommand::Recover => self.recover_quorum().await,
             AdminCommand::Approve { code } => self.approve_machine(&code).await,
             AdminCommand::Doctor => Ok(self.run_doctor().await),
@@ -37,13 +42,38 @@ impl Node {
         Ok(format!("Admitted {}.", self.membership.approve_pairing(code.parse()?).await?))
     }
 
-    async fn remove_member(&self, query: &str) -> anyhow::Result<String> {
+    async fn remove_member(&self, query: &str, is_forced: bool) -> anyhow::Result<String> {
         let (id, name) = self.find_member(query.trim())?;
         ensure!(id != self.get_id(), "{name} is this machine; use `layerpool leave`");
+        let loss = self.describe_shard_loss(id);
+        if let Some(loss) = loss.as_ref().filter(|_| !is_forced) {
+            bail!(
+                "{name} was not removed: {loss}. Run `layerpool drain` on it first, or `layerpool model set SOURCE` \
+                 on another machine that has the model; `--force` removes it regardless"
+            );
+        }
         self.control.remove_node(id).await?;
         Ok(format!(
-            "Removed {name}. Its credentials and the old join code no longer work; `layerpool invite` prints the new code."
+            "Removed {name}. Its credentials and the old join code no longer work; `layerpool invite` prints the new code.{}",
+            format_loss_warning(loss)
         ))
+    }
+
+    /// Says how many shards of the model depend on node `id`, if any. Without its facts, it may hold every shard.
+    pub(super) fn describe_shard_loss(&self, id: NodeId) -> Option<String> {
+        let (view, members) = (self.get_view(), self.membership.watch_members().borrow().clone());
+        let workload = view.workload.as_ref()?;
+        let has_shard = |member: &Member, key| member.facts.has_shard(workload.model, key);
+        let others = members.iter().filter(|&(other_id, member)| {
+            *other_id != id && member.state != MemberState::Dead && !is_removed(&view, other_id)
+        });
+        let is_last_copy = |&key: &ShardKey| {
+            members.get(&id).is_none_or(|member| has_shard(member, key))
+                && !others.clone().any(|(_, member)| has_shard(member, key))
+        };
+        let shard_count = list_weight_shards(&workload.profile).filter(is_last_copy).count();
+        let name = &workload.profile.name;
+        (shard_count > 0).then(|| format!("no other running machine has {shard_count} of the shards of {name}"))
     }
 
     /// Finds a member by its exact name, or else by its name in another letter case or the start of its id.
@@ -77,4 +107,9 @@ impl Node {
         self.control.recover_quorum().await?;
         Ok("This machine now leads the cluster, and will choose new voters from the machines that are up.".to_owned())
     }
+}
+
+/// Empty if `loss`, from `describe_shard_loss`, is `None`.
+pub(super) fn format_loss_warning(loss: Option<String>) -> String {
+    loss.map_or(String::new(), |loss| format!("\nWarning: {loss}. `layerpool model set SOURCE` supplies them again."))
 }

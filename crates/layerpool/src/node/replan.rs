@@ -2,6 +2,7 @@
 
 use super::{
     Node,
+    admin::format_loss_warning,
     data_directory::{ModelRequest, Settings},
     defaults::{DEFAULT_SESSION_COUNT, check_session_count, resolve_context_tokens},
 };
@@ -37,6 +38,7 @@ impl Node {
 
     pub(super) async fn leave_cluster(self: &Arc<Self>) -> anyhow::Result<String> {
         self.drain_node().await.context("cannot leave without stopping service (to leave regardless, pause first)")?;
+        let warning = format_loss_warning(self.describe_shard_loss(self.get_id()));
         self.control.remove_node(self.get_id()).await?;
         self.data_directory.update_settings(|settings| settings.has_left = true)?;
         let node = self.clone();
@@ -45,7 +47,9 @@ impl Node {
             node.departure.notify_one();
         });
         let path = self.data_directory.get_path().display();
-        Ok(format!("This machine has left the cluster. Delete {path} to free its disk space, or to join again."))
+        Ok(format!(
+            "This machine has left the cluster. Delete {path} to free its disk space, or to join again.{warning}"
+        ))
     }
 
     /// Returns once this node has left the cluster.

@@ -34,7 +34,7 @@ impl DisplayNames {
     }
 }
 
-fn is_removed(view: &ControlView, id: &NodeId) -> bool {
+pub(super) fn is_removed(view: &ControlView, id: &NodeId) -> bool {
     view.nodes.get(id).is_some_and(|record| record.is_removed)
 }
 
