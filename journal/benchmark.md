@@ -64,6 +64,20 @@ share. Its faults were these:
 - The output head was missing from the bus and from the slowest stage, and attention was priced as floats instead of 16-bit integers.
 
 For given hardware rates it is an upper bound that no chain can reach: link latency, wake-ups and synchronization cost nothing, and in chat traffic
-prompt rows read no weights of their own. Its weakness is the measurement: on a VM that shares its memory bus, single runs still
-reached 122% and 140% of a roofline that had been measured half a minute earlier, and `dense` passed even the best of three by 16%.
-Drift is the suspected cause, but the read loop may also be slower than the kernels' prefetching. Measuring beside each scenario was not built.
+prompt rows read no weights of their own. Its weakness was the measurement: `dense` decode reached 81 to 140% of it.
+
+### Why the read loop was slower than the kernels
+
+A C program timed 19 access patterns in turn, 15 samples of 10 ms each, on a busy Zen 5 VM:
+
+| Suspect | Measured | Verdict |
+| --- | --- | --- |
+| Equal work for each thread, so that the slowest sets the time | Four threads, one stream: 44 GB/s by the slowest, 59 in sum (medians) | **The main cause.** The vCPUs differ, and the engine gives a faster thread more tasks |
+| No software prefetch | One thread: 9.8 GB/s without, 11.5 to 13.0 with; four threads: 58.9 and 55.3 to 59.9 | A cause on few cores |
+| Drift | One thread, one pattern: median 9.8 GB/s, best 22.3, within three seconds | A cause: the loop ran half a minute before the scenario |
+| The number of streams | 9.2 to 9.8 GB/s for 1 to 8 | None here; it matters on Zen 3 (`kernels-matrix.md`) |
+
+All threads now read for the same time, in five patterns, directly before and after each timed scenario, and each host's best sample
+counts. On a drifting machine that is well above what the host sustains, so shares there are understated. The AVX2 arithmetic loop
+was too slow as well: it had two multiplications for 32 products, where the kernels of narrow types need one. The testbed and the
+benchmarks of the engine and the kernels each had their own loops, and now share the `roofline` crate.

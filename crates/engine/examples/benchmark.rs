@@ -5,11 +5,9 @@
 use anyhow::Result;
 use clap::Parser;
 use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards, measure_speed};
-use layerpool_kernels::{CACHE_LINE_BYTES, prefetch_lines};
 use layerpool_model::{ModelCache, ModelSource, open_model};
-use layerpool_platform::HugePageBuffer;
+use layerpool_roofline::{ColdMemory, ThreadGroup};
 use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters};
-use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::hint::black_box;
@@ -129,24 +127,6 @@ fn measure_medians<const N: usize>(
     }))
 }
 
-/// Bytes per second when threads read `memory` in parts of 2 MiB, with no other work.
-fn measure_bandwidth(memory: &[u8], thread_count: usize) -> f64 {
-    let read_part = |part: &[u8]| {
-        let read_line = |sum: u8, line: &[u8; CACHE_LINE_BYTES]| {
-            prefetch_lines(line.as_ptr().wrapping_add(8192), 0..1);
-            sum ^ line[0]
-        };
-        black_box(part.as_chunks().0.iter().fold(0, read_line))
-    };
-    let (start_time, parts) = (Instant::now(), Mutex::new(memory.chunks(2 << 20)));
-    let read_parts = || std::iter::from_fn(|| parts.lock().next()).for_each(|part| _ = read_part(part));
-    std::thread::scope(|scope| {
-        (1..thread_count).for_each(|_| _ = scope.spawn(read_parts));
-        read_parts();
-    });
-    memory.len() as f64 / start_time.elapsed().as_secs_f64()
-}
-
 fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()> {
     // The exponential tail of a language model's logits.
     let logits: Vec<f32> = (0..vocabulary_size).map(|_| -1.5 * (1.0 - random.random::<f32>()).ln()).collect();
@@ -192,9 +172,7 @@ fn main() -> Result<()> {
     let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0 };
     first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, random)?;
     (1..page_count).try_for_each(|page| stage.copy_page(0, page))?;
-    let mut memory = HugePageBuffer::allocate_bytes(2 << 30)?;
-    memory.fill(1);
-    let mut cold_memory = memory.chunks(512 << 20).cycle();
+    let cold_memory = ColdMemory::allocate_memory()?;
 
     for &thread_count in &options.threads {
         let create_pool = if options.lowest_priority { ComputePool::with_lowest_priority } else { ComputePool::new };
@@ -202,6 +180,8 @@ fn main() -> Result<()> {
         if let Some(microseconds) = options.spin_microseconds {
             pool.set_spin_duration(Duration::from_micros(microseconds));
         }
+        let threads =
+            ThreadGroup { thread_count, sample_duration: Duration::from_millis(5), prepare_thread: &|_| Ok(()) };
         let speed = measure_speed(&mut pool, u64::MAX, &[])?.speed;
         println!("{}, {}, {thread_count} threads: {speed:?}", profile.name, options.kernels);
         println!("sessions  rows  depth  tokens/s  us/layer   GB/s  of memory  GOP/s  predicted/measured time");
@@ -209,7 +189,7 @@ fn main() -> Result<()> {
             let byte_count = case.count_weight_bytes(&profile) + case.count_cache_bytes(&profile);
             // Other tenants change the bandwidth from second to second, so it is measured beside every batch.
             let [seconds, bandwidth_share] = measure_medians(options.seconds, || {
-                let bandwidth = measure_bandwidth(cold_memory.next().expect("a cycle has no end"), thread_count);
+                let bandwidth = cold_memory.measure_bandwidth(&threads)?;
                 pool.wake_workers();
                 let seconds = case.run_batch(&mut stage, &mut pool, random)?;
                 Ok([seconds, byte_count / seconds / bandwidth])

@@ -63,7 +63,7 @@ pub struct Sample {
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub samples: Vec<Sample>,
-    /// One measurement for each round.
+    /// One measurement for each sample of the roofline, in the same order.
     pub hardware: Vec<HardwareLimits>,
 }
 

@@ -14,7 +14,7 @@ const ATTENTION_OPERATION_COST: f64 = 2.0;
 
 pub struct Roofline<'a> {
     fleet: &'a Fleet,
-    limits: &'a HardwareLimits,
+    pub limits: HardwareLimits,
     profile: ModelProfile,
     /// The most layers that each host of `limits` can hold.
     capacities: Vec<usize>,
@@ -37,7 +37,7 @@ impl<'a> Roofline<'a> {
     /// Takes the model's sizes from `layerpool plan --json`.
     pub fn from_plan_output(
         fleet: &'a Fleet,
-        limits: &'a HardwareLimits,
+        limits: HardwareLimits,
         options: &ClusterOptions,
         directory: &std::path::Path,
     ) -> Result<Self> {
@@ -192,7 +192,7 @@ mod tests {
         // Reading KV costs the same for each row whatever the batch size.
         let layer = ShardProfile { kv_bytes_per_token: LAYER_BYTES, ..Default::default() };
         let profile = ModelProfile { layers: vec![layer; 12], ..Default::default() };
-        let roofline = Roofline { fleet: &Fleet::load_studio(), limits: &limits, profile, capacities: vec![10, 10] };
+        let roofline = Roofline { fleet: &Fleet::load_studio(), limits, profile, capacities: vec![10, 10] };
         roofline.bound_decode_rate(session_count, 1.0, 0.0)
     }
 

@@ -3,6 +3,7 @@
 use super::DeploymentOptions;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use layerpool_roofline::ColdMemory;
 use layerpool_testbed::bench::{
     HardwareLimits, Measure, PeerOptions, PeerServer, Report, Roofline, Sample, Scenario, ScenarioOptions,
     ScenarioTarget,
@@ -75,25 +76,18 @@ pub async fn run_bench(mut options: BenchOptions) -> Result<()> {
     let mut columns: Vec<_> = options.servers.iter().map(|server| server.get_name()).collect();
     columns.push(ROOFLINE_COLUMN.to_owned());
     let mut report = Report::default();
+    let memory = ColdMemory::allocate_memory()?;
+    let limits = HardwareLimits::measure_hosts(&testbed, &memory)?;
+    let roofline =
+        Roofline::from_plan_output(&testbed.fleet, limits, &options.deployment.cluster, testbed.get_directory())?;
+    let mut benchmark =
+        Benchmark { options: &options, testbed: &testbed, memory, roofline, round: 0, report: &mut report };
     for round in 0..options.round_count {
-        // A shared machine's bandwidth drifts, so each round has its own roofline.
-        let hardware = HardwareLimits::measure_hosts(&testbed)?;
-        eprint!("{}", hardware.describe_hosts(&testbed.fleet));
-        let roofline = Roofline::from_plan_output(
-            &testbed.fleet,
-            &hardware,
-            &options.deployment.cluster,
-            testbed.get_directory(),
-        )?;
-        let mut benchmark =
-            BenchmarkRound { options: &options, testbed: &testbed, roofline, round, report: &mut report };
+        benchmark.round = round;
         for &server in &options.servers {
             eprintln!("round {round}: {}", server.get_name());
             benchmark.run_server(server).await?;
         }
-        eprintln!("round {round}: {ROOFLINE_COLUMN}");
-        benchmark.add_roofline();
-        report.hardware.push(hardware);
     }
     print!("{}", report.format_table(&columns));
     if let Some(path) = &options.output_path {
@@ -103,15 +97,16 @@ pub async fn run_bench(mut options: BenchOptions) -> Result<()> {
     Ok(())
 }
 
-struct BenchmarkRound<'a> {
+struct Benchmark<'a> {
     options: &'a BenchOptions,
     testbed: &'a Arc<Testbed>,
+    memory: ColdMemory,
     roofline: Roofline<'a>,
     round: u64,
     report: &'a mut Report,
 }
 
-impl BenchmarkRound<'_> {
+impl Benchmark<'_> {
     async fn run_server(&mut self, server: Server) -> Result<()> {
         let BenchOptions { deployment: DeploymentOptions { cluster, .. }, peer, baseline_binary, .. } = self.options;
         let start = Instant::now();
@@ -167,44 +162,58 @@ impl BenchmarkRound<'_> {
         target.wait_for_backups().await?;
         let mut all_records = Vec::new();
         for &scenario in &self.options.scenarios {
-            if self.options.skipped_for_others.contains(&scenario) && server != self.options.servers[0] {
+            let is_first_server = server == self.options.servers[0];
+            if self.options.skipped_for_others.contains(&scenario) && !is_first_server {
                 continue;
             }
+            // A shared machine's bandwidth drifts, so the limits are measured before and after each scenario.
+            let has_roofline = is_first_server && !matches!(scenario, Scenario::Interference | Scenario::FollowUp);
+            let earlier_limits = has_roofline.then(|| self.measure_limits()).transpose()?;
             let result = target.run_scenario(scenario).await?;
-            result.values.into_iter().for_each(|(measure, value)| self.add_sample(&server.get_name(), measure, value));
+            result.values.iter().for_each(|&(measure, value)| self.add_sample(&server.get_name(), measure, value));
             eprint!("{}", result.stage_description);
+            if let Some(earlier_limits) = earlier_limits {
+                self.roofline.limits = self.measure_limits()?;
+                self.roofline.limits.raise_limits(&earlier_limits);
+                self.add_roofline(&result.values);
+            }
             all_records.extend(result.records);
         }
         Ok(all_records)
     }
 
     fn add_sample(&mut self, column: &str, measure: Measure, value: f64) {
-        eprintln!("  {}: {value:.4}", measure.get_label());
+        let prefix = if column == ROOFLINE_COLUMN { "roofline of " } else { "" };
+        eprintln!("  {prefix}{}: {value:.4}", measure.get_label());
         self.report.samples.push(Sample { server: column.to_owned(), round: self.round, measure, value });
     }
 
-    /// Adds the bound of each rate that the first server has in this round.
-    fn add_roofline(&mut self) {
+    fn measure_limits(&self) -> Result<HardwareLimits> {
+        HardwareLimits::measure_hosts(self.testbed, &self.memory)
+    }
+
+    /// Adds the bound of each rate among one scenario's `values`.
+    fn add_roofline(&mut self, values: &[(Measure, f64)]) {
         let ScenarioOptions { user_count, decode_tokens, prefill_tokens, .. } = self.options.workload;
-        let first_server = self.options.servers[0].get_name();
-        let get_value = |measure| self.report.list_values(&first_server, measure).pop();
-        let bound_rate = |measure| {
-            get_value(measure)?;
-            let decode_depth = decode_tokens as f64 / 2.0;
-            let bound = match measure {
-                Measure::ChatRate => self.roofline.bound_decode_rate(
-                    user_count,
-                    get_value(Measure::ChatPromptLength)?,
-                    get_value(Measure::ChatPrefillRatio)?,
-                ),
-                Measure::DecodeOneRate => self.roofline.bound_decode_rate(1, decode_depth, 0.0),
-                Measure::DecodeAllRate => self.roofline.bound_decode_rate(user_count, decode_depth, 0.0),
-                _ => self.roofline.bound_prefill_rate(prefill_tokens as f64),
-            };
-            Some((measure, bound))
+        let get_value = |measure| values.iter().find(|entry| entry.0 == measure).map(|entry| entry.1);
+        let decode_depth = decode_tokens as f64 / 2.0;
+        let bound_rate = |roofline: &Roofline, measure| match measure {
+            Measure::ChatRate => Some(roofline.bound_decode_rate(
+                user_count,
+                get_value(Measure::ChatPromptLength)?,
+                get_value(Measure::ChatPrefillRatio)?,
+            )),
+            Measure::DecodeOneRate => Some(roofline.bound_decode_rate(1, decode_depth, 0.0)),
+            Measure::DecodeAllRate => Some(roofline.bound_decode_rate(user_count, decode_depth, 0.0)),
+            Measure::PrefillRate => Some(roofline.bound_prefill_rate(prefill_tokens as f64)),
+            _ => None,
         };
-        let bounds =
-            [Measure::ChatRate, Measure::DecodeOneRate, Measure::DecodeAllRate, Measure::PrefillRate].map(bound_rate);
-        bounds.into_iter().flatten().for_each(|(measure, bound)| self.add_sample(ROOFLINE_COLUMN, measure, bound));
+        for &(measure, _) in values {
+            if let Some(bound) = bound_rate(&self.roofline, measure) {
+                eprint!("{}", self.roofline.limits.describe_hosts(&self.testbed.fleet));
+                self.add_sample(ROOFLINE_COLUMN, measure, bound);
+                self.report.hardware.push(self.roofline.limits.clone());
+            }
+        }
     }
 }

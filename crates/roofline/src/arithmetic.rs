@@ -1,6 +1,6 @@
-//! One core's limits: loops that only read memory, or only execute independent multiply-add instructions.
+//! Loops that only execute independent multiply-add instructions.
 
-use layerpool_kernels::{CACHE_LINE_BYTES, Isa, prefetch_lines};
+use layerpool_kernels::Isa;
 
 #[derive(Clone, Copy)]
 pub enum OperandType {
@@ -62,20 +62,4 @@ pub fn run_arithmetic_loop(isa: Isa, operand_type: OperandType) -> usize {
         (Isa::Neon, Float32) => repeat_instruction!(8, r"fmla \r, v12.4s, v13.4s"),
         _ => unreachable!("{isa} has no roofline"),
     }
-}
-
-/// Reads one byte of each cache line, in `STREAMS` sequential streams, and returns the number of bytes.
-pub fn run_read_loop<const STREAMS: usize>(bytes: &[u8]) -> usize {
-    let lines = bytes.as_chunks::<CACHE_LINE_BYTES>().0;
-    let stream_length = lines.len() / STREAMS;
-    let mut checksum = 0;
-    for index in 0..stream_length {
-        for stream in 0..STREAMS {
-            let line = &lines[stream * stream_length + index];
-            prefetch_lines(line.as_ptr().wrapping_add(8192 / STREAMS), 0..1);
-            checksum ^= line[0];
-        }
-    }
-    std::hint::black_box(checksum);
-    bytes.len()
 }

@@ -2,8 +2,6 @@
 //! reading its bytes once and executing its multiply-adds alone. The kernel and both limits are timed alternately,
 //! because clock speed and memory bandwidth change with the load on other cores.
 
-mod peak;
-
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
@@ -11,10 +9,9 @@ use clap::Parser;
 use layerpool_kernels::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use layerpool_kernels::*;
 use layerpool_platform::HugePageBuffer;
+use layerpool_roofline::{ColdMemory, OperandType, READ_PATTERNS, measure_rate, run_arithmetic_loop};
 
-use crate::peak::{OperandType, run_arithmetic_loop, run_read_loop};
-
-const READ_SLICE_BYTES: usize = 3 << 20;
+const SAMPLE_DURATION: Duration = Duration::from_micros(500);
 
 #[derive(Parser)]
 struct Options {
@@ -41,7 +38,7 @@ struct Options {
     #[arg(long)]
     scattered_pages: bool,
     /// Successive calls use different copies of their data within this much memory.
-    #[arg(long, default_value_t = 1024)]
+    #[arg(long, default_value_t = 512)]
     memory_mib: usize,
     /// Seconds for each cell of the table.
     #[arg(long, default_value_t = 0.5)]
@@ -55,15 +52,6 @@ struct Work {
     operand_type: OperandType,
 }
 
-/// Calls `run`, which returns its amount of work, for at least half a millisecond, and returns work per second.
-fn measure_rate(mut run: impl FnMut() -> usize) -> f64 {
-    let (start, mut total) = (Instant::now(), 0);
-    while total == 0 || start.elapsed() < Duration::from_micros(500) {
-        total += run();
-    }
-    total as f64 / start.elapsed().as_secs_f64()
-}
-
 fn find_median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values: Vec<f64> = values.collect();
     values.sort_by(f64::total_cmp);
@@ -74,31 +62,31 @@ struct Benchmark<'a> {
     isa: Isa,
     options: &'a Options,
     kernel_memory: &'a mut [u8],
-    read_memory: &'a [u8],
+    cold_memory: &'a ColdMemory,
 }
 
 impl Benchmark<'_> {
     fn fill_with_copies(&mut self, data: &[u8]) {
-        assert!(data.len() <= self.kernel_memory.len(), "--memory-mib is less than twice the size of the data");
+        assert!(data.len() <= self.kernel_memory.len(), "--memory-mib is less than the size of the data");
         self.kernel_memory.chunks_exact_mut(data.len()).for_each(|copy| copy.copy_from_slice(data));
     }
 
     /// Prints the median rate of `run_kernel` on successive copies, and its share of the limit that it is nearer to.
     fn print_cell(&self, work: Work, mut run_kernel: impl FnMut(&[u8])) {
         let mut copies = self.kernel_memory.chunks_exact(work.byte_count).cycle();
-        let mut slices = self.read_memory.chunks_exact(READ_SLICE_BYTES).cycle();
         let (start, mut rounds) = (Instant::now(), Vec::new());
         while rounds.len() < 9 || start.elapsed().as_secs_f64() < self.options.seconds {
-            let arithmetic_rate = measure_rate(|| run_arithmetic_loop(self.isa, work.operand_type));
-            let call_rate = measure_rate(|| copies.by_ref().take(1).map(&mut run_kernel).count());
-            let [one_stream_rate, three_stream_rate] = [run_read_loop::<1>, run_read_loop::<3>]
-                .map(|read| measure_rate(|| slices.by_ref().take(1).map(read).sum()));
-            rounds.push([call_rate, arithmetic_rate, one_stream_rate, three_stream_rate]);
+            let arithmetic_rate = measure_rate(SAMPLE_DURATION, || run_arithmetic_loop(self.isa, work.operand_type));
+            let call_rate = measure_rate(SAMPLE_DURATION, || copies.by_ref().take(1).map(&mut run_kernel).count());
+            let read_rates =
+                READ_PATTERNS.map(|pattern| measure_rate(SAMPLE_DURATION, || self.cold_memory.read_next_part(pattern)));
+            rounds.push([&[call_rate, arithmetic_rate], &read_rates[..]].concat());
         }
-        let [call_rate, arithmetic_rate, one_stream_rate, three_stream_rate] =
-            [0, 1, 2, 3].map(|index| find_median(rounds.iter().map(|rates| rates[index])));
+        let find_median_rate = |index: usize| find_median(rounds.iter().map(|rates| rates[index]));
+        let (call_rate, arithmetic_rate) = (find_median_rate(0), find_median_rate(1));
+        let read_rate = (2..rounds[0].len()).map(find_median_rate).fold(0.0, f64::max);
         let (byte_rate, operation_rate) = (call_rate * work.byte_count as f64, call_rate * work.operation_count as f64);
-        let memory_share = byte_rate / one_stream_rate.max(three_stream_rate);
+        let memory_share = byte_rate / read_rate;
         let arithmetic_share = operation_rate / arithmetic_rate;
         if memory_share > arithmetic_share {
             print!(" {:5.1} GB/s  ({:3.0}%) |", byte_rate / 1e9, 100.0 * memory_share);
@@ -136,7 +124,7 @@ impl Benchmark<'_> {
             groups.for_each(|rows| shape.pack_group(isa, rows, black_box(&mut group)));
             source_rows.len()
         };
-        println!(" {:4.1} GB/s |", find_median((0..9).map(|_| measure_rate(&mut pack_all))) / 1e9);
+        println!(" {:4.1} GB/s |", find_median((0..9).map(|_| measure_rate(SAMPLE_DURATION, &mut pack_all))) / 1e9);
     }
 
     fn print_attention_rows(&mut self, shape: KvShape) {
@@ -176,12 +164,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let is_selected =
         |name: &str| options.only.is_empty() || options.only.iter().any(|only| only.eq_ignore_ascii_case(name));
-    let mut memory = HugePageBuffer::allocate_bytes(options.memory_mib << 20)?;
-    memory.fill(1);
-    let (kernel_memory, read_memory) = memory.split_at_mut(options.memory_mib << 19);
+    let kernel_memory = &mut HugePageBuffer::allocate_bytes(options.memory_mib << 20)?[..];
+    let cold_memory = &ColdMemory::allocate_memory()?;
     for &isa in &options.kernels {
         run_self_test(isa)?;
-        let mut benchmark = Benchmark { isa, options, kernel_memory, read_memory };
+        let mut benchmark = Benchmark { isa, options, kernel_memory, cold_memory };
         let batch_titles: String = options.batches.iter().map(|batch| format!(" {batch:13} rows |")).collect();
         println!("\n{isa}\n| type   |{batch_titles}   packing |");
         for tensor_type in TensorType::ALL.into_iter().filter(|tensor_type| is_selected(&tensor_type.to_string())) {
