@@ -4,6 +4,7 @@ mod commands;
 mod node;
 
 use clap::Parser;
+use commands::terminal::{sanitize_text, write_notice};
 use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
 
@@ -22,7 +23,9 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let filter = EnvFilter::try_from_env("LAYERPOOL_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     let has_colors = console::colors_enabled_stderr();
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(has_colors).with_writer(std::io::stderr).init();
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(has_colors);
+    // A failed write would otherwise be reported with `eprintln!`, which panics for the same cause.
+    subscriber.with_writer(std::io::stderr).log_internal_errors(false).init();
     if arguments.exit_with_stdin {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
@@ -32,7 +35,7 @@ fn main() -> ExitCode {
     match commands::run_command(arguments.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {}", commands::terminal::sanitize_text(&format!("{error:#}")));
+            write_notice(sanitize_text(&format!("error: {error:#}\n")));
             ExitCode::FAILURE
         }
     }

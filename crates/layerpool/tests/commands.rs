@@ -98,3 +98,20 @@ fn bad_arguments_and_a_missing_node_are_explained() {
     ];
     cases.iter().for_each(|(arguments, expected)| expect_error(directory.path(), arguments, expected));
 }
+
+#[test]
+fn node_serves_while_its_log_cannot_be_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command(directory.path(), &["up", "--model=synthetic:micro", "--context=64"]);
+    command.args(["--memory=100MB", "--threads=1", "--no-discovery", "--listen=127.0.0.1:0"]);
+    command.args(["--api-listen=127.0.0.1:0", "--exit-with-stdin"]).env("LAYERPOOL_LOG", "info");
+    let open_full_device = || fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut node = command.stdin(Stdio::piped()).stdout(open_full_device()).stderr(open_full_device()).spawn().unwrap();
+    let has_answered = (0..600).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert_eq!(node.try_wait().unwrap(), None);
+        create_command(directory.path(), &["chat", "--max-tokens=1", "Hello"]).output().unwrap().status.success()
+    });
+    node.kill().and_then(|()| node.wait()).unwrap();
+    assert!(has_answered);
+}

@@ -1,7 +1,7 @@
 //! `layerpool chat`: a conversation in the terminal.
 
 use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
-use super::terminal::{sanitize_line, sanitize_text, write_output};
+use super::terminal::{sanitize_line, sanitize_text, write_notice, write_output};
 use anyhow::bail;
 use console::style;
 use rustyline::error::ReadlineError;
@@ -42,7 +42,7 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let is_interactive = std::io::stdin().is_terminal();
     if is_interactive {
         client.fetch_json::<Value>("/v1/models").await?;
-        eprintln!("{}", style(HELP_TEXT).for_stderr().dim());
+        write_notice(style(format!("{HELP_TEXT}\n")).for_stderr().dim());
     }
     let mut editor = rustyline::DefaultEditor::new()?;
     loop {
@@ -67,7 +67,7 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         }
         match stream_answer(&client, &options, &messages).await {
             Ok(answer) => messages.push(build_message("assistant", &answer)),
-            Err(error) if is_interactive => eprintln!("{}", style(describe_error(&error)).for_stderr().red()),
+            Err(error) if is_interactive => write_notice(style(describe_error(&error) + "\n").for_stderr().red()),
             Err(error) => return Err(error),
         }
     }
@@ -95,7 +95,7 @@ async fn stream_answer(client: &ApiClient, options: &ChatOptions, messages: &[Va
         "temperature": options.temperature,
         "max_tokens": options.max_tokens,
     });
-    let print_notice = |text: &str| eprint!("{}", style(sanitize_text(text)).for_stderr().dim());
+    let print_notice = |text: &str| write_notice(style(sanitize_text(text)).for_stderr().dim());
     let mut answer = String::new();
     let mut is_truncated = false;
     let stream = client.stream_chat(body, |event| match event {

@@ -2,7 +2,7 @@
 
 use super::client::ApiClient;
 use super::status::format_summary;
-use super::terminal::sanitize_line;
+use super::terminal::{sanitize_line, write_notice};
 use crate::node::source::convert_progress;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use layerpool_api::{ClusterStatus, Progress};
@@ -49,7 +49,7 @@ impl ProgressDisplay {
 
     /// Prints above the bars, on standard error.
     pub fn print_line(&self, line: &str) {
-        self.bars.suspend(|| eprintln!("{line}"));
+        self.bars.suspend(|| write_notice(format!("{line}\n")));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Text from other machines and from models, made safe for a terminal.
+//! Terminal output, in which text from other machines and from models stays text.
 
 use std::io::Write;
 
@@ -17,6 +17,11 @@ pub fn sanitize_line(text: &str) -> String {
 pub fn write_output(text: &str) {
     let mut output = std::io::stdout().lock();
     let _ = output.write_all(text.as_bytes()).and_then(|()| output.flush());
+}
+
+/// Writes to standard error. Unlike `eprint!`, it does not end the process when the log's disk is full.
+pub fn write_notice(text: impl std::fmt::Display) {
+    let _ = write!(std::io::stderr(), "{text}");
 }
 
 /// Aligns `rows` in columns, under the first row as a heading.

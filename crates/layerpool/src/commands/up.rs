@@ -4,6 +4,7 @@ use super::{
     foreground::run_foreground,
     options::{ComputeOptions, DEFAULT_API_ADDRESS, DataDirectoryOption},
     pairing::{confirm_new_cluster, pair_machine},
+    terminal::write_output,
     values::{parse_budget, parse_listen_address, parse_token_count, parse_words, read_option_file},
 };
 use crate::node::{
@@ -189,7 +190,7 @@ async fn run_node(
         } else {
             "CODE    (`layerpool invite` prints CODE)".into()
         };
-        println!("On each other machine, run:\n\n  layerpool up --join {code}\n");
+        write_output(&format!("On each other machine, run:\n\n  layerpool up --join {code}\n\n"));
     }
     tokio::select! {
         result = run_foreground(&*backend, &server) => result,
