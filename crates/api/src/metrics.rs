@@ -1,7 +1,7 @@
 //! `/metrics` for Prometheus. No label holds text from a user.
 
-use crate::MemberState;
 use crate::server::ApiState;
+use crate::{ChainState, MemberState};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -23,10 +23,11 @@ pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoRespons
     let sample = activity.get_current_sample();
     let count_members = |state| status.members.iter().filter(|member| member.state == state).count() as u64;
     let local_member = status.members.iter().find(|member| member.name == status.local.name);
+    let serving_chains = status.chains.iter().filter(|chain| chain.state == ChainState::Serving);
     let gauges = [
         ("serving", "1 while a complete chain serves", u64::from(state.backend.is_serving())),
         ("epoch", "The newest plan that has activated", status.epoch),
-        ("slots", "Session slots of all chains", status.chains.iter().map(|chain| u64::from(chain.slot_count)).sum()),
+        ("slots", "Session slots of the serving chains", serving_chains.map(|chain| u64::from(chain.slot_count)).sum()),
         ("shortfall_bytes", "Memory that the pool lacks for the model", status.shortfall_bytes),
         ("alive_members", "Members that answer", count_members(MemberState::Alive)),
         ("suspect_members", "Members that have missed a probe", count_members(MemberState::Suspect)),

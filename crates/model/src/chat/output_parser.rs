@@ -52,7 +52,7 @@ pub struct OutputParser {
     state: State,
     /// Output whose meaning is not known yet.
     buffer: String,
-    /// Whether the last thing consumed was a marker, whose following whitespace is dropped.
+    /// Whether the last consumed text was a marker, whose following whitespace is dropped.
     follows_marker: bool,
     tool_format: Option<ToolFormat>,
     tools: Vec<Value>,
