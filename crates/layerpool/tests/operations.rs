@@ -41,14 +41,6 @@ fn expect_error(node: &Node, arguments: &[&str], expected: &str) {
     assert!(message.contains(expected), "expected {expected:?} in {message:?}");
 }
 
-async fn wait_for_clean_exit(node: &mut Node) -> Result<()> {
-    let poll_status = async || node.get_process()?.poll_exit_status()?.context("it is running");
-    let exit_status = wait_until("the node exits", TIMEOUT, poll_status).await?;
-    ensure!(exit_status.success(), "{exit_status}: {}", node.read_log()?);
-    node.kill_process();
-    Ok(())
-}
-
 async fn check_answer(node: &Node) -> Result<()> {
     let record = ChatClient::new(&node.endpoint, TIMEOUT).record_request(create_single_turn_request(20, 4, 1)).await;
     ensure!(record.outcome == Outcome::Completed, "{:?}", record.outcome);
@@ -101,12 +93,12 @@ async fn drain_interrupt_lower_limit_and_leave_fail_no_stream() -> Result<()> {
     let status = cluster.wait_until_serving(TIMEOUT).await?;
     let index = find_chain_member(&cluster, &status)?;
     cluster.nodes[index].interrupt_process()?;
-    wait_for_clean_exit(&mut cluster.nodes[index]).await?;
+    cluster.nodes[index].wait_for_clean_exit(TIMEOUT).await?;
 
     let status = cluster.wait_until_serving(TIMEOUT).await?;
     let index = find_chain_member(&cluster, &status)?;
     cluster.nodes[index].run_cli(&["leave"])?;
-    wait_for_clean_exit(&mut cluster.nodes[index]).await?;
+    cluster.nodes[index].wait_for_clean_exit(TIMEOUT).await?;
     cluster.wait_for_status("the node is no member", TIMEOUT, |status| status.members.len() == 4).await?;
     expect_error(&cluster.nodes[index], &["up"], "has left");
 
@@ -124,7 +116,7 @@ async fn indispensable_node_refuses_to_leave_and_keeps_serving() -> Result<()> {
     check_answer(&cluster.nodes[0]).await?;
     cluster.nodes[1].run_cli(&["pause"])?;
     cluster.nodes[1].run_cli(&["leave"])?;
-    wait_for_clean_exit(&mut cluster.nodes[1]).await
+    cluster.nodes[1].wait_for_clean_exit(TIMEOUT).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -252,7 +244,7 @@ async fn second_interrupt_exits_and_restarting_each_node_in_turn_keeps_the_plan(
         let is_draining = async || node.read_log()?.contains("Ctrl-C again").then_some(()).context("not draining");
         wait_until("the first interrupt starts a drain", TIMEOUT, is_draining).await?;
         node.interrupt_process()?;
-        wait_for_clean_exit(node).await?;
+        node.wait_for_clean_exit(TIMEOUT).await?;
         assert!(!node.read_log()?.contains("cannot take"), "the drain ran to its end");
 
         node.role_arguments.clear();

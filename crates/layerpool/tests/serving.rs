@@ -55,13 +55,9 @@ async fn run_random_placement(seed: u32) -> Result<Vec<RequestRecord>> {
         (format!("node-{node_index}"), cut[1] - cut[0])
     };
     let stages: Vec<_> = cuts.windows(2).map(assign_stage).collect();
-    let format_stage =
-        |(node, layer_count): &(String, usize)| format!("[[stage]]\nnode = '{node}'\nlayer_count = {layer_count}\n");
-    let placement_path = testbed.get_directory().join("placement.toml");
-    std::fs::write(&placement_path, stages.iter().map(format_stage).collect::<String>())?;
 
     let mut options = create_options();
-    options.creator_arguments.push(format!("--placement={}", placement_path.display()));
+    options.creator_arguments.push(testbed.write_placement(stages.clone())?);
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..3)?;
     let instruction_sets: Vec<Isa> = Isa::list_supported().collect();
     for node in &mut cluster.nodes {

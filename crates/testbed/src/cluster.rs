@@ -92,11 +92,8 @@ impl Cluster {
     pub async fn start_creator(&mut self) -> Result<String> {
         let creator = &mut self.nodes[0];
         creator.start_process()?;
-        let fetch_code = async || match creator.get_process()?.check_running() {
-            Ok(()) => creator.run_cli(&["invite"]).map(Ok),
-            Err(error) => Ok(Err(error)),
-        };
-        let join_code = wait_until("the first node prints a join code", INVITE_TIMEOUT, fetch_code).await??;
+        let fetch_code = async || creator.get_process()?.check_running().and_then(|()| creator.run_cli(&["invite"]));
+        let join_code = wait_until("the first node prints a join code", INVITE_TIMEOUT, fetch_code).await?;
         self.set_join_code(1.., join_code.trim());
         Ok(join_code.trim().to_owned())
     }
@@ -138,15 +135,13 @@ impl Cluster {
         is_expected: impl Fn(&ClusterStatus) -> bool,
     ) -> Result<ClusterStatus> {
         let check = async || {
-            if let Err(error) = self.check_processes() {
-                return Ok(Err(error));
-            }
+            self.check_processes()?;
             let observer = self.nodes.iter().find(|node| node.is_started()).context("no node is started")?;
             let status = observer.endpoint.fetch_status().await?;
             ensure!(is_expected(&status), "{} reports {}", observer.name, status.describe_state());
-            Ok(Ok(status))
+            Ok(status)
         };
-        wait_until(description, timeout, check).await?
+        wait_until(description, timeout, check).await
     }
 
     /// Waits until all started nodes are alive and healthy, every session has a slot, and no chain is pending.

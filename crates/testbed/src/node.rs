@@ -1,7 +1,7 @@
 //! One `layerpool up` process and its data directory.
 
 use crate::cgroup::MemoryCgroup;
-use crate::{ClusterOptions, Endpoint, Isolation, Process, Testbed, run_to_completion};
+use crate::{ClusterOptions, Endpoint, Isolation, Process, Testbed, run_to_completion, wait_until};
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use nix::unistd::{SysconfVar, sysconf};
@@ -10,6 +10,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 const DEFAULT_API_PORT: u16 = 7180;
 
@@ -113,6 +114,15 @@ impl Node {
     /// Sends what Ctrl-C sends.
     pub fn interrupt_process(&mut self) -> Result<()> {
         self.get_process()?.send_signal(Signal::SIGINT)
+    }
+
+    /// Waits until the process exits by itself, and fails unless its status is success.
+    pub async fn wait_for_clean_exit(&mut self, timeout: Duration) -> Result<()> {
+        let poll_status = async || self.get_process()?.poll_exit_status()?.context("the process is running");
+        let exit_status = wait_until("the node has exited", timeout, poll_status).await?;
+        ensure!(exit_status.success(), "{} ended with {exit_status}: {}", self.name, self.read_log()?);
+        self.process = None;
+        Ok(())
     }
 
     pub fn is_started(&self) -> bool {

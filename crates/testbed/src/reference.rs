@@ -84,11 +84,11 @@ impl Reference {
 impl Endpoint {
     /// Waits until `/health` returns 200. Fails at once if the server's `process` exits.
     pub async fn wait_until_healthy(&self, process: &mut Process, timeout: Duration) -> Result<()> {
-        let check = async || match process.check_running() {
-            Ok(()) => self.check_health().await.map(Ok),
-            Err(error) => Ok(Err(error)),
+        let check = async || {
+            process.check_running()?;
+            self.check_health().await
         };
-        wait_until(&format!("{} is healthy", self.name), timeout, check).await?
+        wait_until(&format!("{} is healthy", self.name), timeout, check).await
     }
 }
 

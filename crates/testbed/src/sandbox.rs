@@ -4,6 +4,7 @@
 //! closes the pipe however the testbed ends. Namespaces need no cleanup: they are anonymous, and end with their last
 //! file descriptor and process.
 
+use crate::wait::UnexpectedExit;
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -112,7 +113,10 @@ impl Process {
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<_> = log.lines().collect();
         let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
-        bail!("the process ended with {status}; {} ends with:\n{tail}", self.log_path.display())
+        bail!(UnexpectedExit(format!(
+            "the process ended with {status}; {} ends with:\n{tail}",
+            self.log_path.display()
+        )))
     }
 }
 

@@ -5,6 +5,7 @@ use crate::{CoreList, Endpoint, Network};
 use anyhow::{Context, Result};
 use layerpool_fleet::Fleet;
 use std::ffi::OsStr;
+use std::fmt::Display;
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -103,6 +104,14 @@ impl Testbed {
     /// A temporary directory that is removed with the testbed.
     pub fn get_directory(&self) -> &Path {
         &self.sandbox.directory
+    }
+
+    /// Writes a file of (node name, layer count) `stages`, and returns the argument of `layerpool up` that forces them.
+    pub fn write_placement<N: Display, C: Display>(&self, stages: impl IntoIterator<Item = (N, C)>) -> Result<String> {
+        let format_stage = |(node, layer_count)| format!("[[stage]]\nnode = '{node}'\nlayer_count = {layer_count}\n");
+        let path = self.get_directory().join("placement.toml");
+        std::fs::write(&path, stages.into_iter().map(format_stage).collect::<String>())?;
+        Ok(format!("--placement={}", path.display()))
     }
 
     pub fn get_log_path(&self, name: &str) -> PathBuf {

@@ -26,24 +26,25 @@ pub struct LinksOptions {
 }
 
 pub async fn run_links(options: LinksOptions) -> Result<()> {
-    let (mut fleet, mut placement) = ("switch = [{ name = 'core' }]\n".to_owned(), String::new());
+    let mut fleet = "switch = [{ name = 'core' }]\n".to_owned();
     for (index, rate) in MEGABITS_PER_SECOND.iter().enumerate() {
         fleet += &format!("[[machine]]\nname = 'host-{index}'\nbudget = '100 MB'\ncores = 2\n");
         fleet += &format!("links = [{{ to = 'core', rate = '{rate} Mbit/s' }}]\n");
-        placement +=
-            &format!("[[stage]]\nnode = 'host-{index}'\nlayer_count = {}\n", LAYER_COUNT / MEGABITS_PER_SECOND.len());
     }
     let testbed = Testbed::create_for_fleet(fleet.parse::<Fleet>()?, &options.testbed)?;
-    let placement_path = testbed.get_directory().join("placement.toml");
-    std::fs::write(&placement_path, placement)?;
+    let layer_count = LAYER_COUNT / MEGABITS_PER_SECOND.len();
+    let stages = testbed.fleet.machines.iter().map(|machine| (&machine.name, layer_count));
     let mut cluster_options = ClusterOptions::new(&options.binary, "synthetic:micro", 1, 512);
-    cluster_options.creator_arguments.push(format!("--placement={}", placement_path.display()));
+    cluster_options.creator_arguments.push(testbed.write_placement(stages)?);
     let mut cluster = Cluster::start_on_all_hosts(&testbed, &cluster_options).await?;
     let start = Instant::now();
     let observer = cluster.nodes[0].endpoint.clone();
     wait_until("every access link is measured", START_TIMEOUT, async || {
         let status: Value = observer.fetch_json("/cluster/status").await?;
-        ensure!((0..MEGABITS_PER_SECOND.len()).all(|index| status["members"][index]["link"].is_object()), "one is not");
+        ensure!(
+            (0..MEGABITS_PER_SECOND.len()).all(|index| status["members"][index]["link"].is_object()),
+            "a member has no link estimate"
+        );
         Ok(())
     })
     .await?;

@@ -49,6 +49,7 @@ pub async fn run_record(options: RecordOptions) -> Result<()> {
     let verdict =
         Verdict::judge_history(&history, &Reference::start_processes(&testbed, &options.cluster, 2).await?).await?;
     println!("{verdict}");
+    ensure!(verdict.completed_count > 0, "none of {} requests completed", verdict.request_count);
     ensure!(verdict.violations.is_empty(), "{} violations", verdict.violations.len());
     Ok(())
 }

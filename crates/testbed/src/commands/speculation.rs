@@ -6,7 +6,7 @@ use futures::future::{join_all, try_join_all};
 use layerpool_testbed::load::{
     ChatClient, Distribution, LoadSummary, Outcome, RequestRecord, create_chat_request, create_message,
 };
-use layerpool_testbed::status::{ChainStatus, StageStatus};
+use layerpool_testbed::status::ChainStatus;
 use layerpool_testbed::{Cluster, Endpoint, Reference};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -95,11 +95,8 @@ async fn start_cluster(deployment: &DeploymentOptions, setting: &str, chain: Opt
     let mut options = deployment.cluster.clone();
     options.node_arguments.push(format!("--speculation={setting}"));
     if let Some(chain) = chain {
-        let path = testbed.get_directory().join("placement.toml");
-        let format_stage =
-            |stage: &StageStatus| format!("[[stage]]\nnode = {:?}\nlayer_count = {}\n", stage.node, stage.layer_count);
-        std::fs::write(&path, chain.stages.iter().map(format_stage).collect::<String>())?;
-        options.creator_arguments.push(format!("--placement={}", path.display()));
+        let stages = chain.stages.iter().map(|stage| (&stage.node, stage.layer_count));
+        options.creator_arguments.push(testbed.write_placement(stages)?);
     }
     let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
     deployment.wait_until_serving(&mut cluster).await?;
@@ -153,7 +150,7 @@ async fn measure_users(endpoints: &[Endpoint], users: Vec<Vec<Value>>) -> Result
     let (draft_count, accepted_count) = fetch_draft_counts(endpoints).await?;
     let failure = records.iter().map(|record| &record.outcome).find(|&outcome| *outcome != Outcome::Completed);
     ensure!(failure.is_none(), "a request ended with {failure:?}");
-    let gaps = records.iter().flat_map(|record| record.chunk_times.windows(2)).map(|pair| pair[1] - pair[0]);
+    let gaps = records.iter().flat_map(RequestRecord::list_gaps);
     let sample = Sample {
         decode_rate: gaps.clone().count() as f64 / gaps.sum::<f64>(),
         request_rate: LoadSummary::from_records(&records, 1).tokens_per_session_second,

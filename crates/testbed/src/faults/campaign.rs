@@ -257,9 +257,9 @@ async fn hold_fault(harness: &mut Harness, fault: &ActiveFault, kind: FaultKind)
     let is_observer = |index: &usize| *index != fault.node_index || kind.leaves_node_reachable();
     let observer_index = harness.list_started_nodes().into_iter().find(is_observer);
     let Some(observer_index) = observer_index.filter(|_| harness.random.random_bool(LONG_FAULT_SHARE)) else {
-        return harness.monitor_for(short_duration).await;
+        return harness.monitor_nodes(short_duration).await;
     };
-    harness.monitor_for(LONG_FAULT_MINIMUM).await?;
+    harness.monitor_nodes(LONG_FAULT_MINIMUM).await?;
     let endpoint = &harness.cluster.nodes[observer_index].endpoint;
     let check_repaired = async || {
         let status = endpoint.fetch_status().await?;
@@ -270,5 +270,5 @@ async fn hold_fault(harness: &mut Harness, fault: &ActiveFault, kind: FaultKind)
     if wait_until("the cluster is repaired", LONG_FAULT_LIMIT - LONG_FAULT_MINIMUM, check_repaired).await.is_err() {
         harness.add_note("not repaired while the fault lasted");
     }
-    harness.monitor_for(short_duration / 3).await
+    harness.monitor_nodes(short_duration / 3).await
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Of the synthetic models: one KV head of size 64, keys and values, 16 bits each.
 pub const KV_BYTES_PER_TOKEN_AND_LAYER: u64 = 64 * 2 * 2;
-/// The memory of a node's process that is documented as being outside its budget.
+/// The anonymous part of the documented 64 MiB beyond a budget, with the byte-level vocabulary of a synthetic model.
 const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -52,7 +52,7 @@ impl Disk {
     }
 
     /// Allocates all free space to one file.
-    pub fn fill_up(&self) -> Result<()> {
+    pub fn fill_space(&self) -> Result<()> {
         let filler = File::create(self.get_filler_path())?;
         let mut offset = 0;
         for step_bytes in [1 << 24, 1 << 18, 1 << 10] {

@@ -207,11 +207,11 @@ impl Harness {
         }
         for &index in node_indices {
             let node = &mut self.cluster.nodes[index];
-            let check = async || match node.get_process()?.check_running() {
-                Ok(()) => node.endpoint.fetch_status().await.map(Ok),
-                Err(error) => Ok(Err(error)),
+            let check = async || {
+                node.get_process()?.check_running()?;
+                node.endpoint.fetch_status().await
             };
-            wait_until("a restarted node answers", RECOVERY_TIMEOUT, check).await??;
+            wait_until("a restarted node answers", RECOVERY_TIMEOUT, check).await?;
             self.recorder.lock().end_outage(self.get_host_name(index), OutageKind::ApiDown);
         }
         Ok(())
@@ -246,7 +246,7 @@ impl Harness {
     }
 
     /// Sleeps while it samples memory. Fails if a node exits.
-    pub async fn monitor_for(&mut self, duration: Duration) -> Result<()> {
+    pub async fn monitor_nodes(&mut self, duration: Duration) -> Result<()> {
         let deadline = Instant::now() + duration;
         loop {
             self.cluster.check_processes()?;
@@ -264,11 +264,11 @@ impl Harness {
     /// Waits until all started nodes agree on the epoch and the leader, know each other as alive, report a slot for
     /// every session, and have each answered a request. Then records a checkpoint.
     pub async fn wait_until_recovered(&mut self) -> Result<ClusterStatus> {
-        let check = async || match self.monitor_for(Duration::ZERO).await {
-            Ok(()) => self.check_recovered().await.map(Ok),
-            Err(error) => Ok(Err(error)),
+        let check = async || {
+            self.monitor_nodes(Duration::ZERO).await?;
+            self.check_recovered().await
         };
-        let checkpoint = wait_until("the cluster has recovered", RECOVERY_TIMEOUT, check).await??;
+        let checkpoint = wait_until("the cluster has recovered", RECOVERY_TIMEOUT, check).await?;
         self.add_note("recovered");
         self.recorder.lock().checkpoints.push(checkpoint.clone());
         Ok(checkpoint.status)

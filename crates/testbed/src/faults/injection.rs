@@ -122,7 +122,7 @@ impl Harness {
                 network.change_address(host_index, Network::get_spare_address(note_count))?;
             }
             FaultKind::FullDisk => {
-                self.get_disk(node_index).fill_up()?;
+                self.get_disk(node_index).fill_space()?;
                 if self.random.random() {
                     self.kill_node(node_index);
                     self.start_nodes(&[node_index]).await?;

@@ -176,6 +176,11 @@ impl RequestRecord {
         Some(self.chunk_times.first()? - self.start_time)
     }
 
+    /// The seconds between consecutive chunks of text.
+    pub fn list_gaps(&self) -> impl Iterator<Item = f64> + Clone {
+        self.chunk_times.windows(2).map(|pair| pair[1] - pair[0])
+    }
+
     /// A chunk can carry several tokens, such as the bytes of one character.
     pub fn get_tokens_per_chunk(&self) -> f64 {
         self.usage.map_or(1.0, |usage| usage.completion_tokens as f64 / self.chunk_times.len().max(1) as f64)

@@ -57,11 +57,7 @@ impl LoadSummary {
         Self {
             tokens_per_session_second: token_count / request_seconds,
             measured_seconds,
-            gap_seconds: records
-                .iter()
-                .flat_map(|record| record.chunk_times.windows(2))
-                .map(|pair| pair[1] - pair[0])
-                .collect(),
+            gap_seconds: records.iter().flat_map(RequestRecord::list_gaps).collect(),
             first_token_seconds: records.iter().filter_map(RequestRecord::get_time_to_first_token).collect(),
             follow_up_first_token_seconds: follow_ups.filter_map(RequestRecord::get_time_to_first_token).collect(),
             completed_count: records.iter().filter(|record| record.outcome == Outcome::Completed).count(),

@@ -2,7 +2,7 @@
 
 use crate::faults::Harness;
 use crate::faults::harness::{CONTEXT_TOKENS, HANG_TIMEOUT};
-use crate::load::{ChatClient, Distribution, get_unix_time};
+use crate::load::{ChatClient, Distribution, RequestRecord, get_unix_time};
 use anyhow::{Context, Result, ensure};
 use http_body_util::BodyExt;
 use hyper::Method;
@@ -33,7 +33,7 @@ pub async fn disconnect_clients(harness: &mut Harness) -> Result<String> {
             harness.send_request(node_index, 20, LONGEST_OUTPUT_TOKENS).changed().await?;
         }
         let mut waiting = harness.send_request(node_index, 20, LONGEST_OUTPUT_TOKENS);
-        harness.monitor_for(Duration::from_millis(500)).await?;
+        harness.monitor_nodes(Duration::from_millis(500)).await?;
         ensure!(!waiting.has_changed()?, "a seventh request got a slot");
         let disconnect_time = get_unix_time();
         cancellation.cancel();
@@ -87,8 +87,7 @@ pub async fn stall_client(harness: &mut Harness) -> Result<String> {
         (seconds - STALL_TIMEOUT_SECONDS).abs() <= DISCONNECT_LIMIT_SECONDS,
         "the slot was free {seconds:.1} s after {buffered_count} tokens filled the buffers, expected {STALL_TIMEOUT_SECONDS} s"
     );
-    let gaps: Distribution =
-        records.iter().flat_map(|record| record.chunk_times.windows(2)).map(|pair| pair[1] - pair[0]).collect();
+    let gaps: Distribution = records.iter().flat_map(RequestRecord::list_gaps).collect();
     ensure!(gaps.max <= STALL_MAX_GAP_SECONDS, "another stream had a gap of {:.2} s", gaps.max);
     Ok(format!(
         "the slot was free {seconds:.1} s after {buffered_count} tokens filled the buffers; {request_count} other streams had gaps of at most {:.3} s",

@@ -34,7 +34,7 @@ pub async fn run_two_clusters(harness: &mut Harness) -> Result<String> {
             .change_address(host_index, Network::get_address((host_index + CLUSTER_SIZE) % (2 * CLUSTER_SIZE), 0))?;
     }
     let start_time = get_unix_time();
-    harness.monitor_for(Duration::from_secs(10)).await?;
+    harness.monitor_nodes(Duration::from_secs(10)).await?;
     harness.wait_until_recovered().await?;
     other.wait_until_serving(RECOVERY_TIMEOUT).await?;
     let seconds = get_unix_time() - start_time;

@@ -4,7 +4,6 @@ use crate::faults::Harness;
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::load::get_unix_time;
 use crate::status::ClusterStatus;
-use crate::wait_until;
 use anyhow::{Context, Result, ensure};
 use std::time::Duration;
 
@@ -82,10 +81,7 @@ async fn wait_until_unused(harness: &mut Harness, node_index: usize) -> Result<C
 }
 
 async fn wait_for_clean_exit(harness: &mut Harness, node_index: usize) -> Result<()> {
-    let process = harness.cluster.nodes[node_index].get_process()?;
-    let get_exit_status = async || process.poll_exit_status()?.context("the process is running");
-    let exit_status = wait_until("the node has exited", RECOVERY_TIMEOUT, get_exit_status).await?;
-    ensure!(exit_status.success(), "{} ended with {exit_status}", harness.get_host_name(node_index));
+    harness.cluster.nodes[node_index].wait_for_clean_exit(RECOVERY_TIMEOUT).await?;
     harness.kill_node(node_index);
     Ok(())
 }

@@ -104,7 +104,7 @@ impl Harness {
     async fn wait_until_settled(&mut self) -> Result<ClusterStatus> {
         let mut earlier = self.wait_until_recovered().await?;
         for _ in 0..10 {
-            self.monitor_for(SETTLE_DURATION).await?;
+            self.monitor_nodes(SETTLE_DURATION).await?;
             let status = self.wait_until_recovered().await?;
             if (&status.chains, &status.voters) == (&earlier.chains, &earlier.voters) {
                 return Ok(status);

@@ -18,7 +18,7 @@ pub async fn restart_all_nodes(harness: &mut Harness) -> Result<String> {
     harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
     let all_nodes = harness.list_started_nodes();
     harness.start_load(&all_nodes);
-    harness.monitor_for(Duration::from_secs(5)).await?;
+    harness.monitor_nodes(Duration::from_secs(5)).await?;
     let fault = harness.inject_fault(FaultKind::Blackout, 0, 0).await?;
     harness.cluster.nodes.iter_mut().for_each(|node| node.role_arguments.clear());
     let start = Instant::now();
@@ -62,10 +62,8 @@ pub async fn recover_without_quorum(harness: &mut Harness) -> Result<String> {
 
 pub async fn serve_without_quorum(harness: &mut Harness) -> Result<String> {
     // The cluster forms with a forced chain on two nodes, so that a majority of the voters is outside it.
-    let placement_path = harness.testbed.get_directory().join("placement.toml");
-    let format_stage = |index| format!("[[stage]]\nnode = '{}'\nlayer_count = 48\n", harness.get_host_name(index));
-    std::fs::write(&placement_path, format_stage(3) + &format_stage(4))?;
-    harness.cluster.nodes[0].role_arguments.push(format!("--placement={}", placement_path.display()));
+    let placement_argument = harness.testbed.write_placement([3, 4].map(|index| (harness.get_host_name(index), 48)))?;
+    harness.cluster.nodes[0].role_arguments.push(placement_argument);
     harness.start_creator().await?;
     harness.start_nodes(&[1, 2]).await?;
     harness
@@ -79,15 +77,15 @@ pub async fn serve_without_quorum(harness: &mut Harness) -> Result<String> {
     ensure!(!stage_nodes.contains(&leader), "the case needs a leader outside the chain");
     let start_time = get_unix_time();
     harness.start_load(&stage_nodes);
-    harness.monitor_for(Duration::from_secs(3)).await?;
+    harness.monitor_nodes(Duration::from_secs(3)).await?;
     let fault = harness.inject_fault(FaultKind::Kill, leader, leader).await?;
-    harness.monitor_for(Duration::from_secs(3)).await?;
+    harness.monitor_nodes(Duration::from_secs(3)).await?;
     harness.undo_fault(fault).await?;
-    harness.monitor_for(Duration::from_secs(5)).await?;
+    harness.monitor_nodes(Duration::from_secs(5)).await?;
     // All at once, or the cluster would replace them as voters one by one.
     harness.add_note("every node outside the chain is killed");
     harness.list_other_nodes(&stage_nodes).into_iter().for_each(|index| harness.kill_node(index));
-    harness.monitor_for(Duration::from_secs(20)).await?;
+    harness.monitor_nodes(Duration::from_secs(20)).await?;
     let leaderless = harness.fetch_status(stage_nodes[0]).await?;
     ensure!(
         leaderless.leader.is_none(),
@@ -146,10 +144,10 @@ pub async fn remove_laptops(harness: &mut Harness) -> Result<String> {
     let (wired, laptops) = split_wired_nodes(harness);
     let start_time = get_unix_time();
     harness.start_load(&wired);
-    harness.monitor_for(Duration::from_secs(3)).await?;
+    harness.monitor_nodes(Duration::from_secs(3)).await?;
     harness.add_note("all laptops are closed");
     laptops.iter().try_for_each(|&index| harness.pause_node(index))?;
-    harness.monitor_for(Duration::from_secs(60)).await?;
+    harness.monitor_nodes(Duration::from_secs(60)).await?;
     let later = harness.fetch_status(wired[0]).await?;
     check_same_plan(&later, &status)?;
     ensure!(wired.contains(&harness.find_leader(&later)?), "the leader is {:?}", later.leader);
@@ -201,7 +199,7 @@ pub fn split_wired_nodes(harness: &Harness) -> (Vec<usize>, Vec<usize>) {
 
 async fn start_one_by_one(harness: &mut Harness, node_indices: &[usize]) -> Result<()> {
     for &index in node_indices {
-        harness.monitor_for(Duration::from_secs(5)).await?;
+        harness.monitor_nodes(Duration::from_secs(5)).await?;
         harness.start_nodes(&[index]).await?;
     }
     Ok(())

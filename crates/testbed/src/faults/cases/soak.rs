@@ -26,9 +26,9 @@ pub async fn run_soak(harness: &mut Harness, duration: Duration) -> Result<Strin
     let busy_loops = (0..cores.get_indices().len()).map(start_busy_loop).collect::<Result<Vec<_>>>()?;
     let start_time = get_unix_time();
     harness.start_load(&wired);
-    harness.monitor_for(duration.mul_f64(WARM_UP_SHARE)).await?;
+    harness.monitor_nodes(duration.mul_f64(WARM_UP_SHARE)).await?;
     let early = measure_all_nodes(harness)?;
-    harness.monitor_for(duration.mul_f64(1.0 - WARM_UP_SHARE)).await?;
+    harness.monitor_nodes(duration.mul_f64(1.0 - WARM_UP_SHARE)).await?;
     let late = measure_all_nodes(harness)?;
     drop(busy_loops);
     let get_growth = |get_value: fn(&ResourceUsage) -> u64| {

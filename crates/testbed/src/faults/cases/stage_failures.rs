@@ -72,7 +72,7 @@ async fn form_pair_with_spare(harness: &mut Harness) -> Result<ClusterStatus> {
     harness.start_nodes(&[2]).await?;
     let status = harness.wait_until_settled().await?;
     harness.wait_until_stored(&[1, 2]).await?;
-    harness.monitor_for(Duration::from_secs(5)).await?;
+    harness.monitor_nodes(Duration::from_secs(5)).await?;
     Ok(status)
 }
 
@@ -103,7 +103,7 @@ pub async fn time_spare_takeover(harness: &mut Harness, is_leader_killed: bool) 
     let target = target.context("the case needs a leader that is a stage")?;
     let survivors = harness.list_other_nodes(&[target]);
     harness.start_load(&survivors[..1]);
-    harness.monitor_for(Duration::from_secs(2)).await?;
+    harness.monitor_nodes(Duration::from_secs(2)).await?;
     let received_before = sum_received_bytes(harness, &survivors).await?;
     let start = Instant::now();
     harness.inject_fault(FaultKind::Kill, target, target).await?;
@@ -139,9 +139,9 @@ pub async fn restart_each_stage(harness: &mut Harness) -> Result<String> {
     let mut longest_seconds = 0.0f64;
     let stage_nodes = harness.list_stage_nodes(&status.chains)?;
     for &node_index in &stage_nodes {
-        harness.monitor_for(Duration::from_secs(2)).await?;
+        harness.monitor_nodes(Duration::from_secs(2)).await?;
         let fault = harness.inject_fault(FaultKind::Kill, node_index, node_index).await?;
-        harness.monitor_for(Duration::from_secs(3)).await?;
+        harness.monitor_nodes(Duration::from_secs(3)).await?;
         let data_directory = harness.cluster.nodes[node_index].data_directory.clone();
         let earlier_paths = list_shard_files(&data_directory);
         let start = Instant::now();
