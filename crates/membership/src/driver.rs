@@ -121,6 +121,10 @@ impl Driver {
                 self.transport.set_addresses(node, addresses.unwrap_or_default());
                 self.members_changed.notify_one();
             }
+            Output::MemberDied(node, evidence) => {
+                let name = swim.get_member(node).map(|member| &member.facts.name);
+                tracing::info!(?evidence, name, "a member is dead");
+            }
             Output::BeaconChanged(beacon) => drop(self.beacon.send_replace(beacon)),
             Output::ProbeAnswered { peer, round_trip } => drop(self.ping_samples.try_send((peer, round_trip))),
             Output::DuplicateDetected => drop(self.is_duplicate.send_replace(true)),

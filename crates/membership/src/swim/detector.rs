@@ -2,28 +2,34 @@
 //!
 //! Only a node that has itself failed to reach a member for the whole of a timeout declares it dead, and it pings the
 //! member throughout. A refutation therefore needs one datagram and no gossip, so the timeout can stay short. Other
-//! nodes accept the death if they heard of the suspicion when it began, and otherwise ping the member first.
+//! nodes accept the death if they heard the same accusation when it began, which shows that the accuser was not itself
+//! cut off. Otherwise they ping the member first.
 
-use super::message::MessageKind;
-use super::{Output, Route, Swim};
+use super::message::{AccusationId, MessageKind};
+use super::table::Record;
+use super::{DeathEvidence, Output, Route, Swim};
 use crate::MemberState;
 use layerpool_types::NodeId;
 use rand::{Rng, seq::IndexedRandom};
 use std::collections::{BTreeMap, VecDeque};
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Several suspects at once suggest more failures, so a node then probes more neighbors in each interval.
+const SUSPECTS_PER_EXTRA_PROBE: usize = 3;
+const MAX_EXTRA_PROBE_COUNT: usize = 3;
 /// An unanswered probe is repeated at this interval, directly and through helpers.
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// The retries of a probe after which its target is suspect.
 const SUSPICION_RETRY_COUNT: u32 = 2;
 const HELPER_COUNT: usize = 2;
-/// The retries of a probe that confirm a death that another node has declared.
-const CONFIRMATION_RETRY_COUNT: u32 = 3;
-const MAX_PROBE_COUNT: usize = 32;
+const MAX_PROBE_COUNT: usize = 96;
 const MAX_RELAY_COUNT: usize = 64;
-/// A rumor of a death is accepted only this long after the rumor of the suspicion.
-const MIN_SUSPICION_TIME: Duration = Duration::from_secs(2);
+/// The retries of a probe that confirm a death that another node has declared. A partition that heals brings hundreds of
+/// false reports, so the 3.6 s of these must outlast the stall of a busy member.
+const CONFIRMATION_RETRY_COUNT: u32 = 8;
+/// A rumor of a death is accepted only this long after the rumor of its accusation, for the same reason.
+const MIN_SUSPICION_TIME: Duration = Duration::from_millis(3200);
 /// A timer that fires this late shows that the process was not running, so silence proves nothing.
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 const MAX_IMPAIRMENT: u32 = 6;
@@ -44,8 +50,8 @@ struct Suspicion {
     start_time: Duration,
     /// When this node probes the suspect itself, in case its accusers are gone.
     verify_time: Duration,
-    /// Whether it arrived as a rumor or began here. State exchange can bring suspicions of any age.
-    is_recent: bool,
+    /// With the time at which it arrived as a rumor or began here. State exchange brings suspicions without one.
+    accusation: Option<(AccusationId, Duration)>,
     is_reported_dead: bool,
 }
 
@@ -86,10 +92,12 @@ impl Detector {
         self.probes.values().map(|probe| probe.retry_time).fold(self.next_probe_time, Duration::min)
     }
 
-    pub fn has_heard_accusation(&self, now: Duration, node: NodeId) -> bool {
-        self.suspicions
-            .get(&node)
-            .is_some_and(|suspicion| suspicion.is_recent && now >= suspicion.start_time + MIN_SUSPICION_TIME)
+    pub fn has_heard_accusation(&self, now: Duration, node: NodeId, accusation_id: AccusationId) -> bool {
+        self.get_accusation(node).is_some_and(|(id, time)| id == accusation_id && now >= time + MIN_SUSPICION_TIME)
+    }
+
+    fn get_accusation(&self, node: NodeId) -> Option<(AccusationId, Duration)> {
+        self.suspicions.get(&node)?.accusation
     }
 
     pub fn forget_member(&mut self, node: NodeId) {
@@ -104,16 +112,38 @@ impl Detector {
 
 impl Swim {
     /// Called for every new record of `node`.
-    pub(super) fn track_suspicion(&mut self, now: Duration, node: NodeId, state: MemberState, is_recent: bool) {
+    pub(super) fn track_suspicion(&mut self, now: Duration, node: NodeId, state: MemberState) {
         if state == MemberState::Suspect {
             let delay = compute_suspicion_timeout(self.count_live()).mul_f64(self.rng.random_range(2.0..4.0));
             self.detector.suspicions.insert(
                 node,
-                Suspicion { start_time: now, verify_time: now + delay, is_recent, is_reported_dead: false },
+                Suspicion { start_time: now, verify_time: now + delay, accusation: None, is_reported_dead: false },
             );
         } else {
             self.detector.forget_member(node);
         }
+    }
+
+    /// `record` is the held one with the state `Suspect`. Of simultaneous accusations, all nodes keep the lowest id.
+    pub(super) fn merge_accusation(&mut self, now: Duration, record: Arc<Record>, accusation_id: AccusationId) {
+        if !self.detector.suspicions.contains_key(&record.node) {
+            self.store_record(now, record.clone());
+        }
+        if let Some(suspicion) = self.detector.suspicions.get_mut(&record.node)
+            && suspicion.accusation.is_none_or(|(held_id, _)| accusation_id < held_id)
+        {
+            suspicion.accusation = Some((accusation_id, now));
+            self.spread_record(&record, Some(accusation_id));
+        }
+    }
+
+    /// `record` is the held one with the state `Dead`.
+    pub(super) fn store_death(&mut self, now: Duration, record: Arc<Record>, evidence: DeathEvidence) {
+        self.outputs.push_back(Output::MemberDied(record.node, evidence));
+        if evidence != DeathEvidence::ConfirmedReport {
+            self.spread_record(&record, self.detector.get_accusation(record.node).map(|(id, _)| id));
+        }
+        self.store_record(now, record);
     }
 
     /// Marks the suspect `node` dead unless it answers one of a few pings.
@@ -184,7 +214,9 @@ impl Swim {
             self.refresh_neighbors();
             let unverified = self.detector.suspicions.iter().filter(|(_, suspicion)| now >= suspicion.verify_time);
             let unverified: Vec<_> = unverified.map(|(node, _)| *node).collect();
-            for target in self.neighbors.select_probe_target().into_iter().chain(unverified) {
+            let probe_count = 1 + MAX_EXTRA_PROBE_COUNT.min(self.detector.suspicions.len() / SUSPECTS_PER_EXTRA_PROBE);
+            let neighbors: Vec<_> = (0..probe_count).filter_map(|_| self.neighbors.select_probe_target()).collect();
+            for target in neighbors.into_iter().chain(unverified) {
                 self.start_probe(now, target);
             }
             self.ping_dead_member();
@@ -212,14 +244,19 @@ impl Swim {
         let timeout = compute_suspicion_timeout(self.count_live()) * (4 + self.detector.impairment) / 4;
         match self.detector.suspicions.get(&target) {
             None if retry_count >= SUSPICION_RETRY_COUNT => {
-                self.store_record(now, record.clone_with_state(MemberState::Suspect), true);
+                let accusation_id = self.rng.random();
+                self.merge_accusation(now, record.clone_with_state(MemberState::Suspect), accusation_id);
             }
             Some(suspicion) if now >= suspicion.start_time.max(start_time) + timeout => {
-                return self.store_record(now, record.clone_with_state(MemberState::Dead), true);
+                return self.store_death(now, record.clone_with_state(MemberState::Dead), DeathEvidence::Timeout);
             }
             Some(suspicion) if suspicion.is_reported_dead => {
                 return match retry_count >= CONFIRMATION_RETRY_COUNT {
-                    true => self.store_record(now, record.clone_with_state(MemberState::Dead), false),
+                    true => self.store_death(
+                        now,
+                        record.clone_with_state(MemberState::Dead),
+                        DeathEvidence::ConfirmedReport,
+                    ),
                     false => self.send_message(target, Route::AllPaths, MessageKind::Ping { sequence }),
                 };
             }
@@ -240,5 +277,40 @@ impl Swim {
         {
             self.send_ping(target, Route::AllPaths);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::message::{Message, Rumor};
+    use super::*;
+    use crate::{AccessLink, Beacon, Member};
+
+    /// The subject's state after the rumor of accusation 1 and, `delay` later, the rumor of a death.
+    fn merge_death_rumor(delay: Duration, accusation_id: Option<AccusationId>) -> MemberState {
+        let (facts, addresses) = (Arc::default(), [].into());
+        let member = Member { state: MemberState::Alive, start_id: 1, facts, addresses, link: AccessLink::default() };
+        let mut swim = Swim::new(Duration::ZERO, NodeId([0; 32]), member.clone(), 0);
+        let record = Arc::new(Record { node: NodeId([1; 32]), incarnation: 0, member });
+        let build_rumor = |state, accusation_id| Rumor::from_record(&record.clone_with_state(state), accusation_id);
+        for (now, rumor) in [
+            (Duration::ZERO, build_rumor(MemberState::Alive, None)),
+            (Duration::ZERO, build_rumor(MemberState::Suspect, Some(1))),
+            (delay, build_rumor(MemberState::Dead, accusation_id)),
+        ] {
+            let (kind, beacon) = (MessageKind::Gossip, Beacon::default());
+            let message = Message { kind, checksum: 0, beacon, accusation: None, rumors: vec![rumor] };
+            swim.handle_message(now, NodeId([2; 32]), ([127, 0, 0, 1], 1).into(), message);
+        }
+        swim.get_member(record.node).unwrap().state
+    }
+
+    #[test]
+    fn rumor_of_a_death_counts_only_long_after_its_own_accusation() {
+        let timeout = compute_suspicion_timeout(2);
+        assert_eq!(merge_death_rumor(timeout, Some(1)), MemberState::Dead);
+        assert_eq!(merge_death_rumor(timeout, Some(2)), MemberState::Suspect);
+        assert_eq!(merge_death_rumor(timeout, None), MemberState::Suspect);
+        assert_eq!(merge_death_rumor(Duration::from_secs(3), Some(1)), MemberState::Suspect);
     }
 }

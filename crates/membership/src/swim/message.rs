@@ -43,21 +43,24 @@ pub(super) enum MessageKind {
 pub(super) enum Rumor {
     Record(Arc<Record>),
     /// A suspicion or a death, about a record that the recipient is expected to have.
-    State(NodeId, Stamp),
+    State(NodeId, Stamp, Option<AccusationId>),
 }
 
+/// A random number that names a suspicion, and then the death that follows from it.
+pub(super) type AccusationId = u32;
+
 impl Rumor {
-    pub fn from_record(record: &Arc<Record>) -> Self {
+    pub fn from_record(record: &Arc<Record>, accusation_id: Option<AccusationId>) -> Self {
         match record.member.state {
             crate::MemberState::Alive => Self::Record(record.clone()),
-            _ => Self::State(record.node, record.get_stamp()),
+            _ => Self::State(record.node, record.get_stamp(), accusation_id),
         }
     }
 
     fn get_node(&self) -> NodeId {
         match self {
             Self::Record(record) => record.node,
-            Self::State(node, _) => *node,
+            Self::State(node, ..) => *node,
         }
     }
 }

@@ -16,7 +16,7 @@ pub use sync::SyncMessage;
 use crate::{Beacon, Member, MemberMap, MemberState};
 use detector::Detector;
 use layerpool_types::NodeId;
-use message::{MessageKind, Rumor, RumorQueue};
+use message::{AccusationId, MessageKind, Rumor, RumorQueue};
 use neighbors::{FULL_MESH_SIZE, Neighbors};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -47,6 +47,8 @@ pub enum Output {
     Sync(NodeId),
     /// [`Swim::get_member`] returns something else for this node.
     MemberChanged(NodeId),
+    /// A member that was alive or suspect is now dead.
+    MemberDied(NodeId, DeathEvidence),
     BeaconChanged(Beacon),
     /// A member answered a probe. `round_trip` is `None` if the first ping or its answer was lost.
     ProbeAnswered {
@@ -55,6 +57,16 @@ pub enum Output {
     },
     /// An older running process has this node's id. This one has stopped refuting it.
     DuplicateDetected,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeathEvidence {
+    /// This node's own pings failed for the whole suspicion timeout.
+    Timeout,
+    /// Rumors brought an accusation, and later the death that followed from it.
+    Rumor,
+    /// Another node reported the death, and this node's pings confirmed it.
+    ConfirmedReport,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,13 +183,13 @@ impl Swim {
         for rumor in message.rumors {
             match rumor {
                 Rumor::Record(record) => drop(self.merge_record(now, record, true)),
-                Rumor::State(node, stamp) => self.merge_state(now, node, stamp),
+                Rumor::State(node, stamp, accusation_id) => self.merge_state(now, node, stamp, accusation_id),
             }
         }
         if let Some(stamp) = message.accusation {
             self.refute_stamp(now, stamp);
             // Also after an earlier refutation, which the sender has missed.
-            self.spread_record(&self.local.clone());
+            self.spread_record(&self.local.clone(), None);
         }
         if matches!(message.kind, MessageKind::Ack { .. }) {
             self.compare_checksum(now, sender, message.checksum);
@@ -233,16 +245,17 @@ impl Swim {
     }
 
     /// Each node sends a rumor 4 times at 14 members and 7 times at 1,000. State exchange reaches those it misses.
-    fn spread_record(&mut self, record: &Arc<Record>) {
+    fn spread_record(&mut self, record: &Arc<Record>, accusation_id: Option<AccusationId>) {
         let send_count = 3 + self.count_live().ilog2() as usize / 2;
-        self.rumors.push_rumor(Rumor::from_record(record), send_count);
+        self.rumors.push_rumor(Rumor::from_record(record, accusation_id), send_count);
     }
 
     fn publish_local(&mut self, now: Duration, incarnation: u64) {
         let member = self.pending_member.take().unwrap_or_else(|| self.local.member.clone());
         self.local = Arc::new(Record { node: self.local.node, incarnation, member });
         self.next_publish_time = now + Duration::from_millis(100 + 4 * self.count_live() as u64);
-        self.store_record(now, self.local.clone(), true);
+        self.spread_record(&self.local.clone(), None);
+        self.store_record(now, self.local.clone());
     }
 
     /// Overtakes `stamp`, which is about this node, unless the local record already wins.
@@ -261,14 +274,22 @@ impl Swim {
         self.publish_local(now, stamp.incarnation.saturating_add(gap));
     }
 
-    fn merge_state(&mut self, now: Duration, node: NodeId, stamp: Stamp) {
+    fn merge_state(&mut self, now: Duration, node: NodeId, stamp: Stamp, accusation_id: Option<AccusationId>) {
         if node == self.local.node {
-            self.refute_stamp(now, stamp);
-        } else if let Some(held) = self.table.get_record(node)
-            && (Stamp { state: stamp.state, ..held.get_stamp() }) == stamp
-            && stamp.state > held.member.state
-        {
-            self.merge_record(now, held.clone_with_state(stamp.state), true);
+            return self.refute_stamp(now, stamp);
+        }
+        let is_subject =
+            |held: &&Arc<Record>| held.is_live() && (Stamp { state: stamp.state, ..held.get_stamp() }) == stamp;
+        let Some(held) = self.table.get_record(node).filter(is_subject) else { return };
+        let record = held.clone_with_state(stamp.state);
+        match (stamp.state, accusation_id) {
+            (MemberState::Suspect, Some(accusation_id)) => self.merge_accusation(now, record, accusation_id),
+            (MemberState::Dead, Some(accusation_id))
+                if self.detector.has_heard_accusation(now, node, accusation_id) =>
+            {
+                self.store_death(now, record, DeathEvidence::Rumor);
+            }
+            _ => drop(self.merge_record(now, record, true)),
         }
     }
 
@@ -284,26 +305,26 @@ impl Swim {
             return false;
         }
         let was_live = held.is_some_and(|held| held.state != MemberState::Dead);
-        if record.is_live() || !was_live || is_rumor && self.detector.has_heard_accusation(now, node) {
-            self.store_record(now, record, is_rumor);
+        if record.is_live() || !was_live {
+            if is_rumor {
+                self.spread_record(&record, None);
+            }
+            self.store_record(now, record);
             return true;
         }
         // The report of this death may stem from nodes that were themselves cut off, so this node checks it.
         let suspect = record.clone_with_state(MemberState::Suspect);
         let is_new = held < Some(suspect.get_stamp());
         if is_new {
-            self.store_record(now, suspect, false);
+            self.store_record(now, suspect);
         }
         self.verify_death(now, node);
         is_new
     }
 
-    fn store_record(&mut self, now: Duration, record: Arc<Record>, is_rumor: bool) {
+    fn store_record(&mut self, now: Duration, record: Arc<Record>) {
         let (node, live_count) = (record.node, self.count_live());
-        if is_rumor {
-            self.spread_record(&record);
-        }
-        self.track_suspicion(now, node, record.member.state, is_rumor);
+        self.track_suspicion(now, node, record.member.state);
         self.table.insert_record(record);
         self.outputs.push_back(Output::MemberChanged(node));
         if self.count_live() != live_count {

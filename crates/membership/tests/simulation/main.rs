@@ -6,9 +6,13 @@ use layerpool_membership::Beacon;
 use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
-use world::World;
+use world::{Load, World};
 
 const SECOND: Duration = Duration::from_secs(1);
+
+fn read_number(variable_name: &str, default: usize) -> usize {
+    std::env::var(variable_name).map_or(default, |text| text.parse().unwrap())
+}
 
 fn form_cluster(seed: u64, node_count: usize) -> World {
     let mut world = World::start_cluster(seed, node_count, 2 * SECOND);
@@ -126,9 +130,21 @@ fn partition_heals_without_evicting_the_majority() {
 }
 
 #[test]
+fn partition_of_busy_machines_heals_without_evicting_the_majority() {
+    let node_count = read_number("SIMULATED_NODES", 60);
+    let first_seed = read_number("SEED", 0);
+    for seed in first_seed..first_seed + read_number("SEED_COUNT", 16) {
+        println!("seed {seed}");
+        let mut world = form_cluster(seed as u64, node_count);
+        world.load = Load { max_delay: SECOND / 10, sync_pause: 3 * SECOND, stall_probability: 0.02 };
+        let duration = SECOND.mul_f64(world.rng.random_range(5.0..40.0));
+        run_partition(&mut world, node_count - node_count / [10, 3][seed % 2], duration);
+    }
+}
+
+#[test]
 #[ignore = "a measurement: set SIMULATED_NODES and SEED; 10,000 nodes take 13 GB and 40 minutes"]
 fn measure_large_cluster() {
-    let read_number = |name, default: usize| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let node_count = read_number("SIMULATED_NODES", 1000);
     let mut world = World::start_cluster(read_number("SEED", 1) as u64, node_count, 10 * SECOND);
     let formation_time = world.run_until(World::is_converged);

@@ -12,6 +12,7 @@ use std::{net::SocketAddr, time::Duration};
 const DATAGRAM_OVERHEAD_BYTES: usize = 42 + 80;
 /// Half of a TCP and TLS handshake, and of the closing packets.
 const CONNECTION_OVERHEAD_BYTES: usize = 1000;
+const MAX_STALL: Duration = Duration::from_secs(3);
 const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 
 enum Event {
@@ -28,6 +29,18 @@ pub struct Machine {
     /// Events wait until then, as for a process that is not scheduled.
     pub stalled_until: Duration,
     timeout_time: Option<Duration>,
+    earliest_sync_time: Duration,
+}
+
+/// The effects of busy CPUs.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// Each message takes up to this long.
+    pub max_delay: Duration,
+    /// A node skips the state exchanges that fall due this soon after its last one, as the driver does.
+    pub sync_pause: Duration,
+    /// The chance that an event starts a stall of up to `MAX_STALL`, on a machine that has been running for a second.
+    pub stall_probability: f64,
 }
 
 pub struct World {
@@ -35,6 +48,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub rng: ChaCha8Rng,
     pub loss_probability: f64,
+    pub load: Load,
     pub sent_bytes: usize,
     /// (observer, subject) for each death that was declared or accepted.
     pub deaths: BTreeSet<(usize, usize)>,
@@ -63,6 +77,7 @@ impl World {
             machines: (0..node_count).map(|_| Machine::default()).collect(),
             rng,
             loss_probability: 0.01,
+            load: Load { max_delay: Duration::from_millis(10), sync_pause: Duration::ZERO, stall_probability: 0.0 },
             sent_bytes: 0,
             deaths: BTreeSet::new(),
             ids,
@@ -129,6 +144,11 @@ impl World {
 
     fn handle_event(&mut self, index: usize, event: Event) {
         let machine = &mut self.machines[index];
+        if machine.stalled_until + Duration::from_secs(1) < self.now
+            && self.rng.random_bool(self.load.stall_probability)
+        {
+            machine.stalled_until = self.now + MAX_STALL.mul_f64(self.rng.random());
+        }
         if machine.stalled_until > self.now {
             let time = machine.stalled_until;
             return self.schedule_event(time, index, event);
@@ -164,7 +184,10 @@ impl World {
                         self.deliver_event(index, get_index(recipient), Event::Datagram(index, message));
                     }
                 }
-                Output::Sync(peer) => self.start_sync(index, get_index(peer)),
+                Output::Sync(peer) if self.now >= self.machines[index].earliest_sync_time => {
+                    self.machines[index].earliest_sync_time = self.now + self.load.sync_pause;
+                    self.start_sync(index, get_index(peer));
+                }
                 Output::MemberChanged(node) if self.get_member(index, get_index(node))?.state == MemberState::Dead => {
                     self.deaths.insert((index, get_index(node)));
                 }
@@ -195,7 +218,7 @@ impl World {
 
     fn deliver_event(&mut self, from: usize, to: usize, event: Event) {
         if self.machines[from].side == self.machines[to].side {
-            let time = self.now + Duration::from_micros(self.rng.random_range(200..10_000));
+            let time = self.now + self.rng.random_range(Duration::from_micros(200)..self.load.max_delay);
             self.schedule_event(time, to, event);
         }
     }
