@@ -1,6 +1,6 @@
 //! Failures of one node, of many nodes and of a switch, under light load.
 
-use super::{POLL_INTERVAL, Phase, TIMEOUT, is_fully_serving};
+use super::{POLL_INTERVAL, Phase, TIMEOUT, is_fully_serving, map_statuses};
 use crate::Cluster;
 use crate::load::{LoadOptions, RequestRecord, RunningLoad};
 use crate::status::{ChainStatus, ClusterStatus};
@@ -25,6 +25,13 @@ struct FailureRun<'a> {
     evicted: BTreeSet<String>,
 }
 
+/// Makes every node log each death that it declares or accepts.
+pub fn enable_death_log(cluster: &mut Cluster) {
+    for node in &mut cluster.nodes {
+        node.environment.push(("LAYERPOOL_LOG".into(), "warn,layerpool_membership::driver=info".into()));
+    }
+}
+
 pub async fn run_failure_phase(cluster: &mut Cluster, phase: Phase) -> Result<Vec<RequestRecord>> {
     let (seed, node_count) = (cluster.testbed.seed + phase as u64, cluster.nodes.len());
     let options =
@@ -33,6 +40,7 @@ pub async fn run_failure_phase(cluster: &mut Cluster, phase: Phase) -> Result<Ve
     let load = RunningLoad::start_users(&endpoints, &options, cluster.options.context_tokens, seed);
     let (absent, touched, evicted) = Default::default();
     let mut run = FailureRun { cluster, random: ChaCha8Rng::seed_from_u64(seed), absent, touched, evicted };
+    let log_offsets = run.cluster.nodes.iter().map(|node| Ok(node.read_log()?.len())).collect::<Result<Vec<_>>>()?;
     let before = run.wait_for_recovery().await?.0;
     match phase {
         Phase::OneDeath => run.kill_one_member(&before).await?,
@@ -41,8 +49,16 @@ pub async fn run_failure_phase(cluster: &mut Cluster, phase: Phase) -> Result<Ve
         _ => run.churn_nodes().await?,
     }
     run.restart_nodes()?;
+    let return_time = Instant::now();
     let seconds = run.wait_for_recovery().await?.1;
     let records = load.drain_requests().await;
+    let poll_seconds = return_time.elapsed().as_secs_f64();
+    let stale_count = run.wait_for_agreement().await?;
+    println!(
+        "  {stale_count} nodes listed a dead member {poll_seconds:.1} s after the return, and none after {:.1} s",
+        return_time.elapsed().as_secs_f64()
+    );
+    run.check_death_logs(&log_offsets)?;
     let failed_count =
         records.iter().filter(|record| record.has_failed() && !run.touched.contains(&record.node)).count();
     println!(
@@ -96,6 +112,39 @@ impl FailureRun<'_> {
             let slot_count = self.count_intact_slots(&status);
             ensure!(start.elapsed() < TIMEOUT, "no recovery, with {slot_count} slots: {}", status.describe_state());
         }
+    }
+
+    /// Waits until no node lists a dead member, so that the next phase does not inherit a death of this one. Returns
+    /// how many nodes listed one when they were first asked.
+    async fn wait_for_agreement(&mut self) -> Result<usize> {
+        let (deadline, mut endpoints) = (Instant::now() + TIMEOUT, self.cluster.list_endpoints());
+        let mut first_count = None;
+        loop {
+            let has_dead = |status: ClusterStatus| status.members.iter().any(|member| member.state == "dead");
+            let mut results = map_statuses(endpoints.clone(), has_dead).await?.into_iter();
+            endpoints.retain(|_| results.next() == Some(true));
+            let stale_count = *first_count.get_or_insert(endpoints.len());
+            let Some(endpoint) = endpoints.first() else { return Ok(stale_count) };
+            ensure!(Instant::now() < deadline, "{} still lists a dead member after {TIMEOUT:?}", endpoint.name);
+            self.observe_cluster().await?;
+        }
+    }
+
+    /// Adds to `evicted` every untouched node whose death an untouched node has logged after its offset.
+    fn check_death_logs(&mut self, log_offsets: &[usize]) -> Result<()> {
+        let mut death_count = 0;
+        for (node, &offset) in self.cluster.nodes.iter().zip(log_offsets) {
+            let log = if self.touched.contains(&node.name) { continue } else { node.read_log()? };
+            for line in log[offset..].lines().filter(|line| line.contains("a member is dead")) {
+                let name = line.split('"').nth(1).with_context(|| format!("the log line {line:?} has no name"))?;
+                death_count += 1;
+                if !self.touched.contains(name) && self.evicted.insert(name.to_owned()) {
+                    println!("  false death on {}: {line}", node.name);
+                }
+            }
+        }
+        ensure!(death_count > 0, "no node has logged the death of any of {:?}", self.touched);
+        Ok(())
     }
 
     fn mark_absent(&mut self, node_index: usize) {

@@ -52,6 +52,7 @@ pub async fn run_scale(binary: &Path, options: &TestbedOptions, node_count: usiz
     let testbed = Testbed::create_for_fleet(build_campus_fleet(node_count)?, options)?;
     let cluster_options = create_options(binary, node_count);
     let mut cluster = Cluster::prepare_nodes(&testbed, &cluster_options, 0..node_count)?;
+    failures::enable_death_log(&mut cluster);
     formation::form_cluster(&mut cluster).await?;
     let mut records = Vec::new();
     for &phase in phases {
