@@ -11,7 +11,7 @@ use crate::{
 };
 use layerpool_membership::{HopError, Membership};
 use layerpool_planner::Hop;
-use layerpool_transport::{Admission, Transport};
+use layerpool_transport::Transport;
 use layerpool_types::{LinkEstimate, WorkerReport};
 use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 use tokio::{
@@ -108,6 +108,7 @@ impl Driver {
     /// Carries out the node's effects, and returns its next deadline.
     pub fn advance_node(&mut self) -> Instant {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        self.node.set_incompatibilities(self.transport.list_incompatible_peers().into_iter().map(|(_, reason)| reason));
         let Effects { messages, write, plan_jobs, hops, committed, view, results, deadline } =
             self.node.advance_time(self.start_time.elapsed(), unix_seconds);
         for (to, message) in messages {
@@ -143,11 +144,7 @@ impl Driver {
 
     fn publish_state(&self, state: &State) {
         self.membership.set_beacon(state.version.into());
-        let select_nodes = |is_removed| {
-            state.nodes.iter_rows().filter(|(_, record)| record.is_removed == is_removed).map(|(id, _)| id).collect()
-        };
-        let secret = state.header.rotated_secret.unwrap_or(self.transport.get_credentials().secret);
-        self.transport.set_admission(Admission { admitted: select_nodes(false), revoked: select_nodes(true), secret });
+        self.transport.set_admission(state.build_admission(self.transport.get_credentials().secret));
     }
 
     fn handle_completion(&mut self, completion: Completion) {

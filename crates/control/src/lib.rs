@@ -30,21 +30,43 @@ use commands::Request;
 use consensus::DurableState;
 use driver::{Driver, ReplySender};
 use layerpool_membership::Membership;
-use layerpool_transport::Transport;
+use layerpool_transport::{Admission, ClusterSecret, Transport};
 use layerpool_types::{NodeId, WorkerReport};
 use node::ControlNode;
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 use storage::Storage;
 use tokio::sync::{mpsc, oneshot, watch};
 
 const REQUEST_QUEUE_LENGTH: usize = 16;
 
-pub struct ControlOptions {
-    /// The node's data directory; the state is kept in `control.redb`.
-    pub data_directory: PathBuf,
-    /// Whether this process has just created the cluster. Ignored if the directory already holds a state.
-    pub is_creator: bool,
-    pub reports: watch::Receiver<WorkerReport>,
+/// The contents of `control.redb`. A node reads them before it listens, since they say whom it must refuse.
+pub struct StoredState {
+    storage: Storage,
+    durable: DurableState,
+    is_new_cluster: bool,
+}
+
+impl StoredState {
+    /// If `data_directory` holds no state and `creator` is given, stores a new cluster with that one voter.
+    pub fn load_or_create(data_directory: &Path, creator: Option<NodeId>) -> Result<Self, ControlError> {
+        let mut storage = Storage::new(data_directory);
+        let path = storage.get_path().to_owned();
+        let attach_path = |error| ControlError::Storage { path: path.clone(), error };
+        let mut durable = storage.load_state().map_err(attach_path)?;
+        let creator = creator.filter(|_| durable.is_none());
+        if let Some(creator) = creator {
+            storage.save_state(durable.insert(DurableState::create_cluster(creator))).map_err(attach_path)?;
+        }
+        Ok(Self { storage, durable: durable.unwrap_or_default(), is_new_cluster: creator.is_some() })
+    }
+
+    /// `secret` applies unless the state holds a rotated one.
+    pub fn build_admission(&self, secret: ClusterSecret) -> Admission {
+        self.durable.committed.build_admission(secret)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -67,28 +89,20 @@ pub struct Control {
 }
 
 impl Control {
-    /// Must be called inside a tokio runtime. On return, the view and the transport's admission are those on disk.
+    /// Must be called inside a tokio runtime. On return, the view is that of `stored`.
     pub fn start_service(
         transport: Transport,
         membership: Membership,
-        options: ControlOptions,
-    ) -> Result<Self, ControlError> {
-        let id = transport.get_node_id();
-        let mut storage = Storage::new(&options.data_directory);
-        let path = storage.get_path().to_owned();
-        let attach_path = |error| ControlError::Storage { path: path.clone(), error };
-        let mut durable = storage.load_state().map_err(attach_path)?;
-        let is_new_cluster = durable.is_none() && options.is_creator;
-        if is_new_cluster {
-            storage.save_state(durable.insert(DurableState::create_cluster(id))).map_err(attach_path)?;
-        }
-        let node = ControlNode::new(id, durable.unwrap_or_default(), is_new_cluster, rand::random());
-        let mut driver = Driver::new(node, transport, membership, storage);
+        stored: StoredState,
+        reports: watch::Receiver<WorkerReport>,
+    ) -> Self {
+        let node = ControlNode::new(transport.get_node_id(), stored.durable, stored.is_new_cluster, rand::random());
+        let mut driver = Driver::new(node, transport, membership, stored.storage);
         driver.advance_node();
         let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let view = driver.watch_view();
-        tokio::spawn(driver.run_node(options.reports, receiver));
-        Ok(Self { view, requests })
+        tokio::spawn(driver.run_node(reports, receiver));
+        Self { view, requests }
     }
 
     pub fn watch_view(&self) -> watch::Receiver<Arc<ControlView>> {

@@ -7,7 +7,7 @@ use crate::{
 use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, NodeId, WorkerReport};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -53,6 +53,11 @@ pub enum Message {
     Command(Command),
     /// Answers a node that removes itself, which will not be sent the committed state.
     LeaveReply,
+    /// Tells a voter that `leader` has not answered the sender for `silence`.
+    LeaderSilent {
+        leader: NodeId,
+        silence: Duration,
+    },
 }
 
 /// A request to the leader. The sender repeats it until the committed state shows its effect.

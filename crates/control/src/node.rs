@@ -13,10 +13,11 @@ use crate::{
     message::Message,
     reporter::{Reporter, STARTUP_PERIOD},
     state::{Entry, Version},
-    view::{LocalStatus, build_view},
+    view::{Exclusion, LocalStatus, build_view},
 };
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, get_usable_bytes};
+use layerpool_transport::Incompatibility;
 use layerpool_types::{Availability, LinkEstimate, NodeId, WorkerReport, format_size};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -53,6 +54,7 @@ pub struct ControlNode {
     coordinator: Option<Coordinator>,
     /// The process started from a stored state, and has not met a running leader since.
     is_cold_start: bool,
+    exclusion: Option<Exclusion>,
     published_version: Option<Version>,
     /// The inputs of the last view; `None` if the view is outdated.
     published_view: Option<LocalStatus>,
@@ -73,6 +75,7 @@ impl ControlNode {
             commands: Commands::new(id),
             coordinator: None,
             is_cold_start: !is_new_cluster,
+            exclusion: None,
             published_version: None,
             published_view: None,
             random,
@@ -84,6 +87,16 @@ impl ControlNode {
         self.published_view
             .take_if(|status| status.leader.is_none() && !has_same_live_members(&self.members, &members));
         self.members = members;
+    }
+
+    /// `reasons` say why recent connections to reachable nodes were refused.
+    pub fn set_incompatibilities(&mut self, reasons: impl Iterator<Item = Incompatibility>) {
+        let find_exclusion = |reason| match reason {
+            Incompatibility::LocalRevoked => Some(Exclusion::Removed),
+            Incompatibility::WireVersion(_) => Some(Exclusion::OtherRelease),
+            _ => None,
+        };
+        self.exclusion = reasons.filter_map(find_exclusion).max();
     }
 
     pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
@@ -152,6 +165,9 @@ impl ControlNode {
             Message::Offer { offer_id, memory_bytes, disk_bytes } => {
                 Message::OfferReply { offer_id, result: self.check_offer(memory_bytes, disk_bytes) }
             }
+            Message::LeaderSilent { leader, silence } => {
+                return self.consensus.suspect_leader(now, leader, now.saturating_sub(silence));
+            }
             Message::LeaveReply => return self.commands.handle_leave_reply(),
             Message::Report { .. } | Message::OfferReply { .. } | Message::Command(_) => {
                 match &mut self.coordinator {
@@ -186,8 +202,9 @@ impl ControlNode {
         effects.write = self.consensus.poll_write(now);
         effects.results = self.commands.take_results();
         let (leader, is_confirmed) = (self.get_leader(now), self.reporter.is_confirmed());
-        let status = LocalStatus { leader, is_confirmed, is_starting: now < STARTUP_PERIOD };
         let committed = self.consensus.get_committed();
+        let exclusion = committed.is_removed(&self.id).then_some(Exclusion::Removed).or(self.exclusion);
+        let status = LocalStatus { leader, is_confirmed, is_starting: now < STARTUP_PERIOD, exclusion };
         if self.published_view.replace(status) != Some(status) {
             effects.view = Some(build_view(self.id, committed, &self.members, status));
         }

@@ -27,6 +27,8 @@ pub struct Reporter {
     recipient: Option<(NodeId, u64)>,
     send_due: Duration,
     unanswered_count: u32,
+    /// When to tell the voters that the first of the unanswered reports is still unanswered.
+    alert_due: Option<Duration>,
     reply_time: Option<Duration>,
     /// The oldest version that a leader has called current since this process started.
     required_version: Option<Version>,
@@ -45,6 +47,7 @@ impl Reporter {
             recipient: None,
             send_due: Duration::ZERO,
             unanswered_count: 0,
+            alert_due: None,
             reply_time: None,
             required_version: None,
             witnesses: [id].into(),
@@ -61,7 +64,7 @@ impl Reporter {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        self.send_due
+        self.alert_due.unwrap_or(Duration::MAX).min(self.send_due)
     }
 
     pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
@@ -86,7 +89,7 @@ impl Reporter {
     pub fn handle_reply(&mut self, now: Duration, sequence: u64, version: Version) {
         self.reply_time = Some(now);
         self.required_version.get_or_insert(version);
-        self.unanswered_count = 0;
+        (self.unanswered_count, self.alert_due) = (0, None);
         if sequence == self.sequence {
             self.send_due = now + REPORT_INTERVAL;
         }
@@ -102,12 +105,21 @@ impl Reporter {
         self.is_confirmed |= self.required_version.is_some_and(|version| version <= state.version);
         let recipient = state.header.leader.map(|leader| (leader, state.version.term));
         if std::mem::replace(&mut self.recipient, recipient) != recipient {
-            (self.send_due, self.unanswered_count) = (now, 0);
+            (self.send_due, self.unanswered_count, self.alert_due) = (now, 0, None);
+        }
+        let silence = RETRY_INTERVAL * state.get_timeout_factor();
+        if let (Some(_), Some((leader, _))) = (self.alert_due.take_if(|due| now >= *due), recipient) {
+            for voter in state.header.voters.iter_nodes().filter(|voter| *voter != leader) {
+                outbox.send_message(voter, Message::LeaderSilent { leader, silence });
+            }
         }
         if now < self.send_due {
             return;
         }
         self.unanswered_count += 1;
+        if self.unanswered_count == 1 {
+            self.alert_due = Some(now + silence);
+        }
         self.send_due =
             now + (RETRY_INTERVAL * self.unanswered_count).min(MAX_RETRY_INTERVAL) * state.get_timeout_factor();
         if let Some((leader, _)) = recipient {

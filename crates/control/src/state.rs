@@ -6,7 +6,7 @@ use crate::{
 };
 use layerpool_membership::Beacon;
 use layerpool_planner::{PolicyState, Workload};
-use layerpool_transport::ClusterSecret;
+use layerpool_transport::{Admission, ClusterSecret};
 use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, LinkEstimate, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -216,6 +216,15 @@ impl State {
     /// thousandfold, and a change of leader makes every node report again.
     pub fn get_timeout_factor(&self) -> u32 {
         1 + (self.nodes.iter_rows().len() / NODES_PER_TIMEOUT_STEP).min(MAX_TIMEOUT_STEP_COUNT) as u32
+    }
+
+    /// `secret` applies unless this state holds a rotated one.
+    pub fn build_admission(&self, secret: ClusterSecret) -> Admission {
+        let select_nodes = |is_removed| {
+            self.nodes.iter_rows().filter(|(_, record)| record.is_removed == is_removed).map(|(id, _)| id).collect()
+        };
+        let secret = self.header.rotated_secret.unwrap_or(secret);
+        Admission { admitted: select_nodes(false), revoked: select_nodes(true), secret }
     }
 
     pub fn remove_chain(&mut self, id: &ChainId) {

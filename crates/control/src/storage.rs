@@ -121,7 +121,8 @@ impl Storage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::NodeRecord;
+    use crate::{NodeRecord, StoredState};
+    use layerpool_transport::{Admission, ClusterSecret};
 
     #[test]
     fn uncommitted_entry_and_vote_survive_reopening() {
@@ -139,6 +140,26 @@ mod tests {
         assert_eq!((loaded.term, loaded.voted_for), (4, Some(node)));
         assert_eq!(loaded.accepted.get_checksum(), expected.accepted.get_checksum());
         assert_eq!(loaded.committed.get_checksum(), expected.committed.get_checksum());
+    }
+
+    #[test]
+    fn stored_removal_and_secret_are_known_before_the_service_starts() {
+        let directory = tempfile::tempdir().unwrap();
+        let (creator, removed) = (NodeId([7; 32]), NodeId([8; 32]));
+        let (old_secret, new_secret) = (ClusterSecret([1; 16]), ClusterSecret([2; 16]));
+        let load_state = || StoredState::load_or_create(directory.path(), Some(creator)).unwrap();
+        assert_eq!(load_state().build_admission(old_secret), Admission::from_secret(old_secret));
+
+        let StoredState { mut storage, mut durable, .. } = load_state();
+        let mut draft = State::clone(&durable.committed);
+        draft.nodes.insert_row(removed, NodeRecord { is_removed: true, ..NodeRecord::default() });
+        draft.header.rotated_secret = Some(new_secret);
+        durable.committed = durable.committed.build_successor(draft, 1);
+        durable.accepted = durable.committed.clone();
+        storage.save_state(&durable).unwrap();
+        drop(storage);
+        let expected = Admission { revoked: [removed].into(), ..Admission::from_secret(new_secret) };
+        assert_eq!(load_state().build_admission(old_secret), expected);
     }
 
     #[cfg(unix)]

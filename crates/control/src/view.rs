@@ -105,13 +105,21 @@ pub(crate) struct LocalStatus {
     pub is_confirmed: bool,
     /// The process is too new to know which members are absent.
     pub is_starting: bool,
+    pub exclusion: Option<Exclusion>,
+}
+
+/// Why this node may hear no leader although the voters have a quorum. A recovery would then split the cluster.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Exclusion {
+    OtherRelease,
+    Removed,
 }
 
 pub(crate) fn build_view(
     id: NodeId,
     state: &State,
     members: &Members,
-    LocalStatus { leader, is_confirmed, is_starting }: LocalStatus,
+    LocalStatus { leader, is_confirmed, is_starting, exclusion }: LocalStatus,
 ) -> ControlView {
     let list_absent = |nodes: &mut dyn Iterator<Item = NodeId>| -> Vec<NodeId> {
         nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
@@ -151,6 +159,12 @@ pub(crate) fn build_view(
         }
         Some(_) if summary.awaited_nodes.is_empty() => summary.problem.clone(),
         Some(_) => format!("waiting for {} to return", state.join_node_names(&summary.awaited_nodes)),
+        None if exclusion == Some(Exclusion::Removed) => {
+            "this machine was removed from the cluster: to return, delete its data directory and join again".into()
+        }
+        None if exclusion == Some(Exclusion::OtherRelease) => {
+            "some machines run another release, and the voters may be among them: install the same one on all".into()
+        }
         None if view.missing_voters.is_empty() || is_starting => {
             if lacks_slots {
                 "the others need a new plan, which needs a leader".into()

@@ -166,6 +166,12 @@ async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
         };
         wait_until("the node reports its refusal", TIMEOUT, is_refused).await?;
     }
+    let explains_removal = async || {
+        let explanation = cluster.nodes[2].endpoint.fetch_status().await?.explanation;
+        ensure!(explanation.contains("was removed") && !explanation.contains("recover"), "it says {explanation:?}");
+        Ok(())
+    };
+    wait_until("the removed node explains its removal", TIMEOUT, explains_removal).await?;
     assert_eq!(cluster.nodes[0].endpoint.fetch_status().await?.members.len(), 2);
 
     cluster.nodes[3].kill_process();

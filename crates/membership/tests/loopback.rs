@@ -1,7 +1,7 @@
 //! Real sockets on loopback, with discovery off.
 
 use layerpool_membership::*;
-use layerpool_transport::testing::bind_loopback;
+use layerpool_transport::testing::{bind_loopback, bind_loopback_as};
 use layerpool_transport::{Admission, ClusterCredentials, Identity, Transport};
 use layerpool_types::NodeFacts;
 use std::time::Duration;
@@ -70,9 +70,7 @@ async fn restarted_node_finds_remembered_peers_from_a_new_port() {
     let peers = vec![format!("localhost:{}", transports[0].get_local_address().port())];
     for peers in [peers, vec![], vec![]] {
         let identity = Identity::load_or_create(directory.path()).unwrap();
-        let transport = Transport::bind_address(identity, transports[0].get_credentials(), ([127, 0, 0, 1], 0).into())
-            .await
-            .unwrap();
+        let transport = bind_loopback_as(identity, transports[0].get_credentials()).await;
         let config = MembershipConfig { peers, data_directory: Some(directory.path().into()), ..Default::default() };
         let _node = start_membership(&transport, config);
         let has_address = |member: &Member| member.addresses[..] == [transport.get_local_address()];
@@ -85,14 +83,13 @@ async fn restarted_node_finds_remembered_peers_from_a_new_port() {
 async fn later_copy_of_an_identity_gives_way() {
     let (transports, nodes) = start_cluster(2).await;
     let identity = Identity::generate_random();
-    let bind_copy =
-        || Transport::bind_address(identity.clone(), transports[0].get_credentials(), ([127, 0, 0, 1], 0).into());
-    let original = bind_copy().await.unwrap();
+    let bind_copy = || bind_loopback_as(identity.clone(), transports[0].get_credentials());
+    let original = bind_copy().await;
     let _original_node = start_membership(&original, build_config(&transports[0]));
     wait_for_members(&nodes[0], |members| members.len() == 3).await;
     tokio::time::sleep(Duration::from_millis(5)).await;
 
-    let copy = start_membership(&bind_copy().await.unwrap(), build_config(&transports[0]));
+    let copy = start_membership(&bind_copy().await, build_config(&transports[0]));
     tokio::time::timeout(TIMEOUT, copy.wait_for_duplicate()).await.unwrap();
     drop(copy);
     wait_for_members(&nodes[0], |members| {
@@ -118,7 +115,7 @@ async fn copy_of_a_data_directory_finds_its_original_without_any_peer() {
     let (directory, credentials) = (tempfile::tempdir().unwrap(), ClusterCredentials::generate_random());
     let start_node = async || {
         let identity = Identity::load_or_create(directory.path()).unwrap();
-        let transport = Transport::bind_address(identity, credentials, ([127, 0, 0, 1], 0).into()).await.unwrap();
+        let transport = bind_loopback_as(identity, credentials).await;
         start_membership(
             &transport,
             MembershipConfig { data_directory: Some(directory.path().into()), ..Default::default() },

@@ -2,7 +2,7 @@
 
 use crate::credentials::Token;
 use crate::{ClusterCredentials, ClusterSecret, Incompatibility};
-use layerpool_types::NodeId;
+use layerpool_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,18 +19,29 @@ pub struct Admission {
     pub secret: ClusterSecret,
 }
 
+impl Admission {
+    /// Exactly the holders of `secret` are members.
+    pub fn from_secret(secret: ClusterSecret) -> Self {
+        Self { admitted: BTreeSet::new(), revoked: BTreeSet::new(), secret }
+    }
+}
+
 /// The current [`Admission`], shared by the endpoint and its connections.
 pub(crate) struct AccessControl {
-    initial_credentials: ClusterCredentials,
+    cluster_id: ClusterId,
     admission: watch::Sender<Admission>,
     /// Incremented by each change, so that an open connection checks its peer again only then.
     revision: AtomicU64,
 }
 
 impl AccessControl {
-    pub fn new(credentials: ClusterCredentials) -> Self {
-        let admission = Admission { admitted: BTreeSet::new(), revoked: BTreeSet::new(), secret: credentials.secret };
-        Self { initial_credentials: credentials, admission: watch::Sender::new(admission), revision: AtomicU64::new(1) }
+    pub fn new(cluster_id: ClusterId, admission: Admission) -> Self {
+        Self { cluster_id, admission: watch::Sender::new(admission), revision: AtomicU64::new(1) }
+    }
+
+    #[cfg(any(test, fuzzing))]
+    pub fn from_credentials(credentials: ClusterCredentials) -> Self {
+        Self::new(credentials.cluster_id, Admission::from_secret(credentials.secret))
     }
 
     pub fn set_admission(&self, admission: Admission) {
@@ -43,7 +54,7 @@ impl AccessControl {
     }
 
     pub fn get_credentials(&self) -> ClusterCredentials {
-        ClusterCredentials { secret: self.admission.borrow().secret, ..self.initial_credentials }
+        ClusterCredentials { cluster_id: self.cluster_id, secret: self.admission.borrow().secret }
     }
 
     pub fn watch_admission(&self) -> watch::Receiver<Admission> {

@@ -150,7 +150,7 @@ mod tests {
     proptest! {
         #[test]
         fn only_the_recipient_opens_an_intact_packet_once(payload: Vec<u8>, position: prop::sample::Index, bit in 0..8u8) {
-            let access = AccessControl::new(ClusterCredentials::generate_random());
+            let access = AccessControl::from_credentials(ClusterCredentials::generate_random());
             let [mut sender, mut recipient, mut other] =
                 [(); 3].map(|()| DatagramCipher::new(Identity::generate_random()));
             let packet =
@@ -160,7 +160,7 @@ mod tests {
 
             prop_assert_eq!(recipient.open_datagram(&access, &corrupt), None);
             prop_assert_eq!(recipient.open_datagram(&access, &packet[..position.index(packet.len())]), None);
-            let foreign_access = AccessControl::new(ClusterCredentials::generate_random());
+            let foreign_access = AccessControl::from_credentials(ClusterCredentials::generate_random());
             prop_assert_eq!(recipient.open_datagram(&foreign_access, &packet), None);
             prop_assert_eq!(other.open_datagram(&access, &packet), None);
             prop_assert_eq!(sender.open_datagram(&access, &packet), None);

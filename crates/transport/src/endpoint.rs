@@ -57,7 +57,8 @@ impl Transport {
     /// Listens on `listen_address`. Port 0 picks a port that is free for both protocols.
     pub async fn bind_address(
         identity: Identity,
-        credentials: ClusterCredentials,
+        cluster_id: ClusterId,
+        admission: Admission,
         listen_address: SocketAddr,
     ) -> io::Result<Self> {
         let (listener, udp_socket) = bind_sockets(listen_address)
@@ -68,7 +69,7 @@ impl Transport {
         let state = Arc::new(State {
             node_id: identity.get_node_id(),
             local_address: listener.local_addr()?,
-            handshaker: Handshaker::new(&identity, AccessControl::new(credentials))?,
+            handshaker: Handshaker::new(&identity, AccessControl::new(cluster_id, admission))?,
             udp_socket,
             interface_sockets: Mutex::default(),
             cipher: Mutex::new(DatagramCipher::new(identity)),
@@ -115,7 +116,7 @@ impl Transport {
         JoinCode { credentials: self.get_credentials(), hints }
     }
 
-    /// Takes effect at once, on open connections too. Until the first call, exactly the holders of the secret are members.
+    /// Takes effect at once, on open connections too.
     pub fn set_admission(&self, admission: Admission) {
         self.state.handshaker.access.set_admission(admission);
     }

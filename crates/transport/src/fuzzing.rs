@@ -24,7 +24,8 @@ fn create_identity(seed: u8) -> Identity {
 
 fn list_packets() -> Vec<Vec<u8>> {
     let (mut sender, recipient) = (DatagramCipher::new(create_identity(1)), create_identity(2).get_node_id());
-    let datagram = sender.seal_datagram(&AccessControl::new(CREDENTIALS), recipient, Service::Control, PAYLOAD);
+    let datagram =
+        sender.seal_datagram(&AccessControl::from_credentials(CREDENTIALS), recipient, Service::Control, PAYLOAD);
     let body = encode_sample(&Purpose { service: Service::Shards, is_replacement: false });
     let hello =
         encode_sample(&(WIRE_VERSION, CREDENTIALS.cluster_id, CREDENTIALS.compute_token(recipient), 7u64, body));
@@ -33,7 +34,8 @@ fn list_packets() -> Vec<Vec<u8>> {
 
 /// As a datagram, and as the first message of a connection.
 fn check_packet(bytes: &[u8]) {
-    let opened = DatagramCipher::new(create_identity(2)).open_datagram(&AccessControl::new(CREDENTIALS), bytes);
+    let opened =
+        DatagramCipher::new(create_identity(2)).open_datagram(&AccessControl::from_credentials(CREDENTIALS), bytes);
     assert!(opened.is_none_or(|(_, service, payload)| (service, &payload[..]) == (Service::Control, PAYLOAD)));
     if let Ok(Hello { body, .. }) = futures::executor::block_on(read_message(&mut &*bytes, MAX_HELLO_BYTES)) {
         assert!(body.len() <= MAX_HELLO_BYTES);

@@ -165,7 +165,8 @@ mod tests {
     #[test]
     fn member_with_another_wire_version_is_named() {
         let credentials = ClusterCredentials::generate_random();
-        let handshaker = Handshaker::new(&Identity::generate_random(), AccessControl::new(credentials)).unwrap();
+        let handshaker =
+            Handshaker::new(&Identity::generate_random(), AccessControl::from_credentials(credentials)).unwrap();
         let peer = Identity::generate_random().get_node_id();
         let token = credentials.compute_token(peer);
         let hello = Hello {

@@ -1,14 +1,18 @@
 //! Loopback transports and fuzz targets for the tests of this and other crates.
 
-use crate::{ClusterCredentials, Identity, Transport};
+use crate::{Admission, ClusterCredentials, Identity, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Serialize, de::DeserializeOwned};
 use std::net::Ipv4Addr;
 
 /// A transport with a new identity on a free loopback port.
 pub async fn bind_loopback(credentials: ClusterCredentials) -> Transport {
-    let result =
-        Transport::bind_address(Identity::generate_random(), credentials, (Ipv4Addr::LOCALHOST, 0).into()).await;
+    bind_loopback_as(Identity::generate_random(), credentials).await
+}
+
+pub async fn bind_loopback_as(identity: Identity, credentials: ClusterCredentials) -> Transport {
+    let (admission, address) = (Admission::from_secret(credentials.secret), (Ipv4Addr::LOCALHOST, 0).into());
+    let result = Transport::bind_address(identity, credentials.cluster_id, admission, address).await;
     result.expect("a loopback port is free")
 }
 

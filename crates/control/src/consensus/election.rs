@@ -1,6 +1,6 @@
 //! Pre-vote and vote.
 
-use super::{Consensus, ConsensusMessage, ELECTION_TIMEOUT, Role};
+use super::{Consensus, ConsensusMessage, Role};
 use crate::state::Version;
 use layerpool_types::NodeId;
 use std::{
@@ -107,10 +107,5 @@ impl Consensus {
             };
             self.send_after_write(voter, message);
         }
-    }
-
-    fn has_recent_leader(&self, now: Duration) -> bool {
-        let timeout = ELECTION_TIMEOUT.start * self.durable.committed.get_timeout_factor();
-        matches!(self.role, Role::Leader(_)) || self.last_heartbeat.is_some_and(|(_, _, time)| now < time + timeout)
     }
 }

@@ -8,6 +8,7 @@
 
 mod confirmation;
 mod election;
+mod leader_check;
 mod replication;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use crate::{
 use confirmation::Confirmation;
 use election::Campaign;
 use layerpool_types::NodeId;
+use leader_check::Heartbeat;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use replication::Leadership;
@@ -26,6 +28,8 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
+/// The interval while nothing changes and every voter answers. See `leader_check.rs`.
+const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The election timeout is drawn from this range. Pre-vote makes a spurious timeout harmless, so it can be short.
 const ELECTION_TIMEOUT: std::ops::Range<Duration> = Duration::from_millis(600)..Duration::from_millis(1000);
 /// A leader that has not heard from a quorum for this long steps down.
@@ -74,6 +78,8 @@ pub enum ConsensusMessage {
         term: u64,
         entry: Option<Box<Delta>>,
     },
+    /// Asks the leader for an `Append` at once.
+    HeartbeatRequest,
 }
 
 /// Everything that a node keeps on its disk.
@@ -110,8 +116,7 @@ pub struct Consensus {
     /// A delta failed its checksum, so this node asks for complete states.
     is_diverged: bool,
     election_deadline: Duration,
-    /// The sender, round and arrival time of the latest heartbeat.
-    last_heartbeat: Option<(NodeId, u64, Duration)>,
+    last_heartbeat: Option<Heartbeat>,
     synced: Version,
     /// When the unwritten changes to `durable` are next offered to `poll_write`.
     write_due: Option<Duration>,
@@ -175,8 +180,10 @@ impl Consensus {
     pub fn get_deadline(&self) -> Option<Duration> {
         let role_deadline = match (&self.confirmation, &self.role) {
             (Some(confirmation), _) => self.needs_confirmation().then_some(confirmation.retry_due),
-            (None, Role::Leader(leadership)) => Some(leadership.heartbeat_due),
-            (None, _) => self.may_campaign().then_some(self.election_deadline),
+            (None, Role::Leader(leadership)) => Some(leadership.get_heartbeat_due(&self.durable)),
+            (None, _) => self
+                .may_campaign()
+                .then(|| self.get_request_deadline().unwrap_or(Duration::MAX).min(self.election_deadline)),
         };
         role_deadline.into_iter().chain(self.write_due.filter(|_| self.pending_write.is_none())).min()
     }
@@ -189,6 +196,8 @@ impl Consensus {
             self.advance_leadership(now);
         } else if self.may_campaign() && now >= self.election_deadline {
             self.start_pre_vote(now);
+        } else if self.may_campaign() {
+            self.request_heartbeat(now);
         }
     }
 
@@ -201,6 +210,7 @@ impl Consensus {
             }
             Confirm { nonce, accepted, base } => self.handle_confirm(from, nonce, accepted, base),
             ConfirmReply { nonce, term, entry } => self.handle_confirm_reply(now, from, nonce, term, entry),
+            HeartbeatRequest => self.send_append(now, from, None),
             _ if self.confirmation.is_some() => self.request_confirmation(),
             VoteRequest { term, is_pre_vote, accepted } => {
                 self.handle_vote_request(now, from, term, is_pre_vote, accepted);
@@ -300,10 +310,11 @@ impl Consensus {
         }
     }
 
-    fn become_follower(&mut self, now: Duration) {
+    /// The election timeout counts from `start_time`.
+    fn become_follower(&mut self, start_time: Duration) {
         self.role = Role::Follower;
         self.election_deadline =
-            now + self.random.random_range(ELECTION_TIMEOUT) * self.durable.committed.get_timeout_factor();
+            start_time + self.random.random_range(ELECTION_TIMEOUT) * self.durable.committed.get_timeout_factor();
     }
 
     fn mark_dirty(&mut self) {

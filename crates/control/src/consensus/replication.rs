@@ -1,6 +1,8 @@
 //! Heartbeats, replication of the one uncommitted entry, and commitment.
 
-use super::{Consensus, ConsensusMessage, HEARTBEAT_INTERVAL, QUORUM_TIMEOUT, Role};
+use super::{
+    Consensus, ConsensusMessage, DurableState, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, QUORUM_TIMEOUT, Role,
+};
 use crate::state::{Delta, State, Version};
 use layerpool_types::NodeId;
 use std::{
@@ -12,11 +14,11 @@ use std::{
 const RESEND_INTERVAL: Duration = Duration::from_millis(300);
 
 pub(super) struct Leadership {
-    pub(super) heartbeat_due: Duration,
+    broadcast_time: Duration,
     /// Only acknowledgements of the same round form a quorum.
     round: u64,
-    /// Candidates for the voter set, which receive entries and are not counted.
-    learners: BTreeSet<NodeId>,
+    /// The voter set to change to. Its new members are learners, which receive entries and are not counted.
+    chosen_voters: BTreeSet<NodeId>,
     followers: BTreeMap<NodeId, Follower>,
     start_time: Duration,
 }
@@ -40,6 +42,19 @@ pub(super) struct Reply {
     pub base: Version,
 }
 
+impl Leadership {
+    pub(super) fn get_heartbeat_due(&self, durable: &DurableState) -> Duration {
+        let is_settled = |follower: &Follower| {
+            let is_absent = self.broadcast_time >= follower.reply_time.unwrap_or(self.start_time) + QUORUM_TIMEOUT;
+            is_absent || follower.current_time >= Some(self.broadcast_time)
+        };
+        let is_idle = durable.accepted.version == durable.committed.version
+            && self.chosen_voters == durable.accepted.header.voters.current
+            && self.followers.values().all(is_settled);
+        self.broadcast_time + if is_idle { IDLE_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL }
+    }
+}
+
 impl Consensus {
     /// Whether this node leads and has no uncommitted entry.
     pub fn can_propose(&self) -> bool {
@@ -55,11 +70,13 @@ impl Consensus {
         self.broadcast_append(now, Some(entry));
     }
 
-    pub fn set_learners(&mut self, learners: BTreeSet<NodeId>) {
+    pub fn set_chosen_voters(&mut self, chosen_voters: BTreeSet<NodeId>) {
         if let Role::Leader(leadership) = &mut self.role {
             let voters = &self.durable.accepted.header.voters;
-            leadership.followers.retain(|node, _| learners.contains(node) || voters.contains_node(node));
-            leadership.learners = learners;
+            leadership
+                .followers
+                .retain(|node, _| *node != self.id && (chosen_voters.contains(node) || voters.contains_node(node)));
+            leadership.chosen_voters = chosen_voters;
         }
     }
 
@@ -75,8 +92,9 @@ impl Consensus {
     pub(super) fn become_leader(&mut self, now: Duration, markers: BTreeMap<NodeId, u64>) {
         let build_follower = |(node, marker)| (node, Follower { marker: Some(marker), ..Follower::default() });
         let followers = markers.into_iter().map(build_follower).collect();
-        let learners = BTreeSet::new();
-        self.role = Role::Leader(Leadership { heartbeat_due: now, round: 0, learners, followers, start_time: now });
+        let chosen_voters = self.durable.accepted.header.voters.current.clone();
+        self.role =
+            Role::Leader(Leadership { broadcast_time: now, round: 0, chosen_voters, followers, start_time: now });
         self.propose_state(now, State::clone(&self.durable.accepted));
     }
 
@@ -89,23 +107,23 @@ impl Consensus {
         };
         if !self.durable.accepted.header.voters.has_quorum(is_responsive) {
             self.become_follower(now);
-        } else if now >= leadership.heartbeat_due {
+        } else if now >= leadership.get_heartbeat_due(&self.durable) {
             self.broadcast_append(now, None);
         }
     }
 
     fn broadcast_append(&mut self, now: Duration, entry: Option<Box<Delta>>) {
         let Role::Leader(leadership) = &mut self.role else { return };
-        leadership.heartbeat_due = now + HEARTBEAT_INTERVAL;
+        leadership.broadcast_time = now;
         let voters = self.durable.accepted.header.voters.iter_nodes();
-        let mut targets: BTreeSet<NodeId> = voters.chain(leadership.learners.iter().copied()).collect();
+        let mut targets: BTreeSet<NodeId> = voters.chain(leadership.chosen_voters.iter().copied()).collect();
         targets.remove(&self.id);
         for target in targets {
             self.send_append(now, target, entry.clone());
         }
     }
 
-    fn send_append(&mut self, now: Duration, to: NodeId, entry: Option<Box<Delta>>) {
+    pub(super) fn send_append(&mut self, now: Duration, to: NodeId, entry: Option<Box<Delta>>) {
         let Role::Leader(leadership) = &mut self.role else { return };
         if entry.is_some() {
             leadership.followers.entry(to).or_default().resend_due =
@@ -127,8 +145,7 @@ impl Consensus {
     ) {
         self.observe_term(now, accepted.term);
         if accepted.term == self.durable.term {
-            self.become_follower(now);
-            self.last_heartbeat = Some((leader, round, now));
+            self.record_heartbeat(now, leader, round);
             self.commit_accepted_entry(committed);
             if accepted.get_log_rank() > self.durable.accepted.version.get_log_rank()
                 && let Some(entry) = entry.and_then(|delta| self.apply_delta(*delta))
@@ -161,9 +178,11 @@ impl Consensus {
     }
 
     pub(super) fn acknowledge_synced_entry(&mut self, now: Duration) {
-        match (&self.role, self.last_heartbeat) {
+        match (&self.role, &self.last_heartbeat) {
             (Role::Leader(_), _) => self.commit_if_replicated(now),
-            (_, Some((leader, round, _))) if self.confirmation.is_none() => self.send_append_reply(leader, round),
+            (_, Some(heartbeat)) if self.confirmation.is_none() => {
+                self.send_append_reply(heartbeat.leader, heartbeat.round)
+            }
             _ => {}
         }
     }

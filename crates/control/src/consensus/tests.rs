@@ -36,6 +36,7 @@ struct Cluster {
     restored_node: Option<usize>,
     checksums: BTreeMap<u64, ContentHash>,
     leaders: BTreeMap<u64, usize>,
+    delivered_count: usize,
 }
 
 fn get_id(index: usize) -> NodeId {
@@ -55,7 +56,18 @@ impl Cluster {
         };
         let machines = (0..node_count).map(build_machine).collect();
         let (now, messages, slow_nodes, restored_node, checksums, leaders) = Default::default();
-        Self { random, defect, now, machines, messages, slow_nodes, restored_node, checksums, leaders }
+        Self {
+            random,
+            defect,
+            now,
+            machines,
+            messages,
+            slow_nodes,
+            restored_node,
+            checksums,
+            leaders,
+            delivered_count: 0,
+        }
     }
 
     fn run_step(&mut self) -> Result<(), String> {
@@ -189,6 +201,7 @@ impl Cluster {
             ) => *marker = 0,
             _ => {}
         }
+        self.delivered_count += 1;
         self.machines[to].consensus.handle_message(self.now, get_id(from), message);
         to
     }
@@ -233,6 +246,45 @@ fn run_forgotten_acknowledgement(defect: Option<Defect>) -> Result<(), String> {
     cluster.run_among(&[restored, late, first, second], ROUND_TRIPS)?;
     cluster.run_among(&[leader, late], ROUND_TRIPS)?;
     cluster.run_among(&[restored, first, second], Duration::from_secs(5))
+}
+
+/// Five voters that have been idle for seconds, and their indexes with the leader's first.
+fn start_idle_cluster(seed: u64) -> (Cluster, [usize; 5]) {
+    let (mut cluster, mut nodes) = (Cluster::new(seed, 5, None), [0, 1, 2, 3, 4]);
+    cluster.run_among(&nodes, Duration::from_millis(4000 + seed * 100)).unwrap();
+    nodes.sort_by_key(|index| !cluster.machines[*index].consensus.can_propose());
+    (cluster, nodes)
+}
+
+#[test]
+fn idle_leader_sends_one_heartbeat_a_second_and_survives_false_alerts() {
+    let (mut cluster, nodes) = start_idle_cluster(0);
+    let (leader_count, leader_id) = (cluster.leaders.len(), get_id(nodes[0]));
+    cluster.delivered_count = 0;
+    cluster.run_among(&nodes, Duration::from_secs(10)).unwrap();
+    assert!((72..=80).contains(&cluster.delivered_count), "{} messages in 10 s", cluster.delivered_count);
+    for _ in 0..20 {
+        let (now, silence_time) = (cluster.now, cluster.now - Duration::from_millis(200));
+        cluster.machines.iter_mut().for_each(|machine| machine.consensus.suspect_leader(now, leader_id, silence_time));
+        cluster.run_among(&nodes, Duration::from_millis(900)).unwrap();
+    }
+    assert_eq!(cluster.leaders.len(), leader_count);
+}
+
+#[test]
+fn silent_leader_is_replaced_within_two_seconds_or_one_with_an_alert() {
+    for (seed, has_alert) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut cluster, [leader, others @ ..]) = start_idle_cluster(seed);
+        cluster.run_among(&others, Duration::from_millis(2)).unwrap();
+        let silence_time = cluster.now;
+        cluster.run_among(&others, Duration::from_millis(200)).unwrap();
+        for index in others.into_iter().filter(|_| has_alert) {
+            cluster.machines[index].consensus.suspect_leader(cluster.now, get_id(leader), silence_time);
+        }
+        cluster.run_among(&others, Duration::from_millis(if has_alert { 800 } else { 1800 })).unwrap();
+        let has_leader = others.iter().any(|index| cluster.machines[*index].consensus.can_propose());
+        assert!(has_leader, "seed {seed}, has_alert {has_alert}");
+    }
 }
 
 #[test]

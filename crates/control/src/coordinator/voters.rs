@@ -87,7 +87,7 @@ impl VoterSelector {
         for node in current.union(&learners) {
             self.tracking_times.entry(*node).or_insert(now);
         }
-        consensus.set_learners(learners);
+        consensus.set_chosen_voters(chosen.clone());
         if chosen == current || chosen.is_empty() {
             self.difference_time = None;
             return;

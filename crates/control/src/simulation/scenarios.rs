@@ -7,6 +7,7 @@ use super::{
     world::World,
 };
 use crate::{ChainView, ControlError, commands::Request};
+use layerpool_transport::Incompatibility;
 use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -209,6 +210,22 @@ fn recover_restores_service_and_the_lost_voters_can_return() {
     world.wait_until(15, World::is_fully_serving);
     absent.into_iter().for_each(|index| world.start_process(index));
     world.wait_until(20, |world| world.has_recovered() && world.list_voter_machines().len() == 5);
+}
+
+#[test]
+fn node_that_a_leader_may_be_refusing_does_not_recommend_recover() {
+    let mut world = World::start_serving(5, &WIRED_FLEET, true);
+    world.kill_processes(1..5);
+    let has_explanation = |world: &World, text| world.list_views().all(|view| view.explanation.contains(text));
+    for (reason, expected) in [
+        (Incompatibility::Secret, "layerpool recover"),
+        (Incompatibility::WireVersion(1), "another release"),
+        (Incompatibility::LocalRevoked, "was removed"),
+    ] {
+        world.get_process(0).control.set_incompatibilities([reason].into_iter());
+        world.wait_until(30, |world| has_explanation(world, expected));
+        assert_eq!(has_explanation(&world, "recover"), reason == Incompatibility::Secret);
+    }
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub use backend::NodeBackend;
 use anyhow::Context;
 use data_directory::DataDirectory;
 use layerpool_api::{Progress, ServedModel};
-use layerpool_control::{ChainView, Control, ControlOptions, ControlView};
+use layerpool_control::{ChainView, Control, ControlView, StoredState};
 use layerpool_engine::{Isa, MAX_CONCURRENT_LOAD_COUNT};
 use layerpool_membership::{Membership, MembershipConfig};
 use layerpool_pipeline::{ComputeThread, Route, Router, RoutingTable, StageHost};
@@ -112,21 +112,21 @@ impl Node {
             availability: Availability::Available,
             holdings: store.watch_holdings().borrow().clone(),
         };
-        // Until `Control` has read the stored state, the transport knows no removal, so nothing slow comes between them.
-        let transport = Transport::bind_address(Identity::load_or_create(&path)?, credentials, listen).await;
+        let identity = Identity::load_or_create(&path)?;
+        let stored_state = StoredState::load_or_create(&path, settings.is_creator.then(|| identity.get_node_id()))?;
+        let admission = stored_state.build_admission(credentials.secret);
+        let transport = Transport::bind_address(identity, credentials.cluster_id, admission, listen).await;
         let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
         let config = MembershipConfig {
             is_discovery_enabled: settings.uses_discovery(),
             is_founder: settings.is_creator,
             peers: settings.peers,
             hints: settings.hints,
-            data_directory: Some(path.clone()),
+            data_directory: Some(path),
         };
         let membership = Membership::start_service(transport.clone(), config, facts)?;
         let reports = watch::Sender::default();
-        let options =
-            ControlOptions { data_directory: path, is_creator: settings.is_creator, reports: reports.subscribe() };
-        let control = Control::start_service(transport.clone(), membership.clone(), options)?;
+        let control = Control::start_service(transport.clone(), membership.clone(), stored_state, reports.subscribe());
         let directory =
             peers::GossipDirectory { node_id: transport.get_node_id(), members: membership.watch_members() };
         let directory = Arc::new(directory);
