@@ -4,7 +4,7 @@
 //! check fails, and otherwise within a byte budget while the node is idle. A check is a transfer of 64 KiB, which is
 //! enough to notice a collapse and too short to disturb a stream.
 
-use super::estimate::{PingHistory, RateHistory, Rates, is_significant_change};
+use super::estimate::{PingHistory, RateHistory, Rates, compute_rate_to_exceed, get_link_rate, is_significant_change};
 use super::{Direction, Prober, Request};
 use crate::driver::PingSample;
 use crate::{AccessLink, Member, MemberState};
@@ -17,6 +17,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(2);
+/// Ticks are shorter for this long in a small cluster, so that a faster peer is noticed before the first plan.
+const START_PERIOD: Duration = Duration::from_secs(15);
 /// The first probes of all members are spread over this time per member, which limits their rate cluster-wide.
 const START_SPACING: Duration = Duration::from_millis(16);
 const CHECK_BYTES: u64 = 64 * 1024;
@@ -42,15 +44,18 @@ const SMALL_CLUSTER_LATENCY_INTERVAL: Duration = Duration::from_secs(1);
 const LARGE_CLUSTER_LATENCY_INTERVAL: Duration = Duration::from_secs(20);
 const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(30);
 
-fn get_member_rate(member: &Member) -> u64 {
-    member.link.uplink.zip(member.link.downlink).map_or(0, |(up, down)| up.bits_per_second.min(down.bits_per_second))
+/// Random ones of `peers`, fastest first.
+fn choose_peers(peers: &[(NodeId, u64)], peer_count: usize) -> Vec<(NodeId, u64)> {
+    let mut peers: Vec<_> = peers.choose_multiple(&mut rand::rng(), peer_count).copied().collect();
+    peers.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
+    peers
 }
 
 /// Times at which the work for one interface is due.
 struct InterfaceState {
     history: RateHistory,
     pings: PingHistory,
-    /// The peers of the last full probe.
+    /// The peers that answered the last full probe.
     peers: Vec<NodeId>,
     next_check_time: Instant,
     next_full_time: Instant,
@@ -105,6 +110,7 @@ impl AccessProber {
 
     pub async fn run_event_loop(mut self) {
         self.wait_for_turn().await;
+        let start_time = Instant::now();
         loop {
             self.record_pings();
             let is_busy = self.detect_foreground_traffic();
@@ -118,7 +124,8 @@ impl AccessProber {
             }
             self.check_inbound().await;
             self.publish_link();
-            let is_starting = self.published.uplink.is_none();
+            let is_starting = self.published.uplink.is_none()
+                || self.prober.is_small_cluster() && start_time.elapsed() < START_PERIOD;
             let interval = if is_starting { TICK_INTERVAL / 8 } else { TICK_INTERVAL };
             sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
         }
@@ -173,23 +180,23 @@ impl AccessProber {
                 && !member.link.is_inbound_blocked
         };
         let mut peers: Vec<_> =
-            members.iter().filter(is_candidate).map(|(node, member)| (*node, get_member_rate(member))).collect();
+            members.iter().filter(is_candidate).map(|(node, member)| (*node, get_link_rate(&member.link))).collect();
         peers.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
         let min_rate = peers.iter().take((peers.len() / 8).max(2)).next_back().map_or(0, |(_, rate)| rate * 3 / 4);
         peers.retain(|(_, rate)| *rate >= min_rate);
         peers
     }
 
-    /// Random ones of the fastest members, fastest first.
     fn select_peers(&self, peer_count: usize) -> Vec<(NodeId, u64)> {
-        let mut peers: Vec<_> =
-            self.list_fastest_members().choose_multiple(&mut rand::rng(), peer_count).copied().collect();
-        peers.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
-        peers
+        choose_peers(&self.list_fastest_members(), peer_count)
+    }
+
+    fn count_probe_peers(&self) -> usize {
+        if self.prober.is_small_cluster() { 2 } else { 1 }
     }
 
     fn select_probe_peers(&self) -> Vec<(NodeId, u64)> {
-        self.select_peers(if self.prober.is_small_cluster() { 2 } else { 1 })
+        self.select_peers(self.count_probe_peers())
     }
 
     /// The first peers were chosen knowing little. Returns better ones if the first seem to have been the bottleneck.
@@ -204,30 +211,40 @@ impl AccessProber {
             return Some(vec![(peer, rate)]);
         }
         let members = self.prober.driver.members.borrow().clone();
-        let used_rate = state.peers.iter().filter_map(|peer| members.get(peer)).map(get_member_rate).max()?;
-        if used_rate >= 2 * estimate.get_slower() {
+        let peer_links: Vec<_> = state.peers.iter().filter_map(|peer| Some(members.get(peer)?.link)).collect();
+        let rate = compute_rate_to_exceed(estimate, &peer_links)?;
+        let mut peers = self.list_fastest_members();
+        if self.prober.is_small_cluster() {
+            peers.retain(|&(_, peer_rate)| peer_rate > rate * 3 / 2);
+        } else if peers.last()?.1 <= rate * 4 {
             return None;
         }
-        let available_rate = self.list_fastest_members().last()?.1;
-        let min_gain_percent = if self.prober.is_small_cluster() { 150 } else { 400 };
-        (available_rate > used_rate.max(estimate.get_slower()) * min_gain_percent / 100)
-            .then(|| self.select_probe_peers())
+        (!peers.is_empty()).then(|| choose_peers(&peers, self.count_probe_peers()))
     }
 
-    async fn maintain_interface(&mut self, interface: &Interface, state: &mut InterfaceState, is_busy: bool) {
+    /// Returns whether it ran a probe.
+    async fn repeat_with_faster_peers(&self, interface: &Interface, state: &mut InterfaceState) -> bool {
+        let max_repeat_count = if self.prober.is_small_cluster() { MAX_EARLY_REPEAT_COUNT } else { 1 };
+        let may_repeat = state.early_repeat_count < max_repeat_count && Instant::now() < state.early_repeat_deadline;
+        let estimate = state.history.compute_estimate().filter(|_| may_repeat);
+        let Some(peers) = estimate.and_then(|estimate| self.find_faster_peers(state, estimate)) else { return false };
+        state.early_repeat_count += 1;
+        self.run_full_probe(interface, state, peers, true).await;
+        true
+    }
+
+    async fn maintain_interface(&self, interface: &Interface, state: &mut InterfaceState, is_busy: bool) {
         let now = Instant::now();
         let Some(estimate) = state.history.compute_estimate() else {
             if now >= state.next_full_time {
                 self.run_full_probe(interface, state, self.select_probe_peers(), false).await;
+                // The leader plans as soon as all links are published, so a slow peer's rate is corrected before that.
+                while self.prober.is_small_cluster() && self.repeat_with_faster_peers(interface, state).await {}
             }
             return;
         };
-        if state.early_repeat_count < if self.prober.is_small_cluster() { MAX_EARLY_REPEAT_COUNT } else { 1 }
-            && now < state.early_repeat_deadline
-            && let Some(peers) = self.find_faster_peers(state, estimate)
-        {
-            state.early_repeat_count += 1;
-            return self.run_full_probe(interface, state, peers, true).await;
+        if self.repeat_with_faster_peers(interface, state).await {
+            return;
         }
         let mut is_due = now >= state.next_full_time && !is_busy;
         if !is_due && now >= state.next_check_time.max(state.earliest_urgent_time) {
@@ -255,18 +272,19 @@ impl AccessProber {
     }
 
     async fn run_full_probe(
-        &mut self,
+        &self,
         interface: &Interface,
         state: &mut InterfaceState,
         peers: Vec<(NodeId, u64)>,
         is_replacement: bool,
     ) {
         let mut best: Option<(Rates, Duration)> = None;
-        let (mut byte_count, mut is_limited_by_peers) = (0, true);
+        let (mut byte_count, mut is_limited_by_peers, mut measured_peers) = (0, true, Vec::new());
         for &(peer, peer_rate) in &peers {
             match self.measure_peer(interface, peer, self.prober.get_full_probe_bytes()).await {
                 Ok((rates, round_trip, bytes)) => {
                     byte_count += bytes;
+                    measured_peers.push(peer);
                     best = Some(
                         best.map_or((rates, round_trip), |best| (best.0.combine_best(rates), best.1.min(round_trip))),
                     );
@@ -297,7 +315,7 @@ impl AccessProber {
         } else {
             state.history.record_sample(rates);
         }
-        state.peers = peers.iter().map(|(peer, _)| *peer).collect();
+        state.peers = measured_peers;
         state.next_check_time = state.next_check_time.max(now + self.compute_check_interval());
         state.pings.record_sample(Some(round_trip));
         // Both directions of the link carry half of the bytes each.

@@ -38,6 +38,22 @@ impl Rates {
     }
 }
 
+/// The slower direction of an access link, or zero while it is unmeasured.
+pub(super) fn get_link_rate(link: &AccessLink) -> u64 {
+    link.uplink.zip(link.downlink).map_or(0, |(up, down)| up.bits_per_second.min(down.bits_per_second))
+}
+
+/// The rate that another peer must exceed to improve on `estimate`, which was measured against peers with `peer_links`.
+/// `None` if those peers were not the bottleneck. Only a wired peer shows that, because a wireless one can have been at
+/// a tenth of its published rate during the probe.
+pub(super) fn compute_rate_to_exceed(estimate: Rates, peer_links: &[AccessLink]) -> Option<u64> {
+    let is_conclusive = |link: &AccessLink| {
+        link.uplink.is_some_and(LinkEstimate::is_wired) && get_link_rate(link) >= 2 * estimate.get_slower()
+    };
+    let peer_rate = peer_links.iter().map(get_link_rate).max()?;
+    (!peer_links.iter().any(is_conclusive)).then_some(peer_rate.max(estimate.get_slower()))
+}
+
 /// The recent samples of one local interface.
 #[derive(Default)]
 pub(super) struct RateHistory {
@@ -124,6 +140,18 @@ mod tests {
         assert_eq!(history.compute_estimate(), Some(build_rates(1000)));
         history.record_sample(build_rates(100));
         assert_eq!(history.compute_estimate(), Some(build_rates(100)));
+    }
+
+    #[test]
+    fn only_a_faster_wired_peer_makes_an_estimate_final() {
+        let compute_rate = |bits_per_second, round_trip_microseconds| {
+            let link = Some(LinkEstimate { bits_per_second, round_trip_microseconds, loss_per_million: 0 });
+            let peer_link = AccessLink { uplink: link, downlink: link, is_inbound_blocked: false };
+            compute_rate_to_exceed(Rates { uplink: 18_000_000, downlink: 25_000_000 }, &[peer_link])
+        };
+        assert_eq!(compute_rate(50_000_000, 200), None);
+        assert_eq!(compute_rate(50_000_000, 9000), Some(50_000_000));
+        assert_eq!(compute_rate(20_000_000, 200), Some(20_000_000));
     }
 
     #[test]
