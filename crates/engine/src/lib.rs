@@ -24,7 +24,7 @@ pub use batch::Segment;
 pub use error::EngineError;
 pub use layerpool_kernels::Isa;
 pub use pool::{ComputePool, DEFAULT_SPIN_DURATION, MAX_THREAD_COUNT};
-pub use profile::{INTERLEAVED_ROWS, MAX_CONCURRENT_LOAD_COUNT, build_profile};
+pub use profile::{MAX_CONCURRENT_LOAD_COUNT, build_profile};
 pub use reference::{Reference, load_all_shards};
 pub use sampler::Sampler;
 pub use shard::{LoadedShard, load_shard};

@@ -9,7 +9,7 @@ use crate::layer::rope::RopeTables;
 use crate::layout::{ShardLayout, Storage};
 use crate::{EngineError, sampler};
 use layerpool_model::{ModelConfig, ModelHeader};
-use layerpool_types::{ModelProfile, PAGE_TOKENS, ShardKey, ShardProfile};
+use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, ShardKey, ShardProfile};
 
 /// `ModelProfile::scratch_bytes` covers this many calls of `load_shard` at a time.
 pub const MAX_CONCURRENT_LOAD_COUNT: usize = 4;
@@ -22,9 +22,6 @@ const FLOAT_OPERATION_COST: usize = 2;
 
 /// A prefill chunk and the decoding rows beside it.
 pub(crate) const MAX_BATCH_ROWS: usize = 256 + INTERLEAVED_ROWS;
-
-/// The most rows of a batch that runs between two steps of a layer.
-pub const INTERLEAVED_ROWS: usize = 32;
 
 /// Narrow models get a smaller chunk, so that buffers scale with the model.
 pub(crate) fn choose_max_batch_rows(config: &ModelConfig) -> usize {

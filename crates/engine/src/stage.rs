@@ -10,11 +10,11 @@ use crate::layer::rope::RopeTables;
 use crate::layer::step::Step;
 use crate::layer::{Layer, LayerContext};
 use crate::layout::ShardLayout;
-use crate::profile::{ArenaSize, INTERLEAVED_ROWS, choose_max_batch_rows};
+use crate::profile::{ArenaSize, choose_max_batch_rows};
 use crate::{ComputePool, EngineError, LoadedShard};
 use layerpool_model::{ModelConfig, ModelHeader};
 use layerpool_platform::HugePageBuffer;
-use layerpool_types::ShardKey;
+use layerpool_types::{INTERLEAVED_ROWS, ShardKey};
 use std::ops::Range;
 use std::sync::Arc;
 

@@ -1,12 +1,11 @@
 //! The same bits for any thread count, instruction set, batch, chunking, page assignment and split into stages.
 
 use layerpool_engine::{
-    ComputePool, EngineError, INTERLEAVED_ROWS, Isa, LoadedShard, Reference, Segment, StageModel, load_all_shards,
-    load_shard,
+    ComputePool, EngineError, Isa, LoadedShard, Reference, Segment, StageModel, load_all_shards, load_shard,
 };
 use layerpool_kernels::TensorType;
 use layerpool_model::{ModelFile, Preset, SyntheticSpec};
-use layerpool_types::{FinishReason, GenerationEvent, GenerationRequest, PAGE_TOKENS, ShardKey};
+use layerpool_types::{FinishReason, GenerationEvent, GenerationRequest, INTERLEAVED_ROWS, PAGE_TOKENS, ShardKey};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

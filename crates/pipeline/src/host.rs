@@ -13,7 +13,6 @@ use crate::{
     stage::{StageChannels, StageCommand, StageDriver, StageStatus},
     statistics::Statistics,
 };
-use layerpool_engine::INTERLEAVED_ROWS;
 use layerpool_transport::{Connection, Service, Transport, write_message};
 use layerpool_types::{Chain, ChainPhase, ModelProfile, NodeId, PipelineCounters, WINDOW_BATCH_COUNT};
 use parking_lot::Mutex;
@@ -217,8 +216,6 @@ impl Drop for RunningStage {
 }
 
 fn compute_batch_limits(profile: &ModelProfile, slot_count: u32) -> BatchLimits {
-    let decode_rows = slot_count.min(profile.max_batch_rows / 8).max(1);
-    let reserved_rows = decode_rows.max(INTERLEAVED_ROWS as u32);
-    let prompt_rows = profile.get_preferred_chunk_rows().min(profile.max_batch_rows - reserved_rows);
+    let (prompt_rows, decode_rows) = (profile.get_max_prompt_rows(slot_count), profile.get_max_decode_rows(slot_count));
     BatchLimits { prompt_rows, decode_rows, runs_prompts_in_steps: profile.expert_count > 0 }
 }

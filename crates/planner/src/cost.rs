@@ -13,13 +13,8 @@ use std::{
 
 /// The uncached tokens of a mean request.
 const MEAN_PROMPT_TOKENS: f64 = 180.0;
-/// Encryption, system calls and the wake-up of idle cores on both ends of a hop. This and the next two constants come from
-/// the pipeline's counters on virtual machines.
-const HOP_OVERHEAD_SECONDS: f64 = 700e-6;
-/// What a stage, which works in bursts, sustains of its measured read rate.
-const STAGE_READ_FRACTION: f64 = 0.87;
-/// Each selected expert's matrices start cold, which costs as much time as reading this many further bytes.
-const EXPERT_STARTUP_BYTES: f64 = 300e3;
+/// Encryption, system calls and the wake-up of threads on both ends of a hop, from the pipeline's counters.
+const HOP_OVERHEAD_SECONDS: f64 = 300e-6;
 const PACKET_BYTES: f64 = 1400.0;
 /// The mean stall for a lost packet, beyond one round trip. Forward error correction hides most losses of decode rows.
 const LOSS_RECOVERY_SECONDS: f64 = 0.03;
@@ -214,9 +209,7 @@ impl<'a> CostModel<'a> {
             row_count: f64::from(row_count),
             expert_fraction: 1.0 - (1.0 - selected_fraction).powi(row_count as i32),
         };
-        let max_rows = profile.max_batch_rows.max(2);
-
-        let max_chunk_rows = profile.get_preferred_chunk_rows().min(max_rows);
+        let max_chunk_rows = profile.get_max_prompt_rows(session_count);
         // Rounding a prompt up to whole chunks adds half a chunk on average.
         let chunk_count = MEAN_PROMPT_TOKENS / f64::from(max_chunk_rows) + 0.5;
         Self {
@@ -224,7 +217,7 @@ impl<'a> CostModel<'a> {
             traffic,
             session_count,
             single: build_batch(1),
-            decode: build_batch((session_count / 2).clamp(2, max_rows)),
+            decode: build_batch((session_count / 2).min(profile.get_max_decode_rows(session_count)).max(2)),
             prefill: build_batch((MEAN_PROMPT_TOKENS / chunk_count).ceil() as u32),
             parallel_fraction: (1.0 - 1.0 / chunk_count).max(0.0),
         }
@@ -275,12 +268,10 @@ impl<'a> CostModel<'a> {
     }
 
     fn compute_shard_load(&self, speed: &ComputeSpeed, shard: &ShardProfile, prompt_ratio: f64) -> Load {
-        let read_rate = speed.read_bytes_per_second.max(1) as f64 * STAGE_READ_FRACTION;
+        let read_rate = speed.read_bytes_per_second.max(1) as f64;
         let operation_rate = speed.matrix_operations_per_second.max(1) as f64;
         let active_expert_bytes = shard.expert_bytes as f64 * self.single.expert_fraction;
         let expert_share = active_expert_bytes / (active_expert_bytes + shard.shared_read_bytes as f64).max(1.0);
-        let startup_bytes =
-            (f64::from(self.profile.expert_count) * EXPERT_STARTUP_BYTES).min(shard.expert_bytes as f64);
         let compute_batch_seconds = |batch: Batch| {
             // Reads and arithmetic overlap within a matrix, though not perfectly where they take equally long.
             let compute_product_seconds = |byte_count: f64, operation_share: f64| {
@@ -289,10 +280,7 @@ impl<'a> CostModel<'a> {
             };
             speed.layer_overhead_nanoseconds as f64 * 1e-9
                 + compute_product_seconds(shard.shared_read_bytes as f64, 1.0 - expert_share)
-                + compute_product_seconds(
-                    (shard.expert_bytes as f64 + startup_bytes) * batch.expert_fraction,
-                    expert_share,
-                )
+                + compute_product_seconds(shard.expert_bytes as f64 * batch.expert_fraction, expert_share)
         };
         let context_tokens = self.traffic.mean_context_tokens;
         let attention_seconds =

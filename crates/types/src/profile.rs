@@ -8,6 +8,9 @@ pub const PAGE_TOKENS: u32 = 64;
 /// A chain has at most this many batches of `ModelProfile::max_batch_rows` rows in flight.
 pub const WINDOW_BATCH_COUNT: u32 = 6;
 
+/// The most rows of a batch that runs between two steps of a layer.
+pub const INTERLEAVED_ROWS: usize = 32;
+
 /// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own time.
 pub const MAX_PROMPT_TIME_SHARE: f32 = 1.0;
 
@@ -49,13 +52,20 @@ pub struct ModelProfile {
 }
 
 impl ModelProfile {
-    /// The rows of a prompt chunk, before the limit of `max_batch_rows`. A mixture of experts spreads a chunk's rows
-    /// over its experts, so it needs longer chunks than a dense model.
-    pub fn get_preferred_chunk_rows(&self) -> u32 {
+    /// The most decode rows in one batch of a chain with `slot_count` slots.
+    pub fn get_max_decode_rows(&self, slot_count: u32) -> u32 {
+        slot_count.min(self.max_batch_rows / 8).max(1)
+    }
+
+    /// The most rows of a prompt chunk, which leave room for the decode rows beside it. A mixture of experts spreads a
+    /// chunk's rows over its experts, so it needs longer chunks than a dense model.
+    pub fn get_max_prompt_rows(&self, slot_count: u32) -> u32 {
         /// Rows that one read of a weight should serve. More rows save few reads and pipeline worse.
         const ROWS_PER_WEIGHT: u32 = 8;
         const MIN_CHUNK_ROWS: u32 = 32;
-        (ROWS_PER_WEIGHT * self.expert_count.div_ceil(self.active_expert_count.max(1))).max(MIN_CHUNK_ROWS)
+        let preferred_rows = ROWS_PER_WEIGHT * self.expert_count.div_ceil(self.active_expert_count.max(1));
+        let reserved_rows = self.get_max_decode_rows(slot_count).max(INTERLEAVED_ROWS as u32);
+        preferred_rows.max(MIN_CHUNK_ROWS).min(self.max_batch_rows.saturating_sub(reserved_rows)).max(1)
     }
 }
 
