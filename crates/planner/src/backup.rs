@@ -4,9 +4,9 @@ use crate::{
     ChainLayout, Inputs, PolicyState,
     context::{Context, list_nodes},
     get_shard_disk_bytes,
-    repair::repair_chain,
+    repair::{RepairGoal, repair_chain},
 };
-use layerpool_types::{Availability, NodeId, ShardKey, ShardSet};
+use layerpool_types::{Availability, NodeId, ShardKey, ShardSet, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     slice::from_ref,
@@ -14,13 +14,30 @@ use std::{
 
 /// A node is well connected if its link has at least this fraction of the rate of the chain's slowest link.
 const WELL_CONNECTED_FRACTION: f64 = 0.5;
+const MAX_ROUND_COUNT: usize = 4;
 
 /// The shards that each node should fetch in the background, so that every shard is on two machines.
 ///
 /// A copy goes to the node that would take the layer over. Only chain members and nodes as well connected count,
-/// since the others are usually laptops that leave at night; they get a copy only if no other disk has room.
-/// Replica chains are each other's copies.
+/// since the others are usually laptops that leave at night. Those get a second copy if no other disk has room, and a
+/// third one for a loss that cannot be repaired without them. Replica chains are each other's copies.
 pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
+    // The repair for one member can reuse the copies for another, so the choice is repeated as if they had arrived.
+    let mut backups = choose_backups(inputs);
+    for _ in 1..MAX_ROUND_COUNT {
+        let mut pool = inputs.pool.clone();
+        for (&id, keys) in &backups {
+            pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
+        }
+        let earlier = std::mem::replace(&mut backups, choose_backups(Inputs { pool: &pool, ..inputs }));
+        if backups == earlier {
+            break;
+        }
+    }
+    backups
+}
+
+fn choose_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     let mut backups: BTreeMap<NodeId, ShardSet> = BTreeMap::new();
     let layout = match inputs.chains {
         [current] if current.chain.model == inputs.workload.model => ChainLayout::from(&current.chain),
@@ -38,15 +55,18 @@ pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
 
     let mut shifted = Vec::new();
     for &member in &members {
-        let successors =
-            find_successors(inputs, &layout, member, |id| !members.contains(&id) && is_well_connected(&id));
+        let is_spare = |id| !members.contains(&id);
+        let is_fast_spare = |id| is_spare(id) && is_well_connected(&id);
+        let successors = find_successors(inputs, &layout, member, RepairGoal::EndOutage, is_fast_spare)
+            .or_else(|| find_successors(inputs, &layout, member, RepairGoal::PrepareCopies, is_spare))
+            .unwrap_or_default();
         let stages = layout.stages.iter().filter(|stage| stage.node == member);
         for key in stages.flat_map(|stage| stage.list_shards(context.layer_count as u32)) {
             let byte_count = get_shard_disk_bytes(&inputs.workload.profile, key);
             let get_preference = |id: &NodeId| {
                 let backup_count = backups.get(id).map_or(0, ShardSet::len);
                 let is_holder = nodes[id].shards.contains(&key);
-                (successors.get(&key) == Some(id), is_well_connected(id), is_holder, std::cmp::Reverse(backup_count))
+                (is_well_connected(id), successors.get(&key) == Some(id), is_holder, std::cmp::Reverse(backup_count))
             };
             let with_room = free_bytes.iter_mut().filter(|(id, free)| **id != member && **free >= byte_count);
             if let Some((&id, free)) = with_room.max_by_key(|(id, _)| get_preference(id)) {
@@ -56,7 +76,7 @@ pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
         }
         shifted.extend(successors.into_iter().filter(|&(key, id)| !context.is_assigned(id, key)));
     }
-    // A repair in tight memory also shifts layers between the survivors. Those copies get the disk space that is left.
+    // A repair in tight memory also shifts layers between the survivors, or needs slow links. Those copies get the disk space that is left.
     for (key, id) in shifted {
         let byte_count = get_shard_disk_bytes(&inputs.workload.profile, key);
         if let Some(free) = free_bytes.get_mut(&id).filter(|free| **free >= byte_count)
@@ -68,17 +88,18 @@ pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     backups
 }
 
-/// The node of each shard after the repair for the loss of `member`.
+/// The node of each shard after the repair for the loss of `member`, if there is one.
 fn find_successors(
     inputs: Inputs,
     layout: &ChainLayout,
     member: NodeId,
+    goal: RepairGoal,
     is_spare: impl Fn(NodeId) -> bool,
-) -> BTreeMap<ShardKey, NodeId> {
+) -> Option<BTreeMap<ShardKey, NodeId>> {
     let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
     pool.nodes.entry(member).and_modify(|node| node.is_present = false);
     let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs });
-    let stages =
-        repair_chain(&context, layout, &context.list_hosts(is_spare), false).map_or(Vec::new(), |layout| layout.stages);
-    stages.iter().flat_map(|stage| stage.list_shards(context.layer_count as u32).map(|key| (key, stage.node))).collect()
+    let stages = repair_chain(&context, layout, &context.list_hosts(is_spare), goal)?.stages;
+    let list_shards = |stage: &Stage| stage.list_shards(context.layer_count as u32).zip(std::iter::repeat(stage.node));
+    Some(stages.iter().flat_map(list_shards).collect())
 }

@@ -11,6 +11,7 @@ use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, S
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    slice::from_ref,
 };
 
 /// How much a plan with fewer slots than sessions loses beyond its lower throughput: requests queue even when the
@@ -195,6 +196,14 @@ impl<'a> Context<'a> {
         let slot_fraction = f64::from(count_slots(layouts)) / f64::from(session_count);
         let factor = if slot_fraction < 1.0 { MISSING_SLOT_FACTOR * slot_fraction.sqrt() } else { 1.0 };
         self.sum_throughput(layouts) * factor
+    }
+
+    /// Whether `larger`, which has more slots than `smaller`, adds a wireless node and has the lower score.
+    pub fn is_slowed_by_wireless_nodes(&self, larger: &ChainLayout, smaller: &ChainLayout) -> bool {
+        let is_new = |id: &NodeId| smaller.stages.iter().all(|stage| stage.node != *id);
+        let compute_score = |layout| self.score_layouts(from_ref(layout), larger.slot_count);
+        list_nodes(from_ref(larger)).filter(is_new).any(|id| !self.pool.nodes[&id].get_uplink().is_wired())
+            && compute_score(larger) < compute_score(smaller)
     }
 
     /// The shards that each node of `layouts` must fetch.

@@ -79,6 +79,8 @@ pub enum PlacementError {
     RepeatedFailures { nodes: Vec<NodeId> },
     #[error("more slots need a long transfer, which first waits for the lost machine to return")]
     TransferDelayed,
+    #[error("more slots need machines on Wi-Fi, which would lower the total speed")]
+    SlowedByWireless { helpful_nodes: Vec<NodeId> },
     #[error("the forced placement is not possible: {0}")]
     Forced(String),
 }
@@ -89,6 +91,7 @@ impl PlacementError {
         match self {
             Self::Memory { helpful_nodes, .. }
             | Self::Disk { helpful_nodes, .. }
+            | Self::SlowedByWireless { helpful_nodes }
             | Self::NoSource { helpful_nodes, .. } => helpful_nodes,
             _ => &[],
         }

@@ -7,7 +7,7 @@ use crate::{
     get_usable_bytes,
     improvement::ImprovementSearch,
     list_hops,
-    repair::repair_chain,
+    repair::{RepairGoal, repair_chain},
     replicas::{refine_replicas, search_plan},
     restoration::propose_restoration,
     shortfall::{check_sources, find_shortfall},
@@ -324,7 +324,8 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
     let layout = ChainLayout::from(&inputs.chains[index].chain);
 
     let is_draining = get_health(inputs, &inputs.chains[index]) == Health::Draining;
-    let repaired = repair_chain(context, &layout, spares, is_draining)?;
+    let goal = if is_draining { RepairGoal::KeepSlots } else { RepairGoal::EndOutage };
+    let repaired = repair_chain(context, &layout, spares, goal)?;
     let mut reason = describe_damage(context, &layout);
     if repaired.slot_count < layout.slot_count {
         reason += &format!("; continuing with {} of {} slots", repaired.slot_count, layout.slot_count);

@@ -17,8 +17,10 @@ use std::{collections::BTreeSet, slice::from_ref};
 const MOVEMENT_SURCHARGE: f64 = 0.3;
 /// For any transfer at all, since service then also waits for the grace period.
 const TRANSFER_SURCHARGE: f64 = 0.25;
-/// A repair that moves more than this multiple of the lost bytes is chosen only if no other one fits its slots.
+/// A repair that transfers more than this multiple of the lost bytes is chosen only if no other one fits its slots.
 const MAX_MOVEMENT_RATIO: f64 = 1.25;
+/// One that reassigns more, to nodes that have the shards, must have this multiple of a smaller repair's score.
+const MIN_REASSIGNMENT_GAIN: f64 = 1.5;
 /// A transfer of this length, during which nothing serves, is worth half the speed. Slots can be restored afterwards.
 const OUTAGE_SECONDS: f64 = 600.0;
 /// A repair that both transfers and gives up slots must end the outage this much sooner than one with more slots.
@@ -28,6 +30,8 @@ const SUFFICIENT_TRANSFER_SECONDS: f64 = 2.0;
 const SUFFICIENT_SPEED_FRACTION: f64 = 0.85;
 /// One slot less can free enough memory to drop a slow node, so the search continues past a loss down to this.
 const MIN_EXPLORED_SCORE_FRACTION: f64 = 0.7;
+/// While the best repair transfers for longer than this, all slot counts are tried, since one may need no transfer.
+const SHORT_TRANSFER_SECONDS: f64 = 20.0;
 /// The local search of one attempt. Service is down meanwhile, and the seed order is usually the best one.
 const STEP_BUDGET: usize = 3_000_000;
 
@@ -55,7 +59,8 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
         layouts.into_iter().partition(|layout| layout.stages.iter().any(|stage| stage.node == node));
     let spares = context.list_hosts(|id| !used.contains(&id));
     let repairable = broken.first().filter(|_| check_sources(&context).is_ok());
-    let repaired = Vec::from_iter(repairable.and_then(|layout| repair_chain(&context, layout, &spares, false)));
+    let repaired =
+        Vec::from_iter(repairable.and_then(|layout| repair_chain(&context, layout, &spares, RepairGoal::EndOutage)));
     remaining.extend(repaired.iter().cloned());
     FailureOutcome {
         slot_count: count_slots(&remaining),
@@ -65,13 +70,21 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
     }
 }
 
-/// Replaces `broken` with a chain on its surviving nodes and `spares`, with fewer slots where that is better. While
-/// `broken` `is_serving`, transfers delay nobody, and it gets as many slots as fit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RepairGoal {
+    EndOutage,
+    /// The chain still serves, so transfers delay nobody, and it gets as many slots as fit.
+    KeepSlots,
+    /// The shards are copied before the failure, so `MAX_MOVEMENT_RATIO` does not apply.
+    PrepareCopies,
+}
+
+/// Replaces `broken` with a chain on its surviving nodes and `spares`, with fewer slots where that is better.
 pub(crate) fn repair_chain<'a>(
     context: &Context<'a>,
     broken: &ChainLayout,
     spares: &[Host<'a>],
-    is_serving: bool,
+    goal: RepairGoal,
 ) -> Option<ChainLayout> {
     let damage = Damage::new(context, broken);
     let former_throughput = context.sum_throughput(from_ref(broken));
@@ -82,7 +95,7 @@ pub(crate) fn repair_chain<'a>(
             && former_throughput > 0.0
             && context.sum_throughput(from_ref(&repair.layout)) >= former_throughput * SUFFICIENT_SPEED_FRACTION
     };
-    let mut best: Option<Repair> = None;
+    let (mut best, mut larger_layouts): (Option<Repair>, Vec<ChainLayout>) = (None, Vec::new());
     for slot_count in list_slot_counts(broken.slot_count) {
         let capacity = Capacity::new(context, slot_count);
         let filling = build_filling_hosts(&capacity, &damage.kept, &damage.is_lost, spares);
@@ -97,12 +110,21 @@ pub(crate) fn repair_chain<'a>(
                 repair => repairs.extend(repair),
             }
         }
-        let select_better = |a: Repair, b: Repair| if (b.is_small, b.score) > (a.is_small, a.score) { b } else { a };
+        let select_better = |a: Repair, b: Repair| if b.compute_rank(goal) > a.compute_rank(goal) { b } else { a };
+        let layouts: Vec<ChainLayout> = repairs.iter().map(|repair| repair.layout.clone()).collect();
         let Some(repair) = repairs.into_iter().reduce(select_better) else { continue };
+        let is_restorable =
+            larger_layouts.iter().any(|larger| !context.is_slowed_by_wireless_nodes(larger, &repair.layout));
+        larger_layouts.extend(layouts);
         match &best {
-            _ if is_serving => return Some(repair.layout),
-            Some(best) if repair.score < best.score * MIN_EXPLORED_SCORE_FRACTION => break,
-            Some(best) if repair.score <= best.score || repair.adds_needless_transfer(best) => {}
+            _ if goal == RepairGoal::KeepSlots => return Some(repair.layout),
+            Some(best)
+                if repair.score < best.score * MIN_EXPLORED_SCORE_FRACTION
+                    && best.transfer_seconds <= SHORT_TRANSFER_SECONDS =>
+            {
+                break;
+            }
+            Some(best) if repair.score <= best.score || is_restorable && repair.adds_needless_transfer(best) => {}
             _ => best = Some(repair),
         }
     }
@@ -113,12 +135,23 @@ struct Repair {
     layout: ChainLayout,
     /// Whether it needs no transfer, or reassigns at most `MAX_MOVEMENT_RATIO` times the lost bytes.
     is_small: bool,
+    /// The transferred bytes over the lost bytes.
+    movement_ratio: f64,
     transfer_seconds: f64,
     score: f64,
 }
 
 impl Repair {
-    /// Slots that fit are restored afterwards, which moves layers a second time.
+    /// Orders repairs with equal slot counts.
+    fn compute_rank(&self, goal: RepairGoal) -> (bool, f64) {
+        match goal {
+            RepairGoal::PrepareCopies => (true, self.score),
+            _ if self.is_small => (true, self.score * MIN_REASSIGNMENT_GAIN),
+            _ => (self.movement_ratio <= MAX_MOVEMENT_RATIO, self.score),
+        }
+    }
+
+    /// A restoration of the slots would move layers a second time.
     fn adds_needless_transfer(&self, with_more_slots: &Self) -> bool {
         with_more_slots.is_small
             && self.transfer_seconds > 0.0
@@ -178,7 +211,7 @@ impl<'a> Damage<'a> {
         };
         let reassigned_bytes: u64 = layout.stages.iter().map(sum_reassigned_bytes).sum();
         let is_small = movement_ratio == 0.0 || reassigned_bytes as f64 <= MAX_MOVEMENT_RATIO * self.lost_bytes;
-        Some(Repair { layout, is_small, transfer_seconds, score })
+        Some(Repair { layout, is_small, movement_ratio, transfer_seconds, score })
     }
 }
 

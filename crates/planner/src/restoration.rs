@@ -1,8 +1,9 @@
 //! Brings back the slots that a repair gave up. They return whenever they fit, as a first plan has them whatever its
-//! speed; predictions rest on measurements, and a wrong one must not keep a slot away.
+//! speed; predictions rest on measurements, and a wrong one must not keep a slot away. The exception is a single chain
+//! that would be slowed by wireless nodes standing in for an absent one.
 
 use crate::{
-    ChainLayout, ChangeKind, Inputs, PlacementError, PolicyState,
+    ChainLayout, ChangeKind, Inputs, PlacementError, PolicyState, PoolNode,
     context::{Context, count_slots, list_nodes, list_slot_counts},
     list_hops,
     penalty::RESTORATION_PENALTY_LIMIT,
@@ -27,12 +28,12 @@ pub(crate) fn propose_restoration(
     let mut stable = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
     stable.movement_surcharge = MOVEMENT_SURCHARGE;
     if let Some(proposal) = search_more_slots(&stable, inputs, healths) {
-        return Ok(proposal);
+        return check_wireless_gain(&stable, inputs, proposal);
     }
     let unrestricted = Context::new(state, now_ms, inputs);
     if let Some(proposal) = search_more_slots(&unrestricted, inputs, healths) {
         return match list_unstable_nodes(&stable, &proposal.added) {
-            nodes if nodes.is_empty() => Ok(proposal),
+            nodes if nodes.is_empty() => check_wireless_gain(&unrestricted, inputs, proposal),
             nodes => Err(PlacementError::RepeatedFailures { nodes }),
         };
     }
@@ -41,6 +42,22 @@ pub(crate) fn propose_restoration(
         PlacementError::Unreachable if !has_failed_hop => PlacementError::Fragmented,
         error => error,
     })
+}
+
+/// Refuses `proposal` if wireless nodes slow it while a node that has more memory than any of them is unavailable.
+fn check_wireless_gain(context: &Context, inputs: Inputs, proposal: Proposal) -> Result<Proposal, PlacementError> {
+    let ([current], [added], ChangeKind::Restoration) = (inputs.chains, &proposal.added[..], proposal.kind) else {
+        return Ok(proposal);
+    };
+    let nodes = &inputs.pool.nodes;
+    let wireless = added.stages.iter().map(|stage| &nodes[&stage.node]).filter(|node| !node.get_uplink().is_wired());
+    let max_budget_bytes = wireless.map(|node| node.budget_bytes).max().unwrap_or(0);
+    let is_helpful = |node: &PoolNode| !node.can_hold_layers() && node.budget_bytes > max_budget_bytes;
+    let helpful_nodes: Vec<NodeId> = nodes.iter().filter(|(_, node)| is_helpful(node)).map(|(&id, _)| id).collect();
+    match !helpful_nodes.is_empty() && context.is_slowed_by_wireless_nodes(added, &(&current.chain).into()) {
+        true => Err(PlacementError::SlowedByWireless { helpful_nodes }),
+        false => Ok(proposal),
+    }
 }
 
 /// The nodes of `layouts` that `stable` excludes, or else both ends of each hop that it excludes.

@@ -81,6 +81,44 @@ fn backups_let_the_wired_machines_continue_in_the_evening_and_the_slots_return()
 }
 
 #[test]
+fn backups_on_laptops_repair_the_loss_of_a_workstation_without_a_transfer() {
+    for preset in ["moe", "studio"] {
+        for name in ["workstation-0", "workstation-1"] {
+            let mut simulation = Simulation::with_studio(preset);
+            simulation.run_until_active();
+            let backups = assign_backups(simulation.get_inputs());
+            fetch_backups(&mut simulation);
+            let outcome = assess_failure(simulation.get_inputs(), simulation.find_node(name));
+            let counts = backups.iter().map(|(id, keys)| (&simulation.pool.nodes[id].name, keys.len()));
+            println!("{preset} without {name}: {outcome:?}, copies {:?}", Vec::from_iter(counts));
+            assert!(outcome.slot_count > 0 && outcome.transfer_bytes == 0, "{preset} without {name}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn a_slot_that_needs_slow_laptops_waits_for_the_lost_workstation() {
+    let mut simulation = Simulation::with_studio("moe");
+    simulation.run_until_active();
+    fetch_backups(&mut simulation);
+    simulation.fail_node("workstation-1");
+    simulation.run_seconds(300);
+    let helpful_nodes = vec![simulation.find_node("workstation-1")];
+    assert_eq!(
+        (simulation.count_slots(), &simulation.error),
+        (5, &Some(PlacementError::SlowedByWireless { helpful_nodes }))
+    );
+    simulation.set_presence("workstation-1", true);
+    simulation.run_seconds(10);
+    assert_eq!(simulation.count_slots(), 6);
+    assert!(
+        simulation.list_used_names().iter().all(|name| !name.contains("laptop")),
+        "{:?}",
+        simulation.list_used_names()
+    );
+}
+
+#[test]
 fn slots_return_with_a_node_whose_speed_or_link_measured_slow() {
     let degradations: [fn(&mut PoolNode); 2] = [
         |node| node.speed.iter_mut().for_each(|speed| speed.read_bytes_per_second /= 20),
