@@ -1,5 +1,6 @@
 //! The benchmark: layerpool and llama.cpp on the same hosts, cores, model file and traffic.
 
+mod backups;
 mod hardware;
 mod peer;
 mod report;
@@ -7,6 +8,7 @@ mod roofline;
 mod scenarios;
 mod stage_times;
 
+pub use backups::{FAST_LINK_BITS_PER_SECOND, wait_for_backups};
 pub use hardware::HardwareLimits;
 pub use peer::{PeerOptions, PeerServer};
 pub use report::{Measure, Report, Sample};

@@ -1,10 +1,10 @@
 //! The benchmark's workloads. They use only the OpenAI protocol, so they run against any server.
 
-use super::{Measure, StageTimes};
+use super::{FAST_LINK_BITS_PER_SECOND, Measure, StageTimes};
+use crate::Endpoint;
 use crate::load::{
     ChatClient, ChatScript, Distribution, LoadSummary, RequestRecord, create_message, create_single_turn_request,
 };
-use crate::{Endpoint, wait_until};
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use futures::future::join_all;
@@ -21,8 +21,6 @@ const TEMPLATE_TOKENS: usize = 20;
 const UNDISTURBED_TOKENS: usize = 32;
 /// The share of the context that the first turn of the follow-up scenario fills.
 const FOLLOW_UP_CONTEXT_SHARE: f64 = 0.92;
-/// Backup copies are complete once no node has received a shard byte for this long.
-const BACKUP_QUIET_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -92,19 +90,12 @@ pub struct ScenarioTarget<'a> {
 }
 
 impl ScenarioTarget<'_> {
-    /// Waits until the nodes have made their backup copies, which happens once in a cluster's life.
+    /// Waits until the nodes on fast links have made their backup copies.
     pub async fn wait_for_backups(&self) -> Result<()> {
         if !self.has_stage_counters || self.options.overlaps_backups {
             return Ok(());
         }
-        let check_quiet = async || {
-            let earlier_bytes = self.fetch_stage_times().await?.sum_received_shard_bytes();
-            tokio::time::sleep(BACKUP_QUIET_PERIOD).await;
-            let byte_count = self.fetch_stage_times().await?.sum_received_shard_bytes().abs_diff(earlier_bytes);
-            ensure!(byte_count == 0, "the nodes received {byte_count} shard bytes in {BACKUP_QUIET_PERIOD:?}");
-            Ok(())
-        };
-        wait_until("backup copies are complete", self.get_event_timeout(), check_quiet).await
+        super::wait_for_backups(self.endpoints, FAST_LINK_BITS_PER_SECOND, self.get_event_timeout()).await
     }
 
     /// Fails if a request failed.

@@ -2,10 +2,13 @@
 
 use super::DeploymentOptions;
 use anyhow::{Context, Result};
+use layerpool_testbed::bench::wait_for_backups;
 use layerpool_testbed::load::{Distribution, LoadOptions, RequestRecord, RunningLoad, get_unix_time};
 use layerpool_testbed::{Cluster, Reference};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+const BACKUP_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct FailoverOptions {
@@ -17,6 +20,9 @@ pub struct FailoverOptions {
     /// Restart the node after this time [default: never]
     #[arg(long = "restart-after", value_name = "SECONDS")]
     restart_seconds: Option<u64>,
+    /// Start the load only once all backup copies are made, those to laptops too
+    #[arg(long = "after-backups")]
+    waits_for_backups: bool,
     /// The length of each reported period. The node is killed at the end of the first
     #[arg(long = "period", value_name = "SECONDS", default_value_t = 20)]
     period_seconds: u64,
@@ -30,6 +36,11 @@ pub async fn run_failover(options: FailoverOptions) -> Result<()> {
     let testbed = options.deployment.create_testbed()?;
     let mut cluster = Cluster::start_on_all_hosts(&testbed, cluster_options).await?;
     options.deployment.wait_until_serving(&mut cluster).await?;
+    if options.waits_for_backups {
+        let start_time = Instant::now();
+        wait_for_backups(&cluster.list_endpoints(), 0, BACKUP_TIMEOUT).await?;
+        println!("the backup copies were complete after {:.0?}", start_time.elapsed());
+    }
     let node_index = cluster.find_node(&options.node_name)?;
     let mut endpoints = cluster.list_endpoints();
     endpoints.remove(node_index);

@@ -1,9 +1,12 @@
 //! The first plan: how well it is predicted, what it is worth, and whether it avoids traps.
 
 use super::setup::*;
+use crate::Cluster;
 use crate::bench::StageTimes;
+use crate::load::{LoadSummary, RequestRecord};
 use crate::status::ChainStatus;
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use layerpool_fleet::Fleet;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -35,8 +38,13 @@ pub fn draw_groups(seed: u64) -> Vec<Group> {
     (0..machine_count).map(draw_group).collect()
 }
 
+fn compute_geometric_mean(values: &[f64]) -> f64 {
+    values.iter().product::<f64>().powf((values.len() as f64).recip())
+}
+
 pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> Result<()> {
     let (cluster, _) = options.start_groups(groups).await?;
+    wait_for_wired_backups(&cluster).await?;
     let plan = options.run_plan(cluster.nodes[0].create_cli_command(&["plan"]))?.serving.context("no chain serves")?;
     let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
     let mut worst_error = 0.0f64;
@@ -44,17 +52,22 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
     for (user_count, predicted) in [(1, plan.single_session_tokens_per_second), (session_count, plan.tokens_per_second)]
     {
         let start_times = StageTimes::fetch_from_endpoints(&cluster.list_endpoints()).await?;
-        let (summary, records) = options.measure_speed(&cluster, user_count).await?;
-        let error = predicted / summary.tokens_per_session_second - 1.0;
-        let gaps = records.iter().flat_map(|record| record.chunk_times.windows(2));
+        let (mut speeds, mut records) = (Vec::new(), Vec::new());
+        for round_index in 0..options.round_count {
+            let (summary, round_records) = options.measure_speed(&cluster, user_count, round_index).await?;
+            speeds.push(summary.tokens_per_session_second);
+            records.extend(round_records);
+        }
+        let (summary, speed) = (LoadSummary::from_records(&records, 1), compute_geometric_mean(&speeds));
+        let error = predicted / speed - 1.0;
+        let gaps = records.iter().flat_map(RequestRecord::list_gaps);
         let usages = records.iter().filter_map(|record| record.usage);
         let position_sum: u64 =
             usages.map(|usage| usage.completion_tokens * (usage.prompt_tokens + usage.completion_tokens / 2)).sum();
         println!(
-            "  {user_count} sessions: predicted {predicted:.2}, measured {:.2} tokens/s ({:+.0}%); mean gap {:.1} ms, {:.2} prompt tokens per output token, mean position {}",
-            summary.tokens_per_session_second,
+            "  {user_count} sessions: predicted {predicted:.2}, measured {speed:.2} tokens/s ({:+.0}%) from {speeds:.1?}; mean gap {:.1} ms, {:.2} prompt tokens per output token, mean position {}",
             error * 100.0,
-            gaps.clone().map(|times| times[1] - times[0]).sum::<f64>() / gaps.count() as f64 * 1e3,
+            gaps.clone().sum::<f64>() / gaps.count() as f64 * 1e3,
             summary.get_uncached_tokens_per_output_token(),
             position_sum / summary.output_tokens.max(1)
         );
@@ -74,8 +87,8 @@ pub async fn check_prediction(options: &PlacementOptions, groups: &[Group]) -> R
     Ok(())
 }
 
-/// Layers for the first `weights.len()` machines in proportion to `weights`, by largest remainder.
-fn divide_layers(fleet: &Fleet, weights: &[f64], layer_count: u32) -> String {
+/// Layer counts in proportion to `weights`, by largest remainder.
+fn divide_layers(weights: &[f64], layer_count: u32) -> Vec<u32> {
     let shares: Vec<f64> =
         weights.iter().map(|weight| weight / weights.iter().sum::<f64>() * f64::from(layer_count)).collect();
     let mut counts: Vec<u32> = shares.iter().map(|&share| share as u32).collect();
@@ -83,40 +96,55 @@ fn divide_layers(fleet: &Fleet, weights: &[f64], layer_count: u32) -> String {
     indices.sort_by(|&left, &right| shares[right].fract().total_cmp(&shares[left].fract()));
     let missing_count = (layer_count - counts.iter().sum::<u32>()) as usize;
     indices[..missing_count].iter().for_each(|&index| counts[index] += 1);
-    let stages = fleet.machines.iter().zip(counts).filter(|&(_, count)| count > 0);
-    stages.map(|(machine, count)| format!("[[stage]]\nnode = '{}'\nlayer_count = {count}\n", machine.name)).collect()
+    counts
 }
 
+/// Starts the studio's first `weights.len()` machines with a forced split, or all with the planner's.
+async fn start_split(options: &PlacementOptions, fleet: &Fleet, weights: Option<&[f64]>) -> Result<Cluster> {
+    let mut cluster = options.prepare_cluster(fleet.clone())?;
+    if let Some(weights) = weights {
+        let stages = fleet.machines.iter().map(|machine| &machine.name).zip(divide_layers(weights, 96));
+        let argument = cluster.testbed.write_placement(stages.filter(|&(_, count)| count > 0))?;
+        cluster.nodes[0].role_arguments.push(argument);
+    }
+    start_nodes(&mut cluster, weights.map_or(usize::MAX, <[f64]>::len)).await?;
+    wait_for_wired_backups(&cluster).await?;
+    Ok(cluster)
+}
+
+/// All clusters run at once and are measured in turn, so that a change in the machine's speed affects them alike. The
+/// proportional split is so slow that it gets one round.
 pub async fn check_worth(options: &PlacementOptions) -> Result<()> {
     let fleet = options.build_studio()?;
     let budgets: Vec<f64> = fleet.machines.iter().map(|machine| machine.budget_bytes as f64).collect();
-    let splits: [(&str, Option<&[f64]>); 5] = [
-        ("planner", None),
-        ("memory-proportional", Some(&budgets)),
-        ("wired, workstations full", Some(&[33.0, 33.0, 8.0, 8.0, 7.0, 7.0])),
-        ("wired, desktops full", Some(&[28.0, 28.0, 10.0, 10.0, 10.0, 10.0])),
-        ("five machines", Some(&[33.0, 33.0, 10.0, 10.0, 10.0])),
+    let splits: [(&str, &[f64]); 4] = [
+        ("wired, workstations full", &[33.0, 33.0, 8.0, 8.0, 7.0, 7.0]),
+        ("wired, desktops full", &[28.0, 28.0, 10.0, 10.0, 10.0, 10.0]),
+        ("five machines", &[33.0, 33.0, 10.0, 10.0, 10.0]),
+        ("memory-proportional", &budgets),
     ];
-    let mut speeds = Vec::new();
-    for (name, weights) in splits {
-        let mut cluster = options.prepare_cluster(fleet.clone())?;
-        if let Some(weights) = weights {
-            let path = cluster.testbed.get_directory().join("placement.toml");
-            std::fs::write(&path, divide_layers(&fleet, weights, 96))?;
-            cluster.nodes[0].role_arguments.push(format!("--placement={}", path.display()));
+    // The planner's nodes measure their speeds before any other cluster loads.
+    let mut clusters = vec![start_split(options, &fleet, None).await?];
+    clusters.extend(try_join_all(splits.map(|(_, weights)| start_split(options, &fleet, Some(weights)))).await?);
+    let measure_speed = async |cluster: &Cluster, round_index| {
+        let (summary, _) = options.measure_speed(cluster, options.cluster.session_count as usize, round_index).await?;
+        anyhow::Ok(summary.tokens_per_session_second)
+    };
+    let proportional_speed = measure_speed(&clusters.pop().expect("there are five"), 0).await?;
+    let mut speeds = vec![Vec::new(); clusters.len()];
+    for round_index in 0..options.round_count {
+        for offset in 0..clusters.len() {
+            let index = (round_index as usize + offset) % clusters.len();
+            speeds[index].push(measure_speed(&clusters[index], round_index).await?);
         }
-        start_nodes(&mut cluster, usize::MAX).await?;
-        let (summary, _) = options.measure_speed(&cluster, options.cluster.session_count as usize).await?;
-        println!(
-            "  {name}: {:.2} tokens/s, p99 gap {:.0} ms",
-            summary.tokens_per_session_second,
-            summary.gap_seconds.p99 * 1e3
-        );
-        speeds.push(summary.tokens_per_session_second);
     }
-    let ratios = (speeds[0] / speeds[1], speeds[0] / speeds[2..].iter().copied().fold(0.0, f64::max));
+    let means: Vec<f64> = speeds.iter().map(|speeds| compute_geometric_mean(speeds)).collect();
+    for ((name, speeds), mean) in ["planner"].into_iter().chain(splits.map(|split| split.0)).zip(&speeds).zip(&means) {
+        println!("  {name}: {mean:.2} tokens/s from {speeds:.1?}");
+    }
+    let ratios = (speeds[0][0] / proportional_speed, means[0] / means[1..].iter().copied().fold(0.0, f64::max));
     println!(
-        "  the planner reaches {:.2}x the proportional split and {:.2}x the best hand-made one",
+        "  the planner reaches {:.2}x the proportional split ({proportional_speed:.2} tokens/s) and {:.2}x the best hand-made one",
         ratios.0, ratios.1
     );
     ensure!(ratios.0 >= 2.0 && ratios.1 >= 0.95, "expected 2x and 0.95x");

@@ -2,6 +2,7 @@
 
 use super::setup::*;
 use crate::Cluster;
+use crate::bench::StageTimes;
 use crate::load::{LoadOptions, RunningLoad};
 use crate::status::ChainStatus;
 use anyhow::{Context, Result, ensure};
@@ -27,12 +28,6 @@ fn start_load(options: &PlacementOptions, cluster: &Cluster) -> RunningLoad {
     )
 }
 
-async fn sum_received_bytes(cluster: &Cluster) -> Result<u64> {
-    let statuses =
-        futures::future::try_join_all(cluster.list_endpoints().iter().map(|endpoint| endpoint.fetch_status())).await?;
-    Ok(statuses.iter().map(|status| status.local.shard_bytes_received).sum())
-}
-
 /// The chain needs one of four equal laptops. Each link is slow and fast in turn for 5 to 60 s, and a third of the slow
 /// periods lose 5% of the packets.
 pub async fn check_noise(options: &PlacementOptions) -> Result<()> {
@@ -56,7 +51,7 @@ pub async fn check_noise(options: &PlacementOptions) -> Result<()> {
     let failure_count = records.iter().filter(|record| record.has_failed()).count();
     println!("  {replan_count} replans in 15 minutes; {failure_count} of {} requests failed", records.len());
     ensure!(replan_count == 0, "expected no replan");
-    Ok(())
+    check_no_failure(&records)
 }
 
 fn scale_rate(link: Link, divisor: u64) -> Link {
@@ -177,7 +172,8 @@ pub async fn check_formation(options: &PlacementOptions) -> Result<()> {
     }
     sleep(4 * MINUTE).await;
     let chain = get_chain(cluster.wait_until_serving(START_TIMEOUT).await?)?;
-    let received_ratio = sum_received_bytes(&cluster).await? as f64 / options.measure_workload_bytes()?.0 as f64;
+    let received_bytes = StageTimes::fetch_from_endpoints(&cluster.list_endpoints()).await?.sum_received_shard_bytes();
+    let received_ratio = received_bytes as f64 / options.measure_workload_bytes()?.0 as f64;
     let plans = cluster.nodes[0].endpoint.fetch_plans().await?;
     let stages = plans
         .iter()

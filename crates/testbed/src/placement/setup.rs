@@ -1,5 +1,6 @@
 //! The fleets of the placement cases, and what the cases ask of a cluster.
 
+use crate::bench::{FAST_LINK_BITS_PER_SECOND, wait_for_backups};
 use crate::load::{ChatScript, LoadSummary, RequestRecord};
 use crate::status::{ChainStatus, ClusterStatus};
 use crate::{Cluster, ClusterOptions, Testbed, TestbedOptions};
@@ -32,6 +33,9 @@ pub struct PlacementOptions {
     /// The output tokens of each speed measurement. A single session gets a third
     #[arg(long = "tokens", value_name = "N", default_value_t = 2400, value_parser = clap::value_parser!(u32).range(1..))]
     pub token_count: u32,
+    /// The speed measurements of each kind, each with other requests. Their geometric mean counts
+    #[arg(long = "rounds", value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=100))]
+    pub round_count: u64,
     /// Divide the cores of the studio's machines by this number, rounding up
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub core_divisor: u32,
@@ -118,13 +122,15 @@ impl PlacementOptions {
         Ok((cluster, chain))
     }
 
-    /// Runs the benchmark's chat scenario. Equal options give equal requests.
+    /// Runs the benchmark's chat scenario. Equal options and an equal `round_index` give equal requests.
     pub async fn measure_speed(
         &self,
         cluster: &Cluster,
         user_count: usize,
+        round_index: u64,
     ) -> Result<(LoadSummary, Vec<RequestRecord>)> {
         let random = &mut ChaCha8Rng::seed_from_u64(self.testbed.seed);
+        random.set_stream(round_index);
         let token_count = if user_count == 1 { self.token_count.div_ceil(3) } else { self.token_count };
         let script = ChatScript::draw_script(random, user_count, self.cluster.context_tokens, token_count as usize);
         let opened_script = script.open_conversations(&[cluster.nodes[0].endpoint.clone()], START_TIMEOUT).await?;
@@ -159,6 +165,10 @@ pub async fn start_nodes(cluster: &mut Cluster, node_count: usize) -> Result<Cha
     let chain = get_chain(cluster.wait_until_serving(START_TIMEOUT).await?)?;
     println!("  serving {}", chain.describe_placement());
     Ok(chain)
+}
+
+pub async fn wait_for_wired_backups(cluster: &Cluster) -> Result<()> {
+    wait_for_backups(&cluster.list_endpoints(), FAST_LINK_BITS_PER_SECOND, START_TIMEOUT).await
 }
 
 /// Waits until one chain newer than `epoch` serves alone.
