@@ -106,7 +106,9 @@ pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> Result<()> {
         let mut file =
             tempfile::Builder::new().make_in(create_parent_directory(path)?, |path| std::fs::File::create_new(path))?;
         file.write_all(bytes)?;
-        file.persist(path)?.sync_all()
+        // Syncing after the rename could leave an empty file under `path`.
+        file.as_file().sync_all()?;
+        file.persist(path).map(drop).map_err(std::io::Error::from)
     };
     write().map_err(ModelError::attach_path(path))
 }
