@@ -21,6 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 BINARY = sys.argv[1]
 DIRECTORY = tempfile.TemporaryDirectory()
@@ -192,6 +193,10 @@ def time_model_commands(preset: str) -> Iterator[tuple[str, str]]:
         yield end_step("`resume`, until it serves")
         run_on_node(source, "model", "set", "--sessions=2")
         yield end_step("`model set --sessions`")
+        run_on_node(source, "model", "set", "synthetic:micro")
+        end_step("change to another model")
+        run_on_node(source, "model", "set", path)
+        yield end_step("`model set SOURCE`")
         join_code = run_on_node(source, "invite").strip()
         with run_node("member", f"--join={join_code}", "--memory=6GB") as member:
             yield end_step("`up --join`, until it answers")
@@ -217,7 +222,9 @@ def time_vocabulary(token_count: int) -> list[str]:
     path = ROOT / f"vocabulary-{token_count}.gguf"
     run_command("model", "synth", "micro", f"--vocabulary={token_count}", f"--output={path}")
     times = [measure_median(partial(run_command, "plan", f"--model={path}", f"--fleet={STUDIO_PATH}"))]
+    start = time.perf_counter()
     with run_node(path.stem, "--new", f"--model={path}", "--context=512", "--memory=1GB") as node:
+        times.append(format_seconds(time.perf_counter() - start))
         biases = {str(index): 1 for index in range(1024)}
         for fields in [{}, {"top_p": 0.9, "logprobs": True, "top_logprobs": 20, "logit_bias": biases}]:
             body = format_chat(["x"], max_tokens=100, ignore_eos=True, **fields)
@@ -226,9 +233,32 @@ def time_vocabulary(token_count: int) -> list[str]:
 
 
 def time_vocabularies() -> None:
-    names = ["`plan`", "100 output tokens", "The same with `top_p`, `top_logprobs` and 1,024 biases"]
+    names = [
+        "`plan`",
+        "First `up`, until it serves",
+        "100 output tokens",
+        "The same with `top_p`, `top_logprobs` and 1,024 biases",
+    ]
     for name, *times in zip(names, time_vocabulary(15_000), time_vocabulary(150_000)):
         print_row(f"{name}; vocabulary entries", "15,000", *times)
+
+
+def wait_for_status(node: Path, is_expected: Callable[[dict[str, Any]], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_expected(status := json.loads(run_on_node(node, "status", "--json"))):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"after {TIMEOUT_SECONDS} s, {node.name} reports: {status['explanation']}")
+        time.sleep(0.1)
+
+
+def time_recovery() -> str:
+    """Two of three voters stop, and the third forms a new voter set."""
+    with run_node("voter-0", "--new", "--model=synthetic:micro", "--context=512", "--memory=1GB") as node:
+        options = [f"--join={run_on_node(node, 'invite').strip()}", "--memory=0"]
+        with run_node("voter-1", *options), run_node("voter-2", *options):
+            wait_for_status(node, lambda status: len(status["voters"]) == 3)
+        wait_for_status(node, lambda status: "layerpool recover" in status["explanation"])
+        return measure_median(partial(run_on_node, node, "recover"), 1)
 
 
 def time_fixed_inputs(node: Path) -> None:
@@ -249,6 +279,7 @@ def time_fixed_inputs(node: Path) -> None:
         print_row(f"`{command}`", measure_median(partial(run_on_node, node, *command.split())))
     with run_node("removed", f"--join={run_on_node(node, 'invite').strip()}", "--memory=0"):
         print_row("`remove`", measure_median(partial(run_on_node, node, "remove", "removed"), 1))
+    print_row("`recover`", time_recovery())
     print_row("`demo`", measure_median(partial(run_command, "demo"), 1))
 
 

@@ -337,7 +337,9 @@ async fn new_machine_joins_only_after_approval_with_its_code() -> Result<()> {
     let status: serde_json::Value = cluster.nodes[1].endpoint.fetch_json("/cluster/status").await?;
     assert_eq!((status["pairing_requests"][0].as_str(), status["members"][2].is_null()), (Some("host-2"), true));
 
+    let start = Instant::now();
     assert_contains(&cluster.nodes[1].run_cli(&["approve", &code.replace('-', " ")])?, "Admitted host-2");
+    println!("`approve` took {:.2?}", start.elapsed());
     wait_for_answer(&mut cluster).await.map(drop)
 }
 
