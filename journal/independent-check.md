@@ -101,3 +101,18 @@ These remain:
 - A removed node's status recommends `recover`, beside the warning that it was removed. So does a node of the other release.
 - `remove` does not warn when the node has the only copy of a shard. Service then stops, and status names the shard.
 - A plan of the first release keeps its scratch size, which is now 0.7 MB too low for Granite 1B.
+
+## Reading the testbed, the CLI and the API
+
+A reading of these crates and of the kernels' latest changes, with each suspicion tried on a running node, found:
+
+| Finding | How it showed | Why no test had seen it |
+| --- | --- | --- |
+| A node aborted when its output could not be written | `layerpool up 2>/dev/full` ended with SIGABRT at its first line | The full-disk fault fills the data directory's disk, and the logs were on another |
+| `tokenizer.json` took twice the fixed overhead ([model-formats.md](model-formats.md)) | 134 MB with Qwen's vocabulary | The synthetic large vocabulary has one merge |
+| The `slots` metric counted broken and draining chains | By reading | No test read it during a fault |
+| `testbed record` passed if every request was refused | By reading | It checked only promises, and a 503 breaks none |
+| A hub's pinned file list was renamed before it was synced, so a power cut could leave it empty and the model unusable until the file was deleted | By reading | Power cuts ran with a local model |
+
+The kernels had no finding. The duplicate report showed no repeated logic, although five waits, five writers of placement
+files and three computations of gaps were the same: each was under its threshold of six lines.

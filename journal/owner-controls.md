@@ -61,6 +61,19 @@ Taking half cost the node two thirds of its tokens beside a job that had needed 
 fraction must stay below 1: at 1, any division of a contended core is stable. The limit is on the thread's CPU time and not on a
 ratio of work to sleep, since a thread that its priority already starves would otherwise sleep on top of that.
 
+## Removing the last copy
+
+`remove` revoked a key without looking at what the machine held, so one command could leave a model with no source.
+
+| Option | Verdict |
+| --- | --- |
+| Copy the shards first, then remove | Not built: `remove` is also the answer to a stolen machine, and must not wait for it. `drain` already copies |
+| Only warn | The revocation cannot be undone, so the warning would come too late |
+| **Refuse, with `--force`** | The check uses the holdings that gossip already carries. Only running machines count as other holders, and a machine without facts may hold anything, so it errs toward refusing |
+
+`pause` followed by `leave` is the documented way to leave regardless, so it only warns. The check and the commit are not
+atomic: two removals at the same moment can each count on the other machine.
+
 ## Sleep, battery and services
 
 | Need | Library considered | Chosen |

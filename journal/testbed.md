@@ -16,6 +16,10 @@ killed must leave nothing behind. Benchmarks need traffic that treats a slow and
 There is no signal handler at all. With the studio, everything was gone within about a second of SIGKILL. Creating and
 removing the 1,000 hosts of `fleets/campus.toml` took 33 s on 8 cores of a busy machine.
 
+One kind of file escaped: libfaketime makes two in `/dev/shm` for each process, named by its id, and unlinks them only at
+a normal exit. The testbed now removes them between killing a node and reaping it, while no other process can have that id,
+and the watchdog does so for its process group. A sweep of all such files would have hit other runs.
+
 Nodes keep their default API address. The client creates each socket inside the node's namespace with `setns`, so no
 management network exists that a node could discover and prefer. That ruled out reqwest; hyper also tells a clean end of a
 chunked body from a broken one, which the checker needs.
