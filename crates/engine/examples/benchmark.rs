@@ -112,19 +112,14 @@ impl Case {
     }
 }
 
-/// Calls `measure_round` for `seconds` and at least three times, and returns the median of each of its figures.
-fn measure_medians<const N: usize>(
-    seconds: f64,
-    mut measure_round: impl FnMut() -> Result<[f64; N]>,
-) -> Result<[f64; N]> {
-    let (start_time, mut rounds) = (Instant::now(), Vec::new());
-    while rounds.len() < 3 || start_time.elapsed().as_secs_f64() < seconds {
-        rounds.push(measure_round()?);
+/// Calls `measure_round` for `seconds` and at least three times, and returns the median of its results.
+fn measure_median(seconds: f64, mut measure_round: impl FnMut() -> Result<f64>) -> Result<f64> {
+    let (start_time, mut results) = (Instant::now(), Vec::new());
+    while results.len() < 3 || start_time.elapsed().as_secs_f64() < seconds {
+        results.push(measure_round()?);
     }
-    Ok(std::array::from_fn(|index| {
-        rounds.sort_by(|left, right| left[index].total_cmp(&right[index]));
-        rounds[rounds.len() / 2][index]
-    }))
+    results.sort_by(f64::total_cmp);
+    Ok(results[results.len() / 2])
 }
 
 fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()> {
@@ -140,10 +135,10 @@ fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()>
         ("20 logprobs", SamplingParameters { top_logprob_count: Some(20), ..base }),
     ] {
         let mut sampler = Sampler::new(parameters);
-        let [seconds] = measure_medians(0.02, || {
+        let seconds = measure_median(0.02, || {
             let start_time = Instant::now();
             black_box(sampler.sample_token(&logits, random.random()));
-            Ok([start_time.elapsed().as_secs_f64()])
+            Ok(start_time.elapsed().as_secs_f64())
         })?;
         print!(" {name} {:.0} us;", seconds * 1e6);
     }
@@ -181,18 +176,18 @@ fn main() -> Result<()> {
             pool.set_spin_duration(Duration::from_micros(microseconds));
         }
         let threads =
-            ThreadGroup { thread_count, sample_duration: Duration::from_millis(5), prepare_thread: &|_| Ok(()) };
+            ThreadGroup { thread_count, sample_duration: Duration::from_millis(10), prepare_thread: &|_| Ok(()) };
         let speed = measure_speed(&mut pool, u64::MAX, &[])?.speed;
         println!("{}, {}, {thread_count} threads: {speed:?}", profile.name, options.kernels);
         println!("sessions  rows  depth  tokens/s  us/layer   GB/s  of memory  GOP/s  predicted/measured time");
         for case in &cases {
             let byte_count = case.count_weight_bytes(&profile) + case.count_cache_bytes(&profile);
-            // Other tenants change the bandwidth from second to second, so it is measured beside every batch.
-            let [seconds, bandwidth_share] = measure_medians(options.seconds, || {
-                let bandwidth = cold_memory.measure_bandwidth(&threads)?;
+            // Other tenants change the bandwidth from second to second, so the best sample beside any batch counts.
+            let mut bandwidth: f64 = 0.0;
+            let seconds = measure_median(options.seconds, || {
+                bandwidth = bandwidth.max(cold_memory.measure_bandwidth(&threads)?);
                 pool.wake_workers();
-                let seconds = case.run_batch(&mut stage, &mut pool, random)?;
-                Ok([seconds, byte_count / seconds / bandwidth])
+                case.run_batch(&mut stage, &mut pool, random)
             })?;
             println!(
                 "{:8} {:5} {:6} {:9.1} {:9.1} {:6.1} {:9.0}% {:6.0}  {:.2}",
@@ -202,7 +197,7 @@ fn main() -> Result<()> {
                 (case.session_count * case.row_count) as f64 / seconds,
                 seconds * 1e6 / profile.layers.len() as f64,
                 byte_count / seconds / 1e9,
-                100.0 * bandwidth_share,
+                100.0 * byte_count / seconds / bandwidth,
                 (case.count_matrix_operations(&profile) + case.count_attention_operations(&profile)) / seconds / 1e9,
                 case.predict_seconds(&profile, &speed) / seconds,
             );
