@@ -1,7 +1,15 @@
 //! Checks the kernels against known hashes.
 
+use crate::matrix::MIN_UNPACKED_ROWS;
 use crate::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use crate::*;
+
+const MATRIX_ROW_COUNT: usize = GROUP_ROWS + 3;
+const MATRIX_COLUMN_COUNT: usize = 512;
+/// Tiles of 4 and 3 rows.
+const MATRIX_INPUT_COUNT: usize = 7;
+/// Each tile size has its own code. These reach the other sizes, and both sizes of a batch that is unpacked first.
+const BATCH_SIZES: [usize; 5] = [1, 2, 5, 6, MIN_UNPACKED_ROWS + 1];
 
 /// In the order of [`TensorType::ALL`].
 const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
@@ -35,8 +43,8 @@ pub struct SelfTestError {
 
 /// Runs every kernel on seeded data and compares the results with known hashes. Takes a few milliseconds.
 pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
-    let check_results = |kernel: &str, results: Vec<f32>, expected: u64| {
-        let actual = hash_values(&results);
+    let check_results = |kernel: &str, results: &[f32], expected: u64| {
+        let actual = hash_values(results);
         if actual == expected {
             Ok(())
         } else {
@@ -44,10 +52,17 @@ pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
         }
     };
     for (tensor_type, expected) in TensorType::ALL.into_iter().zip(MATRIX_HASHES) {
-        check_results(&format!("{tensor_type} matrices"), run_matrix_kernels(isa, tensor_type), expected)?;
+        let sample = MatrixSample::new(isa, tensor_type);
+        let products = sample.multiply_rows(MATRIX_INPUT_COUNT);
+        check_results(&format!("{tensor_type} matrices"), &[&products[..], &sample.first_row].concat(), expected)?;
+        for batch_size in BATCH_SIZES {
+            let expected: Vec<f32> = products.iter().cycle().take(batch_size * MATRIX_ROW_COUNT).copied().collect();
+            let kernel = format!("{tensor_type} matrices with batch_size {batch_size}");
+            check_results(&kernel, &sample.multiply_rows(batch_size), hash_values(&expected))?;
+        }
     }
-    check_results("attention", run_attention_kernels(isa), ATTENTION_HASH)?;
-    check_results("elementwise functions", run_elementwise_kernels(isa), ELEMENTWISE_HASH)
+    check_results("attention", &run_attention_kernels(isa), ATTENTION_HASH)?;
+    check_results("elementwise functions", &run_elementwise_kernels(isa), ELEMENTWISE_HASH)
 }
 
 /// FNV-1a over 32-bit words.
@@ -57,22 +72,41 @@ fn hash_values(values: &[f32]) -> u64 {
         .fold(0xCBF2_9CE4_8422_2325, |hash, value| (hash ^ u64::from(value.to_bits())).wrapping_mul(0x100_0000_01B3))
 }
 
-fn run_matrix_kernels(isa: Isa, tensor_type: TensorType) -> Vec<f32> {
-    let (row_count, column_count, input_count) = (GROUP_ROWS + 3, 512, 7);
-    let shape = MatrixShape::new(tensor_type, row_count, column_count).expect("512 is a multiple of every block size");
-    let mut generator = SampleGenerator::new(tensor_type.get_ggml_id().into());
-    let source_rows = generator.generate_source_rows(&shape);
-    let values = generator.generate_values(input_count * column_count, 4.0);
-    let blocks = quantize_rows(isa, &values, column_count);
+/// A seeded matrix and `MATRIX_INPUT_COUNT` input rows.
+struct MatrixSample {
+    isa: Isa,
+    shape: MatrixShape,
+    packed: Vec<u8>,
+    /// Dequantized.
+    first_row: Vec<f32>,
+    values: Vec<f32>,
+    blocks: Vec<InputBlock>,
+}
 
-    let mut results = vec![0.0; input_count * row_count + column_count];
-    let (products, first_row) = results.split_at_mut(input_count * row_count);
-    let block_stride = choose_block_stride(column_count);
-    let input = MatrixInput { values: &values, blocks: &blocks, block_stride, row_indices: None };
-    let packed = pack_matrix(isa, &shape, &source_rows);
-    multiply_matrix(isa, &shape, &packed, 0..shape.get_group_count(), input, OutputRows::new(products, row_count));
-    tensor_type.dequantize_row(&source_rows[..shape.get_source_row_bytes()], first_row);
-    results
+impl MatrixSample {
+    fn new(isa: Isa, tensor_type: TensorType) -> Self {
+        let shape = MatrixShape::new(tensor_type, MATRIX_ROW_COUNT, MATRIX_COLUMN_COUNT)
+            .expect("MATRIX_COLUMN_COUNT is a multiple of every block size");
+        let mut generator = SampleGenerator::new(tensor_type.get_ggml_id().into());
+        let source_rows = generator.generate_source_rows(&shape);
+        let values = generator.generate_values(MATRIX_INPUT_COUNT * MATRIX_COLUMN_COUNT, 4.0);
+        let blocks = quantize_rows(isa, &values, MATRIX_COLUMN_COUNT);
+        let mut first_row = vec![0.0; MATRIX_COLUMN_COUNT];
+        tensor_type.dequantize_row(&source_rows[..shape.get_source_row_bytes()], &mut first_row);
+        Self { isa, shape, packed: pack_matrix(isa, &shape, &source_rows), first_row, values, blocks }
+    }
+
+    /// The products with `batch_size` rows, which repeat the input rows in order.
+    fn multiply_rows(&self, batch_size: usize) -> Vec<f32> {
+        let Self { isa, shape, packed, values, blocks, .. } = self;
+        let row_indices: Vec<u32> = (0..MATRIX_INPUT_COUNT as u32).cycle().take(batch_size).collect();
+        let block_stride = choose_block_stride(MATRIX_COLUMN_COUNT);
+        let input = MatrixInput { values, blocks, block_stride, row_indices: Some(&row_indices) };
+        let mut products = vec![0.0; batch_size * MATRIX_ROW_COUNT];
+        let output = OutputRows::new(&mut products, MATRIX_ROW_COUNT);
+        multiply_matrix(*isa, shape, packed, 0..shape.get_group_count(), input, output);
+        products
+    }
 }
 
 fn run_attention_kernels(isa: Isa) -> Vec<f32> {

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use layerpool_kernels::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use layerpool_kernels::*;
-use layerpool_platform::HugePageBuffer;
 use layerpool_roofline::{ColdMemory, OperandType, READ_PATTERNS, measure_rate, run_arithmetic_loop};
 
 const SAMPLE_DURATION: Duration = Duration::from_micros(500);
@@ -37,9 +36,6 @@ struct Options {
     /// Permutes the page table, as after much eviction. One long prompt gets consecutive pages.
     #[arg(long)]
     scattered_pages: bool,
-    /// Successive calls use different copies of their data within this much memory.
-    #[arg(long, default_value_t = 512)]
-    memory_mib: usize,
     /// Seconds for each cell of the table.
     #[arg(long, default_value_t = 0.5)]
     seconds: f64,
@@ -61,23 +57,19 @@ fn find_median(values: impl Iterator<Item = f64>) -> f64 {
 struct Benchmark<'a> {
     isa: Isa,
     options: &'a Options,
-    kernel_memory: &'a mut [u8],
-    cold_memory: &'a ColdMemory,
+    cold_memory: &'a mut ColdMemory,
 }
 
 impl Benchmark<'_> {
-    fn fill_with_copies(&mut self, data: &[u8]) {
-        assert!(data.len() <= self.kernel_memory.len(), "--memory-mib is less than the size of the data");
-        self.kernel_memory.chunks_exact_mut(data.len()).for_each(|copy| copy.copy_from_slice(data));
-    }
-
     /// Prints the median rate of `run_kernel` on successive copies, and its share of the limit that it is nearer to.
     fn print_cell(&self, work: Work, mut run_kernel: impl FnMut(&[u8])) {
-        let mut copies = self.kernel_memory.chunks_exact(work.byte_count).cycle();
         let (start, mut rounds) = (Instant::now(), Vec::new());
         while rounds.len() < 9 || start.elapsed().as_secs_f64() < self.options.seconds {
             let arithmetic_rate = measure_rate(SAMPLE_DURATION, || run_arithmetic_loop(self.isa, work.operand_type));
-            let call_rate = measure_rate(SAMPLE_DURATION, || copies.by_ref().take(1).map(&mut run_kernel).count());
+            let call_rate = measure_rate(SAMPLE_DURATION, || {
+                run_kernel(self.cold_memory.take_part(work.byte_count));
+                1
+            });
             let read_rates =
                 READ_PATTERNS.map(|pattern| measure_rate(SAMPLE_DURATION, || self.cold_memory.read_next_part(pattern)));
             rounds.push([&[call_rate, arithmetic_rate], &read_rates[..]].concat());
@@ -100,7 +92,7 @@ impl Benchmark<'_> {
         let is_quantized = shape.get_tensor_type().is_quantized();
         let mut generator = SampleGenerator::new(1);
         let source_rows = generator.generate_source_rows(&shape);
-        self.fill_with_copies(&pack_matrix(isa, &shape, &source_rows));
+        self.cold_memory.fill_with_copies(&pack_matrix(isa, &shape, &source_rows));
         print!("| {:6} |", shape.get_tensor_type());
         for &batch in &self.options.batches {
             let values = generator.generate_values(batch * column_count, 1.0);
@@ -131,7 +123,7 @@ impl Benchmark<'_> {
         let (isa, context, page_stride) = (self.isa, self.options.context, shape.get_page_bytes());
         let mut generator = SampleGenerator::new(2);
         let pages = generator.generate_pages(isa, shape, context);
-        self.fill_with_copies(&pages);
+        self.cold_memory.fill_with_copies(&pages);
         // A multiplier that is a larger prime than any page count permutes the pages.
         let multiplier = if self.options.scattered_pages { 1_000_003 } else { 1 };
         let page_count = context.div_ceil(PAGE_POSITIONS);
@@ -164,11 +156,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let is_selected =
         |name: &str| options.only.is_empty() || options.only.iter().any(|only| only.eq_ignore_ascii_case(name));
-    let kernel_memory = &mut HugePageBuffer::allocate_bytes(options.memory_mib << 20)?[..];
-    let cold_memory = &ColdMemory::allocate_memory()?;
+    let cold_memory = &mut ColdMemory::allocate_memory()?;
     for &isa in &options.kernels {
         run_self_test(isa)?;
-        let mut benchmark = Benchmark { isa, options, kernel_memory, cold_memory };
+        let mut benchmark = Benchmark { isa, options, cold_memory };
         let batch_titles: String = options.batches.iter().map(|batch| format!(" {batch:13} rows |")).collect();
         println!("\n{isa}\n| type   |{batch_titles}   packing |");
         for tensor_type in TensorType::ALL.into_iter().filter(|tensor_type| is_selected(&tensor_type.to_string())) {

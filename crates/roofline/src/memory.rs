@@ -38,7 +38,7 @@ fn read_lines<const STREAM_COUNT: usize, const PREFETCH_BYTES: usize>(bytes: &[u
 /// Memory on huge pages, as weights are, that is read cyclically so that no cache holds the next part.
 pub struct ColdMemory {
     buffer: HugePageBuffer,
-    read_part_count: AtomicUsize,
+    next_offset: AtomicUsize,
 }
 
 impl ColdMemory {
@@ -46,13 +46,27 @@ impl ColdMemory {
         let mut buffer = HugePageBuffer::allocate_bytes(MEMORY_BYTES)?;
         // Writing gives every page its own memory.
         buffer.fill(1);
-        Ok(Self { buffer, read_part_count: AtomicUsize::new(0) })
+        Ok(Self { buffer, next_offset: AtomicUsize::new(0) })
+    }
+
+    /// Lets a kernel run on the same memory as the read loops. A virtual machine's regions differ in speed by up to 30%.
+    pub fn fill_with_copies(&mut self, data: &[u8]) {
+        assert!(data.len() <= MEMORY_BYTES / 4, "data of {} bytes would not leave the caches", data.len());
+        self.buffer.chunks_exact_mut(data.len()).for_each(|copy| copy.copy_from_slice(data));
+    }
+
+    /// The next `byte_count` bytes that start at a multiple of `byte_count`.
+    pub fn take_part(&self, byte_count: usize) -> &[u8] {
+        let find_start = |offset: usize| offset.div_ceil(byte_count) % (MEMORY_BYTES / byte_count) * byte_count;
+        let advance_offset = |offset| Some(find_start(offset) + byte_count);
+        let (Ok(offset) | Err(offset)) =
+            self.next_offset.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance_offset);
+        &self.buffer[find_start(offset)..][..byte_count]
     }
 
     /// Returns the number of bytes read.
     pub fn read_next_part(&self, read_bytes: ReadPattern) -> usize {
-        let part_index = self.read_part_count.fetch_add(1, Ordering::Relaxed) % (MEMORY_BYTES / PART_BYTES);
-        read_bytes(&self.buffer[part_index * PART_BYTES..][..PART_BYTES]);
+        read_bytes(self.take_part(PART_BYTES));
         PART_BYTES
     }
 

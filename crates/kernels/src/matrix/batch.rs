@@ -19,7 +19,7 @@ use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 const STRIP_SEGMENTS: usize = MAX_BLOCK_COLUMNS / INPUT_BLOCK_COLUMNS;
 
 /// From this many rows, every tile has one of the two largest sizes.
-pub const MIN_ROWS: usize = MIN_UNPACKED_TILE_COUNT * (NARROW_TILE_ROWS - 1);
+pub const MIN_UNPACKED_ROWS: usize = MIN_UNPACKED_TILE_COUNT * (NARROW_TILE_ROWS - 1);
 
 /// The most input rows that share an unpacked strip. Their sums take 128 bytes each.
 const PASS_ROWS: usize = 16 * NARROW_TILE_ROWS;

@@ -10,6 +10,7 @@ mod tiles;
 
 use std::ops::Range;
 
+pub(crate) use self::batch::MIN_UNPACKED_ROWS;
 use self::float::FloatKernel;
 use self::quantized::QuantizedKernel;
 use self::tiles::Product;
@@ -126,7 +127,7 @@ pub fn multiply_matrix(
 
 #[inline(always)]
 fn multiply_quantized<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, rows: InputRows<InputBlock>) {
-    if const { batch::is_costly_to_unpack::<S, TYPE>() } && rows.get_row_count() >= batch::MIN_ROWS {
+    if const { batch::is_costly_to_unpack::<S, TYPE>() } && rows.get_row_count() >= MIN_UNPACKED_ROWS {
         simd.call_compiled(
             #[inline(always)]
             || batch::multiply_batch::<S, TYPE>(simd, product, rows),
