@@ -77,6 +77,10 @@ A C program timed 19 access patterns in turn, 15 samples of 10 ms each, on a bus
 | Drift | One thread, one pattern: median 9.8 GB/s, best 22.3, within three seconds | A cause: the loop ran half a minute before the scenario |
 | The number of streams | 9.2 to 9.8 GB/s for 1 to 8 | None here; it matters on Zen 3 (`kernels-matrix.md`) |
 
+The kernel benchmark still showed 98 to 136% of the best loop, steadily within a process. On the same buffer the kernel read 24.5 GB/s and the loop 25.5,
+whatever the data or the order, so the two buffers must have differed, probably in the host's page size or memory node. That benchmark now uses one buffer for both.
+The testbed cannot read a node's weights, so this error remains there.
+
 All threads now read for the same time, in five patterns, directly before and after each timed scenario, and each host's best sample
 counts. On a drifting machine that is well above what the host sustains, so shares there are understated. The AVX2 arithmetic loop
 was too slow as well: it had two multiplications for 32 products, where the kernels of narrow types need one. The testbed and the

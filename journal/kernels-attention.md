@@ -79,11 +79,28 @@ which is 1 to 6 µs of a layer, and no faster on AVX-512, where attention alread
 to 1.05, and reusing the idle prefetch instructions of a task's last chunk 0.91 to 1.04. Waiting threads already prefetch that
 matrix. We kept neither. Dividing a decode row by heads instead of chunks, which balances the threads and needs no merge, gave 0.70 to 1.02.
 
-## What remains
+## Further attempts, none kept
 
-AVX-512 prefill at 32k positions went from 54 to 58% of the roofline to a median of 59%, with single runs from 44 to 70%. The high figures
-came with the high rates, so we suspect the core's other hardware thread: it slows our loop more than the loop that measures the peak
-(`kernels-matrix.md`).
+Old and new code ran in one process, alternating every 0.7 ms, which resolves about 1%. Prefill of 12 heads at 32k positions on AVX-512:
+
+| Change | Speed |
+| --- | --- |
+| For scale, with wrong results: no softmax at all; no exponentials; no merge | 1.22; 1.09; 1.04 |
+| Horizontal reductions of 16 queries at once, by transposing | 1.01, and 0.97 in a decode at 70 positions |
+| With that: `vrndscaleps` and `vscalefps` in the exponential; eight vectors in flight; a merge of constant width | 1.02; 1.01; 1.03 |
+| All four together | 1.02 |
+| The merge of constant width alone | 1.01 |
+| With the reductions: tiles of 12 queries; prefetch to the second-level cache | 1.02; 1.00 |
+| With the reductions: one prefetch instruction in 16; constant row strides as well | 1.00 to 1.01; 1.02 (AVX2: 1.05) |
+| Constant row strides and the merge; the same unrolled eight times | 1.00 to 1.01; 1.01 |
+
+Decode of 8 heads on AVX2 gained at most 1.2% from any that was tried on it. That shape lies where the two limits meet, so it reaches 60% of the
+roofline only with 60% of the bandwidth and of the multipliers at once.
+
+The same binary on the same vCPU ran at 285 to 297 GOP/s in some minutes, which is 66 to 67% of the roofline, and at 176 to 200 in others, which is
+44 to 51%. The median of 59% mixed these states. We attribute the slow one to another tenant on the core's second hardware thread, which a guest cannot observe.
+
+## What remains
 
 The exponentials use the addition ports, which are idle during the products. Interleaving the softmax of one tile with the
 products of the next could hide about a tenth of the time on AVX-512, but only on a core that runs nothing else, and AVX2 has

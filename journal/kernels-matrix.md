@@ -151,6 +151,22 @@ llama.cpp running the same weights converted to F32:
 The divergence rose by a tenth and perplexity did not move, probably because most of the error comes from blocks with one
 outlier, whose scale hardly changes. We kept it. AVX2 is no minor case: one of our benchmark machines had no AVX-512.
 
+## Where a prompt of `moe` spends its time
+
+One Zen 5 thread, 128 rows after 600 positions, by `perf`:
+
+| | AVX-512 | AVX2 |
+| --- | --- | --- |
+| Q8_0 tiles | 61% | 65% |
+| Attention | 22% | 23% |
+| Quantizing inputs | 3.5% | 2.3% |
+| Adding the experts' outputs, which miss the cache | 2.9% | 1.9% |
+| The F32 router | 1.9% | 2.1% |
+| SiLU | 1.1% | 0.7% |
+
+On AVX-512 an expert's 4 to 8 rows run at the speed of memory, and on AVX2 at 42 to 47% of the peak, of 50% possible, so no kernel has much to give.
+Unpacking first on AVX-512 too gained Q6_K 7 to 10% from 64 rows, lost 6 to 8% with 12 to 17, and lost Q4_K 6 to 17%; it was not kept.
+
 ## What remains
 
 Q8_0 on AVX2 needs two multiply instructions for every 32 products, so on Zen it cannot pass half of the 8-bit peak, and it reaches

@@ -71,6 +71,12 @@ the first write to a page faults there. A plain read into new memory, which any 
 Loading had hashed each group of 16 rows as it read it, about 13 kB at arbitrary offsets, so two fifths of BLAKE3's time went
 to its one-block path. It now reads through an aligned buffer.
 
+On a VM that keeps its memory, a load then reached 95, 83 and 68% of the plain read. Apart from page faults, packing took 61% of
+the loading threads' time, hashing 23% and copying 16%. Q8_0, the simplest type, was the slowest to pack: it flipped each code's sign
+bit as a byte, and LLVM then assembled every stored word from single bytes. Flipping whole words packs 2.6 to 3.1 times as fast (about
+11 GB/s on one Zen 5 core). The K types pack at 3 to 7 GB/s; passing their decoded blocks through memory, to replace the lane
+extractions with plain loads, lost 9 to 21%.
+
 ## Rejected
 
 - Checking only that a cached file exists (cake), or a 64-bit hash (llama.cpp RPC): a bad shard gives wrong tokens silently.

@@ -4,7 +4,7 @@
 
 use crate::TensorType::{self, *};
 use crate::simd::scalar::Scalar;
-use crate::simd::{CodeRange, Simd, read_prefix};
+use crate::simd::{CodeRange, Simd, read_prefix, write_prefix};
 use crate::tensor_type::with_constant_type;
 
 pub const MAX_BLOCK_COLUMNS: usize = 256;
@@ -109,8 +109,10 @@ pub fn decode_block<const TYPE: u32>(bytes: &[u8]) -> DecodedBlock {
     match tensor_type {
         F32 | F16 | BF16 => unreachable!("{tensor_type} has no block format"),
         Q8_0 => {
-            for index in 0..32 {
-                values[index] = bytes[2 + index] ^ 0x80;
+            // By words: with single bytes, LLVM assembles each word that packing stores from four loads.
+            for index in 0..8 {
+                let codes: u32 = read_prefix(&bytes[2 + 4 * index..]);
+                write_prefix(codes ^ 0x8080_8080, &mut values[4 * index..]);
             }
         }
         Q4_0 | Q4_1 | IQ4_NL => merge_fields::<16, 4>(&bytes[bytes.len() - 16..], 0, &mut values),

@@ -17,6 +17,8 @@ const MEASURED_FRACTIONS: [f64; 2] = [0.05, 0.9];
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A virtual machine returns freed memory to its host within this time. Waiting gives each read equally new memory.
 const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(10);
+/// Each round has a plain read and a load.
+const LOAD_ROUND_COUNT: usize = 3;
 const DISK_BUFFER_BYTES: usize = 1 << 20;
 /// As many as a node transfers or loads at once.
 const DISK_STREAM_COUNT: usize = 4;
@@ -48,8 +50,10 @@ pub async fn check_transfer(options: &PlacementOptions) -> Result<()> {
         report_rate(&format!("transfer at {gigabits_per_second} Gbit/s"), transfer_rate, limit_name, limit);
         cluster.wait_until_serving(START_TIMEOUT).await?;
         if link == FAST_CABLE {
-            let (load_rate, read_rate) = measure_cold_load(&mut cluster, model_bytes).await?;
-            report_rate("load with a cold page cache", load_rate, "plain read", read_rate);
+            for _ in 0..LOAD_ROUND_COUNT {
+                let (load_rate, read_rate) = measure_cold_load(&mut cluster, model_bytes).await?;
+                report_rate("load with a cold page cache", load_rate, "plain read", read_rate);
+            }
         }
     }
     ensure!(worst_fraction >= TARGET_FRACTION, "the worst fraction is {worst_fraction:.2}, expected {TARGET_FRACTION}");
