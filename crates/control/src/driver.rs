@@ -11,13 +11,16 @@ use crate::{
 };
 use layerpool_membership::{HopError, Membership};
 use layerpool_planner::Hop;
-use layerpool_transport::Transport;
+use layerpool_transport::{Clock, Transport};
 use layerpool_types::{LinkEstimate, WorkerReport};
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
-    time::{Instant, sleep_until},
 };
 
 pub type ReplySender = oneshot::Sender<Result<(), ControlError>>;
@@ -31,7 +34,7 @@ enum Completion {
 
 pub struct Driver {
     node: ControlNode,
-    start_time: Instant,
+    clock: Clock,
     transport: Transport,
     membership: Membership,
     network: Network,
@@ -50,7 +53,7 @@ impl Driver {
     pub fn new(node: ControlNode, transport: Transport, membership: Membership, storage: Storage) -> Self {
         Self {
             node,
-            start_time: Instant::now(),
+            clock: transport.get_clock(),
             network: Network::new(transport.clone()),
             transport,
             membership,
@@ -81,16 +84,16 @@ impl Driver {
         loop {
             let deadline = self.advance_node();
             tokio::select! {
-                () = sleep_until(deadline) => {}
+                () = self.clock.sleep_until_time(deadline) => {}
                 (from, message) = self.network.receive_message() => {
-                    self.node.handle_message(self.start_time.elapsed(), from, message);
+                    self.node.handle_message(self.clock.get_time(), from, message);
                 }
                 Ok(()) = members.changed() => self.node.set_members(members.borrow_and_update().clone()),
                 Ok(()) = beacon.changed() => {
-                    self.node.handle_beacon(self.start_time.elapsed(), Version::from(*beacon.borrow_and_update()));
+                    self.node.handle_beacon(self.clock.get_time(), Version::from(*beacon.borrow_and_update()));
                 }
                 Ok(()) = reports.changed() => {
-                    self.node.set_report(self.start_time.elapsed(), reports.borrow_and_update().clone());
+                    self.node.set_report(self.clock.get_time(), reports.borrow_and_update().clone());
                 }
                 Some(completion) = self.tasks.join_next() => {
                     self.handle_completion(completion.expect("a control task has panicked"));
@@ -99,18 +102,18 @@ impl Driver {
                     let Some((request, reply)) = request else { return };
                     self.request_count += 1;
                     self.replies.insert(self.request_count, reply);
-                    self.node.submit_request(self.start_time.elapsed(), self.request_count, request);
+                    self.node.submit_request(self.clock.get_time(), self.request_count, request);
                 }
             }
         }
     }
 
     /// Carries out the node's effects, and returns its next deadline.
-    pub fn advance_node(&mut self) -> Instant {
+    pub fn advance_node(&mut self) -> Duration {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
         self.node.set_incompatibilities(self.transport.list_incompatible_peers().into_iter().map(|(_, reason)| reason));
         let Effects { messages, write, plan_jobs, hops, committed, view, results, deadline } =
-            self.node.advance_time(self.start_time.elapsed(), unix_seconds);
+            self.node.advance_time(self.clock.get_time(), unix_seconds);
         for (to, message) in messages {
             self.network.send_message(to, message);
         }
@@ -139,7 +142,7 @@ impl Driver {
             // The caller may have given up.
             let _ = self.replies.remove(&request_id).map(|reply| reply.send(result));
         }
-        self.start_time + deadline
+        deadline
     }
 
     fn publish_state(&self, state: &State) {
@@ -148,7 +151,7 @@ impl Driver {
     }
 
     fn handle_completion(&mut self, completion: Completion) {
-        let now = self.start_time.elapsed();
+        let now = self.clock.get_time();
         match completion {
             Completion::Write(storage, result) => {
                 let was_failing = std::mem::replace(&mut self.has_write_failed, result.is_err());

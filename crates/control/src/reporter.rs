@@ -5,6 +5,7 @@ use crate::{
     message::{Message, Outbox},
     state::{State, Version},
 };
+use layerpool_transport::compute_next_tick;
 use layerpool_types::{ChainPhase, ChainReport, NodeId, WorkerReport};
 use std::{collections::BTreeSet, mem::discriminant, time::Duration};
 
@@ -91,7 +92,7 @@ impl Reporter {
         self.required_version.get_or_insert(version);
         (self.unanswered_count, self.alert_due) = (0, None);
         if sequence == self.sequence {
-            self.send_due = now + REPORT_INTERVAL;
+            self.send_due = compute_next_tick(now, REPORT_INTERVAL);
         }
     }
 

@@ -140,7 +140,7 @@ pub(crate) async fn contact_peers(
                     contacts.extend(selected.flat_map(|(_, addresses)| addresses.iter().copied().map(Contact::Address)));
                 }
                 retry_interval = ALONE_RETRY_INTERVAL.min(retry_interval * 2);
-                retry_timer.set(sleep(retry_interval));
+                retry_timer.set(driver.transport.get_clock().sleep_until_tick(retry_interval));
             }
         }
         contacts.retain(|contact| pending.len() < MAX_PENDING_ATTEMPTS && pending.insert(contact.clone()));

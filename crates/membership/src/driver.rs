@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use std::{io, sync::Arc};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 const SYNC_PAUSE_FACTOR: u32 = 16;
@@ -29,7 +29,6 @@ pub(crate) struct Driver {
     /// Why the latest attempt at a first contact failed.
     pub contact_error: Mutex<Option<String>>,
     swim: Mutex<Swim>,
-    start_time: Instant,
     earliest_sync_time: Mutex<Instant>,
     deadline_changed: Notify,
     members_changed: Notify,
@@ -53,7 +52,7 @@ impl Driver {
             addresses: transport.list_local_addresses().into(),
             link: AccessLink::default(),
         };
-        let swim = Swim::new(Duration::ZERO, transport.get_node_id(), member, rand::random());
+        let swim = Swim::new(transport.get_clock().get_time(), transport.get_node_id(), member, rand::random());
         let (sync_requests, sync_receiver) = mpsc::channel(1);
         let driver = Arc::new(Self {
             transport,
@@ -62,7 +61,6 @@ impl Driver {
             is_duplicate: watch::Sender::default(),
             contact_error: Mutex::default(),
             swim: Mutex::new(swim),
-            start_time: Instant::now(),
             earliest_sync_time: Mutex::new(Instant::now()),
             deadline_changed: Notify::new(),
             members_changed: Notify::new(),
@@ -92,7 +90,7 @@ impl Driver {
     pub fn call_swim<T>(&self, call: impl FnOnce(&mut Swim, Duration) -> T) -> T {
         let mut swim = self.swim.lock();
         let previous_deadline = swim.poll_timeout();
-        let result = call(&mut swim, self.start_time.elapsed());
+        let result = call(&mut swim, self.transport.get_clock().get_time());
         while let Some(output) = swim.poll_output() {
             self.handle_output(&swim, output);
         }
@@ -134,14 +132,14 @@ impl Driver {
     async fn run_protocol(self: Arc<Self>) {
         let mut datagrams = self.transport.listen_datagrams(Service::Gossip);
         loop {
-            let deadline = self.start_time + self.swim.lock().poll_timeout();
+            let deadline = self.swim.lock().poll_timeout();
             tokio::select! {
                 Some(datagram) = datagrams.recv() => {
                     if let Ok(message) = postcard::from_bytes(&datagram.payload) {
                         self.call_swim(|swim, now| swim.handle_message(now, datagram.sender, datagram.source_address, message));
                     }
                 }
-                () = sleep_until(deadline) => self.call_swim(Swim::handle_timeout),
+                () = self.transport.get_clock().sleep_until_time(deadline) => self.call_swim(Swim::handle_timeout),
                 () = self.deadline_changed.notified() => {}
             }
         }

@@ -3,7 +3,7 @@
 use crate::driver::Driver;
 use layerpool_transport::{Interface, list_interfaces};
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::watch, time::sleep};
+use tokio::sync::watch;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -17,7 +17,7 @@ pub(crate) fn publish_interfaces(driver: &Driver, interfaces: Vec<Interface>) {
 /// A new interface comes last until it is measured.
 pub(crate) async fn follow_interfaces(driver: Arc<Driver>, sender: watch::Sender<Vec<Interface>>) {
     loop {
-        sleep(POLL_INTERVAL).await;
+        driver.transport.get_clock().sleep_until_tick(POLL_INTERVAL).await;
         match list_interfaces(driver.transport.get_local_address().ip()) {
             Ok(mut interfaces) if interfaces != *sender.borrow() => {
                 sender.send_replace(interfaces.clone());

@@ -40,6 +40,7 @@ pub struct Transport {
 
 struct State {
     node_id: NodeId,
+    clock: Clock,
     local_address: SocketAddr,
     handshaker: Handshaker,
     udp_socket: UdpSocket,
@@ -68,6 +69,7 @@ impl Transport {
         let book = AddressBook { interfaces: list_interfaces(listen_address.ip())?, ..Default::default() };
         let state = Arc::new(State {
             node_id: identity.get_node_id(),
+            clock: Clock::start_now(),
             local_address: listener.local_addr()?,
             handshaker: Handshaker::new(&identity, AccessControl::new(cluster_id, admission))?,
             udp_socket,
@@ -87,6 +89,11 @@ impl Transport {
 
     pub fn get_node_id(&self) -> NodeId {
         self.state.node_id
+    }
+
+    /// It starts when the sockets are bound.
+    pub fn get_clock(&self) -> Clock {
+        self.state.clock
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {

@@ -7,6 +7,7 @@
 mod address_book;
 mod admission;
 mod buffered_socket;
+mod clock;
 mod connection;
 mod credentials;
 mod datagram;
@@ -27,6 +28,7 @@ mod tls;
 
 pub use address_book::Path;
 pub use admission::Admission;
+pub use clock::{Clock, compute_next_tick};
 pub use connection::Connection;
 pub use credentials::{ClusterCredentials, ClusterSecret};
 pub use datagram::{Datagram, MAX_DATAGRAM_PAYLOAD_BYTES};

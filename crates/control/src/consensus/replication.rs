@@ -4,6 +4,7 @@ use super::{
     Consensus, ConsensusMessage, DurableState, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, QUORUM_TIMEOUT, Role,
 };
 use crate::state::{Delta, State, Version};
+use layerpool_transport::compute_next_tick;
 use layerpool_types::NodeId;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -51,7 +52,10 @@ impl Leadership {
         let is_idle = durable.accepted.version == durable.committed.version
             && self.chosen_voters == durable.accepted.header.voters.current
             && self.followers.values().all(is_settled);
-        self.broadcast_time + if is_idle { IDLE_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL }
+        match is_idle {
+            true => compute_next_tick(self.broadcast_time, IDLE_HEARTBEAT_INTERVAL),
+            false => self.broadcast_time + HEARTBEAT_INTERVAL,
+        }
     }
 }
 

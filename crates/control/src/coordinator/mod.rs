@@ -28,7 +28,7 @@ use diagnosis::Diagnoses;
 use health::Health;
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, PolicyState, Workload};
-use layerpool_transport::ClusterSecret;
+use layerpool_transport::{ClusterSecret, compute_next_tick};
 use layerpool_types::{LinkEstimate, NodeId};
 use planning::Planning;
 use rand::Rng;
@@ -179,7 +179,7 @@ impl Coordinator {
         let mut draft = step.draft;
         consensus.outbox = outbox;
         let is_busy = self.health.is_busy(now) || self.planning.is_busy();
-        self.step_due = now + if is_busy { BUSY_STEP_INTERVAL } else { IDLE_STEP_INTERVAL };
+        self.step_due = if is_busy { now + BUSY_STEP_INTERVAL } else { compute_next_tick(now, IDLE_STEP_INTERVAL) };
         if draft.has_table_changes() || draft.header != committed.header {
             draft.header.clock_milliseconds = clock_ms;
             let entry_interval = ENTRY_INTERVAL_PER_NODE * draft.nodes.iter_rows().len() as u32;

@@ -12,6 +12,7 @@ use super::{
 use crate::{members::is_reachable, node::Effects};
 use layerpool_membership::HopError;
 use layerpool_planner::{Change, ChangeKind, Hop, PlacementError};
+use layerpool_transport::compute_next_tick;
 use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -222,7 +223,7 @@ impl Planning {
             is_starting: self.is_cold_start && step.now < self.start_time + COLD_GRACE_PERIOD,
         };
         if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
-            self.decision_due = step.now + DECISION_INTERVAL;
+            self.decision_due = compute_next_tick(step.now, DECISION_INTERVAL);
             jobs.push(build_job(Some(planners)));
         }
         let survey_interval = if self.is_survey_outdated { MIN_SURVEY_INTERVAL } else { MAX_SURVEY_INTERVAL };

@@ -3,13 +3,15 @@
 use super::progress::{ProgressDisplay, get_poll_interval};
 use super::share::format_dashboard_link;
 use super::terminal::sanitize_line;
-use layerpool_api::{AdminCommand, ApiServer, Backend};
+use layerpool_api::{AdminCommand, ApiServer, Backend, ClusterState};
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::signal::ctrl_c;
 
 const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Added to the status poll interval while the cluster serves and loads nothing.
+const IDLE_POLL_DELAY: Duration = Duration::from_secs(2);
 
 /// Shows what the node does, and returns when the process should exit: once the drain that the first Ctrl-C starts
 /// has ended, or at the second Ctrl-C.
@@ -55,6 +57,8 @@ async fn show_progress(backend: &dyn Backend, server: &ApiServer, display: &RefC
                 format!("\nReady.\n  OpenAI API: {url}v1\n  Chat:       {url}chat\n  Dashboard:  {dashboard_link}");
             display.borrow().print_line(&text);
         }
-        tokio::time::sleep(get_poll_interval(&status)).await;
+        let is_loading = !status.pending_chains.is_empty() || status.local.progress.is_some();
+        let is_idle = has_served && status.state == ClusterState::Serving && !is_loading;
+        tokio::time::sleep(get_poll_interval(&status) + if is_idle { IDLE_POLL_DELAY } else { Duration::ZERO }).await;
     }
 }

@@ -65,7 +65,7 @@ impl Node {
             } else {
                 sleep_block = None;
             }
-            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            self.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
         }
     }
 

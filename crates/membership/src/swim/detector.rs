@@ -9,6 +9,7 @@ use super::message::{AccusationId, MessageKind};
 use super::table::Record;
 use super::{DeathEvidence, Output, Route, Swim};
 use crate::MemberState;
+use layerpool_transport::compute_next_tick;
 use layerpool_types::NodeId;
 use rand::{Rng, seq::IndexedRandom};
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +19,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Several suspects at once suggest more failures, so a node then probes more neighbors in each interval.
 const SUSPECTS_PER_EXTRA_PROBE: usize = 3;
 const MAX_EXTRA_PROBE_COUNT: usize = 3;
+/// A refutation suggests overload instead, which more probes would add to, so it suspends them for this time.
+const EXTRA_PROBE_PAUSE: Duration = Duration::from_secs(10);
 /// An unanswered probe is repeated at this interval, directly and through helpers.
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// The retries of a probe after which its target is suspect.
@@ -71,6 +74,7 @@ pub(super) struct Detector {
     suspicions: BTreeMap<NodeId, Suspicion>,
     relays: VecDeque<Relay>,
     last_receive_time: Duration,
+    earliest_extra_probe_time: Duration,
     /// Evidence that the fault is local (Lifeguard's local health). It lengthens the suspicion timeout.
     impairment: u32,
 }
@@ -78,12 +82,13 @@ pub(super) struct Detector {
 impl Detector {
     pub fn new(now: Duration, rng: &mut impl Rng) -> Self {
         Self {
-            next_probe_time: now + PROBE_INTERVAL.mul_f64(rng.random()),
+            next_probe_time: compute_next_tick(now, PROBE_INTERVAL),
             last_sequence: rng.random::<u32>() & !1,
             probes: BTreeMap::new(),
             suspicions: BTreeMap::new(),
             relays: VecDeque::new(),
             last_receive_time: now,
+            earliest_extra_probe_time: now,
             impairment: 0,
         }
     }
@@ -105,6 +110,11 @@ impl Detector {
         self.probes.remove(&node);
     }
 
+    fn count_neighbor_probes(&self, now: Duration) -> usize {
+        let max_extra_count = if now >= self.earliest_extra_probe_time { MAX_EXTRA_PROBE_COUNT } else { 0 };
+        1 + max_extra_count.min(self.suspicions.len() / SUSPECTS_PER_EXTRA_PROBE)
+    }
+
     fn raise_impairment(&mut self) {
         self.impairment = MAX_IMPAIRMENT.min(self.impairment + 1);
     }
@@ -120,6 +130,9 @@ impl Swim {
                 Suspicion { start_time: now, verify_time: now + delay, accusation: None, is_reported_dead: false },
             );
         } else {
+            if state == MemberState::Alive && self.detector.suspicions.contains_key(&node) {
+                self.detector.earliest_extra_probe_time = now + EXTRA_PROBE_PAUSE;
+            }
             self.detector.forget_member(node);
         }
     }
@@ -210,11 +223,11 @@ impl Swim {
             self.retry_probe(now, target);
         }
         if now >= self.detector.next_probe_time {
-            self.detector.next_probe_time = now + PROBE_INTERVAL;
+            self.detector.next_probe_time = compute_next_tick(now, PROBE_INTERVAL);
             self.refresh_neighbors();
             let unverified = self.detector.suspicions.iter().filter(|(_, suspicion)| now >= suspicion.verify_time);
             let unverified: Vec<_> = unverified.map(|(node, _)| *node).collect();
-            let probe_count = 1 + MAX_EXTRA_PROBE_COUNT.min(self.detector.suspicions.len() / SUSPECTS_PER_EXTRA_PROBE);
+            let probe_count = self.detector.count_neighbor_probes(now);
             let neighbors: Vec<_> = (0..probe_count).filter_map(|_| self.neighbors.select_probe_target()).collect();
             for target in neighbors.into_iter().chain(unverified) {
                 self.start_probe(now, target);

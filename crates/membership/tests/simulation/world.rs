@@ -30,6 +30,8 @@ pub struct Machine {
     pub stalled_until: Duration,
     timeout_time: Option<Duration>,
     earliest_sync_time: Duration,
+    /// The node's clock starts at zero then.
+    start_time: Duration,
 }
 
 /// The effects of busy CPUs.
@@ -100,7 +102,8 @@ impl World {
             addresses: [ADDRESS].into(),
             link: AccessLink::default(),
         };
-        self.machines[index].swim = Some(Swim::new(self.now, self.ids[index], member, self.rng.random()));
+        self.machines[index].swim = Some(Swim::new(Duration::ZERO, self.ids[index], member, self.rng.random()));
+        self.machines[index].start_time = self.now;
         self.start_sync(index, contact_index);
         self.call_swim(index, |_, _| {});
     }
@@ -174,7 +177,8 @@ impl World {
 
     /// Returns `None` if the node is not running.
     pub fn call_swim<T>(&mut self, index: usize, call: impl FnOnce(&mut Swim, Duration) -> T) -> Option<T> {
-        let result = call(self.machines[index].swim.as_mut()?, self.now);
+        let start_time = self.machines[index].start_time;
+        let result = call(self.machines[index].swim.as_mut()?, self.now - start_time);
         while let Some(output) = self.machines[index].swim.as_mut()?.poll_output() {
             match output {
                 Output::Send { recipient, message, .. } => {
@@ -196,7 +200,7 @@ impl World {
             }
         }
         let machine = &mut self.machines[index];
-        let time = machine.swim.as_ref()?.poll_timeout().max(self.now);
+        let time = (start_time + machine.swim.as_ref()?.poll_timeout()).max(self.now);
         if machine.timeout_time.is_none_or(|scheduled| time < scheduled || scheduled < self.now) {
             machine.timeout_time = Some(time);
             self.schedule_event(time, index, Event::Timeout);
