@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 /// For background copies, and for the gossip about them.
 const SETTLE_TIME: Duration = Duration::from_secs(20);
 const IDLE_TIME: Duration = Duration::from_secs(30);
+const IDLE_BYTES_PER_SECOND: f64 = 2000.0;
 const LOAD_SECONDS: u64 = 20;
 
 struct NodeSample {
@@ -61,6 +62,11 @@ pub async fn measure_idle(cluster: &mut Cluster) -> Result<()> {
         compute_mean_rate(|local| local.probe_bytes_sent),
         compute_mean_rate(|local| local.shard_bytes_sent),
     );
+    report_busiest_senders(
+        &before,
+        &after,
+        old_counters.iter().zip(&new_counters).map(|(old, new)| new.1.probe_bytes_sent - old.1.probe_bytes_sent),
+    );
 
     let assigned_bytes: HashMap<_, _> =
         status.members.iter().map(|member| (&member.name, member.assigned_bytes)).collect();
@@ -96,6 +102,24 @@ pub async fn measure_idle(cluster: &mut Cluster) -> Result<()> {
         println!("idle {role}, mean (max) of {}: {}", indices.len(), figures.join(", "));
     }
     Ok(())
+}
+
+/// Prints how many nodes sent more than `IDLE_BYTES_PER_SECOND`, apart for those that took part in a bandwidth probe.
+fn report_busiest_senders(before: &[NodeSample], after: &[NodeSample], probe_bytes: impl Iterator<Item = u64>) {
+    let compute_rate = |(old, new): (&NodeSample, &NodeSample)| {
+        (new.byte_counts.1 - old.byte_counts.1) as f64 / (new.time - old.time).as_secs_f64()
+    };
+    let nodes: Vec<_> = before.iter().zip(after).map(compute_rate).zip(probe_bytes).collect();
+    for (description, has_probe) in [("without", false), ("with", true)] {
+        let mut rates: Vec<_> = nodes.iter().filter(|node| (node.1 > 0) == has_probe).map(|node| node.0).collect();
+        rates.sort_by(|a, b| b.total_cmp(a));
+        let excess_count = rates.partition_point(|rate| *rate > IDLE_BYTES_PER_SECOND);
+        let highest: Vec<_> = rates.iter().take(4).map(|rate| rate / 1e3).collect();
+        println!(
+            "idle {description} a probe: {} nodes, {excess_count} above the limit, highest {highest:.2?} kB/s sent",
+            rates.len()
+        );
+    }
 }
 
 /// One user for each session. A fifth of them never pause, and the others think for a second.
