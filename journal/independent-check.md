@@ -98,7 +98,6 @@ These remain:
 
 - A node that had failed repeatedly, and was serving again, was left out after a `pause` and `resume`. The cluster had four of six
   slots for the 120 s that were observed. This is the documented exception, which the checker accepted from then on; no later run needed it.
-- A removed node's status recommends `recover`, beside the warning that it was removed. So does a node of the other release.
 - `remove` does not warn when the node has the only copy of a shard. Service then stops, and status names the shard.
 - A plan of the first release keeps its scratch size, which is now 0.7 MB too low for Granite 1B.
 
