@@ -1,5 +1,6 @@
 //! Failures of one node, of many nodes and of a switch, under light load.
 
+use super::death_log::DeathLog;
 use super::{POLL_INTERVAL, Phase, TIMEOUT, is_fully_serving, map_statuses};
 use crate::Cluster;
 use crate::load::{LoadOptions, RequestRecord, RunningLoad};
@@ -25,14 +26,11 @@ struct FailureRun<'a> {
     evicted: BTreeSet<String>,
 }
 
-/// Makes every node log each death that it declares or accepts.
-pub fn enable_death_log(cluster: &mut Cluster) {
-    for node in &mut cluster.nodes {
-        node.environment.push(("LAYERPOOL_LOG".into(), "warn,layerpool_membership::driver=info".into()));
-    }
-}
-
-pub async fn run_failure_phase(cluster: &mut Cluster, phase: Phase) -> Result<Vec<RequestRecord>> {
+pub async fn run_failure_phase(
+    cluster: &mut Cluster,
+    phase: Phase,
+    death_log: &mut DeathLog,
+) -> Result<Vec<RequestRecord>> {
     let (seed, node_count) = (cluster.testbed.seed + phase as u64, cluster.nodes.len());
     let options =
         LoadOptions { think_seconds: 2.0, ..LoadOptions::new(node_count.div_ceil(10), 3 * TIMEOUT.as_secs()) };
@@ -40,7 +38,6 @@ pub async fn run_failure_phase(cluster: &mut Cluster, phase: Phase) -> Result<Ve
     let load = RunningLoad::start_users(&endpoints, &options, cluster.options.context_tokens, seed);
     let (absent, touched, evicted) = Default::default();
     let mut run = FailureRun { cluster, random: ChaCha8Rng::seed_from_u64(seed), absent, touched, evicted };
-    let log_offsets = run.cluster.nodes.iter().map(|node| Ok(node.read_log()?.len())).collect::<Result<Vec<_>>>()?;
     let before = run.wait_for_recovery().await?.0;
     match phase {
         Phase::OneDeath => run.kill_one_member(&before).await?,
@@ -58,15 +55,15 @@ pub async fn run_failure_phase(cluster: &mut Cluster, phase: Phase) -> Result<Ve
         "  {stale_count} nodes listed a dead member {poll_seconds:.1} s after the return, and none after {:.1} s",
         return_time.elapsed().as_secs_f64()
     );
-    run.check_death_logs(&log_offsets)?;
+    death_log.check_new_lines(run.cluster, &run.touched)?;
+    death_log.evicted.append(&mut run.evicted);
     let failed_count =
         records.iter().filter(|record| record.has_failed() && !run.touched.contains(&record.node)).count();
     println!(
-        "  all back and serving after {seconds:.1} s; {failed_count} of {} requests failed; {} live nodes evicted",
+        "  all back and serving after {seconds:.1} s; {failed_count} of {} requests failed; {} live nodes evicted so far",
         records.len(),
-        run.evicted.len()
+        death_log.evicted.len()
     );
-    ensure!(run.evicted.is_empty(), "live nodes were reported dead: {:?}", run.evicted);
     Ok(records)
 }
 
@@ -128,23 +125,6 @@ impl FailureRun<'_> {
             ensure!(Instant::now() < deadline, "{} still lists a dead member after {TIMEOUT:?}", endpoint.name);
             self.observe_cluster().await?;
         }
-    }
-
-    /// Adds to `evicted` every untouched node whose death an untouched node has logged after its offset.
-    fn check_death_logs(&mut self, log_offsets: &[usize]) -> Result<()> {
-        let mut death_count = 0;
-        for (node, &offset) in self.cluster.nodes.iter().zip(log_offsets) {
-            let log = if self.touched.contains(&node.name) { continue } else { node.read_log()? };
-            for line in log[offset..].lines().filter(|line| line.contains("a member is dead")) {
-                let name = line.split('"').nth(1).with_context(|| format!("the log line {line:?} has no name"))?;
-                death_count += 1;
-                if !self.touched.contains(name) && self.evicted.insert(name.to_owned()) {
-                    println!("  false death on {}: {line}", node.name);
-                }
-            }
-        }
-        ensure!(death_count > 0, "no node has logged the death of any of {:?}", self.touched);
-        Ok(())
     }
 
     fn mark_absent(&mut self, node_index: usize) {

@@ -1,6 +1,7 @@
 //! Large clusters on the campus fleet. Each phase prints its figures, and fails only if a promise is broken or the
 //! cluster does not recover.
 
+mod death_log;
 mod failures;
 mod fleet;
 mod formation;
@@ -15,6 +16,7 @@ use crate::status::ClusterStatus;
 use crate::{Cluster, ClusterOptions, Endpoint, Reference, Testbed, TestbedOptions};
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -52,20 +54,24 @@ pub async fn run_scale(binary: &Path, options: &TestbedOptions, node_count: usiz
     let testbed = Testbed::create_for_fleet(build_campus_fleet(node_count)?, options)?;
     let cluster_options = create_options(binary, node_count);
     let mut cluster = Cluster::prepare_nodes(&testbed, &cluster_options, 0..node_count)?;
-    failures::enable_death_log(&mut cluster);
+    let mut death_log = death_log::DeathLog::enable_on_nodes(&mut cluster);
     formation::form_cluster(&mut cluster).await?;
     let mut records = Vec::new();
     for &phase in phases {
+        death_log.check_new_lines(&cluster, &BTreeSet::new())?;
         match phase {
             Phase::Idle => steady::measure_idle(&mut cluster).await?,
             Phase::Interfaces => interfaces::time_interfaces(&cluster).await?,
             Phase::Load => records.extend(steady::measure_load(&cluster).await?),
-            _ => records.extend(failures::run_failure_phase(&mut cluster, phase).await?),
+            _ => records.extend(failures::run_failure_phase(&mut cluster, phase, &mut death_log).await?),
         }
         cluster.check_processes()?;
     }
+    death_log.check_new_lines(&cluster, &BTreeSet::new())?;
     drop(cluster);
-    verify_records(&testbed, &cluster_options, &records).await
+    verify_records(&testbed, &cluster_options, &records).await?;
+    ensure!(death_log.evicted.is_empty(), "live nodes were reported dead: {:?}", death_log.evicted);
+    Ok(())
 }
 
 /// Forms two clusters on alternate hosts of one fleet of `node_count` nodes, and checks that they stay apart.
@@ -78,7 +84,7 @@ pub async fn run_two_clusters(binary: &Path, options: &TestbedOptions, node_coun
     tokio::try_join!(formation::form_cluster(&mut first), formation::form_cluster(&mut second))?;
     for (cluster, other) in [(&first, &second), (&second, &first)] {
         let other_id = other.nodes[0].endpoint.fetch_status().await?.cluster_id;
-        let names: std::collections::BTreeSet<_> = cluster.nodes.iter().map(|node| node.name.as_str()).collect();
+        let names: BTreeSet<_> = cluster.nodes.iter().map(|node| node.name.as_str()).collect();
         let check_status = |status: ClusterStatus| {
             let is_apart = status.members.iter().map(|member| member.name.as_str()).eq(names.iter().copied());
             (is_apart, status.foreign_clusters.contains(&other_id))
