@@ -72,9 +72,8 @@ prefetch beside each load, into the first-level cache, 8 KiB ahead and with no z
 ## What remains
 
 Where a plain read gave about 35 GB/s, `moe` Q8_0 reached 88 to 95% of it. At 70 to 95 GB/s it reached 59 to 73%, and Q4_K_M
-42 to 59%, because about 25 µs per layer do not shrink with bandwidth. Not tried: every thread repeats the
-serial steps on private copies, which would halve the transfers between two phases, but a preempted worker would then block
-the layer. The router's 68 rows are padded to 96, which is 2% of the bytes. In prefill, `moe` reads all experts for any
+42 to 59%, because about 25 µs per layer do not shrink with bandwidth. `decode-roofline.md` has further
+attempts on them. The router's 68 rows are padded to 96, which is 2% of the bytes. In prefill, `moe` reads all experts for any
 chunk above about 64 rows and is still bound by memory in the expert phases at 256, so larger chunks would be faster per token.
 
 ## Predicting a stage's time

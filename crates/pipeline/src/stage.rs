@@ -30,7 +30,6 @@ pub struct StageStatus {
     /// At the first stage: the chain is draining, and its last request has ended.
     pub is_drained: bool,
     pub running_count: usize,
-    pub queued_count: usize,
 }
 
 pub enum StageCommand {
@@ -213,7 +212,6 @@ impl StageDriver {
             is_next_unreachable,
             is_drained: self.coordinator.as_ref().is_some_and(Coordinator::is_drained),
             running_count: scheduler.map_or(0, |scheduler| scheduler.count_running()),
-            queued_count: scheduler.map_or(0, |scheduler| scheduler.count_queued()),
         };
         self.status.send_if_modified(|current| std::mem::replace(current, status) != status);
     }
