@@ -16,6 +16,7 @@ the day; `docs/` has the current ones.
 - [Attention and the KV cache](kernels-attention.md)
 - [The compute pool](engine-pool.md)
 - [The forward pass: phases, prefetching and memory](engine-decode.md)
+- [Why `moe` decodes below three quarters of its roofline](decode-roofline.md)
 
 ## Models
 
@@ -38,6 +39,7 @@ the day; `docs/` has the current ones.
 - [Predicting the main number](cost-model.md)
 - [The search for subset, order and cuts](placement-search.md)
 - [When to replan](replan-policy.md)
+- [A machine whose owner keeps it busy](busy-owner.md)
 - [Repairs and second copies](repair.md)
 - [Slots that did not return](lost-slots.md)
 - [Shard storage and transfer](shard-transfer.md)

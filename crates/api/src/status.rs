@@ -26,7 +26,7 @@ pub struct ClusterStatus {
     pub foreign_clusters: Vec<String>,
     /// Names of machines that are waiting for `approve`.
     pub pairing_requests: Vec<String>,
-    /// Problems that need a person: a blocked port, an incompatible version.
+    /// Problems that need a person: a blocked port, an incompatible version, a busy machine.
     pub warnings: Vec<String>,
     pub local: LocalStatus,
 }
@@ -66,6 +66,8 @@ pub struct MemberStatus {
     pub availability: layerpool_types::Availability,
     pub disk_budget_bytes: u64,
     pub compute_speed: Option<layerpool_types::ComputeSpeed>,
+    /// The part of `compute_speed` that is left while the owner's programs keep the cores busy.
+    pub cpu_share_percent: Option<u8>,
     /// The measured access link, away from the node and towards it.
     pub link: Option<LinkStatus>,
     pub downlink: Option<LinkStatus>,

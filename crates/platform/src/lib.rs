@@ -1,6 +1,7 @@
 //! Operating system calls, with one version for each of Linux, macOS and Windows.
 
 mod cgroup;
+mod cpu_share;
 mod heap;
 mod huge_pages;
 mod memory;
@@ -13,6 +14,7 @@ mod swap;
 mod thread_priority;
 mod throttle;
 
+pub use cpu_share::CpuShareSampler;
 pub use heap::release_free_heap;
 pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget};

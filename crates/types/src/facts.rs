@@ -12,12 +12,21 @@ pub struct NodeFacts {
     pub disk_budget_bytes: u64,
     /// `None` until measured, and on a node whose kernels failed their self-test.
     pub speed: Option<ComputeSpeed>,
+    /// The part of `speed` that is left while the owner's programs keep the cores busy.
+    pub cpu_share_percent: Option<u8>,
     pub availability: Availability,
     /// Verified shards that this node can serve from its disk, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
 }
 
 impl NodeFacts {
+    /// The speed to plan with. A reduced one has no hardware class, so that it is not averaged with other machines'.
+    pub fn compute_available_speed(&self) -> Option<ComputeSpeed> {
+        let Some(percent) = self.cpu_share_percent else { return self.speed };
+        let stretch_time = |times: Vec<f64>| times[0] * 100.0 / f64::from(percent.max(1));
+        Some(ComputeSpeed { hardware_class: None, ..ComputeSpeed::combine_speeds(&[self.speed?], stretch_time) })
+    }
+
     pub fn has_shard(&self, model: ContentHash, key: ShardKey) -> bool {
         self.holdings.iter().any(|(hash, keys)| *hash == model && keys.contains(&key))
     }

@@ -1,10 +1,14 @@
-//! `layerpool doctor`, and the network warnings of the status.
+//! `layerpool doctor`, and the warnings of the status.
 
 use super::{Node, status::DisplayNames};
+use layerpool_control::ControlView;
 use layerpool_membership::{Member, MemberMap, MemberState, Reachability};
 use layerpool_transport::Incompatibility;
 use layerpool_types::{LinkEstimate, NodeId, format_bit_rate, format_size};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// A larger cluster is sampled.
 const MAX_TESTED_PEER_COUNT: usize = 16;
@@ -20,6 +24,16 @@ fn format_names(names: &[String]) -> String {
         Some((listed, others @ [_, ..])) => format!("{} and {} more", listed.join(", "), others.len()),
         _ => names.join(", "),
     }
+}
+
+/// Names the machines whose owners slow a chain.
+pub(super) fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, names: &DisplayNames) -> Option<String> {
+    let nodes: BTreeSet<NodeId> =
+        view.chains.iter().flat_map(|view| &view.chain.stages).map(|stage| stage.node).collect();
+    let describe_node = |id| Some(format!("{} ({}%)", names.get_name(id), members.get(id)?.facts.cpu_share_percent?));
+    let busy: Vec<_> = nodes.iter().filter_map(describe_node).collect();
+    (!busy.is_empty())
+        .then(|| format!("other programs have left little CPU time on {}, and tokens wait there", format_names(&busy)))
 }
 
 fn is_slow(link: &LinkEstimate) -> bool {
@@ -98,6 +112,7 @@ impl Node {
         problems.extend(
             self.list_network_warnings(&members, &names).into_iter().map(|warning| format!("Network: {warning}")),
         );
+        problems.extend(describe_cpu_shortages(&self.get_view(), &members, &names).map(|text| format!("CPU: {text}")));
         let slow_members = members.iter().filter(|(_, member)| {
             member.state != MemberState::Dead
                 && [member.link.uplink, member.link.downlink].iter().flatten().any(is_slow)

@@ -60,7 +60,7 @@ fn convert_member(member: &Member) -> PoolNode {
         availability: member.facts.availability,
         budget_bytes: member.facts.budget_bytes,
         disk_budget_bytes: member.facts.disk_budget_bytes,
-        speed: member.facts.speed,
+        speed: member.facts.compute_available_speed(),
         uplink: member.link.uplink,
         downlink: member.link.downlink,
         shards: Default::default(),

@@ -3,6 +3,7 @@
 mod admin;
 mod backend;
 mod chain_worker;
+mod cpu_shortage;
 pub mod data_directory;
 pub mod defaults;
 mod doctor;
@@ -109,6 +110,7 @@ impl Node {
             budget_bytes,
             disk_budget_bytes,
             speed: speed_monitor.as_ref().map(SpeedMonitor::get_speed),
+            cpu_share_percent: None,
             availability: Availability::Available,
             holdings: store.watch_holdings().borrow().clone(),
         };
@@ -162,6 +164,7 @@ impl Node {
         // A stored pause takes effect before any chain can load.
         node.update_conditions(|_| {});
         tokio::spawn(node.clone().monitor_machine());
+        tokio::spawn(node.clone().publish_cpu_shortages(thread_count));
         tokio::spawn(node.clone().exchange_progress());
         tokio::spawn(worker::reconcile_chains(node.clone()));
         tokio::spawn(metadata::follow_served_model(node.clone()));

@@ -1,6 +1,6 @@
 //! Builds `/cluster/status` and `/cluster/plans` from gossip and the committed state.
 
-use super::Node;
+use super::{Node, doctor::describe_cpu_shortages};
 use layerpool_api as api;
 use layerpool_control::{ChainView, ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
@@ -85,7 +85,9 @@ impl Node {
                 .into_iter()
                 .collect(),
             pairing_requests: self.membership.list_pairing_requests(),
-            warnings: self.list_network_warnings(&members, &names),
+            warnings: (self.list_network_warnings(&members, &names).into_iter())
+                .chain(describe_cpu_shortages(&view, &members, &names))
+                .collect(),
             local: api::LocalStatus {
                 name: names.get_name(&self.get_id()),
                 probe_count: counters.probe_count,
@@ -185,6 +187,7 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.availability = member.facts.availability;
             status.disk_budget_bytes = member.facts.disk_budget_bytes;
             status.compute_speed = member.facts.speed;
+            status.cpu_share_percent = member.facts.cpu_share_percent;
             status.downlink = member.link.downlink;
             status.link = member.link.uplink;
         }

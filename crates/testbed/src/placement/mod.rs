@@ -42,6 +42,8 @@ pub enum PlacementCase {
     Noise,
     /// A link of the chain collapses
     CollapsedLink,
+    /// The owner of a chain member keeps its cores busy
+    BusyOwner,
     /// A much better machine joins
     BetterMachine,
     /// The best machine is down one minute in five
@@ -75,6 +77,7 @@ impl PlacementCase {
             Self::Pressure => memory::check_memory_pressure(options).await,
             Self::Noise => replans::check_noise(options).await,
             Self::CollapsedLink => replans::check_collapsed_link(options).await,
+            Self::BusyOwner => replans::check_busy_owner(options).await,
             Self::BetterMachine => replans::check_better_machine(options).await,
             Self::Unreliable => replans::check_unreliable_machine(options, &replans::WITH_BETTER_MACHINE, 2).await,
             Self::UnreliableNeeded => {

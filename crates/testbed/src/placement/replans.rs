@@ -87,16 +87,31 @@ async fn expect_one_replan(
 }
 
 /// The spare is slower than the members, and the first machine has the model's file.
+const WITH_SLOWER_SPARE: [Group; 2] = [("member", 3, 0.4, 2, CABLE), ("spare", 1, 0.4, 1, CABLE)];
+
 pub async fn check_collapsed_link(options: &PlacementOptions) -> Result<()> {
-    let mut cluster =
-        options.prepare_cluster(options.build_fleet(&[("member", 3, 0.4, 2, CABLE), ("spare", 1, 0.4, 1, CABLE)])?)?;
-    let chain = start_nodes(&mut cluster, usize::MAX).await?;
+    let (cluster, chain) = options.start_groups(&WITH_SLOWER_SPARE).await?;
     expect_one_replan(options, cluster, chain, |cluster| {
         cluster.testbed.get_network()?.set_link_conditions(
             1,
             0,
             &scale_rate(cluster.testbed.fleet.machines[1].links[0], 200),
         )
+    })
+    .await
+}
+
+/// The owner's programs run in sessions of their own, as applications do.
+pub async fn check_busy_owner(options: &PlacementOptions) -> Result<()> {
+    let (cluster, chain) = options.start_groups(&WITH_SLOWER_SPARE).await?;
+    let mut programs = Vec::new();
+    expect_one_replan(options, cluster, chain, |cluster| {
+        for _ in 0..cluster.testbed.fleet.machines[1].core_count {
+            let mut command = cluster.testbed.create_command(1, "setsid");
+            command.args(["sh", "-c", "ulimit -t 900; while :; do :; done"]);
+            programs.push(cluster.testbed.spawn_process(&mut command, "owner")?);
+        }
+        Ok(())
     })
     .await
 }
