@@ -92,3 +92,15 @@ and 63 MB in one run, and 9 threads and 26 MB in another, so the gain is uncerta
 
 Backup copies used to be reassigned at every survey, from noisy link estimates. They now move only when the chains or the
 present nodes change, and not in the first 120 s after a cold start.
+
+## Timeouts that were right only at 1/100 scale
+
+Reading every timeout with the 420 GB model in mind found two that no test at 1/100 scale could reach. Neither failure was reproduced on processes.
+
+| Timeout | At full scale | Now |
+| --- | --- | --- |
+| A drain ended after 300 s | That is 170 tokens at the predicted 0.56 tokens/s, so any replan would have failed most running answers | The time in which the new chain produces 1,000 tokens for each session, from 5 minutes to an hour |
+| A chain had stalled after 120 s without a changed report | Load progress counts whole shards. Four of 4.4 GB take about three minutes from a hard disk, so that machine would have been penalized at every load | Longer by the time that four layers take at 50 MB/s |
+
+The drain uses the new chain's speed because the old one may be leaving for being slow, and new requests may be waiting for its memory. Progress in bytes
+would have mended the load, but not the equally silent sync of a download, check of a resumed one, or confirmation before an eviction.

@@ -5,7 +5,7 @@ use super::{
     health::{Health, MAX_REPORT_AGE},
 };
 use layerpool_planner::{Hop, get_usable_bytes};
-use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, NodeId};
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, MAX_DOWNLOAD_COUNT, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -18,8 +18,10 @@ const TROUBLED_REPORT_AGE: Duration = Duration::from_millis(1500);
 const PENDING_PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A hop between two loaded, responsive nodes has failed once it is down for this long.
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// A chain that is not serving has stalled once no stage's report changes for this long.
-const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// A chain that is not serving has stalled once no stage's report changes for at least this long.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// A hard disk's rate while it reads several files at once.
+const SLOW_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
 /// A node that refused or stalled for a reason that its declared budgets do not show gets no layers for this long.
 const REFUSAL_EXCLUSION: Duration = Duration::from_secs(30);
 
@@ -76,6 +78,13 @@ impl Diagnoses {
             diagnosis.check_progress(step, health, chain, &nodes);
         }
     }
+}
+
+/// A report does not change while a node syncs, verifies or loads whole shards, which takes minutes for a large model.
+fn compute_stall_timeout(chain: &Chain) -> Duration {
+    let layer_bytes = chain.stages.iter().map(|stage| stage.memory.weight_bytes / u64::from(stage.layer_count.max(1)));
+    let shard_seconds = layer_bytes.max().unwrap_or(0) / SLOW_DISK_BYTES_PER_SECOND;
+    MIN_STALL_TIMEOUT + Duration::from_secs(shard_seconds * MAX_DOWNLOAD_COUNT as u64)
 }
 
 impl Diagnosis {
@@ -149,8 +158,9 @@ impl Diagnosis {
         } else if self.is_linked {
             health.readmit_node(&node);
         }
-        let is_stalled =
-            self.is_troubled && step.now >= self.progress_time + STALL_TIMEOUT && health.is_excluded(&node);
+        let is_stalled = self.is_troubled
+            && step.now >= self.progress_time + compute_stall_timeout(chain)
+            && health.is_excluded(&node);
         has_refused || is_over_budget || is_paused || is_stalled || step.draft.is_removed(&node)
     }
 
@@ -171,7 +181,7 @@ impl Diagnosis {
         let is_draining = self.is_fetched && !self.waiting_nodes.is_empty();
         if self.is_linked || is_draining || !self.silent_nodes.is_empty() {
             self.progress_time = step.now;
-        } else if step.now >= self.progress_time + STALL_TIMEOUT && !self.is_faulty() {
+        } else if step.now >= self.progress_time + compute_stall_timeout(chain) && !self.is_faulty() {
             let mut stalled: Vec<_> =
                 nodes.iter().filter(|node| !self.is_loaded(node) && !self.is_waiting(node)).collect();
             stalled.extend(chain.stages.first().map(|stage| &stage.node).filter(|_| stalled.is_empty()));
@@ -180,5 +190,23 @@ impl Diagnosis {
                 step.update_policy(|policy, clock_ms| policy.record_node_failure(*node, clock_ms));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulation::build_workload;
+    use layerpool_planner::ChainLayout;
+    use layerpool_types::{Stage, StageMemory};
+
+    #[test]
+    fn stall_timeout_grows_with_the_size_of_a_layer() {
+        let compute_seconds = |layer_bytes: u64| {
+            let memory = StageMemory { weight_bytes: 10 * layer_bytes, ..StageMemory::default() };
+            let stages = vec![Stage { node: NodeId([0; 32]), first_layer: 0, layer_count: 10, memory }];
+            compute_stall_timeout(&ChainLayout { slot_count: 1, stages }.into_chain(1, &build_workload(0))).as_secs()
+        };
+        assert_eq!([44_000_000, 4_400_000_000].map(compute_seconds), [120, 472]);
     }
 }

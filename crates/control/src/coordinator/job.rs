@@ -7,7 +7,7 @@ use crate::{
 };
 use layerpool_planner::{
     CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode,
-    Workload, assess_failure, assign_backups, explain_nodes,
+    Workload, assess_failure, assign_backups, explain_nodes, predict_tokens_per_second,
 };
 use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardSet};
 use std::{
@@ -62,6 +62,8 @@ pub(super) struct Proposal {
     /// Why the requested workload is not fully placed, and the memory that it lacks.
     pub problem: String,
     pub shortfall_bytes: u64,
+    /// The predicted speed of a session on the newest chain, or 0 if there is none.
+    pub tokens_per_second: f64,
 }
 
 /// Findings that only status and background copies need.
@@ -100,10 +102,14 @@ impl PlanJob {
 
     fn build_proposal(&self, planners: &mut Planners, policy: &PolicyState, chains: &[CurrentChain]) -> Proposal {
         let decide = |planner: &mut Planner, workload: &Workload| {
-            planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool: &self.build_pool(workload), chains })
+            let pool = &self.build_pool(workload);
+            let newest = chains.iter().map(|current| &current.chain).rfind(|chain| is_chain_for(chain, workload));
+            let speed =
+                newest.map_or(0.0, |chain| predict_tokens_per_second(workload, pool, &chain.stages, chain.slot_count));
+            (planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool, chains }), speed)
         };
         let mut workload = &self.basis.workloads[0];
-        let mut decision = decide(&mut planners[0], workload);
+        let (mut decision, mut tokens_per_second) = decide(&mut planners[0], workload);
         let mut problem = decision.error.as_ref().map(|error| self.describe_error(error)).unwrap_or_default();
         let shortfall_bytes = match decision.error {
             Some(PlacementError::Memory { missing_bytes, .. }) => missing_bytes,
@@ -113,9 +119,16 @@ impl PlanJob {
         if decision.changes.is_empty() && current_workload != workload {
             problem = format!("the change to {} waits, because {problem}", workload.profile.name);
             workload = current_workload;
-            decision = decide(&mut planners[1], workload);
+            (decision, tokens_per_second) = decide(&mut planners[1], workload);
         }
-        Proposal { basis: self.basis.clone(), workload: workload.clone(), decision, problem, shortfall_bytes }
+        Proposal {
+            basis: self.basis.clone(),
+            workload: workload.clone(),
+            decision,
+            problem,
+            shortfall_bytes,
+            tokens_per_second,
+        }
     }
 
     fn build_survey(&self, policy: &PolicyState, chains: &[CurrentChain]) -> Survey {
@@ -164,7 +177,7 @@ impl PlanJob {
                 availability: facts.map(|facts| facts.availability).unwrap_or_default(),
                 budget_bytes: facts.map_or(record.budget_bytes, |facts| facts.budget_bytes),
                 disk_budget_bytes: facts.map_or(record.budget_bytes, |facts| facts.disk_budget_bytes),
-                speed: facts.and_then(|facts| facts.speed),
+                speed: facts.and_then(|facts| facts.compute_available_speed()),
                 uplink: member.and_then(|member| member.link.uplink),
                 downlink: member.and_then(|member| member.link.downlink),
                 shards: shards.copied().collect(),

@@ -13,8 +13,10 @@ use layerpool_planner::{ChainLayout, Workload};
 use layerpool_types::{Chain, ChainId, ChainPhase, NodeId};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-/// Streams that are still open after this long end with an error.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(300);
+/// A drain lasts until the new chain would have produced this many tokens in each slot, within the bounds below.
+const DRAIN_TOKEN_COUNT: f64 = 1000.0;
+const MIN_DRAIN_SECONDS: f64 = 300.0;
+const MAX_DRAIN_SECONDS: f64 = 3600.0;
 const PLAN_HISTORY_LENGTH: usize = 64;
 const RECORDED_CHAIN_COUNT: usize = 8;
 
@@ -104,7 +106,15 @@ fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
     }
 }
 
-pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
+/// `tokens_per_second` is that of a session on the newest chain, or 0 if unknown. The draining chain's own speed would
+/// hold new requests back longest where they gain the most from its end.
+fn compute_drain_timeout(tokens_per_second: f64) -> Duration {
+    let seconds = if tokens_per_second > 0.0 { DRAIN_TOKEN_COUNT / tokens_per_second } else { 0.0 };
+    Duration::from_secs_f64(seconds.clamp(MIN_DRAIN_SECONDS, MAX_DRAIN_SECONDS))
+}
+
+/// Streams that are still open when a drain times out end with an error.
+pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses, tokens_per_second: f64) {
     let (now, state) = (step.now, &mut step.draft);
     let previous = state.clone();
     let list_phase = |phase| {
@@ -116,8 +126,9 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
             status.is_broken = diagnosis.is_troubled || status.is_broken && !diagnosis.is_linked;
         });
     }
+    let drain_timeout = compute_drain_timeout(tokens_per_second);
     for (id, _, diagnosis) in list_phase(ChainPhase::Draining) {
-        if !diagnosis.has_requests || diagnosis.is_troubled || now >= diagnosis.phase_time + DRAIN_TIMEOUT {
+        if !diagnosis.has_requests || diagnosis.is_troubled || now >= diagnosis.phase_time + drain_timeout {
             state.remove_chain(&id);
         }
     }

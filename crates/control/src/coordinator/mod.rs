@@ -173,7 +173,7 @@ impl Coordinator {
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, |node| self.removals.contains_key(node));
         self.health.update_nodes(&mut step);
         self.diagnoses.update_chains(&mut step, &mut self.health);
-        lifecycle::advance_chains(&mut step, &self.diagnoses);
+        lifecycle::advance_chains(&mut step, &self.diagnoses, self.planning.get_predicted_speed());
         self.planning.advance_planning(&mut step, &mut self.health, &self.diagnoses, effects);
 
         let mut draft = step.draft;

@@ -79,6 +79,8 @@ pub(super) struct Planning {
     settle_time: Option<Duration>,
     measurement_time: Option<Duration>,
     hops: Hops,
+    /// The last `Proposal::tokens_per_second` that was known.
+    tokens_per_second: f64,
 }
 
 impl Planning {
@@ -101,12 +103,17 @@ impl Planning {
             settle_time: None,
             measurement_time: None,
             hops: Hops::default(),
+            tokens_per_second: 0.0,
         }
     }
 
     /// Whether a change is waiting for arrivals or hops. A new leader would start that wait again.
     pub fn is_preparing_change(&self) -> bool {
         self.settle_time.is_some()
+    }
+
+    pub fn get_predicted_speed(&self) -> f64 {
+        self.tokens_per_second
     }
 
     pub fn is_busy(&self) -> bool {
@@ -235,7 +242,10 @@ impl Planning {
 
     /// Offers the changes that need not wait any longer.
     fn review_proposal(&mut self, step: &mut Step, health: &Health, diagnoses: &Diagnoses, proposal: Proposal) {
-        let Proposal { basis, workload, decision, problem, shortfall_bytes } = proposal;
+        let Proposal { basis, workload, decision, problem, shortfall_bytes, tokens_per_second } = proposal;
+        if tokens_per_second > 0.0 {
+            self.tokens_per_second = tokens_per_second;
+        }
         let chain_ids: Vec<ChainId> = basis.chains.keys().copied().collect();
         let lacks_source = matches!(decision.error, Some(PlacementError::NoSource { .. }));
         mark_unloadable_chains(&mut step.draft, diagnoses, lacks_source);

@@ -90,6 +90,7 @@ pub struct Machine {
     pub name: String,
     pub budget_bytes: u64,
     pub availability: Availability,
+    pub cpu_share_percent: Option<u8>,
     pub link: LinkEstimate,
     /// Every control state that was synced, oldest first.
     pub disks: Vec<DurableState>,
@@ -116,6 +117,7 @@ impl Machine {
             name: format!("node-{index}"),
             budget_bytes: compute_budget_bytes(layer_count),
             availability: Availability::Available,
+            cpu_share_percent: None,
             link,
             disks: Vec::new(),
             is_disk_full: false,
@@ -135,6 +137,7 @@ impl Machine {
             budget_bytes: self.budget_bytes,
             disk_budget_bytes: 1 << 40,
             speed: Some(SPEED),
+            cpu_share_percent: self.cpu_share_percent,
             availability: self.availability,
             holdings: self.shards.clone().into_iter().collect(),
             ..NodeFacts::default()

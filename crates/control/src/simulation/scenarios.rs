@@ -76,6 +76,11 @@ impl World {
         self.publish_facts(index);
     }
 
+    fn set_cpu_share(&mut self, index: usize, percent: Option<u8>) {
+        self.machines[index].cpu_share_percent = percent;
+        self.publish_facts(index);
+    }
+
     fn get_penalty(&self, node: NodeId) -> f64 {
         let state = &self.checker.newest;
         state.policy.get_row(&()).map_or(0.0, |policy| policy.get_node_penalty(node, state.header.clock_milliseconds))
@@ -341,6 +346,37 @@ fn drain_moves_layers_without_a_penalty() {
         world.assert_throughout(20, World::is_fully_serving);
         assert_eq!(world.get_penalty(world.machines[target].id), 0.0);
     }
+}
+
+#[test]
+fn drain_timeout_is_longer_on_slow_machines() {
+    for (cpu_share_percent, expected_seconds) in [(None, 299..305), (Some(1), 899..905)] {
+        let mut world = World::start_serving(13, &WIRED_FLEET, false);
+        world.request_time = Duration::from_secs(900);
+        (0..WIRED_FLEET.len()).for_each(|index| world.set_cpu_share(index, cpu_share_percent));
+        world.run_seconds(5);
+        world.set_availability(world.find_target(), Availability::Draining);
+        let is_draining = |world: &World| {
+            world.checker.newest.statuses.iter_rows().any(|(_, status)| status.phase == ChainPhase::Draining)
+        };
+        world.wait_until(30, is_draining);
+        let seconds = world.wait_until(1000, |world| !is_draining(world)).as_secs();
+        assert!(expected_seconds.contains(&seconds), "the drain took {seconds} s");
+    }
+}
+
+#[test]
+fn only_a_lasting_cpu_shortage_moves_layers() {
+    let mut world = World::start_serving(13, &WIRED_FLEET, true);
+    let (target, epoch) = (world.find_target(), world.get_epoch());
+    world.set_cpu_share(target, Some(6));
+    world.run_seconds(135);
+    world.set_cpu_share(target, None);
+    world.assert_throughout(200, |world| world.get_epoch() == epoch);
+    world.set_cpu_share(target, Some(6));
+    world.wait_until(200, |world| world.is_fully_serving() && !world.list_stage_machines().contains(&target));
+    world.set_cpu_share(target, None);
+    world.assert_throughout(200, |world| world.get_epoch() == epoch + 1);
 }
 
 #[test]

@@ -11,7 +11,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 pub const LOAD_TIME: Duration = Duration::from_millis(300);
 /// How long a chain link stays silent before its stage gives it up. A closed link is noticed at once.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
-const REQUEST_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Activity {
@@ -137,6 +136,7 @@ impl World {
         let down_hops: Vec<_> =
             hops.filter(|&(from, to)| !is_loaded(to) || !self.can_nodes_connect(from, to)).collect();
         let own_down_hop = down_hops.iter().find(|(from, _)| *from == id).map(|&(_, next)| (next, !is_loaded(next)));
+        let request_time = self.request_time;
         let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
         let task =
             self.get_process(index).worker.tasks.get_mut(&chain.id).filter(|task| task.activity == Activity::Loaded)?;
@@ -147,7 +147,7 @@ impl World {
         task.hop_time =
             track_time(task.hop_time, own_down_hop.is_none(), own_down_hop.is_some_and(|(_, is_closed)| is_closed));
         if chain.phase == ChainPhase::Draining {
-            task.idle_time.get_or_insert(now + REQUEST_TIME);
+            task.idle_time.get_or_insert(now + request_time);
         }
         Some(ChainReport::Loaded {
             is_linked: task.linked_time.is_some(),

@@ -53,6 +53,8 @@ pub struct World {
     pub has_backups: bool,
     /// How long one shard takes to fetch.
     pub ticks_per_shard: u32,
+    /// How long the requests of a draining chain continue.
+    pub request_time: Duration,
     pub defect: Option<Defect>,
     pub checker: Checker,
     pub transfer_count: usize,
@@ -75,6 +77,7 @@ impl World {
             disturbance: 0.0,
             has_backups: true,
             ticks_per_shard: 1,
+            request_time: Duration::from_secs(1),
             defect,
             checker: Checker::default(),
             transfer_count: 0,
