@@ -128,20 +128,15 @@ async fn read_only_directory_with_spaces_and_accents_is_served_unchanged() -> Re
     Ok(fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs 23 GB of memory and 45 GB under TESTBED_WORK_DIR"]
-async fn peak_memory_stays_within_budget_for_a_model_of_21_gigabytes() -> Result<()> {
+/// The creator only hashes and sends, and the budgets of the `stage_count` other nodes only just suffice.
+async fn serve_large_model(spec: SyntheticSpec, min_file_bytes: u64, stage_count: usize, budget: &str) -> Result<()> {
     let directory = tempfile::tempdir_in(TestbedOptions::new(Isolation::Loopback).work_directory)?;
     let path = directory.path().join("large.gguf");
-    let moe = layerpool_model::Preset::Moe.get_spec();
-    SyntheticSpec { hidden_size: 2048, head_count: 16, feed_forward_size: 512, expert_count: 64, ..moe }
-        .write_file(&path, &|_| {})?;
-    assert!(path.metadata()?.len() > 21_000_000_000);
-
-    // The creator only hashes and sends, and the budgets of the others only just suffice.
-    let (testbed, mut cluster) = prepare_cluster(&path.display().to_string(), 5, "5550 MB")?;
+    spec.write_file(&path, &|_| {})?;
+    assert!(path.metadata()?.len() > min_file_bytes);
+    let (testbed, mut cluster) = prepare_cluster(&path.display().to_string(), 1 + stage_count, budget)?;
     cluster.nodes[0].budget_bytes = 20_000_000;
-    cluster.nodes.iter_mut().for_each(|node| node.extra_arguments.push("--disk=5550MB".into()));
+    cluster.nodes.iter_mut().for_each(|node| node.extra_arguments.push(format!("--disk={budget}")));
     let start = std::time::Instant::now();
     cluster.start_creator().await?;
     cluster.start_remaining_nodes()?;
@@ -155,4 +150,20 @@ async fn peak_memory_stays_within_budget_for_a_model_of_21_gigabytes() -> Result
         node.kill_process();
     }
     verify_record(&testbed, &cluster, &record).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs 23 GB of memory and 45 GB under TESTBED_WORK_DIR"]
+async fn peak_memory_stays_within_budget_for_a_model_of_21_gigabytes() -> Result<()> {
+    let moe = layerpool_model::Preset::Moe.get_spec();
+    let spec = SyntheticSpec { hidden_size: 2048, head_count: 16, feed_forward_size: 512, expert_count: 64, ..moe };
+    serve_large_model(spec, 21_000_000_000, 4, "5550 MB").await
+}
+
+/// Each layer exceeds 4 GiB, and the vocabulary has 151,936 tokens.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs 17 GB of memory and 31 GB under TESTBED_WORK_DIR"]
+async fn three_layers_of_the_full_size_model_equal_the_reference() -> Result<()> {
+    let spec = SyntheticSpec { layer_count: 3, ..layerpool_model::Preset::Studio.get_spec() };
+    serve_large_model(spec, 15_000_000_000, 3, "5800 MB").await
 }
