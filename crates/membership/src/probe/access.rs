@@ -42,6 +42,7 @@ const EARLY_REPEAT_PERIOD: Duration = Duration::from_secs(600);
 /// Round trips are noisy, and each update costs every member about 2 kB. So the whole cluster publishes one this often.
 const SMALL_CLUSTER_LATENCY_INTERVAL: Duration = Duration::from_secs(1);
 const LARGE_CLUSTER_LATENCY_INTERVAL: Duration = Duration::from_secs(20);
+const WIRED_PING_DURATION: Duration = Duration::from_millis(1);
 const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Random ones of `peers`, fastest first.
@@ -92,6 +93,8 @@ pub(crate) struct AccessProber {
     is_inbound_blocked: bool,
     next_dial_back_time: Instant,
     foreground_bytes: u64,
+    /// The last peer whose ping was too quick to have crossed Wi-Fi.
+    wired_peer: Option<NodeId>,
 }
 
 impl AccessProber {
@@ -105,6 +108,7 @@ impl AccessProber {
             next_latency_time: Instant::now(),
             next_dial_back_time: Instant::now(),
             foreground_bytes: 0,
+            wired_peer: None,
         }
     }
 
@@ -151,6 +155,9 @@ impl AccessProber {
         let members = self.prober.driver.members.borrow().clone();
         let fastest = self.prober.driver.transport.list_interfaces().first().map(|interface| interface.address);
         while let Ok((peer, round_trip)) = self.ping_samples.try_recv() {
+            if round_trip.is_some_and(|round_trip| round_trip <= WIRED_PING_DURATION) {
+                self.wired_peer = Some(peer);
+            }
             if let (Some(local), Some(remote)) =
                 (self.published.uplink, members.get(&peer).and_then(|member| member.link.uplink))
                 && remote.bits_per_second >= local.bits_per_second / 2
@@ -216,6 +223,11 @@ impl AccessProber {
         let mut peers = self.list_fastest_members();
         if self.prober.is_small_cluster() {
             peers.retain(|&(_, peer_rate)| peer_rate > rate * 3 / 2);
+            // Wired nodes that have all probed only wireless ones publish no rate by which they could find each other.
+            let seems_wireless = !state.pings.build_estimate(estimate.get_slower()).is_wired();
+            if peers.is_empty() && is_first_interface && seems_wireless {
+                peers.extend(self.wired_peer.filter(|peer| !state.peers.contains(peer)).map(|peer| (peer, rate)));
+            }
         } else if peers.last()?.1 <= rate * 4 {
             return None;
         }
