@@ -17,9 +17,8 @@ const EXACT_FEASIBILITY_HOST_COUNT: usize = 14;
 /// Scattered orders from which the local search starts even though they are worse than the best one.
 const RESTART_COUNT: usize = 6;
 /// Where memory is tight and layers differ in size, few orders hold the model, and no move leads from one to another.
-/// One scattered order is drawn for this many steps of the budget, until so many have held the model.
+/// One scattered order is drawn for this many steps of the budget, which covers all orders of eight hosts.
 const STEPS_PER_SAMPLE: usize = 1_400;
-const MAX_SAMPLED_ORDER_COUNT: usize = 1200;
 const MAX_RATE_ITERATION_COUNT: usize = 8;
 /// Smaller relative gains do not count as progress.
 const MIN_GAIN: f64 = 1e-4;
@@ -82,11 +81,10 @@ pub(crate) fn search_chain<'a>(
     }
     let (_, mut best) = starts.into_iter().min_by(|a, b| a.1.objective.total_cmp(&b.1.objective))?;
     // What is left of the budget goes to scattered orders, which matter where hops failed or memory is tight.
-
     let mut sampled_count = 0;
     let order_count = (2..=hosts.len()).fold(1usize, usize::saturating_mul);
     for index in 0..order_count.min(options.step_budget / STEPS_PER_SAMPLE) {
-        if search.solve_count == 0 || sampled_count == MAX_SAMPLED_ORDER_COUNT {
+        if search.solve_count == 0 {
             break;
         }
         let mut order = build_scattered_order(hosts.len(), index);
