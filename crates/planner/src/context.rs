@@ -227,18 +227,18 @@ impl<'a> Context<'a> {
     pub fn estimate_transfer_seconds(&self, layouts: &[ChainLayout]) -> f64 {
         let get_bits = |key| 8.0 * get_shard_disk_bytes(&self.workload.profile, key) as f64;
         let missing = self.list_missing_shards(layouts);
-        let (mut download_seconds, mut upload_seconds) = (BTreeMap::new(), BTreeMap::new());
-        for &(id, key) in &missing {
-            let rate = self.pool.nodes[&id].get_downlink().bits_per_second;
-            *download_seconds.entry(id).or_insert(0.0) += get_bits(key) / rate.max(1) as f64;
-        }
+        let (mut download_bits, mut upload_seconds) = (BTreeMap::<NodeId, Vec<f64>>::new(), BTreeMap::new());
+        missing.iter().for_each(|&(id, key)| download_bits.entry(id).or_default().push(get_bits(key)));
+        let download_seconds = download_bits
+            .iter()
+            .map(|(id, bits)| bits.iter().sum::<f64>() / self.pool.nodes[id].estimate_download_rate(bits.len()));
         for key in missing.iter().map(|&(_, key)| key).collect::<ShardSet>() {
             let holders = self.pool.nodes.iter().filter(|(_, node)| node.is_present && node.shards.contains(&key));
             if let Some((rate, id)) = holders.map(|(&id, node)| (node.get_uplink().bits_per_second, id)).max() {
                 *upload_seconds.entry(id).or_insert(0.0) += get_bits(key) / rate.max(1) as f64;
             }
         }
-        download_seconds.into_values().chain(upload_seconds.into_values()).fold(0.0, f64::max)
+        download_seconds.chain(upload_seconds.into_values()).fold(0.0, f64::max)
     }
 }
 

@@ -15,7 +15,7 @@ use std::{
 const MEAN_PROMPT_TOKENS: f64 = 180.0;
 /// Encryption, system calls and the wake-up of threads on both ends of a hop, from the pipeline's counters.
 const HOP_OVERHEAD_SECONDS: f64 = 300e-6;
-const PACKET_BYTES: f64 = 1400.0;
+pub(crate) const PACKET_BYTES: f64 = 1400.0;
 /// The mean stall for a lost packet, beyond one round trip. Forward error correction hides most losses of decode rows.
 const LOSS_RECOVERY_SECONDS: f64 = 0.03;
 /// What a wireless hop sustains of its probed rate. A probe ends before losses have shrunk TCP's window, and has the

@@ -1,12 +1,14 @@
 //! Estimates for any hop, from access links and the few hops that were measured.
 
-use crate::{Hop, Pool, PoolNode};
-use layerpool_types::{LinkEstimate, NodeId};
+use crate::{Hop, Pool, PoolNode, cost::PACKET_BYTES};
+use layerpool_types::{LinkEstimate, MAX_DOWNLOAD_COUNT, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Assumed for an access link until it is measured: poor Wi-Fi.
 const PRIOR: LinkEstimate =
     LinkEstimate { bits_per_second: 20_000_000, round_trip_microseconds: 20_000, loss_per_million: 5_000 };
+/// Assumed on Wi-Fi, because the pings that measure loss take minutes to show this much.
+const MIN_WIRELESS_LOSS_PER_MILLION: u32 = 10_000;
 /// A hop that is this many times slower than both access links crosses a bottleneck between its ends.
 const BOTTLENECK_RATIO: u64 = 3;
 /// Bounds the nodes on each side of a bottleneck to which its measurement is extended.
@@ -24,6 +26,20 @@ impl PoolNode {
 
     pub fn get_downlink(&self) -> LinkEstimate {
         self.downlink.unwrap_or(PRIOR)
+    }
+
+    /// The bits per second at which the node fetches `shard_count` shards, each over one TCP connection. On Wi-Fi,
+    /// losses hold a connection to `1.22 / sqrt(loss)` packets per round trip, which a probe is too short to show.
+    pub(crate) fn estimate_download_rate(&self, shard_count: usize) -> f64 {
+        let link = self.get_downlink();
+        let link_rate = link.bits_per_second.max(1) as f64;
+        if link.is_wired() {
+            return link_rate;
+        }
+        let loss_fraction = f64::from(link.loss_per_million.max(MIN_WIRELESS_LOSS_PER_MILLION)) * 1e-6;
+        let round_trip_seconds = f64::from(link.round_trip_microseconds.max(1)) * 1e-6;
+        let connection_rate = 1.22 / loss_fraction.sqrt() * 8.0 * PACKET_BYTES / round_trip_seconds;
+        link_rate.min(connection_rate * shard_count as f64 / shard_count.div_ceil(MAX_DOWNLOAD_COUNT) as f64)
     }
 }
 
@@ -90,7 +106,7 @@ impl Pool {
 pub(crate) struct Links<'a> {
     pool: &'a Pool,
     oldest_ms: u64,
-    /// Unmeasured hops that cross the same bottleneck as a measured one.
+    /// For unmeasured hops that cross the same bottleneck as a measured one, that bottleneck without the access links.
     inferred: BTreeMap<Hop, LinkEstimate>,
 }
 
@@ -113,13 +129,17 @@ impl<'a> Links<'a> {
         }
         for &((from, to), link) in &measured {
             let fast_rate = link.bits_per_second.saturating_mul(BOTTLENECK_RATIO);
-            if self.predict_from_access_links((from, to)).is_none_or(|access| access.bits_per_second < fast_rate) {
-                continue;
-            }
+            let access = self.predict_from_access_links((from, to));
+            let Some(access) = access.filter(|access| access.bits_per_second >= fast_rate) else { continue };
+            let bottleneck = LinkEstimate {
+                bits_per_second: link.bits_per_second,
+                round_trip_microseconds: link.round_trip_microseconds.saturating_sub(access.round_trip_microseconds),
+                loss_per_million: link.loss_per_million.saturating_sub(access.loss_per_million),
+            };
             let [sources, destinations] = [from, to].map(|end| collect_side(&neighbors, end, fast_rate));
             if sources.is_disjoint(&destinations) {
                 for &source in &sources {
-                    self.inferred.extend(destinations.iter().map(|&destination| ((source, destination), link)));
+                    self.inferred.extend(destinations.iter().map(|&destination| ((source, destination), bottleneck)));
                 }
             }
         }
@@ -130,7 +150,7 @@ impl<'a> Links<'a> {
     pub fn estimate_hop(&self, hop: Hop) -> Option<LinkEstimate> {
         self.get_measurement(hop).unwrap_or_else(|| {
             let access = self.predict_from_access_links(hop)?;
-            Some(self.inferred.get(&hop).map_or(access, |&bottleneck| select_worse(access, bottleneck)))
+            Some(self.inferred.get(&hop).map_or(access, |&bottleneck| access.join_in_series(bottleneck)))
         })
     }
 
@@ -142,14 +162,6 @@ impl<'a> Links<'a> {
     fn predict_from_access_links(&self, (from, to): Hop) -> Option<LinkEstimate> {
         let (uplink, downlink) = (self.pool.nodes.get(&from)?.get_uplink(), self.pool.nodes.get(&to)?.get_downlink());
         Some(uplink.join_in_series(downlink))
-    }
-}
-
-fn select_worse(first: LinkEstimate, second: LinkEstimate) -> LinkEstimate {
-    LinkEstimate {
-        bits_per_second: first.bits_per_second.min(second.bits_per_second),
-        round_trip_microseconds: first.round_trip_microseconds.max(second.round_trip_microseconds),
-        loss_per_million: first.loss_per_million.max(second.loss_per_million),
     }
 }
 

@@ -22,7 +22,7 @@ const MAX_MOVEMENT_RATIO: f64 = 1.25;
 /// One that reassigns more, to nodes that have the shards, must have this multiple of a smaller repair's score.
 const MIN_REASSIGNMENT_GAIN: f64 = 1.5;
 /// A transfer of this length, during which nothing serves, is worth half the speed. Slots can be restored afterwards.
-const OUTAGE_SECONDS: f64 = 600.0;
+const OUTAGE_SECONDS: f64 = 120.0;
 /// A repair that both transfers and gives up slots must end the outage this much sooner than one with more slots.
 const MIN_SAVED_OUTAGE_SECONDS: f64 = 120.0;
 /// A repair that moves only the lost layers, keeps all slots, and meets these two limits ends the search.

@@ -19,6 +19,9 @@ const MIN_REPLICA_GAIN: f64 = 1.05;
 const OFFERED_SPARE_COUNT: usize = 6;
 /// A load of up to two minutes or so does not affect the choice of nodes.
 const MIN_CONSIDERED_PAYBACK_GAIN: f64 = 1.01;
+/// The least gain for which layers are sent over Wi-Fi. A smaller one is within the error of a wireless hop's
+/// prediction, and does not repay that hop's effect on a lone session and on the p99 gap.
+const MIN_WIRELESS_GAIN: f64 = 1.15;
 /// The local search of a whole plan.
 const STEP_BUDGET: usize = 60_000_000;
 
@@ -47,13 +50,18 @@ pub(crate) fn search_plan<'a>(
     Some(layouts)
 }
 
-/// The fastest single chain, unless its slowest links lengthen loading by more than their nodes' speed repays.
+/// The fastest single chain, unless the speed of the nodes on its slowest links does not repay loading them.
 fn search_repaying_chain<'a>(context: &Context<'a>, hosts: &[Host<'a>], slot_count: u32) -> Option<Vec<ChainLayout>> {
     let get_rate = |id: NodeId| context.pool.nodes[&id].get_downlink().bits_per_second;
-    let get_value = |layouts: &[ChainLayout]| context.sum_throughput(layouts) / context.compute_payback_gain(layouts);
+    let compute_min_gain = |layouts: &[ChainLayout]| {
+        let missing = context.list_missing_shards(layouts);
+        let is_wired = missing.iter().all(|(id, _)| context.pool.nodes[id].get_downlink().is_wired());
+        context.compute_payback_gain(layouts) * if is_wired { 1.0 } else { MIN_WIRELESS_GAIN }
+    };
+    let get_value = |layouts: &[ChainLayout]| context.sum_throughput(layouts) / compute_min_gain(layouts);
     let mut best = vec![search_single_chain(context, hosts.to_vec(), slot_count, STEP_BUDGET)?];
     let mut latest = best.clone();
-    while context.compute_payback_gain(&latest) > MIN_CONSIDERED_PAYBACK_GAIN {
+    while compute_min_gain(&latest) > MIN_CONSIDERED_PAYBACK_GAIN {
         let slowest_rate = list_nodes(&latest).map(get_rate).min()?;
         let faster_hosts = hosts.iter().filter(|host| get_rate(host.id) / 2 > slowest_rate).cloned().collect();
         let Some(layout) = search_single_chain(context, faster_hosts, slot_count, STEP_BUDGET) else { break };

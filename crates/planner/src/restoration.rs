@@ -44,20 +44,22 @@ pub(crate) fn propose_restoration(
     })
 }
 
-/// Refuses `proposal` if wireless nodes slow it while a node that has more memory than any of them is unavailable.
 fn check_wireless_gain(context: &Context, inputs: Inputs, proposal: Proposal) -> Result<Proposal, PlacementError> {
-    let ([current], [added], ChangeKind::Restoration) = (inputs.chains, &proposal.added[..], proposal.kind) else {
-        return Ok(proposal);
-    };
+    match list_awaited_nodes(context, inputs, &proposal.added) {
+        helpful_nodes if helpful_nodes.is_empty() || proposal.kind == ChangeKind::Repair => Ok(proposal),
+        helpful_nodes => Err(PlacementError::SlowedByWireless { helpful_nodes }),
+    }
+}
+
+/// If wireless nodes make `added` worse than the only current chain, the unavailable nodes that have more memory than they.
+fn list_awaited_nodes(context: &Context, inputs: Inputs, added: &[ChainLayout]) -> Vec<NodeId> {
+    let ([current], [added]) = (inputs.chains, added) else { return Vec::new() };
     let nodes = &inputs.pool.nodes;
     let wireless = added.stages.iter().map(|stage| &nodes[&stage.node]).filter(|node| !node.get_uplink().is_wired());
     let max_budget_bytes = wireless.map(|node| node.budget_bytes).max().unwrap_or(0);
-    let is_helpful = |node: &PoolNode| !node.can_hold_layers() && node.budget_bytes > max_budget_bytes;
-    let helpful_nodes: Vec<NodeId> = nodes.iter().filter(|(_, node)| is_helpful(node)).map(|(&id, _)| id).collect();
-    match !helpful_nodes.is_empty() && context.is_slowed_by_wireless_nodes(added, &(&current.chain).into()) {
-        true => Err(PlacementError::SlowedByWireless { helpful_nodes }),
-        false => Ok(proposal),
-    }
+    let is_slowed = context.is_slowed_by_wireless_nodes(added, &(&current.chain).into());
+    let is_awaited = |node: &PoolNode| is_slowed && !node.can_hold_layers() && node.budget_bytes > max_budget_bytes;
+    nodes.iter().filter(|(_, node)| is_awaited(node)).map(|(&id, _)| id).collect()
 }
 
 /// The nodes of `layouts` that `stable` excludes, or else both ends of each hop that it excludes.
@@ -99,8 +101,9 @@ fn replace_chains(context: &Context, inputs: Inputs, broken: &[usize], serving: 
     let hosts = build_shifting_hosts(context, &stages, &spares);
     // Trying the smallest gain first keeps a failure cheap.
     let smallest = search_plan(context, &hosts, min_slot_count)?;
-    let mut slot_counts = list_slot_counts(max_slot_count).take_while(|&count| count > min_slot_count);
-    let added = slot_counts.find_map(|slot_count| search_plan(context, &hosts, slot_count)).unwrap_or(smallest);
+    let slot_counts = list_slot_counts(max_slot_count).take_while(|&count| count > min_slot_count);
+    let mut larger = slot_counts.filter_map(|slot_count| search_plan(context, &hosts, slot_count));
+    let added = larger.find(|added| list_awaited_nodes(context, inputs, added).is_empty()).unwrap_or(smallest);
     let slot_count = sum_slots(kept()) + count_slots(&added);
     let reason = format!("the pool has room for {slot_count} of {} slots", inputs.workload.session_count);
     let kind = if broken.is_empty() { ChangeKind::Restoration } else { ChangeKind::Repair };

@@ -38,6 +38,18 @@ fn a_large_but_slow_machine_stays_a_spare() {
 }
 
 #[test]
+fn a_laptop_gets_layers_only_for_a_large_gain() {
+    let has_laptop = |read_gb_per_second: u32| {
+        let laptop = format!("laptop 1 1.5 {read_gb_per_second} WIFI");
+        let mut simulation = build_simulation(&["wired 2 4 2 CABLE", &laptop]);
+        simulation.workload.session_count = 1;
+        simulation.run_until_active();
+        simulation.list_used_names().contains(&"laptop-0")
+    };
+    assert!(!has_laptop(3) && has_laptop(20));
+}
+
+#[test]
 fn a_chain_stays_on_one_side_of_a_thin_uplink_after_few_probes() {
     let mut simulation =
         build_simulation(&["near 6 1.4 50 CABLE", r#"far 3 1.4 55 { to = "annex", rate = "1 Gbit/s" }"#]);
