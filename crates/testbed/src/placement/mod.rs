@@ -28,8 +28,10 @@ pub enum PlacementCase {
     ProbesWired,
     /// The same on a chain that needs Wi-Fi
     ProbesWifi,
-    /// The planner's split of the studio against a memory-proportional one and hand-made ones
-    Worth,
+    /// The planner's split of the studio against a memory-proportional one
+    WorthProportional,
+    /// The same against three hand-made ones
+    WorthHandMade,
     /// A slow machine, a thin uplink, an asymmetric link, a slow port and a host with two links
     Traps,
     /// Shard transfer against the link's rate, and loading from the local disk
@@ -70,7 +72,8 @@ impl PlacementCase {
             }
             Self::ProbesWired => probes::check_probe_effect(options, &quality::MIXED).await,
             Self::ProbesWifi => probes::check_probe_effect(options, &quality::WIFI_MEMBER).await,
-            Self::Worth => quality::check_worth(options).await,
+            Self::WorthProportional => quality::check_proportional_split(options).await,
+            Self::WorthHandMade => quality::check_hand_made_splits(options).await,
             Self::Traps => quality::check_traps(options).await,
             Self::Transfer => transfer::check_transfer(options).await,
             Self::Memory => memory::check_memory_limits(options).await,

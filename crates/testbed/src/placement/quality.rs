@@ -112,43 +112,43 @@ async fn start_split(options: &PlacementOptions, fleet: &Fleet, weights: Option<
     Ok(cluster)
 }
 
-/// All clusters run at once and are measured in turn, so that a change in the machine's speed affects them alike. The
-/// proportional split is so slow that it gets one round.
-pub async fn check_worth(options: &PlacementOptions) -> Result<()> {
+/// Expects the planner's split to reach `min_ratio` times the speed of the best of `splits`. All clusters run at once and
+/// are measured in turn, so that a change in the machine's speed affects them alike.
+async fn compare_splits(options: &PlacementOptions, splits: &[(&str, &[f64])], min_ratio: f64) -> Result<()> {
     let fleet = options.build_studio()?;
-    let budgets: Vec<f64> = fleet.machines.iter().map(|machine| machine.budget_bytes as f64).collect();
-    let splits: [(&str, &[f64]); 4] = [
-        ("wired, workstations full", &[33.0, 33.0, 8.0, 8.0, 7.0, 7.0]),
-        ("wired, desktops full", &[28.0, 28.0, 10.0, 10.0, 10.0, 10.0]),
-        ("five machines", &[33.0, 33.0, 10.0, 10.0, 10.0]),
-        ("memory-proportional", &budgets),
-    ];
     // The planner's nodes measure their speeds before any other cluster loads.
     let mut clusters = vec![start_split(options, &fleet, None).await?];
-    clusters.extend(try_join_all(splits.map(|(_, weights)| start_split(options, &fleet, Some(weights)))).await?);
-    let measure_speed = async |cluster: &Cluster, round_index| {
-        let (summary, _) = options.measure_speed(cluster, options.cluster.session_count as usize, round_index).await?;
-        anyhow::Ok(summary.tokens_per_session_second)
-    };
-    let proportional_speed = measure_speed(&clusters.pop().expect("there are five"), 0).await?;
+    clusters.extend(try_join_all(splits.iter().map(|(_, weights)| start_split(options, &fleet, Some(weights)))).await?);
+    let names: Vec<&str> = ["planner"].into_iter().chain(splits.iter().map(|split| split.0)).collect();
     let mut speeds = vec![Vec::new(); clusters.len()];
     for round_index in 0..options.round_count {
-        for offset in 0..clusters.len() {
-            let index = (round_index as usize + offset) % clusters.len();
-            speeds[index].push(measure_speed(&clusters[index], round_index).await?);
+        for index in (0..clusters.len()).map(|offset| (round_index as usize + offset) % clusters.len()) {
+            let user_count = options.cluster.session_count as usize;
+            let (summary, _) = options.measure_speed(&clusters[index], user_count, round_index).await?;
+            println!("  round {round_index}, {}: {:.2} tokens/s", names[index], summary.tokens_per_session_second);
+            speeds[index].push(summary.tokens_per_session_second);
         }
     }
     let means: Vec<f64> = speeds.iter().map(|speeds| compute_geometric_mean(speeds)).collect();
-    for ((name, speeds), mean) in ["planner"].into_iter().chain(splits.map(|split| split.0)).zip(&speeds).zip(&means) {
-        println!("  {name}: {mean:.2} tokens/s from {speeds:.1?}");
-    }
-    let ratios = (speeds[0][0] / proportional_speed, means[0] / means[1..].iter().copied().fold(0.0, f64::max));
-    println!(
-        "  the planner reaches {:.2}x the proportional split ({proportional_speed:.2} tokens/s) and {:.2}x the best hand-made one",
-        ratios.0, ratios.1
-    );
-    ensure!(ratios.0 >= 2.0 && ratios.1 >= 0.95, "expected 2x and 0.95x");
+    names.iter().zip(&means).for_each(|(name, mean)| println!("  {name}: {mean:.2} tokens/s"));
+    let ratio = means[0] / means[1..].iter().copied().fold(0.0, f64::max);
+    println!("  the planner reaches {ratio:.2}x the best other split");
+    ensure!(ratio >= min_ratio, "expected {min_ratio}x");
     Ok(())
+}
+
+pub async fn check_proportional_split(options: &PlacementOptions) -> Result<()> {
+    let budgets: Vec<f64> = Fleet::load_studio().machines.iter().map(|machine| machine.budget_bytes as f64).collect();
+    compare_splits(options, &[("memory-proportional", &budgets)], 2.0).await
+}
+
+pub async fn check_hand_made_splits(options: &PlacementOptions) -> Result<()> {
+    let splits: [(&str, &[f64]); 3] = [
+        ("workstations full", &[33.0, 33.0, 8.0, 8.0, 7.0, 7.0]),
+        ("desktops full", &[28.0, 28.0, 10.0, 10.0, 10.0, 10.0]),
+        ("five machines", &[33.0, 33.0, 10.0, 10.0, 10.0]),
+    ];
+    compare_splits(options, &splits, 0.95).await
 }
 
 pub async fn check_traps(options: &PlacementOptions) -> Result<()> {
