@@ -19,12 +19,19 @@ pub struct NodeFacts {
     pub holdings: Vec<(ContentHash, ShardSet)>,
 }
 
-impl NodeFacts {
-    /// The speed to plan with. A reduced one has no hardware class, so that it is not averaged with other machines'.
-    pub fn compute_available_speed(&self) -> Option<ComputeSpeed> {
-        let Some(percent) = self.cpu_share_percent else { return self.speed };
+impl ComputeSpeed {
+    /// A reduced speed has no hardware class, so that it is not averaged with other machines'.
+    pub fn apply_cpu_share(self, cpu_share_percent: Option<u8>) -> Self {
+        let Some(percent) = cpu_share_percent else { return self };
         let stretch_time = |times: Vec<f64>| times[0] * 100.0 / f64::from(percent.max(1));
-        Some(ComputeSpeed { hardware_class: None, ..ComputeSpeed::combine_speeds(&[self.speed?], stretch_time) })
+        Self { hardware_class: None, ..Self::combine_speeds(&[self], stretch_time) }
+    }
+}
+
+impl NodeFacts {
+    /// The speed to plan with.
+    pub fn compute_available_speed(&self) -> Option<ComputeSpeed> {
+        Some(self.speed?.apply_cpu_share(self.cpu_share_percent))
     }
 
     pub fn has_shard(&self, model: ContentHash, key: ShardKey) -> bool {

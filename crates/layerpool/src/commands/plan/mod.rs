@@ -98,7 +98,7 @@ fn build_live_pool(status: &ClusterStatus) -> Pool {
         },
         budget_bytes: member.budget_bytes,
         disk_budget_bytes: member.disk_budget_bytes,
-        speed: member.compute_speed,
+        speed: member.compute_speed.map(|speed| speed.apply_cpu_share(member.cpu_share_percent)),
         uplink: member.link,
         downlink: member.downlink,
         shards: ShardSet::new(),
