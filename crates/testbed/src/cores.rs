@@ -80,6 +80,11 @@ impl CoreList {
     }
 }
 
+/// Divides each machine's cores by `divisor`, rounding up.
+pub fn divide_cores(fleet: &mut Fleet, divisor: u32) {
+    fleet.machines.iter_mut().for_each(|machine| machine.core_count = machine.core_count.div_ceil(divisor));
+}
+
 impl FromStr for CoreList {
     type Err = anyhow::Error;
 

@@ -24,7 +24,7 @@ mod wait;
 
 pub use cluster::{Cluster, ClusterOptions, find_sibling_binary};
 pub use command::run_to_completion;
-pub use cores::CoreList;
+pub use cores::{CoreList, divide_cores};
 pub use endpoint::Endpoint;
 pub use network::{Namespace, Network};
 pub use node::{Node, ResourceUsage};

@@ -110,6 +110,18 @@ impl ClusterStatus {
 }
 
 impl ChainStatus {
+    /// The layers that are on another node than in `earlier`.
+    pub fn count_moved_layers(&self, earlier: &Self) -> usize {
+        self.list_layer_nodes()
+            .zip(earlier.list_layer_nodes())
+            .filter(|(node, earlier_node)| node != earlier_node)
+            .count()
+    }
+
+    fn list_layer_nodes(&self) -> impl Iterator<Item = &str> {
+        self.stages.iter().flat_map(|stage| std::iter::repeat_n(stage.node.as_str(), stage.layer_count as usize))
+    }
+
     /// For example `epoch 3, 6 slots: desktop-0[0..40] desktop-1[40..96]`.
     pub fn describe_placement(&self) -> String {
         let describe_stage = |stage: &StageStatus| {
@@ -128,4 +140,10 @@ impl Endpoint {
     pub async fn fetch_plans(&self) -> Result<Vec<PlanRecord>> {
         self.fetch_json("/cluster/plans").await
     }
+}
+
+/// The shard bytes that the nodes have received since they started.
+pub async fn sum_received_bytes(endpoints: impl IntoIterator<Item = &Endpoint>) -> Result<u64> {
+    let statuses = futures::future::try_join_all(endpoints.into_iter().map(Endpoint::fetch_status)).await?;
+    Ok(statuses.iter().map(|status| status.local.shard_bytes_received).sum())
 }

@@ -17,10 +17,6 @@ impl StageTimes {
         Ok(Self { nodes: statuses.into_iter().map(|status| status.local).collect(), time: Instant::now() })
     }
 
-    pub fn sum_received_shard_bytes(&self) -> u64 {
-        self.nodes.iter().map(|node| node.shard_bytes_received).sum()
-    }
-
     /// The computation time of the busiest node since `earlier`.
     pub fn find_longest_busy_seconds(&self, earlier: &Self) -> Option<f64> {
         Some(self.list_increases(earlier, |counters| counters.busy_nanoseconds).reduce(f64::max)? / 1e9)

@@ -15,7 +15,7 @@ pub mod up;
 
 use anyhow::{Context, Result};
 use layerpool_fleet::Fleet;
-use layerpool_testbed::{Cluster, ClusterOptions, Endpoint, Testbed, TestbedOptions};
+use layerpool_testbed::{Cluster, ClusterOptions, Endpoint, Testbed, TestbedOptions, divide_cores};
 use layerpool_types::parse_size;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -42,10 +42,7 @@ impl FleetOptions {
             }
             None => Fleet::load_studio(),
         };
-        fleet
-            .machines
-            .iter_mut()
-            .for_each(|machine| machine.core_count = machine.core_count.div_ceil(self.core_divisor));
+        divide_cores(&mut fleet, self.core_divisor);
         Ok(fleet)
     }
 }

@@ -2,9 +2,8 @@
 
 use super::setup::*;
 use crate::Cluster;
-use crate::bench::StageTimes;
 use crate::load::{LoadOptions, RunningLoad};
-use crate::status::ChainStatus;
+use crate::status::{ChainStatus, sum_received_bytes};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Link;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -163,10 +162,7 @@ pub async fn check_movement(options: &PlacementOptions) -> Result<()> {
     cluster.nodes[lost_index].kill_process();
     cluster.nodes[4..].iter_mut().try_for_each(|node| node.start_process())?;
     let repaired = wait_for_new_chain(&mut cluster, chain.epoch, START_TIMEOUT).await?;
-    let list_owners = |chain: &ChainStatus| -> Vec<String> {
-        chain.stages.iter().flat_map(|stage| vec![stage.node.clone(); stage.layer_count as usize]).collect()
-    };
-    let moved_count = list_owners(&chain).iter().zip(list_owners(&repaired)).filter(|(old, new)| *old != new).count();
+    let moved_count = repaired.count_moved_layers(&chain);
     let ratio = moved_count as f64 / f64::from(stage.layer_count);
     println!("  {} held {} layers and {moved_count} changed their node: {ratio:.2}x", stage.node, stage.layer_count);
     ensure!(ratio <= 1.25 && repaired.slot_count == chain.slot_count, "expected at most 1.25x, with all slots");
@@ -187,7 +183,7 @@ pub async fn check_formation(options: &PlacementOptions) -> Result<()> {
     }
     sleep(4 * MINUTE).await;
     let chain = get_chain(cluster.wait_until_serving(START_TIMEOUT).await?)?;
-    let received_bytes = StageTimes::fetch_from_endpoints(&cluster.list_endpoints()).await?.sum_received_shard_bytes();
+    let received_bytes = sum_received_bytes(&cluster.list_endpoints()).await?;
     let received_ratio = received_bytes as f64 / options.measure_workload_bytes()?.0 as f64;
     let plans = cluster.nodes[0].endpoint.fetch_plans().await?;
     let stages = plans

@@ -3,7 +3,7 @@
 use crate::bench::{FAST_LINK_BITS_PER_SECOND, wait_for_backups};
 use crate::load::{ChatScript, LoadSummary, RequestRecord};
 use crate::status::{ChainStatus, ClusterStatus};
-use crate::{Cluster, ClusterOptions, Testbed, TestbedOptions};
+use crate::{Cluster, ClusterOptions, Testbed, TestbedOptions, divide_cores};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
 use rand::SeedableRng;
@@ -103,10 +103,7 @@ impl PlacementOptions {
         let (weight_bytes, _, scratch_bytes) = self.measure_workload_bytes()?;
         let mut fleet = Fleet::load_studio();
         fleet.scale_budgets(weight_bytes, scratch_bytes);
-        fleet
-            .machines
-            .iter_mut()
-            .for_each(|machine| machine.core_count = machine.core_count.div_ceil(self.core_divisor));
+        divide_cores(&mut fleet, self.core_divisor);
         Ok(fleet)
     }
 

@@ -67,11 +67,6 @@ pub async fn run_failure_phase(
     Ok(records)
 }
 
-/// The node of each layer.
-fn list_layer_nodes(chain: &ChainStatus) -> Vec<&str> {
-    chain.stages.iter().flat_map(|stage| std::iter::repeat_n(stage.node.as_str(), stage.layer_count as usize)).collect()
-}
-
 impl FailureRun<'_> {
     async fn observe_cluster(&mut self) -> Result<ClusterStatus> {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -154,12 +149,8 @@ impl FailureRun<'_> {
         for chain in [chain].into_iter().chain(after.chains.iter().filter(|chain| !has_chain(before, chain))) {
             println!("  {}", chain.describe_placement());
         }
-        let old_nodes = list_layer_nodes(chain);
         let created = after.chains.iter().filter(|chain| !has_chain(before, chain));
-        let moved_count = created
-            .flat_map(|chain| list_layer_nodes(chain).into_iter().zip(&old_nodes))
-            .filter(|(new, old)| new != *old)
-            .count();
+        let moved_count: usize = created.map(|new_chain| new_chain.count_moved_layers(chain)).sum();
         println!(
             "one death: repaired after {seconds:.1} s; {ended_count} chains replaced; it held {} layers, and {moved_count} moved",
             stage.layer_count

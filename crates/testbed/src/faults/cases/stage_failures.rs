@@ -164,6 +164,5 @@ pub async fn restart_each_stage(harness: &mut Harness) -> Result<String> {
 }
 
 pub async fn sum_received_bytes(harness: &Harness, node_indices: &[usize]) -> Result<u64> {
-    let statuses = futures::future::try_join_all(node_indices.iter().map(|&index| harness.fetch_status(index))).await?;
-    Ok(statuses.iter().map(|status| status.local.shard_bytes_received).sum())
+    crate::status::sum_received_bytes(node_indices.iter().map(|&index| &harness.cluster.nodes[index].endpoint)).await
 }
