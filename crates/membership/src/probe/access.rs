@@ -3,6 +3,9 @@
 //! A full probe saturates the link for a few slices of time. It runs at the start, when a better peer appears, when a
 //! check fails, and otherwise within a byte budget while the node is idle. A check is a transfer of 64 KiB, which is
 //! enough to notice a collapse and too short to disturb a stream.
+//!
+//! In a large cluster, an idle node repeats neither: a single probe exceeds its traffic budget for minutes, and the leader
+//! measures a spare's hops before it uses them.
 
 use super::estimate::{PingHistory, RateHistory, Rates, compute_rate_to_exceed, get_link_rate, is_significant_change};
 use super::{Direction, Prober, Request};
@@ -34,6 +37,8 @@ const URGENT_BUDGET_FACTOR: f64 = 20.0;
 const MIN_FULL_INTERVAL: Duration = Duration::from_secs(60);
 /// Serving or shard traffic above this, within one tick, makes routine full probes wait.
 const BUSY_BYTES_PER_TICK: u64 = 64 * 1024;
+/// Chain traffic above this, within one tick, is more than heartbeats.
+const SERVING_BYTES_PER_TICK: u64 = 2 * 1024;
 /// In a small cluster a second probe confirms the first, after this time.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(3);
 /// Full probes that may be repeated early because a faster peer appeared.
@@ -50,6 +55,23 @@ fn choose_peers(peers: &[(NodeId, u64)], peer_count: usize) -> Vec<(NodeId, u64)
     let mut peers: Vec<_> = peers.choose_multiple(&mut rand::rng(), peer_count).copied().collect();
     peers.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
     peers
+}
+
+/// Bytes sent and received within one tick, or since the start.
+#[derive(Clone, Copy, Default)]
+struct ForegroundTraffic {
+    chain_bytes: u64,
+    shard_bytes: u64,
+}
+
+impl ForegroundTraffic {
+    fn allows_routine_probe(&self, is_small_cluster: bool) -> bool {
+        is_small_cluster && self.chain_bytes + self.shard_bytes <= BUSY_BYTES_PER_TICK
+    }
+
+    fn allows_check(&self, is_small_cluster: bool) -> bool {
+        is_small_cluster || self.chain_bytes > SERVING_BYTES_PER_TICK
+    }
 }
 
 /// Times at which the work for one interface is due.
@@ -92,9 +114,9 @@ pub(crate) struct AccessProber {
     next_latency_time: Instant,
     is_inbound_blocked: bool,
     next_dial_back_time: Instant,
-    foreground_bytes: u64,
     /// The last peer whose ping was too quick to have crossed Wi-Fi.
     wired_peer: Option<NodeId>,
+    total_traffic: ForegroundTraffic,
 }
 
 impl AccessProber {
@@ -107,8 +129,8 @@ impl AccessProber {
             is_inbound_blocked: false,
             next_latency_time: Instant::now(),
             next_dial_back_time: Instant::now(),
-            foreground_bytes: 0,
             wired_peer: None,
+            total_traffic: ForegroundTraffic::default(),
         }
     }
 
@@ -117,12 +139,12 @@ impl AccessProber {
         let start_time = Instant::now();
         loop {
             self.record_pings();
-            let is_busy = self.detect_foreground_traffic();
+            let traffic = self.measure_tick_traffic();
             let interfaces = self.prober.driver.transport.list_interfaces();
             self.states.retain(|address, _| interfaces.iter().any(|interface| interface.address == *address));
             for interface in &interfaces {
                 let mut state = self.states.remove(&interface.address).unwrap_or_else(InterfaceState::new);
-                self.maintain_interface(interface, &mut state, is_busy).await;
+                self.maintain_interface(interface, &mut state, traffic).await;
                 self.states.insert(interface.address, state);
                 self.publish_link();
             }
@@ -169,11 +191,16 @@ impl AccessProber {
         }
     }
 
-    fn detect_foreground_traffic(&mut self) -> bool {
-        let traffic =
-            [Service::ChainLink, Service::Shards].map(|service| self.prober.driver.transport.get_traffic(service));
-        let byte_count = traffic.iter().map(|counts| counts.sent_bytes + counts.received_bytes).sum();
-        byte_count - std::mem::replace(&mut self.foreground_bytes, byte_count) > BUSY_BYTES_PER_TICK
+    fn measure_tick_traffic(&mut self) -> ForegroundTraffic {
+        let [chain_bytes, shard_bytes] = [Service::ChainLink, Service::Shards].map(|service| {
+            let counts = self.prober.driver.transport.get_traffic(service);
+            counts.sent_bytes + counts.received_bytes
+        });
+        let earlier = std::mem::replace(&mut self.total_traffic, ForegroundTraffic { chain_bytes, shard_bytes });
+        ForegroundTraffic {
+            chain_bytes: chain_bytes - earlier.chain_bytes,
+            shard_bytes: shard_bytes - earlier.shard_bytes,
+        }
     }
 
     /// The fastest members with their rates, fastest first. They are at least two and an eighth of the cluster, so that
@@ -245,7 +272,7 @@ impl AccessProber {
         true
     }
 
-    async fn maintain_interface(&self, interface: &Interface, state: &mut InterfaceState, is_busy: bool) {
+    async fn maintain_interface(&self, interface: &Interface, state: &mut InterfaceState, traffic: ForegroundTraffic) {
         let now = Instant::now();
         let Some(estimate) = state.history.compute_estimate() else {
             if now >= state.next_full_time {
@@ -258,10 +285,13 @@ impl AccessProber {
         if self.repeat_with_faster_peers(interface, state).await {
             return;
         }
-        let mut is_due = now >= state.next_full_time && !is_busy;
+        let is_small_cluster = self.prober.is_small_cluster();
+        let mut is_due = now >= state.next_full_time && traffic.allows_routine_probe(is_small_cluster);
         if !is_due && now >= state.next_check_time.max(state.earliest_urgent_time) {
             state.next_check_time = now + self.compute_check_interval();
-            is_due = self.detect_change(interface, estimate).await && self.detect_change(interface, estimate).await;
+            is_due = traffic.allows_check(is_small_cluster)
+                && self.detect_change(interface, estimate).await
+                && self.detect_change(interface, estimate).await;
         }
         if is_due {
             self.run_full_probe(interface, state, self.select_probe_peers(), false).await;
