@@ -194,7 +194,7 @@ impl Executor {
         };
         let value_count = work.row_count as usize * self.resources.model.get_hidden_size();
         if !is_consistent
-            || !(1..=self.batch_limits.max_chunk_rows).contains(&work.row_count)
+            || !(1..=self.batch_limits.prompt_rows).contains(&work.row_count)
             || activations.len() != value_count
         {
             return Err(Violation::WrongSize { row_count: work.row_count, value_count: activations.len() });

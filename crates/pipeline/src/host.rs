@@ -9,7 +9,7 @@ use crate::{
     heartbeat::{SILENCE_TIMEOUT, read_within},
     link::{FrameSender, OutboundLink, StageAddress},
     request_server::serve_request,
-    scheduler::{ChunkLengths, SchedulerConfig},
+    scheduler::SchedulerConfig,
     stage::{StageChannels, StageCommand, StageDriver, StageStatus},
     statistics::Statistics,
 };
@@ -110,23 +110,16 @@ impl StageHost {
         let next_address = StageAddress { stage_index: (stage_index + 1) % stage_count, ..address };
         let limits = compute_batch_limits(profile, chain.slot_count);
         let coordinator = (stage_index == 0).then(|| {
-            let window_rows =
-                (WINDOW_BATCH_COUNT * profile.max_batch_rows).saturating_sub(chain.slot_count).max(limits.prompt_rows);
-            let session_chunk_count = stage_count + 1;
             Coordinator::new(SchedulerConfig {
                 epoch: chain.epoch,
                 slot_count: chain.slot_count,
                 context_tokens: chain.context_tokens,
                 vocabulary_size: resources.model.get_vocabulary_size() as u32,
-                chunk_lengths: ChunkLengths {
-                    usual_rows: limits.prompt_rows,
-                    // Longer chunks would not all fit the window, and stages would idle.
-                    max_rows: (window_rows / session_chunk_count as u32)
-                        .clamp(limits.prompt_rows, limits.max_chunk_rows),
-                    runs_in_steps: limits.runs_prompts_in_steps,
-                },
-                window_rows,
-                session_chunk_count,
+                chunk_rows: limits.prompt_rows,
+                window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows)
+                    .saturating_sub(chain.slot_count)
+                    .max(limits.prompt_rows),
+                session_chunk_count: stage_count + 1,
                 decode_cost: DecodeCost::from_profile(profile),
                 is_speculation_enabled: self.is_speculation_enabled,
             })
@@ -163,7 +156,7 @@ impl StageHost {
         let driver = StageDriver {
             chain,
             address,
-            max_activation_bytes: (u64::from(limits.max_chunk_rows) * profile.activation_bytes_per_token) as usize,
+            max_activation_bytes: (u64::from(limits.prompt_rows) * profile.activation_bytes_per_token) as usize,
             compute: self.compute.clone(),
             executor_id,
             outbound,
@@ -223,10 +216,6 @@ impl Drop for RunningStage {
 }
 
 fn compute_batch_limits(profile: &ModelProfile, slot_count: u32) -> BatchLimits {
-    BatchLimits {
-        prompt_rows: profile.get_usual_chunk_rows(slot_count),
-        max_chunk_rows: profile.get_max_chunk_rows(slot_count),
-        decode_rows: profile.get_max_decode_rows(slot_count),
-        runs_prompts_in_steps: profile.expert_count > 0,
-    }
+    let (prompt_rows, decode_rows) = (profile.get_max_prompt_rows(slot_count), profile.get_max_decode_rows(slot_count));
+    BatchLimits { prompt_rows, decode_rows, runs_prompts_in_steps: profile.expert_count > 0 }
 }

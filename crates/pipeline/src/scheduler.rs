@@ -13,7 +13,7 @@ use crate::{
     prompt_priority::PromptPriority,
     statistics::DecodeStep,
 };
-pub use chunking::ChunkLengths;
+use chunking::choose_chunk_rows;
 use layerpool_types::{
     FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, SampledToken, count_pages,
 };
@@ -32,7 +32,8 @@ pub struct SchedulerConfig {
     pub slot_count: u32,
     pub context_tokens: u32,
     pub vocabulary_size: u32,
-    pub chunk_lengths: ChunkLengths,
+    /// The most prompt rows in one work.
+    pub chunk_rows: u32,
     /// The most prompt and draft rows in flight, which bounds every stage's buffers.
     pub window_rows: u32,
     /// The most chunks of one session in flight: enough to occupy every stage.
@@ -324,11 +325,7 @@ impl Scheduler {
             .map(|(slot, session)| {
                 let remaining_rows = (session.prompt_length - session.issued_count) as u32;
                 (
-                    PromptPriority::new(
-                        remaining_rows,
-                        session.overtaking_row_count,
-                        self.config.chunk_lengths.usual_rows,
-                    ),
+                    PromptPriority::new(remaining_rows, session.overtaking_row_count, self.config.chunk_rows),
                     remaining_rows,
                     slot,
                 )
@@ -336,7 +333,7 @@ impl Scheduler {
             .min()?;
         let issued_rows = self.slots[slot].as_ref().map(|session| session.issued_count - session.cached_tokens)? as u32;
         let row_count =
-            self.config.chunk_lengths.choose_chunk_rows(issued_rows, remaining_rows, self.count_running() == 1);
+            choose_chunk_rows(issued_rows, remaining_rows, self.config.chunk_rows, self.count_running() == 1);
         (self.window_row_count + row_count <= self.config.window_rows).then_some((
             slot,
             row_count,
@@ -360,8 +357,7 @@ impl Scheduler {
         // No row exceeds `max_tokens`, and so none the slot's reservation of pages.
         let later_token_count = max_tokens - (prompt.len() - session.prompt_length) as u32 - 1;
         // Drafts leave room for a chunk, so that they cannot starve prompts.
-        let free_row_count =
-            self.config.window_rows.saturating_sub(self.window_row_count + self.config.chunk_lengths.max_rows);
+        let free_row_count = self.config.window_rows.saturating_sub(self.window_row_count + self.config.chunk_rows);
         drafter.create_draft(prompt, MAX_DRAFT_ROWS.min(later_token_count).min(free_row_count), row_cost)
     }
 

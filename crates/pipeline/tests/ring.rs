@@ -191,25 +191,6 @@ async fn check_random_placements(seeds: impl Iterator<Item = u64>) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn longest_chunks_beside_a_later_request_equal_the_reference() {
-    for architecture in ["llama", "qwen3moe"] {
-        let mut random = ChaCha8Rng::seed_from_u64(0);
-        let mut cluster = Cluster::start_nodes(architecture, &mut random).await;
-        let _stages = cluster.start_chain(&cluster.build_chain(1, &[(0, 0), (1, 3), (2, 6)]));
-        let requests = [(CONTEXT_TOKENS as usize - 10, 5), (20, 100)]
-            .map(|(added_count, max_tokens)| make_request(&mut random, &[], added_count, max_tokens));
-        let mut streams = vec![collect_outcome(cluster.submit_request(0, &requests[0]))];
-        while cluster.hosts[0].get_counters().busy_nanoseconds == 0 {
-            tokio::task::yield_now().await;
-        }
-        streams.push(collect_outcome(cluster.submit_request(0, &requests[1])));
-        for (request, outcome) in requests.iter().zip(futures::future::join_all(streams).await) {
-            assert_eq!(outcome.tokens, cluster.generate_expected(request), "{architecture}");
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn accepted_and_rejected_drafts_change_neither_output_nor_cache() {
     let (mut draft_count, mut accepted_count) = (0, 0);
     for seed in 0..8 {

@@ -57,20 +57,15 @@ impl ModelProfile {
         slot_count.min(self.max_batch_rows / 8).max(1)
     }
 
-    /// The most rows of any prompt chunk, which leave room for the decode rows beside it.
-    pub fn get_max_chunk_rows(&self, slot_count: u32) -> u32 {
-        let reserved_rows = self.get_max_decode_rows(slot_count).max(INTERLEAVED_ROWS as u32);
-        self.max_batch_rows.saturating_sub(reserved_rows).max(1)
-    }
-
-    /// The most rows of a chunk, unless its prompt is very long. A mixture of experts spreads a chunk's rows over its
-    /// experts, so it needs longer chunks than a dense model.
-    pub fn get_usual_chunk_rows(&self, slot_count: u32) -> u32 {
+    /// The most rows of a prompt chunk, which leave room for the decode rows beside it. A mixture of experts spreads a
+    /// chunk's rows over its experts, so it needs longer chunks than a dense model.
+    pub fn get_max_prompt_rows(&self, slot_count: u32) -> u32 {
         /// Rows that one read of a weight should serve. More rows save few reads and pipeline worse.
         const ROWS_PER_WEIGHT: u32 = 8;
         const MIN_CHUNK_ROWS: u32 = 32;
         let preferred_rows = ROWS_PER_WEIGHT * self.expert_count.div_ceil(self.active_expert_count.max(1));
-        preferred_rows.max(MIN_CHUNK_ROWS).min(self.get_max_chunk_rows(slot_count))
+        let reserved_rows = self.get_max_decode_rows(slot_count).max(INTERLEAVED_ROWS as u32);
+        preferred_rows.max(MIN_CHUNK_ROWS).min(self.max_batch_rows.saturating_sub(reserved_rows)).max(1)
     }
 }
 

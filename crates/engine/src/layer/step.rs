@@ -6,8 +6,8 @@ use std::ops::Range;
 /// Fewer rows would read the attention weights more often, and pay more for each phase's synchronization.
 const MAX_ATTENTION_ROWS: usize = 64;
 
-/// A step of experts then takes about as long as one of attention. A batch with more attention steps gets as many parts.
-const EXPERT_PART_COUNT: usize = 3;
+/// A step of experts then takes about as long as one of attention.
+const MAX_EXPERT_PART_COUNT: usize = 3;
 const ROWS_PER_EXPERT_PART: usize = 8;
 
 pub(crate) enum Step {
@@ -39,7 +39,7 @@ impl Step {
         match step_index.checked_sub(attention_step_count) {
             None => Self::Attention(divide_range(row_count, attention_step_count, step_index)),
             Some(index) => {
-                let max_count = if has_experts { EXPERT_PART_COUNT.max(attention_step_count) } else { 1 };
+                let max_count = if has_experts { MAX_EXPERT_PART_COUNT } else { 1 };
                 Self::FeedForward(Part { index, count: (row_count / ROWS_PER_EXPERT_PART).clamp(1, max_count) })
             }
         }

@@ -20,8 +20,6 @@ const STEP_TIME_SHARE: f32 = 0.3;
 #[derive(Clone, Copy)]
 pub struct BatchLimits {
     pub prompt_rows: u32,
-    /// A single chunk may exceed `prompt_rows`, up to this.
-    pub max_chunk_rows: u32,
     pub decode_rows: u32,
     pub runs_prompts_in_steps: bool,
 }
@@ -70,9 +68,6 @@ impl Executor {
             let other_layers = works.take(free_rows.decode_rows as usize).map(|work| work.next_layer);
             layer = select_decode_layer(layer..self.layers.end, other_layers, policy);
         }
-        let mut works = candidates.iter().map(|(_, job)| &job.work);
-        let first_chunk = works.find(|work| !work.is_decode() && work.next_layer == layer);
-        free_rows.prompt_rows = free_rows.prompt_rows.max(first_chunk.map_or(0, |work| work.row_count));
         candidates.retain(|(_, Job { work, .. })| {
             let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
             let certain_row_count = work.row_count - work.draft_tokens.len() as u32;

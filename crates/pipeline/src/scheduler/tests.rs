@@ -12,7 +12,7 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     slot_count: 3,
     context_tokens: 320,
     vocabulary_size: 4,
-    chunk_lengths: ChunkLengths { usual_rows: 40, max_rows: 40, runs_in_steps: false },
+    chunk_rows: 40,
     window_rows: 160,
     session_chunk_count: 3,
     decode_cost: DecodeCost { per_batch: 20.0, per_row: 1.0, per_row_and_position: 0.0 },
@@ -201,7 +201,7 @@ fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
 
 #[test]
 fn long_prompt_is_not_starved_by_a_stream_of_short_ones() {
-    let mut chain = MockChain::new(SchedulerConfig { window_rows: CONFIG.chunk_lengths.usual_rows, ..CONFIG });
+    let mut chain = MockChain::new(SchedulerConfig { window_rows: CONFIG.chunk_rows, ..CONFIG });
     let mut random = ChaCha8Rng::seed_from_u64(0);
     for id in 0..100 {
         let prompt = (0..if id == 2 { 300 } else { 40 }).map(|_| random.random_range(0..CONFIG.vocabulary_size));
