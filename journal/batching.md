@@ -118,6 +118,22 @@ which selects 3 here.
 
 Busy time and rate pull in opposite directions: shorter chunks keep a stage busy by reading its experts more often.
 
+## Longer chunks for very long prompts (built and removed)
+
+In one process, on layers of the full-size model and eight AVX-512 threads, 256 rows ran 20 to 25% faster per row than 144 at 1,000 positions, and 6 to 29%
+faster at 12,000. A dense layer of 900 MB gained 8 to 31% from 128 rows instead of 32. With AVX2, which is bound by arithmetic, experts gained nothing.
+
+So chunks grew to as much as a thirty-second of their prompt, up to four times the usual length. On the wired studio, with variants alternating in one running cluster:
+
+| Prompt | Rows in a chunk | Median ratio of the rate | Busiest stage |
+| --- | --- | --- | --- |
+| `moe`, 4,000 tokens (a sixteenth of the prompt) | 250 instead of 136 | 1.01 | 82% instead of 88% |
+| `moe`, 8,300 tokens | 246 instead of 136 | 0.98; beside five decoding sessions, about 1.04 | |
+| `dense`, 4,000 tokens | 125 instead of 32 | 0.92 | 88% instead of 93% |
+
+At this scale a row became at most 10% cheaper, and filling and draining the chain took that back. A full-size chain might gain a tenth, but that could not be
+measured. The commit "Give very long prompts longer chunks" has the code, and the next one removes it.
+
 ## Two lanes on one stage (not built)
 
 Four threads run a decode layer in about 100 µs and two in 155, so a workstation would finish more work as two halves. A fluid
