@@ -99,7 +99,7 @@ Reading every timeout with the 420 GB model in mind found two that no test at 1/
 
 | Timeout | At full scale | Now |
 | --- | --- | --- |
-| A drain ended after 300 s | That is 170 tokens at the predicted 0.56 tokens/s, so any replan would have failed most running answers | The time in which the new chain produces 1,000 tokens for each session, from 5 minutes to an hour |
+| A drain ended after 300 s | That is 170 tokens at the predicted 0.56 tokens/s, so any replan would have failed most running answers | The time in which the new chain produces 1,000 tokens for each session, from 5 minutes to an hour. At most 10 minutes if the new chain needs the memory: at first, one long answer could block everyone for the hour |
 | A chain had stalled after 120 s without a changed report | Load progress counts whole shards. Four of 4.4 GB take about three minutes from a hard disk, so that machine would have been penalized at every load | Longer by the time that four layers take at 50 MB/s |
 
 The drain uses the new chain's speed because the old one may be leaving for being slow, and new requests may be waiting for its memory. Progress in bytes

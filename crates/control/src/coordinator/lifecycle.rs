@@ -17,6 +17,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 const DRAIN_TOKEN_COUNT: f64 = 1000.0;
 const MIN_DRAIN_SECONDS: f64 = 300.0;
 const MAX_DRAIN_SECONDS: f64 = 3600.0;
+/// Where the new chain waits for the old one's memory, new requests wait too, and fail after 15 minutes.
+const MAX_BLOCKING_DRAIN_SECONDS: f64 = 600.0;
 const PLAN_HISTORY_LENGTH: usize = 64;
 const RECORDED_CHAIN_COUNT: usize = 8;
 
@@ -108,9 +110,17 @@ fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
 
 /// `tokens_per_second` is that of a session on the newest chain, or 0 if unknown. The draining chain's own speed would
 /// hold new requests back longest where they gain the most from its end.
-fn compute_drain_timeout(tokens_per_second: f64) -> Duration {
+fn compute_drain_timeout(tokens_per_second: f64, is_memory_needed: bool) -> Duration {
     let seconds = if tokens_per_second > 0.0 { DRAIN_TOKEN_COUNT / tokens_per_second } else { 0.0 };
-    Duration::from_secs_f64(seconds.clamp(MIN_DRAIN_SECONDS, MAX_DRAIN_SECONDS))
+    let max_seconds = if is_memory_needed { MAX_BLOCKING_DRAIN_SECONDS } else { MAX_DRAIN_SECONDS };
+    Duration::from_secs_f64(seconds.clamp(MIN_DRAIN_SECONDS, max_seconds))
+}
+
+/// The nodes on which a pending chain needs nothing more than an older chain's memory.
+fn list_waiting_nodes(state: &State, diagnoses: &Diagnoses) -> BTreeSet<NodeId> {
+    let pending = state.statuses.iter_rows().filter(|(_, status)| status.phase == ChainPhase::Pending);
+    let fetched = pending.filter_map(|(id, _)| diagnoses.get_diagnosis(&id)).filter(|diagnosis| diagnosis.is_fetched);
+    fetched.flat_map(|diagnosis| &diagnosis.waiting_nodes).copied().collect()
 }
 
 /// Streams that are still open when a drain times out end with an error.
@@ -126,8 +136,10 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses, tokens_per_
             status.is_broken = diagnosis.is_troubled || status.is_broken && !diagnosis.is_linked;
         });
     }
-    let drain_timeout = compute_drain_timeout(tokens_per_second);
-    for (id, _, diagnosis) in list_phase(ChainPhase::Draining) {
+    let waiting_nodes = list_waiting_nodes(&previous, diagnoses);
+    for (id, chain, diagnosis) in list_phase(ChainPhase::Draining) {
+        let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
+        let drain_timeout = compute_drain_timeout(tokens_per_second, is_memory_needed);
         if !diagnosis.has_requests || diagnosis.is_troubled || now >= diagnosis.phase_time + drain_timeout {
             state.remove_chain(&id);
         }
@@ -205,12 +217,7 @@ fn update_served_workload(state: &mut State) {
 fn retire_superseded_chains(state: &mut State, diagnoses: &Diagnoses) {
     let previous = state.clone();
     let is_pending = |id: &ChainId| get_phase(&previous, id) == Some(ChainPhase::Pending);
-    let pending_diagnoses =
-        previous.chains.iter_rows().filter(|(id, _)| is_pending(id)).filter_map(|(id, _)| diagnoses.get_diagnosis(&id));
-    let waiting_nodes: BTreeSet<&NodeId> = pending_diagnoses
-        .filter(|diagnosis| diagnosis.is_fetched)
-        .flat_map(|diagnosis| &diagnosis.waiting_nodes)
-        .collect();
+    let waiting_nodes = list_waiting_nodes(&previous, diagnoses);
     for (id, chain, status) in previous.list_chains().filter(|(_, _, status)| !status.successors.is_empty()) {
         let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
         let is_ready = |id: &ChainId| {

@@ -349,11 +349,14 @@ fn drain_moves_layers_without_a_penalty() {
 }
 
 #[test]
-fn drain_timeout_is_longer_on_slow_machines() {
-    for (cpu_share_percent, expected_seconds) in [(None, 299..305), (Some(1), 899..905)] {
-        let mut world = World::start_serving(13, &WIRED_FLEET, false);
+fn drain_timeout_is_longer_on_slow_machines_unless_requests_wait() {
+    // After a drain, four machines hold the old and the new chain together, and three do not.
+    for (machine_count, cpu_share_percent, expected_seconds) in
+        [(5, None, 299..305), (5, Some(1), 899..905), (4, Some(1), 599..605)]
+    {
+        let mut world = World::start_serving(13, &WIRED_FLEET[..machine_count], false);
         world.request_time = Duration::from_secs(900);
-        (0..WIRED_FLEET.len()).for_each(|index| world.set_cpu_share(index, cpu_share_percent));
+        (0..machine_count).for_each(|index| world.set_cpu_share(index, cpu_share_percent));
         world.run_seconds(5);
         world.set_availability(world.find_target(), Availability::Draining);
         let is_draining = |world: &World| {
@@ -361,7 +364,7 @@ fn drain_timeout_is_longer_on_slow_machines() {
         };
         world.wait_until(30, is_draining);
         let seconds = world.wait_until(1000, |world| !is_draining(world)).as_secs();
-        assert!(expected_seconds.contains(&seconds), "the drain took {seconds} s");
+        assert!(expected_seconds.contains(&seconds), "the drain took {seconds} s; expected {expected_seconds:?}");
     }
 }
 
