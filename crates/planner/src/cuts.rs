@@ -89,8 +89,15 @@ impl<'a, 'b> Problem<'a, 'b> {
 
     /// An upper bound on the steps of one `solve_order`.
     pub fn estimate_step_count(&self) -> usize {
-        let range_count: usize = self.range_ends.iter().flat_map(|ends| ends.iter().zip(0..)).map(|(e, s)| e - s).sum();
-        range_count + self.hosts.len().pow(2) * self.capacity.context.layer_count / 2
+        let layer_count = self.capacity.context.layer_count;
+        let list_lengths = |host: usize| self.range_ends[host].iter().zip(0..).map(|(end, start)| end - start);
+        let hosts = 0..self.hosts.len();
+        let total_length: usize = hosts.clone().filter_map(|host| list_lengths(host).max()).sum();
+        // A cut can move only by the layers that the hosts have room for beyond the model.
+        let cut_count = total_length.saturating_sub(layer_count) + 1;
+        let range_count: usize =
+            hosts.map(|host| list_lengths(host).sum::<usize>().min(cut_count * cut_count / 2 + cut_count)).sum();
+        range_count + self.hosts.len() * (self.hosts.len() * cut_count.min(layer_count) + layer_count) / 2
     }
 
     /// The chain over a subsequence of `order` that is best at the arrival rate of `reference`. A chain has a shorter
@@ -113,24 +120,26 @@ impl<'a, 'b> Problem<'a, 'b> {
         let mut starts = vec![0; order.len() * width];
         let mut previous = vec![0; order.len() * width];
         let mut entry_costs = vec![f64::INFINITY; width];
+        // The furthest layer at which the hosts before `position` can end, unless that is the model's end.
+        let mut last_start = 0;
         for (position, &host) in order.iter().enumerate() {
             let (table, row) = (&self.tables[host], position * width);
             let first_start = first_completable[position].max(1);
-            entry_costs.fill(f64::INFINITY);
+            entry_costs[..=last_start].fill(f64::INFINITY);
             if position == 0 || !is_first_fixed {
                 entry_costs[0] = self.estimate_return_seconds(host, order);
             }
             for (earlier, &earlier_host) in order[..position].iter().enumerate() {
                 let hop = self.get_hop(earlier_host, host);
                 let hop_cost = hop.forward.get_seconds(arrival_rate) + hop.surcharge * cycle_seconds;
-                for start in first_start..layer_count {
+                for start in first_start..last_start + 1 {
                     let cost = costs[earlier * width + start] + hop_cost;
                     if cost < entry_costs[start] {
                         (entry_costs[start], previous[row + start]) = (cost, earlier);
                     }
                 }
             }
-            for start in (0..layer_count).filter(|&start| entry_costs[start].is_finite()) {
+            for start in (first_completable[position]..last_start + 1).filter(|&start| entry_costs[start].is_finite()) {
                 let base = entry_costs[start] + (table.stage_surcharge - table.movement_sums[start]) * cycle_seconds;
                 for end in (start + 1).max(first_completable[position + 1])..=self.range_ends[host][start] {
                     let residence_seconds = self.get_load(&(host, start..end)).get_residence_seconds(arrival_rate);
@@ -140,6 +149,7 @@ impl<'a, 'b> Problem<'a, 'b> {
                     }
                 }
             }
+            last_start = self.range_ends[host][last_start].min(layer_count - 1);
         }
 
         let trace_spans = |mut position: usize| {

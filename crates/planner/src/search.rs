@@ -19,6 +19,8 @@ const RESTART_COUNT: usize = 6;
 /// Where memory is tight and layers differ in size, few orders hold the model, and no move leads from one to another.
 /// One scattered order is drawn for this many steps of the budget, which covers all orders of eight hosts.
 const STEPS_PER_SAMPLE: usize = 1_400;
+/// Where the budget cannot cover all orders, sampling ends once this many have held the model.
+const MAX_SAMPLED_ORDER_COUNT: usize = 1200;
 const MAX_RATE_ITERATION_COUNT: usize = 8;
 /// Smaller relative gains do not count as progress.
 const MIN_GAIN: f64 = 1e-4;
@@ -83,8 +85,9 @@ pub(crate) fn search_chain<'a>(
     // What is left of the budget goes to scattered orders, which matter where hops failed or memory is tight.
     let mut sampled_count = 0;
     let order_count = (2..=hosts.len()).fold(1usize, usize::saturating_mul);
-    for index in 0..order_count.min(options.step_budget / STEPS_PER_SAMPLE) {
-        if search.solve_count == 0 {
+    let draw_count = order_count.min(options.step_budget / STEPS_PER_SAMPLE);
+    for index in 0..draw_count {
+        if search.solve_count == 0 || draw_count < order_count && sampled_count == MAX_SAMPLED_ORDER_COUNT {
             break;
         }
         let mut order = build_scattered_order(hosts.len(), index);
