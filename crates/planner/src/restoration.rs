@@ -27,13 +27,24 @@ pub(crate) fn propose_restoration(
 ) -> Result<Proposal, PlacementError> {
     let mut stable = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
     stable.movement_surcharge = MOVEMENT_SURCHARGE;
-    if let Some(proposal) = search_more_slots(&stable, inputs, healths) {
-        return check_wireless_gain(&stable, inputs, proposal);
-    }
     let unrestricted = Context::new(state, now_ms, inputs);
+    if let Some(proposal) = search_more_slots(&stable, inputs, healths) {
+        // Wireless nodes that stand in for a penalized node are no reason to wait for an absent one.
+        let is_replacing_unstable_node = || {
+            search_more_slots(&unrestricted, inputs, healths).is_some_and(|other| {
+                count_slots(&other.added) >= count_slots(&proposal.added)
+                    && !list_unstable_nodes(&stable, &other.added).is_empty()
+                    && check_wireless_gain(&unrestricted, inputs, &other).is_ok()
+            })
+        };
+        return match check_wireless_gain(&stable, inputs, &proposal) {
+            Err(error) if !is_replacing_unstable_node() => Err(error),
+            _ => Ok(proposal),
+        };
+    }
     if let Some(proposal) = search_more_slots(&unrestricted, inputs, healths) {
         return match list_unstable_nodes(&stable, &proposal.added) {
-            nodes if nodes.is_empty() => check_wireless_gain(&unrestricted, inputs, proposal),
+            nodes if nodes.is_empty() => check_wireless_gain(&unrestricted, inputs, &proposal).map(|()| proposal),
             nodes => Err(PlacementError::RepeatedFailures { nodes }),
         };
     }
@@ -44,9 +55,9 @@ pub(crate) fn propose_restoration(
     })
 }
 
-fn check_wireless_gain(context: &Context, inputs: Inputs, proposal: Proposal) -> Result<Proposal, PlacementError> {
+fn check_wireless_gain(context: &Context, inputs: Inputs, proposal: &Proposal) -> Result<(), PlacementError> {
     match list_awaited_nodes(context, inputs, &proposal.added) {
-        helpful_nodes if helpful_nodes.is_empty() || proposal.kind == ChangeKind::Repair => Ok(proposal),
+        helpful_nodes if helpful_nodes.is_empty() || proposal.kind == ChangeKind::Repair => Ok(()),
         helpful_nodes => Err(PlacementError::SlowedByWireless { helpful_nodes }),
     }
 }

@@ -119,6 +119,27 @@ fn a_slot_that_needs_slow_laptops_waits_for_the_lost_workstation() {
 }
 
 #[test]
+fn a_slot_does_not_wait_for_the_former_identity_of_a_wiped_machine() {
+    let mut simulation = Simulation::with_studio("moe");
+    simulation.workload.context_tokens = 6144;
+    let former = PoolNode { is_present: false, ..simulation.get_node_mut("workstation-1").clone() };
+    simulation.run_until_active();
+    fetch_backups(&mut simulation);
+    *simulation.get_node_mut("small-laptop-3") = former;
+    // Laptops this slow lower the score of any chain that uses one.
+    let laptops = simulation.pool.nodes.values_mut().filter(|node| node.name.contains("laptop"));
+    laptops.flat_map(|node| &mut node.speed).for_each(|speed| speed.read_bytes_per_second /= 20);
+    for _ in 0..3 {
+        simulation.fail_node("desktop-2");
+        simulation.run_seconds(30);
+    }
+    assert!(simulation.count_slots() < 6);
+    simulation.set_presence("desktop-2", true);
+    simulation.run_seconds(120);
+    assert_eq!(simulation.count_slots(), 6, "{:?}", simulation.error);
+}
+
+#[test]
 fn slots_return_with_a_node_whose_speed_or_link_measured_slow() {
     let degradations: [fn(&mut PoolNode); 2] = [
         |node| node.speed.iter_mut().for_each(|speed| speed.read_bytes_per_second /= 20),
