@@ -49,6 +49,7 @@ the day; `docs/` has the current ones.
 - [Consensus: a small Raft of our own, with no log](consensus.md)
 - [Plan lifecycle: acting on failures quickly without replanning needlessly](plan-lifecycle.md)
 - [Simulating the control plane](simulation.md)
+- [The CPU time of an idle node](idle-cpu.md)
 
 ## Network
 

@@ -53,6 +53,10 @@ So a clean random run says little about races that need five specific delays. Th
   the only voter, so in isolation it can reach any term. It cannot change the voters without meeting another node.
 - **Admission needs a direct reply.** The first version admitted whatever gossip listed. A node that missed a secret
   rotation would have relayed a newcomer who held the old join code.
+- **The stored state is read before the node listens.** The sockets used to open first, with the secret of the original join code,
+  so a rotated secret and a removed key were accepted until the file had been read.
+- **A node that is refused does not recommend `recover`.** A removed node, or one of another release, hears no leader although there is
+  one. The command itself is not refused: a wire version is unauthenticated, so an outsider could otherwise block a recovery.
 - **`recover` reported success too early,** before the new generation was on disk. It now waits until the node leads.
 
 ## What it costs

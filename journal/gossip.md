@@ -45,10 +45,43 @@ would fix it, at 1,000 ARP lookups for each real death. Chosen: a death that arr
 is accepted; any other is checked with four pings. Eight seeds at 1,000 nodes then evicted nobody, and healing took
 4.2-4.9 s.
 
-**That check is probably incomplete.** In one of three real runs at 1,000 nodes, two live nodes of the majority were listed as
-dead during the switch phase. 32 seeds of the simulator, which has no CPU limit, evicted nobody. Our guess is that the returning side
-sends both the suspicion and the death as rumors, 2 s apart, while the refutation waits in a congested queue. If so, a node should
-also check a death whenever its own rumor queue is congested. Neither the guess nor that change has been tested.
-
 **A timed-out test connection is no firewall.** Under overload, a node reported its inbound port as blocked. It now does
 so only if no member has ever connected to it.
+
+## Live nodes reported dead after a switch returned
+
+In one of three real runs at 1,000 nodes, the switch phase reported two live nodes of the majority as dead. 32 simulator seeds
+evicted nobody. That run kept no log of deaths, so we cannot say which of the following two causes it had. Both were real.
+
+**The check could blame the wrong phase.** The phase before it restarts 100 dead nodes, and ended when one random node listed them
+all as alive. The switch phase then took any other node's "dead" for an eviction. At that moment 19 of 1,000 nodes still listed a
+dead member, and in two runs of 300 nodes 30 and 7 did. A phase now ends when no node does. Every node also logs each death with its
+evidence, and the testbed reads all logs, where it had sampled two nodes a second.
+
+**The protocol did evict busy members.** The simulator lacked three things that overload brings: delay, the driver's pause between
+state exchanges, and stalls during the healing. Delays of up to 0.3 s and a pause of 6 s evicted nobody in 15 seeds. Stalls of up to 3 s did,
+although they never do without a partition. The returning side has declared hundreds of members dead, each report was checked with
+four pings in 1.6 s, and one of so many members is always stalled. Seeds with a false death in the majority, with 6-10% cut off:
+
+| | 100 nodes, stalls | 300 nodes, stalls, delay to 0.1 s | 300 nodes, delay to 0.8 s, 5% loss |
+| --- | --- | --- | --- |
+| Before | 14 of 60 | 8 of 20 | 5 of 16 |
+| Our earlier guess: check every death while the rumor queue is congested | 10 of 60 | 9 of 20 | 2 of 16 |
+| Distrust a reporter that was dead within the last minute | 3 of 60 | 2 of 20 | 0 of 16 |
+| Distrust one that was suspect too, and ignore its reports | 1 of 120 | 0 of 20 | |
+| Check for 4 s instead of 1.6 s | 0 of 120 | 1 of 20 | |
+| That, and accept a rumor only 3.6 s after the suspicion | | 1 of 50 | 2 of 30 |
+| That, and distrust a reporter that was dead | | 1 of 50 | 0 of 30 |
+| **Check for 3.6 s; accept a rumor only 3.2 s after the accusation that it names** | 0 of 300 | 0 of 100 | 0 of 30 |
+
+The guess was wrong: nearly all false deaths came from the check itself. Distrust has holes, since after a short cut the majority
+never saw some reporters as dead, and its wider form delayed a real death from 9 to 30 s. With the longer check, what remained were
+rumors. A node held a suspicion that a stall had caused, and a stale death from the other side happened to follow it. A random id that
+ties a death to its accusation ends that. With that id and the old 2 s, one of 100 even splits still evicted a member that stalled just
+as the halves rejoined; with 3.2 s, none of 200 did.
+
+**What it costs.** A node that misses a rumor learns of a death 2 s later than before. At 1,000 nodes a single death is known to all in
+8-10 s in 14 of 18 trials, and otherwise in up to 14 s; in the one slow trial that we examined, two nodes were late. 100 deaths took 15.8-17.6 s
+instead of 14.5 s. Spreading confirmed deaths as rumors gained nothing. Probing up to four neighbors a second while several are suspect
+gave 15.1-15.4 s, but under overload it multiplied gossip by 2.5, since more probes find more stalls. So any refutation suspends it.
+Repairs do not wait for gossip: the leader pings a broken chain's nodes itself.

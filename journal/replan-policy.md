@@ -61,7 +61,7 @@ measurement of its hop made fruitless, so its recovery was no record. Hops now h
 
 The leader then took 1.0% in a release build, with the planner at 0.1% of the profile's samples. A spare takes 0.3%, a stage 0.1%
 more, and a voter 0.2% more; the leader pays for four voters' heartbeats every 150 ms. Half of its time is in the kernel, and a third
-of that is the emulated network. Under 0.5% would take about one heartbeat a second, and an election that much slower.
+of that is the emulated network. [idle-cpu.md](idle-cpu.md) continues from there.
 
 ## Two wrong turns during loading
 
