@@ -97,8 +97,16 @@ impl Detector {
         self.probes.values().map(|probe| probe.retry_time).fold(self.next_probe_time, Duration::min)
     }
 
+    /// False during a stall, since a rumor may then have waited in the socket for any time.
     pub fn has_heard_accusation(&self, now: Duration, node: NodeId, accusation_id: AccusationId) -> bool {
-        self.get_accusation(node).is_some_and(|(id, time)| id == accusation_id && now >= time + MIN_SUSPICION_TIME)
+        !self.has_stalled(now)
+            && self
+                .get_accusation(node)
+                .is_some_and(|(id, time)| id == accusation_id && now >= time + MIN_SUSPICION_TIME)
+    }
+
+    fn has_stalled(&self, now: Duration) -> bool {
+        now > self.get_deadline() + STALL_THRESHOLD
     }
 
     fn get_accusation(&self, node: NodeId) -> Option<(AccusationId, Duration)> {
@@ -214,8 +222,10 @@ impl Swim {
     }
 
     pub(super) fn run_detector(&mut self, now: Duration) {
-        if now > self.detector.get_deadline() + STALL_THRESHOLD {
+        if self.detector.has_stalled(now) {
             self.detector.probes.clear();
+            let accusations = self.detector.suspicions.values_mut().flat_map(|suspicion| &mut suspicion.accusation);
+            accusations.for_each(|(_, time)| *time = now);
             self.detector.raise_impairment();
         }
         let due_probes = self.detector.probes.iter().filter(|(_, probe)| now >= probe.retry_time);
@@ -299,8 +309,13 @@ mod tests {
     use super::*;
     use crate::{AccessLink, Beacon, Member};
 
-    /// The subject's state after the rumor of accusation 1 and, `delay` later, the rumor of a death.
-    fn merge_death_rumor(delay: Duration, accusation_id: Option<AccusationId>) -> MemberState {
+    /// The subject's state after the rumor of accusation 1 and, `delay` later, the rumor of a death. The node's timers
+    /// fire at `timeout_times` in between.
+    fn merge_death_rumor(
+        delay: Duration,
+        accusation_id: Option<AccusationId>,
+        timeout_times: &[Duration],
+    ) -> MemberState {
         let (facts, addresses) = (Arc::default(), [].into());
         let member = Member { state: MemberState::Alive, start_id: 1, facts, addresses, link: AccessLink::default() };
         let mut swim = Swim::new(Duration::ZERO, NodeId([0; 32]), member.clone(), 0);
@@ -311,6 +326,7 @@ mod tests {
             (Duration::ZERO, build_rumor(MemberState::Suspect, Some(1))),
             (delay, build_rumor(MemberState::Dead, accusation_id)),
         ] {
+            timeout_times.iter().filter(|time| **time <= now).for_each(|time| swim.handle_timeout(*time));
             let (kind, beacon) = (MessageKind::Gossip, Beacon::default());
             let message = Message { kind, checksum: 0, beacon, accusation: None, rumors: vec![rumor] };
             swim.handle_message(now, NodeId([2; 32]), ([127, 0, 0, 1], 1).into(), message);
@@ -321,9 +337,17 @@ mod tests {
     #[test]
     fn rumor_of_a_death_counts_only_long_after_its_own_accusation() {
         let timeout = compute_suspicion_timeout(2);
-        assert_eq!(merge_death_rumor(timeout, Some(1)), MemberState::Dead);
-        assert_eq!(merge_death_rumor(timeout, Some(2)), MemberState::Suspect);
-        assert_eq!(merge_death_rumor(timeout, None), MemberState::Suspect);
-        assert_eq!(merge_death_rumor(Duration::from_secs(3), Some(1)), MemberState::Suspect);
+        let times: Vec<_> = (1..40).map(|index| Duration::from_millis(100 * index)).collect();
+        assert_eq!(merge_death_rumor(timeout, Some(1), &times), MemberState::Dead);
+        assert_eq!(merge_death_rumor(timeout, Some(2), &times), MemberState::Suspect);
+        assert_eq!(merge_death_rumor(timeout, None, &times), MemberState::Suspect);
+        assert_eq!(merge_death_rumor(Duration::from_secs(3), Some(1), &times), MemberState::Suspect);
+    }
+
+    #[test]
+    fn time_in_a_local_stall_does_not_count_toward_a_death() {
+        let timeout = compute_suspicion_timeout(2);
+        assert_eq!(merge_death_rumor(timeout, Some(1), &[]), MemberState::Suspect);
+        assert_eq!(merge_death_rumor(timeout, Some(1), &[timeout]), MemberState::Suspect);
     }
 }
