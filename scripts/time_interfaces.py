@@ -26,7 +26,7 @@ from typing import Any
 BINARY = sys.argv[1]
 DIRECTORY = tempfile.TemporaryDirectory()
 ROOT = Path(DIRECTORY.name)
-SERVER_OPTIONS = ["--api-listen=127.0.0.1:0", "--threads=4"]
+SERVER_OPTIONS = ["--api-listen=127.0.0.1:0", f"--threads={min(4, len(os.sched_getaffinity(0)))}"]
 LOOPBACK_OPTIONS = ["--no-discovery", "--listen=127.0.0.1:0", *SERVER_OPTIONS]
 os.environ["LAYERPOOL_CACHE_DIR"] = str(ROOT / "cache")
 TIMEOUT_SECONDS = 600
@@ -150,7 +150,7 @@ def time_requests(node: Path) -> None:
     print_scaling("Stream with 20 `top_logprobs`; output tokens", 100, prepare_stream)
     print_scaling("100 output tokens; stop strings", 6, prepare_stop_strings)
     print_scaling("`chat`; cached bytes", 3200, prepare_command)
-    print_scaling("Chats of one token; number at once", 20, prepare_concurrent_chats)
+    print_scaling("Chats of one token; number at once", 12, prepare_concurrent_chats)
 
 
 def prepare_plan(machine_count: int, expected_status: int = 0) -> Callable[[], str]:
