@@ -80,8 +80,12 @@ rumors. A node held a suspicion that a stall had caused, and a stale death from 
 ties a death to its accusation ends that. With that id and the old 2 s, one of 100 even splits still evicted a member that stalled just
 as the halves rejoined; with 3.2 s, none of 200 did.
 
+Of 400 further seeds, one still failed, for an instant. The *observer* had stalled for 3 s with the rumor of the death in its socket, just ahead of
+the refutation, and counted its own stall as time that the member had had. A stall now restarts that time, and 400 seeds pass. The
+regression test failed on 14 of 40 seeds before these changes.
+
 **What it costs.** A node that misses a rumor learns of a death 2 s later than before. At 1,000 nodes a single death is known to all in
-8-10 s in 14 of 18 trials, and otherwise in up to 14 s; in the one slow trial that we examined, two nodes were late. 100 deaths took 15.8-17.6 s
+8.3-10.3 s in 14 of 18 trials, and otherwise in up to 14 s; in the one slow trial that we examined, two nodes were late. 100 deaths took 15.8-17.6 s
 instead of 14.5 s. Spreading confirmed deaths as rumors gained nothing. Probing up to four neighbors a second while several are suspect
 gave 15.1-15.4 s, but under overload it multiplied gossip by 2.5, since more probes find more stalls. So any refutation suspends it.
 Repairs do not wait for gossip: the leader pings a broken chain's nodes itself.

@@ -75,16 +75,21 @@ printed 197 kB in over 2,000 lines, so the summary and any dead machine left the
 
 ## At 10,000 nodes
 
-Gossip holds in simulation. The simulator has no CPU or bandwidth limit, and the figures below extrapolate those of
-[docs/scale.md](../docs/scale.md) linearly. In the order in which we expect trouble:
+Gossip holds in simulation: 10,000 nodes form in 10.1 s, and idle traffic stays at 305 B/s. The first thing that visibly degrades there is a
+mass failure. Everyone knows of 1,000 deaths after 37 s, against 16 s for 100 of 1,000, because a queue of 32 rumors cannot carry them and
+each node then checks the deaths itself, 96 at a time. It was 57 s with 32 checks at a time and no extra probes; these changed together.
+A real LAN would add an ARP broadcast for each check, which neither the simulator nor the testbed, with its static neighbor tables, shows.
+
+The simulator has no CPU or bandwidth limit, and the figures below extrapolate those of [docs/scale.md](../docs/scale.md) linearly. In
+the order in which we expect trouble on real machines:
 
 1. **Every change reaches every node.** An update costs each member 2.2 kB, so one a second in the whole cluster uses the idle
    budget. If 1% of the nodes restart each minute, with a suspicion, a death and three new records each, that is 18 kB/s.
    Holdings would have to leave gossip, and deaths be told only to those who need them.
 2. **Memory.** At 7 kB for each member, an idle node needs 70 MB, and the leader several hundred.
-3. **The leader's reports.** Every node reports every 3 s: 590 kB/s and half a core.
+3. **The leader's reports.** Every node reports every 3 s: 580 kB/s and 70% of a core.
 4. **Time to the first plan.** First probes are spread over 16 ms for each member, which is 160 s, so the plan would rest on
-   priors. A search takes 4.4 s.
+   priors. A search takes several seconds.
 5. **The whole-cluster status** is built for each request, and a dashboard polls it.
 
-Simulating 10,000 nodes takes 13 GB, since each holds the whole list.
+Simulating 10,000 nodes takes 17 GB, since each holds the whole list.

@@ -143,7 +143,7 @@ fn partition_of_busy_machines_heals_without_evicting_the_majority() {
 }
 
 #[test]
-#[ignore = "a measurement: set SIMULATED_NODES and SEED; 10,000 nodes take 13 GB and 40 minutes"]
+#[ignore = "a measurement: set SIMULATED_NODES and SEED; 10,000 nodes take 17 GB and 45 minutes"]
 fn measure_large_cluster() {
     let node_count = read_number("SIMULATED_NODES", 1000);
     let mut world = World::start_cluster(read_number("SEED", 1) as u64, node_count, 10 * SECOND);
