@@ -115,3 +115,73 @@ A reading of these crates and of the kernels' latest changes, with each suspicio
 
 The kernels had no finding. The duplicate report showed no repeated logic, although five waits, five writers of placement
 files and three computations of gaps were the same: each was under its threshold of six lines.
+
+## The check after idle heartbeats, third copies and the busy owner
+
+Another model repeated the check with the second client, new seeds, and 8f6a4f3 as the other reference. It ran on six cores that
+other programs also used. Against a reference with other weights the checker rejected 18 of 18 streams, and its client recognized a mock
+server's truncated, broken and mixed-epoch streams.
+
+**The earlier partitions on loopback were incomplete.** On 127.0.0.0/8 a node's connections leave from 127.0.0.1, so rules on the source
+address dropped only datagrams. A warning that named 127.0.0.1 revealed it. From 55df319 on, the nodes had other private addresses.
+
+| Added | |
+| --- | --- |
+| A new fleet | Four wired machines on two switches and four laptops on Wi-Fi with 1% loss, in the testbed's shaped namespaces, with discovery on |
+| Faults | Outbound loss, one-way and two-way partitions of several nodes, an erased disk, a loss that lasts until the repair, and an owner's busy loops for 240 s. About a third were aimed at the leader, and some followed 6 s without new requests |
+| Checks | No undisturbed node lists another as dead; status explains missing slots, and asks for no machine that is running |
+
+| Commit | Seeds | Faults and changes | Requests | Streams compared | Tokens compared | Wrong or truncated | Other findings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 44b419a | 15101 to 15106 | 91 | 3,208 | 2,747 | 118,384 | 0 | One `not_serving` during a change of model |
+| 55df319 | 15201 | 4 | 896 | 823 | 34,533 | 0 | No recovery, twice; a running machine asked for |
+| 553379e | 15201 | 4 | 179 | 159 | 7,210 | 0 | A running machine asked for |
+| 452136a | 15202, 15501 to 15505 | 78 | 2,514 | 2,188 | 92,003 | 0 | None |
+
+At 452136a, 17,170 of 28,189 draft tokens were accepted, and one cluster had three chains.
+
+| Commit | `testbed faults` | `testbed cases` |
+| --- | --- | --- |
+| 44b419a | Seed 151000: 42 faults, 3,805 requests, **one cluster did not recover** | |
+| 55df319 | | Seed 15300: 12 of 12, then stopped for the next commit |
+| 452136a | The failed cluster's seed: 12 faults, 1,444 requests. Seed 152000: 48 faults, 3,076 requests. No violation | Seed 15400: 17 of 17 |
+
+### Slots waited for a machine that was running
+
+In the studio, a workstation's disk was erased, and a desktop was killed three times. With all 14 machines up again, the cluster
+stayed at five slots and said "switch on or resume workstation-1". The desktop was penalized, so the sixth slot needed a laptop. The new
+rule against slow laptops then waited for a larger absent machine, and found one: the workstation's former identity, which never returns.
+The default topologies of `testbed faults` leave out the studio; this run named it.
+
+A seed does not fix the timing, so the second client scripted the case: erase one machine, and lose another twice. At 55df319 it had four
+of six slots for all 120 s. With 553379e, which lets laptops stand in for a penalized node, it had six after 19 s.
+
+The former identity still counts as absent until it is removed, and status still names it beside the machine that is really off. By the
+code, it would also keep laptops out after another machine has been removed; one attempt to provoke that took a different repair.
+
+### Elections in an idle cluster
+
+Three and five voters, from the fault until another node names a new leader. The trials are from 44b419a, 55df319 and 452136a.
+
+| Fault | Trials | Time | At 8f6a4f3 |
+| --- | --- | --- | --- |
+| The leader is killed, paused, cut off, or cannot send | 70 | 0.6 to 1.6 s | 0.5 to 0.7 s (12 trials) |
+| The leader cannot receive | 16 | 2.3 to 4.1 s, and once 0.9 s | 2.9 to 3.1 s (3) |
+| One direction between the leader and one voter is lost for 4 s | 35 | No election | The same (6) |
+
+The manual had promised 2 s. A leader that cannot receive keeps sending heartbeats until its quorum timeout, and the manual now says so.
+
+### The other changes
+
+| Change | Observed |
+| --- | --- |
+| Third copies | Where the wired survivors cannot hold the model, the largest machine's loss was repaired in 2.4 s and 1.0 s with no transfer. Where they could with fewer slots, the laptops had no copies and the repair still chose them: 16.7 s and 48 MB |
+| Removal | Refused for the last copy, also while its holder was off. After a drain it succeeded. Through four restarts of all running members, none listed the removed key or a holder of the old code |
+| Busy owner (44b419a) | The shortage was published, a new plan was committed after 181 s, and no request failed |
+| Drain timeout (44b419a) | A stream of 32,000 tokens ended with `chain_failed` 306 s after `drain`, while new requests were served. The manual had said that none fails |
+| Upgrade | A cluster written by 8f6a4f3 served after 2.6 s, with the same plan, keys, join code and text, and no transfer |
+
+The diff of the tests and fault checks since 8f6a4f3 loosens no limit and changes no seed. The placement cases' workload did change: they
+time three rounds, and only after the wired backups. A failure to sample memory while waiting for a recovery is now retried, and no longer fatal.
+
+Not run: the soak, a real model, the stall timeout, drain timeouts above 5 minutes, and more than 14 nodes.
