@@ -116,6 +116,10 @@ A reading of these crates and of the kernels' latest changes, with each suspicio
 The kernels had no finding. The duplicate report showed no repeated logic, although five waits, five writers of placement
 files and three computations of gaps were the same: each was under its threshold of six lines.
 
+An upgrade was run once with two real releases, of wire versions 2 and 3, on two loopback nodes. With one node upgraded, both named
+the two versions in status. With both upgraded, the cluster served the same epoch, fetched no shard and gave the same text for a seed.
+Response times, taken again after the planner's search was changed, showed that `plan` had become four times slower; no test times it.
+
 ## The check after idle heartbeats, third copies and the busy owner
 
 Another model repeated the check with the second client, new seeds, and 8f6a4f3 as the other reference. It ran on six cores that
