@@ -9,6 +9,10 @@ use crate::{
 };
 use std::ops::Range;
 
+/// Up to this many hosts, the search can try every order, and gets the steps that tight memory saves. With more, those
+/// steps would triple its time.
+const MAX_ENUMERATED_HOST_COUNT: usize = 8;
+
 /// The surcharges below are fractions of the cycle. This one breaks ties in favor of fewer stages.
 const STAGE_SURCHARGE: f64 = 0.0005;
 const NODE_PENALTY_SURCHARGE: f64 = 0.1;
@@ -94,7 +98,8 @@ impl<'a, 'b> Problem<'a, 'b> {
         let hosts = 0..self.hosts.len();
         let total_length: usize = hosts.clone().filter_map(|host| list_lengths(host).max()).sum();
         // A cut can move only by the layers that the hosts have room for beyond the model.
-        let cut_count = total_length.saturating_sub(layer_count) + 1;
+        let spare_count = total_length.saturating_sub(layer_count);
+        let cut_count = if self.hosts.len() <= MAX_ENUMERATED_HOST_COUNT { spare_count + 1 } else { layer_count };
         let range_count: usize =
             hosts.map(|host| list_lengths(host).sum::<usize>().min(cut_count * cut_count / 2 + cut_count)).sum();
         range_count + self.hosts.len() * (self.hosts.len() * cut_count.min(layer_count) + layer_count) / 2
