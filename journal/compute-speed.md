@@ -46,8 +46,7 @@ budget. A reservation waits for that loan, because a failed reservation tells th
 ## Not solved
 
 With all of this, seven of eight starts of the studio gave the workstations 28 layers each. The eighth still took a laptop, with correct
-speeds: one desktop reported its *link* as 18 Mbit/s. The suspected cause is a first probe against a laptop whose own estimate was over
-twice that, which the prober takes as proof that the peer was not the limit.
+speeds: one desktop reported its *link* as 18 Mbit/s. [link-probing.md](link-probing.md#a-wired-machine-with-a-laptops-rate) continues that.
 
 Dropping slow samples also hides a lasting shortage of CPU time, from a cgroup quota or from an owner who keeps the cores busy
 all day. And a stage that never rests for two seconds is never measured again.

@@ -94,3 +94,29 @@ stages must gain 15% removed them for 24 too. It was reverted (commit "Revert th
   was. Both are fitted; the figures in the manual are from later runs with other seeds.
 - In one process a `moe` layer needs no charge for starting its experts (predicted over measured 0.9 to 1.0 on one thread). In a chain
   on a shared machine it does, so the constant stands for a slowdown whose cause is still unknown.
+
+## Removing the fitted constants
+
+On a quiet 32-core machine, with two fleets at a time, the model above predicted `moe` 20 to 47% too slow on four of five fleets. The pipeline's counters showed no trace of the two read constants: four
+two-core nodes that measured 21.6 GB/s decoded a token in 22 ms, which is their weights, attention and layer overhead at exactly the measured rates. A hop cost 0.3 to 0.5 ms with its wire time, not 0.7 without.
+The constants had been fitted to backup copies, parked threads and datagrams on cables, which [waiting.md](waiting.md) has since found. They are gone, and the hop's is 0.3 ms.
+
+| Errors for one session / six | Pair | Uniform | Mixed | Wi-Fi | Slow links |
+| --- | --- | --- | --- | --- | --- |
+| `moe`, fitted | +7 / -1% | -29 / -47% | -21 / -24% | -20 / -26% | -45 / -34% |
+| `moe`, unfitted, from the same measured speeds | +42 / +32% | -3 / -27% | +7 / +2% | -9 / -3% | -26 / -10% |
+| `dense`, fitted | -7 / -26% | -3 / -16% | -12 / -1% | | |
+| `dense`, unfitted, likewise | +4 / -21% | +9 / -10% | 0 / +8% | | |
+| `moe`, unfitted, new run with four fleets at a time | -1 / +7% | +16 / +39% | -29 / -33% | +46 / +8% | +4 / +50% |
+| `dense`, likewise | -9 / -11% | +12 / +15% | +13% | -21% | +2% |
+
+Running fleets side by side to save time was a mistake, because they share the memory bus. One core read 16 GB/s in one start and 10 in another, and one `moe` chain computed a token
+in 19 ms and in 33 ms. The large errors have both signs on one fleet. Timing the real layer code at start would not help: the kernels' rates already add up to a layer's time, and what changes is the machine.
+
+## Laptops for a small gain
+
+Two of four starts of the studio with `moe` and half its cores, on a busy machine, gave a laptop four layers although all links were measured correctly. The slower the cores, the less a wireless hop of 10 ms
+counts, and relieving the workstations of two layers each then wins by a little. This is the 24-session case again.
+
+The reverted rule changed the objective for every fleet. The new one belongs to the payback of transfers: a chain that must send layers over Wi-Fi has to be 15% faster than the best one without. Among nodes
+that already have the shards, speed alone still decides, and that is what the comparison with exhaustive search covers. The value is a judgment: above the 9% that was predicted for 24 sessions and gained 0 to 7%.

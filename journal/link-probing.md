@@ -55,6 +55,28 @@ The stopping rule began as that of BBR's start-up. Slices last at least a round 
   next nine starts showed it. One lost ping also made a cable look 1.6% lossy, and is now ignored.
 - **One ping history for all interfaces** gave a cable the round trip of the Wi-Fi beside it.
 
+## A wired machine with a laptop's rate
+
+In one start of the studio in eight, on an 8-core machine, a desktop reported 18 Mbit/s and the first plan took a laptop. The probes of 56 further
+starts were logged. None ended that way, so the chain of events in that start is not known. The logs and the code showed four ways to get there:
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| A first probe against laptops was published at once, and corrected a tick later. The leader plans 2 s after the last node has published | With the laptops started first, 30 of 144 wired nodes had a first estimate below 300 Mbit/s, typically for 1.5 to 3 s. With the wired ones first, 2 of 192 | The repeat against a faster peer precedes publication, and ticks are short for 15 s |
+| A peer that was chosen but stayed busy counted as a peer that had not been the limit | A workstation's probe failed after 4 s, and its second peer gave 46 Mbit/s | Only peers that answered count |
+| A laptop whose published rate was twice the result counted likewise, although its rate swings tenfold | Code, and a unit test | Only a wired peer makes an estimate final |
+| Wired nodes that have all probed only laptops cannot tell each other from laptops | Code | A ping below 1 ms names a peer to try |
+
+Two scripted cases throttled the laptops while a desktop probed them. The old code passed both, probably because a later machine's probe or the leader's exploratory
+hops reached the desktop, so neither case was kept. After the change, 44 starts had no laptop and no wired link below 300 Mbit/s. That shows no regression, but cannot show
+a gain. The same logs led to a second cause of laptops in a first plan, which did reproduce: see [cost-model.md](cost-model.md#laptops-for-a-small-gain).
+
+## Whether probes delay tokens
+
+One run had a p99 gap 5.2% above that of its gaps away from any probe. Long gaps come in bursts, around prompts, so any set of periods can catch one by chance. The case now
+also shifts the same periods by 1 to 20 s. On busy cores it gave a ratio of 1.039, and the shifted ones 0.926 to 1.193. So the measure cannot resolve 5%, and shows no effect.
+Stopping all probes on a link that carries tokens was rejected: full ones already wait, and the checks of 64 KiB are what notices a collapsed link.
+
 ## Not done
 
 Real traffic does not refresh the estimates. A decode frame is too small to show a rate, and a shard transfer is limited by

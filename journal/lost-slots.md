@@ -45,3 +45,17 @@ failures from the others, it repeats the failed search without the penalty limit
 The simulator called a cluster recovered once it had *any* slot, and gave all nodes one speed. It now requires all slots within
 the longest penalty. `slots_return_with_a_node_whose_speed_or_link_measured_slow` and
 `a_slot_that_its_own_chain_cannot_hold_returns_on_another_chain_or_on_both_together` cover the two causes.
+
+## The exception for Wi-Fi
+
+After the loss of a workstation, five slots on the large laptops are predicted at 50 tokens/s in all, and six, which need small laptops too, at 25. So the second option above returned in a narrow form.
+A single chain is not replaced by one that adds wireless nodes and scores lower, while a node with more memory than any of them is unavailable. With every machine present all slots still
+return, and so they do in a pool of replicas, where one slow chain affects few sessions.
+
+An independent fault run broke the first version within the hour. A wiped workstation had rejoined under a new key, so its former identity was an absent large node for good, and a desktop was
+excluded by its penalty. Status asked to switch on a machine that was on. The exception now does not apply if the slots would fit with a penalized node.
+
+## A machine that is down one minute in five
+
+If the last slots need it, it causes three replans: a repair, a restoration and a repair. Two are impossible, since a restoration is always followed by a repair. One would need every returning machine to prove
+itself for over four minutes, because its first outage looks like any reboot. That would withhold slots after each ordinary restart to save two replans in a rare case, so it was not built.

@@ -43,7 +43,11 @@ asymmetric links and, in one fleet of five, failed connections. Each row adds to
 | The same on new fleets | from 300,000 | 1,039 | 1 | no plan found |
 | + the surcharge of a failed hop raised from 10^4 to 10^9 | from 500,000 (new) | 1,039 | 0 | 0.6% |
 | The two-class cost model | from 700,000 (new) | 1,043 | 0 | 1.3% |
-| The same, with the final read rate | from 900,000 (new) | 1,001 | 1 | 12.5%, not examined |
+| The same, with a fitted read rate | from 900,000 (new) | 1,001 | 1 | 12.5% |
+| The cost model without fitted rates | from 900,000 and 1,000,000 (new) | 4,054 | 4 | 12.7% |
+| + no limit on feasible samples; an inferred bottleneck keeps only its own delay | the same | 4,054 | 0 | 1.1% |
+| The same on new fleets | from 2,000,000 | 2,063 | 1 | 2.6% |
+| + steps are charged by the cuts that tight memory allows | from 900,000, 2,001,000 and 3,000,000 (new) | 4,106 | 0 | 0.9% |
 
 What went wrong on the way:
 
@@ -53,6 +57,11 @@ What went wrong on the way:
   examined had tight memory: few orders hold the model, and no single move leads from one to another.
   Infeasible orders are rejected without running the program, so sampling thousands is cheap.
 - **An overloaded server could cost more than a failed hop,** so the only working chain lost to an impossible one.
+- **The budget was not what limited the search.** The fleet that was 12.5% short needed all eight nodes, and sampling stopped at 1,200 feasible orders
+  after 11 ms. The one at 2.6% ran out of a budget that charged every order the steps of a fleet with free memory. The mean search went from 31 to about 95 ms.
+  Without the limit, `plan` on the 14 machines of the studio took 1.6 s instead of 0.6, so it remains wherever the budget cannot cover all orders.
+- **Three misses of 2.3 to 2.9% appeared only with hops measured on demand.** A slow hop between two switches was extended to other pairs with its whole round
+  trip, which included the Wi-Fi of one of its ends. Those pairs then looked too slow to be measured.
 - **Measuring on demand** stopped searching when the hops confirmed 97% of the prediction, which allowed gaps of 2.3%.
   It is now 99% for one chain.
 

@@ -82,3 +82,11 @@ and a hop five times faster than both estimates replaces them. It does this only
 One run of `collapsed-link` lost a stream after 18 s, with the node reported absent. The fault was the testbed's. It changed the
 shaper's rate in place, and a queued offload packet larger than the new burst can never be sent. With `iperf3` running, the link
 carried 0 bytes/s after such a change, and 646 kB/s once the queue was deleted first. The case's limits are unchanged.
+
+## Two failures on overloaded cores
+
+About eight clusters were run at once on seven cores, to save time. Two cases failed there, and no logs were kept.
+
+- `better-machine` saw no replan in eight minutes. Its four threads shared the four cores of the serving chain, so it was not better. On eight cores of its own the case passed.
+- `noise` saw one replan, which added a third laptop for a predicted 2.2 instead of 1.9 tokens/s. That is probably under the 20% that a known node must bring, and over the 8% for one that was
+  unmeasured when the first plan was committed. It was not repeated, so this is a guess.
