@@ -36,7 +36,8 @@ The stopping rule began as that of BBR's start-up. Slices last at least a round 
 - **A mean within the idle budget hid the nodes above it.** At 1,000 nodes the mean was under 1 kB/s, and the busiest node without a probe
   sent 0.83 kB/s. But 55 of the 60 that took part in one within 30 s exceeded 2 kB/s, with up to 27. No useful probe is small enough, so
   in a large cluster only a node that carries tokens starts checks, and there are no routine full probes. The price: a spare's estimate
-  stays as first measured until it restarts or changes its interface, and only the hop measurements before its use correct it.
+  stays as first measured until it restarts or changes its interface, and only the hop measurements before its use correct it. In the next
+  run four stages were still above the limit. Three had sent one full transfer, which suggests the leader's hop measurements; we did not confirm that.
 - **A probe sends more than it times.** By the time the receiver stops it, the sender has filled the bottleneck's queue: the
   mean was 2.8 MB. A cap of 1.5 MiB in large clusters made it 1.5 MB, and the busiest uplink of 300 nodes 7.6% full where it
   had been 10.0-12.1%. The price is that such clusters cannot tell 2.5 from 10 Gbit/s.
