@@ -85,3 +85,7 @@ All threads now read for the same time, in five patterns, directly before and af
 counts. On a drifting machine that is well above what the host sustains, so shares there are understated. The AVX2 arithmetic loop
 was too slow as well: it had two multiplications for 32 products, where the kernels of narrow types need one. The testbed and the
 benchmarks of the engine and the kernels each had their own loops, and now share the `roofline` crate.
+
+On the Zen 3 VM, the bound for one session of `moe` is now 119 to 163 tokens/s (it was 110 to 137), and the share 35 to 48% (it was 43 to 66%). `dense`, which had never been
+measured there, reached only 38 to 41%. Its stages read about 27 GB/s, where the loop's best samples read 45 to 57 on two cores and 71 to 76 on four. Several streams in the
+kernels are the next thing to try on that CPU, but explain at most a quarter (`kernels-matrix.md`).

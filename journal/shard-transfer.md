@@ -74,7 +74,8 @@ to its one-block path. It now reads through an aligned buffer.
 On a VM that keeps its memory, a load then reached 95, 83 and 68% of the plain read. Apart from page faults, packing took 61% of
 the loading threads' time, hashing 23% and copying 16%. Q8_0, the simplest type, was the slowest to pack: it flipped each code's sign
 bit as a byte, and LLVM then assembled every stored word from single bytes. Flipping whole words packs 2.6 to 3.1 times as fast (about
-11 GB/s on one Zen 5 core). The K types pack at 3 to 7 GB/s; passing their decoded blocks through memory, to replace the lane
+11 GB/s on one Zen 5 core). On the VM that keeps its memory, three loads then reached 102, 106 and 113% of the plain read; the old code was not run beside them.
+The K types pack at 3 to 7 GB/s; passing their decoded blocks through memory, to replace the lane
 extractions with plain loads, lost 9 to 21%.
 
 ## Rejected

@@ -27,13 +27,17 @@ works would use the idle stages, so that a row costs the slowest stage's time ra
 
 ## Results
 
-The tables are in [docs/workloads.md](../docs/workloads.md#speculative-decoding). For one session, quotation runs 2.8 times as fast on a
+The current table is in [docs/workloads.md](../docs/workloads.md#speculative-decoding). In the first measurement, one session's quotation ran 2.8 times as fast on a
 dense model and 1.6 times on a mixture of experts, code edits on the dense model 1.6 times, and free chat about the same. Behind
 Wi-Fi a quotation decodes 4.5 times as fast, against 3.3 on wires, since the delay is paid once per step. Speculation is therefore on by default.
 
 Two cells of the first three rounds were below 1, both with six sessions, and were repeated with nine rounds. SmolLM2's
 free chat went from 0.74 to 1.03, and Granite's rewriting from 0.90 to 1.01. On a busy mixture of experts, such text only
 breaks even.
+
+The table was repeated after the scheduler and the kernels had changed, with files converted from the publishers' weights. All eight medians with six
+sessions were above 1 (1.03 to 2.06), so the default stays. Two of Granite's with one session were below: code edits 0.90, with only 156 drafts, and
+rewriting 0.83, whose decode alone was 1.04. Both are near the noise of the control, and neither was repeated. The Wi-Fi fleet was not repeated.
 
 ## What misled us
 
