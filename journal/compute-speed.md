@@ -50,3 +50,14 @@ speeds: one desktop reported its *link* as 18 Mbit/s. [link-probing.md](link-pro
 
 Dropping slow samples also hides a lasting shortage of CPU time, from a cgroup quota or from an owner who keeps the cores busy
 all day. And a stage that never rests for two seconds is never measured again.
+
+## Where pooling is wrong
+
+On six separate VMs, one workstation measured 37 GB/s and the other 58. A second cluster on the same machines measured 40 and 55, so the difference was real. It was below
+the factor of 1.8, and both got 33 layers of `moe`. They were 91 and 61% busy, and one desktop stayed a spare.
+
+`layerpool memory` then forced the slower one down to 23 layers, which brought in that desktop. The same three seeds gave 21.7, 19.4 and 22.6 tokens/s instead of 19.4, 18.6 and 20.6,
+half an hour later and not alternating. The slower workstation was still the busiest stage.
+
+An earlier set of such machines had given 24.7 to 26.6. Pooling suits measurement noise, but does not distinguish it from a difference that every sample repeats. The next design to try pools only
+nodes whose histories overlap, or corrects the members of a chain relative to each other from their real batch times.
