@@ -113,6 +113,9 @@ The constants had been fitted to backup copies, parked threads and datagrams on 
 Running fleets side by side to save time was a mistake, because they share the memory bus. One core read 16 GB/s in one start and 10 in another, and one `moe` chain computed a token
 in 19 ms and in 33 ms. The large errors have both signs on one fleet. Timing the real layer code at start would not help: the kernels' rates already add up to a layer's time, and what changes is the machine.
 
+With one fleet at a time, 18 of 20 errors were within 20%, and 14 within 10%. The two others, -26 and -28%, are one start of `dense` beside other benchmarks, whose nodes measured 34 and 41 GB/s and then
+read 49. The eight figures from an idle machine were between -16 and +2%.
+
 ## Laptops for a small gain
 
 Two of four starts of the studio with `moe` and half its cores, on a busy machine, gave a laptop four layers although all links were measured correctly. The slower the cores, the less a wireless hop of 10 ms
