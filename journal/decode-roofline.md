@@ -2,7 +2,7 @@
 
 ## Problem
 
-`dense` streams its weights at about the rate of a plain read. `moe` reaches half to two thirds of it. `engine-decode.md` blamed
+In one process, `dense` streams its weights at nearly the rate of a plain read. `moe` reaches half to two thirds of it. `engine-decode.md` blamed
 about 27 µs of serial steps and barriers in each layer, and proposed that every thread repeat the serial steps on private copies.
 This entry measures what such designs can gain.
 
@@ -79,3 +79,8 @@ The event simulation of `batching.md`, with these costs, has both workstations 9
 
 Two decode rows seldom wait at the same layer, so batches do not form. The eleventh layer misses a desktop's budget by 9 MB. Shrinking the
 buffers until it fits would help this one model on this one fleet.
+
+## What this does not explain
+
+Against the rebuilt roofline (`benchmark.md`), a `dense` chain reaches only 47 to 62% on Zen 5 and 38 to 41% on Zen 3, although its layers are ten times larger. That
+roofline takes each host's best sample, and one host's figure ranged from 36 to 71 GB/s within a minute, so part of the gap may lie in the measurement. It was not traced.
