@@ -1,7 +1,7 @@
 //! Chooses among replica chains without the leader, and with no state shared between routers.
 
 use crate::{router::Route, scheduler::Offer};
-use layerpool_types::ContentHash;
+use layerpool_types::{CacheScope, ContentHash};
 
 /// Chains that are asked for an offer at once.
 pub const ROUND_SIZE: usize = 4;
@@ -14,8 +14,8 @@ const TYPICAL_OUTPUT_TOKENS: u32 = 200;
 
 /// Orders `routes` by rendezvous hash, so that every router asks the same chains about one conversation. The first
 /// stage's node is hashed, because it tends to outlast a repair of its chain.
-pub fn rank_routes(routes: &mut [Route], conversation_key: u64) {
-    routes.sort_by_cached_key(|route| ContentHash::hash_value(&(conversation_key, route.first_node)));
+pub fn rank_routes(routes: &mut [Route], scope: CacheScope, conversation_key: u64) {
+    routes.sort_by_cached_key(|route| ContentHash::hash_value(&(scope, conversation_key, route.first_node)));
 }
 
 impl Offer {

@@ -5,7 +5,7 @@ use crate::{
     scheduler::{Offer, Output, RequestId, Scheduler, SchedulerConfig, UnexpectedCompletion},
     statistics::Statistics,
 };
-use layerpool_types::{ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
+use layerpool_types::{CacheScope, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
 use std::{
     collections::HashMap,
     time::{Duration, Instant},
@@ -19,6 +19,7 @@ pub enum CoordinatorCommand {
     SetPhase(ChainPhase),
     /// A chain that takes no requests drops the sender.
     MakeOffer {
+        scope: CacheScope,
         prompt: Vec<u32>,
         conversation_key: u64,
         reply: oneshot::Sender<Offer>,
@@ -84,8 +85,10 @@ impl Coordinator {
                 self.phase = phase;
                 scheduler.iter_mut().filter(|_| phase == ChainPhase::Draining).for_each(Scheduler::handle_drain);
             }
-            (CoordinatorCommand::MakeOffer { prompt, conversation_key, reply }, Some(scheduler)) if is_active => {
-                _ = reply.send(scheduler.make_offer(&prompt, conversation_key));
+            (CoordinatorCommand::MakeOffer { scope, prompt, conversation_key, reply }, Some(scheduler))
+                if is_active =>
+            {
+                _ = reply.send(scheduler.make_offer(scope, &prompt, conversation_key));
             }
             (CoordinatorCommand::Submit(id, request, client), Some(scheduler)) if is_active => {
                 self.clients.insert(id, client);

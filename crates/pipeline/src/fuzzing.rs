@@ -43,7 +43,12 @@ fn list_streams() -> Vec<Vec<u8>> {
     for frame in [Frame::Work(fence, work, Vec::new()), Frame::Completion(fence, completion), Frame::Begin(fence)] {
         RUNTIME.block_on(write_frame(&mut stream, &frame)).unwrap();
     }
-    let offer = RouterMessage::RequestOffer { chain: fence.chain, prompt: Cow::Borrowed(&[1, 2]), conversation_key: 3 };
+    let offer = RouterMessage::RequestOffer {
+        chain: fence.chain,
+        scope: Default::default(),
+        prompt: Cow::Borrowed(&[1, 2]),
+        conversation_key: 3,
+    };
     let event = StreamMessage::Event { index: 0, event: GenerationEvent::Queued { position: 1 } };
     vec![stream, encode_sample(&offer), encode_sample(&event)]
 }

@@ -1,13 +1,15 @@
-//! KV page allocation for a whole chain. Idle pages form a prefix tree and are evicted only when a page is needed.
+//! KV page allocation for a whole chain. Idle pages form one prefix tree for each cache scope, and are evicted only
+//! when a page is needed.
 
 use crate::frame::PageCopy;
-use layerpool_types::PAGE_TOKENS;
+use layerpool_types::{CacheScope, PAGE_TOKENS};
 use std::collections::BTreeSet;
 
 const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 
 #[derive(Default)]
 struct Page {
+    scope: CacheScope,
     /// The tokens whose KV every layer has confirmed.
     tokens: Vec<u32>,
     /// Of the session that last wrote to the page.
@@ -30,6 +32,7 @@ pub struct PrefixCache {
 /// The pages that one session references, in position order.
 #[derive(Default)]
 pub struct PageTable {
+    scope: CacheScope,
     pub pages: Vec<u32>,
     /// Positions whose KV every layer has confirmed.
     pub confirmed_count: usize,
@@ -55,15 +58,15 @@ impl PrefixCache {
     }
 
     /// The length of the longest cached prefix of `tokens`, and the conversation that computed its end.
-    pub fn find_prefix(&self, tokens: &[u32]) -> (usize, Option<u64>) {
-        let Match { token_count, last_page } = self.find_longest_match(tokens);
+    pub fn find_prefix(&self, scope: CacheScope, tokens: &[u32]) -> (usize, Option<u64>) {
+        let Match { token_count, last_page } = self.find_longest_match(scope, tokens);
         (token_count, last_page.map(|index| self.pages[index as usize].conversation_key))
     }
 
     /// References the longest cached prefix of `tokens`. Without `may_copy`, a partly shared page that would have
     /// to be duplicated is recomputed instead, which saves the session one referenced page.
-    pub fn acquire_prefix(&mut self, tokens: &[u32], may_copy: bool) -> PageTable {
-        let Match { token_count, last_page } = self.find_longest_match(tokens);
+    pub fn acquire_prefix(&mut self, scope: CacheScope, tokens: &[u32], may_copy: bool) -> PageTable {
+        let Match { token_count, last_page } = self.find_longest_match(scope, tokens);
         let mut pages: Vec<u32> =
             std::iter::successors(last_page, |&index| self.pages[index as usize].parent).collect();
         pages.reverse();
@@ -77,7 +80,7 @@ impl PrefixCache {
             pages.pop();
         }
         pages.iter().for_each(|&index| self.acquire_page(index));
-        let mut table = PageTable { confirmed_count: token_count, pages, page_copy: None };
+        let mut table = PageTable { scope, confirmed_count: token_count, pages, page_copy: None };
         match copy_source {
             Some(source) if may_copy => {
                 self.acquire_page(source);
@@ -95,7 +98,7 @@ impl PrefixCache {
         while table.pages.len() * PAGE_LENGTH < position_count {
             let index = self.empty_pages.pop().unwrap_or_else(|| self.evict_oldest_page());
             let parent = table.pages.last().copied();
-            self.pages[index as usize] = Page { parent, reference_count: 1, ..Page::default() };
+            self.pages[index as usize] = Page { scope: table.scope, parent, reference_count: 1, ..Page::default() };
             self.get_children_mut(parent).push(index);
             table.pages.push(index);
         }
@@ -124,9 +127,10 @@ impl PrefixCache {
     }
 
     /// Sessions that computed one prefix at the same time leave equal siblings, so the search follows all of them.
-    fn find_longest_match(&self, tokens: &[u32]) -> Match {
+    fn find_longest_match(&self, scope: CacheScope, tokens: &[u32]) -> Match {
         let mut best = Match::default();
-        let mut candidates: Vec<(u32, usize)> = self.roots.iter().map(|&index| (index, 0)).collect();
+        let roots = self.roots.iter().filter(|&&index| self.pages[index as usize].scope == scope);
+        let mut candidates: Vec<(u32, usize)> = roots.map(|&index| (index, 0)).collect();
         while let Some((index, start)) = candidates.pop() {
             let page = &self.pages[index as usize];
             let shared_length = page.tokens.iter().zip(&tokens[start..]).take_while(|(a, b)| a == b).count();

@@ -9,7 +9,7 @@ use crate::{
     stage::StageCommand,
 };
 use layerpool_transport::{Connection, write_message};
-use layerpool_types::{ChainId, GenerationError, GenerationEvent, GenerationRequest};
+use layerpool_types::{CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, io, time::Duration};
 use tokio::{
@@ -27,6 +27,7 @@ pub enum RouterMessage<'a> {
     /// Answered by an `Option<Offer>`.
     RequestOffer {
         chain: ChainId,
+        scope: CacheScope,
         prompt: Cow<'a, [u32]>,
         conversation_key: u64,
     },
@@ -58,11 +59,11 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
     loop {
         match read_within(&mut reader, ROUTER_TIMEOUT).await? {
             RouterMessage::Heartbeat => {}
-            RouterMessage::RequestOffer { chain, prompt, conversation_key } => {
+            RouterMessage::RequestOffer { chain, scope, prompt, conversation_key } => {
                 let (reply, offer) = oneshot::channel::<Offer>();
                 send_command(
                     chain,
-                    CoordinatorCommand::MakeOffer { prompt: prompt.into_owned(), conversation_key, reply },
+                    CoordinatorCommand::MakeOffer { scope, prompt: prompt.into_owned(), conversation_key, reply },
                 );
                 write_message(&mut writer, &offer.await.ok()).await?;
             }

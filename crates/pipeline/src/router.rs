@@ -166,7 +166,7 @@ impl Router {
         if let [route] = routes[..] {
             return Some((route.chain, self.connect_route(route).await.ok()?));
         }
-        rank_routes(&mut routes, request.conversation_key);
+        rank_routes(&mut routes, request.cache_scope, request.conversation_key);
         let (mut offers, mut connections) = (Vec::new(), Vec::new());
         for round in routes.chunks(ROUND_SIZE).take(MAX_ROUND_COUNT) {
             let mut answers: FuturesUnordered<_> =
@@ -198,6 +198,7 @@ impl Router {
         let mut connection = self.connect_route(route).await?;
         let message = RouterMessage::RequestOffer {
             chain: route.chain,
+            scope: request.cache_scope,
             prompt: Cow::Borrowed(&request.prompt),
             conversation_key: request.conversation_key,
         };

@@ -14,7 +14,8 @@ use crate::{
     statistics::DecodeStep,
 };
 use layerpool_types::{
-    FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, SampledToken, count_pages,
+    CacheScope, FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, SampledToken,
+    count_pages,
 };
 use serde::{Deserialize, Serialize};
 use speculation::{AcceptanceRates, Drafter};
@@ -149,8 +150,8 @@ impl Scheduler {
         Some((work.issued_at, Audit { slot, end_position: work.end_position as u32, is_found: false }))
     }
 
-    pub fn make_offer(&self, prompt: &[u32], conversation_key: u64) -> Offer {
-        let (cached_tokens, cached_conversation) = self.cache.find_prefix(prompt);
+    pub fn make_offer(&self, scope: CacheScope, prompt: &[u32], conversation_key: u64) -> Offer {
+        let (cached_tokens, cached_conversation) = self.cache.find_prefix(scope, prompt);
         Offer {
             uncached_tokens: (prompt.len() - cached_tokens) as u32,
             holds_conversation: cached_conversation == Some(conversation_key),
@@ -273,7 +274,7 @@ impl Scheduler {
         // A page copy references its source too, which must fit the slot's reservation.
         let may_copy = (prompt_length as u32).div_ceil(PAGE_TOKENS) < count_pages(1, self.config.context_tokens);
         // The last prompt token always runs, because sampling needs its logits.
-        let table = self.cache.acquire_prefix(&request.prompt[..prompt_length - 1], may_copy);
+        let table = self.cache.acquire_prefix(request.cache_scope, &request.prompt[..prompt_length - 1], may_copy);
         self.outputs.push_back(Output::Event(id, GenerationEvent::Queued { position: 0 }));
         Session {
             id,

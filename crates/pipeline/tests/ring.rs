@@ -118,7 +118,7 @@ struct Outcome {
 impl Outcome {
     fn record_event(&mut self, event: GenerationEvent) {
         match event {
-            GenerationEvent::Queued { .. } => {}
+            GenerationEvent::Queued { .. } | GenerationEvent::Prefill(_) | GenerationEvent::Waiting(_) => {}
             GenerationEvent::Started { epoch, cached_tokens } => {
                 (self.epoch, self.cached_tokens) = (epoch, cached_tokens)
             }

@@ -1,6 +1,7 @@
 //! A validated, tokenized request and the events that answer it.
 
 use serde::{Deserialize, Serialize};
+use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SamplingParameters {
@@ -35,6 +36,17 @@ impl Default for SamplingParameters {
     }
 }
 
+/// A secret that identifies one person. Requests of different scopes share no cached KV, in memory or on disk, because
+/// both `cached_tokens` and the time to the first token would reveal the other's prompt.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CacheScope(pub [u8; 32]);
+
+impl fmt::Debug for CacheScope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("CacheScope(..)")
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GenerationRequest {
     /// Not empty.
@@ -46,6 +58,7 @@ pub struct GenerationRequest {
     pub sampling: SamplingParameters,
     /// Requests with equal keys share one turn in the queue.
     pub user_key: u64,
+    pub cache_scope: CacheScope,
     /// Equal for all turns of one conversation, so that routing can send them to the chain that caches their prefix.
     pub conversation_key: u64,
     /// Whether the prompt shows an earlier turn, whose chain is then worth a longer search.
@@ -61,6 +74,7 @@ impl GenerationRequest {
             stop_tokens: Vec::new(),
             sampling: SamplingParameters::default(),
             user_key: 0,
+            cache_scope: CacheScope::default(),
             conversation_key: 0,
             is_follow_up: false,
         }
@@ -80,14 +94,49 @@ pub enum FinishReason {
     Length,
 }
 
-/// A stream is `Queued* Started Token+ Finished`, and `Failed` may end it at any point. A stream that closes
-/// without `Finished` or `Failed` has failed. Dropping the receiver cancels the request.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PrefillProgress {
+    /// Includes cached tokens. It can decrease after an outage.
+    pub processed_tokens: u32,
+    pub prompt_tokens: u32,
+    /// `None` until a rate has been measured.
+    pub remaining_seconds: Option<f32>,
+}
+
+/// Why an accepted request makes no progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WaitReason {
+    /// A machine of the request's chain is unreachable or restarting.
+    StageUnavailable,
+    /// The request's KV pages are being read from disk or from another machine.
+    ReadingPages,
+    /// The request has yielded its slot to another user's.
+    Preempted,
+}
+
+impl WaitReason {
+    /// The stable identifier that clients see.
+    pub fn get_code(self) -> &'static str {
+        match self {
+            Self::StageUnavailable => "stage-unavailable",
+            Self::ReadingPages => "reading-pages",
+            Self::Preempted => "preempted",
+        }
+    }
+}
+
+/// A stream is `(Queued | Prefill | Waiting)* Started Token (Token | Waiting)* Finished`, and `Failed` may end it at
+/// any point. A stream that closes without `Finished` or `Failed` has failed. Dropping the receiver cancels the request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GenerationEvent {
     /// The request was accepted and has `position` requests ahead of it.
     Queued {
         position: u32,
     },
+    /// The prompt is being computed. Sent at most once a second.
+    Prefill(PrefillProgress),
+    /// Holds until the next event.
+    Waiting(WaitReason),
     /// Directly precedes the first token; from here on the request cannot move to another chain.
     Started {
         epoch: u64,

@@ -6,7 +6,7 @@ use super::stop::StopFilter;
 use crate::activity::RequestTracker;
 use crate::error::ApiError;
 use layerpool_model::{OutputEvent, StreamDecoder};
-use layerpool_types::{FinishReason, GenerationError, GenerationEvent, SampledToken};
+use layerpool_types::{FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason};
 use tokio::sync::mpsc;
 
 /// A running request. Dropping it cancels the request.
@@ -30,6 +30,8 @@ pub struct Completion {
 
 pub enum Update {
     Queued { position: u32 },
+    Prefill(PrefillProgress),
+    Waiting(WaitReason),
     Started,
     Output(Output),
 }
@@ -109,6 +111,8 @@ impl Completion {
         match event {
             GenerationEvent::Failed(error) => Err(error.into()),
             GenerationEvent::Queued { position } if !is_started => Ok(Update::Queued { position }),
+            GenerationEvent::Prefill(progress) if !is_started => Ok(Update::Prefill(progress)),
+            GenerationEvent::Waiting(reason) => Ok(Update::Waiting(reason)),
             GenerationEvent::Started { epoch, cached_tokens } if !is_started => {
                 (self.epoch, self.cached_token_count) = (Some(epoch), cached_tokens);
                 self.tracker.record_prompt(self.request.generation.prompt.len(), cached_tokens);

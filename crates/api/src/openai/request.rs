@@ -96,6 +96,7 @@ pub fn parse_request(
         max_tokens: max_tokens.min(u64::from(context_tokens) - prompt_token_count as u64) as u32,
         stop_tokens: if ignores_eos { Vec::new() } else { model.tokenizer.get_stop_tokens().to_vec() },
         sampling,
+        cache_scope: layerpool_types::CacheScope(layerpool_types::ContentHash::hash_value(&(peer, &user)).0),
         user_key: compute_key(&(peer, user)),
         conversation_key: prompt.conversation_key,
         is_follow_up: prompt.is_follow_up,

@@ -65,6 +65,10 @@ fn encode_update(completion: &Completion, update: Result<Option<Update>, ApiErro
         Err(error) => (encode_event(error.build_body()), true),
         Ok(None) => (keep_alive(), false),
         Ok(Some(Update::Queued { position })) => (format!(": queue-position {position}\n\n"), false),
+        Ok(Some(Update::Prefill(progress))) => {
+            (format!(": prefill {} {}\n\n", progress.processed_tokens, progress.prompt_tokens), false)
+        }
+        Ok(Some(Update::Waiting(reason))) => (format!(": waiting {}\n\n", reason.get_code()), false),
         Ok(Some(Update::Started)) => {
             (format::build_first_chunk(completion).map_or_else(keep_alive, encode_event), false)
         }

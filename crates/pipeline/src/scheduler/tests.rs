@@ -190,6 +190,21 @@ fn follow_up_and_regeneration_reuse_every_computed_token() {
 }
 
 #[test]
+fn scopes_share_no_cached_tokens_and_no_offer_reveals_any() {
+    let mut chain = MockChain::new(CONFIG);
+    let prompt: Vec<u32> = (0..100).map(|index| index % 3).collect();
+    for (id, scope_byte, cached_tokens) in [(0, 1, 0), (1, 2, 0), (2, 1, 99), (3, 2, 99), (4, 0, 0)] {
+        let cache_scope = CacheScope([scope_byte; 32]);
+        let offer = chain.scheduler.make_offer(cache_scope, &prompt[..99], 0);
+        assert_eq!((offer.uncached_tokens, offer.holds_conversation), (99 - cached_tokens, cached_tokens > 0));
+        let request = GenerationRequest { cache_scope, ..GenerationRequest::new(prompt.clone(), 3) };
+        chain.scheduler.handle_request(id, request, Instant::now());
+        chain.run_until_idle();
+        assert!(chain.events[&id].contains(&GenerationEvent::Started { epoch: 7, cached_tokens }), "request {id}");
+    }
+}
+
+#[test]
 fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
     let mut chain = MockChain::new(CONFIG);
     chain.scheduler.handle_request(0, GenerationRequest::new(vec![0; 300], 1), Instant::now());
