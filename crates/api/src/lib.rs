@@ -10,6 +10,7 @@ mod backend;
 mod dashboard;
 mod error;
 mod files;
+mod markdown;
 mod metrics;
 mod openai;
 mod routes;

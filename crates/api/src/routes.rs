@@ -26,6 +26,7 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
         .route("/cluster/status", get(async |State(state): SharedState| Json(state.backend.get_status())))
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
         .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))
+        .route("/chat/markdown", crate::markdown::build_route())
         .route("/metrics", get(metrics::get_metrics));
     if exposure != Exposure::Loopback {
         router = router.route_layer(from_fn_with_state(state.clone(), require_chat_key));
@@ -81,7 +82,9 @@ async fn set_sharing(
 }
 
 fn convert_rejection(rejection: JsonRejection) -> ApiError {
-    ApiError::new(rejection.status(), "invalid_json", rejection.body_text())
+    // The source omits the preamble about deserialization, which means nothing to a user of the dashboard.
+    let message = std::error::Error::source(&rejection).map_or_else(|| rejection.body_text(), ToString::to_string);
+    ApiError::new(rejection.status(), "invalid_json", message)
 }
 
 pub fn convert_failure(error: impl std::error::Error) -> ApiError {

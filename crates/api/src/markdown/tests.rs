@@ -1,0 +1,92 @@
+use super::tree::{Node, parse_markdown};
+use proptest::prelude::*;
+
+/// Writes an element as `tag=attribute{children}`. A paragraph or a span has only its children written.
+fn format_nodes(nodes: &[Node]) -> String {
+    let format_node = |node: &Node| match node {
+        Node::Text(text) => text.clone(),
+        Node::Element(element) => match (element.tag, &element.attribute[..], format_nodes(&element.children)) {
+            ("p" | "span", _, children) => children,
+            (tag, "", children) => format!("{tag}{{{children}}}"),
+            (tag, attribute, children) => format!("{tag}={attribute}{{{children}}}"),
+        },
+    };
+    nodes.iter().map(format_node).collect()
+}
+
+fn check_conversion(source: &str, expected: &str) {
+    assert_eq!(format_nodes(&parse_markdown(source)), expected);
+}
+
+#[test]
+fn text_that_only_resembles_markdown_is_unchanged() {
+    let sources = [
+        "2*3*4",
+        "2 * 3 * 4 and 2 *3*4",
+        "(a+b)*(c+d)*(e+f) = π*r*r, 5%*2*3",
+        "a**2+b**2 and 2**3**4",
+        "src/**/*.js and lib/**/*.ts",
+        "*.png,*.jpg and .*foo.*",
+        "snake_case_name and __init__",
+        "5~10 or 20~30, ~5~",
+        r"\\server\share\.cache and \(x\) and \[y\] and \d+\.\d+",
+        "&lt;b&gt; &copy; AT&T",
+        "handlers[index](event) and [x](javascript:alert(1)) and ![x](data:image/png,a)",
+        "Use <b>bold</b> or <img src=x onerror=alert(1)>",
+        "<script>\nalert(1)\n</script>",
+        "<!-- comment -->",
+        "[1]: https://example.invalid/source",
+    ];
+    for source in sources {
+        check_conversion(source, source);
+    }
+}
+
+#[test]
+fn markdown_becomes_elements() {
+    check_conversion("# Title", "h2{Title}");
+    check_conversion(
+        "**bold *and* more**, (_em_) ~~old~~ `a<b>`",
+        "strong{bold em{and} more}, (em{em}) del{old} code{a<b>}",
+    );
+    check_conversion("**2*3*4** and **A**rtificial", "strong{2*3*4} and strong{A}rtificial");
+    check_conversion("这是**重点**内容", "这是strong{重点}内容");
+    check_conversion(r"\*plain\*", "*plain*");
+    check_conversion("> a\r\n> b\r\n\r\n---", "blockquote{a\nb}hr{}");
+    check_conversion("```html\n&lt; <b> \\*\n", "pre=html{&lt; <b> \\*\n}");
+    check_conversion("- a\n  * b", "ul{li{aul{li{b}}}}");
+    check_conversion("![picture](https://example.invalid/a.png)", "a=https://example.invalid/a.png{picture}");
+}
+
+#[test]
+fn list_markers_and_surplus_cells_are_kept() {
+    check_conversion("1984. a\n2001. b", "ol{li=1984.{a}li=2001.{b}}");
+    check_conversion("12\n+ 34", "12ul{li=+{34}}");
+    check_conversion("|A|B|\n|-|-|\n|1|2|3|", "table{tr{th{A}th{B}}tr{td{1}td{2}|3|}}");
+}
+
+#[test]
+fn operator_inside_bold_text_is_kept() {
+    for source in ["**2*3 = 6**", "*so 2*3 is 6*", "**a*b** and **c*d**"] {
+        let output = format_nodes(&parse_markdown(source));
+        assert!(["2*3", "a*b", "c*d"].iter().all(|term| source.contains(term) == output.contains(term)), "{output}");
+    }
+}
+
+#[test]
+fn deep_nesting_is_text() {
+    for prefix in ["> ", "- ", "*", "**", "[", "1. "] {
+        let source = format!("{0}é{0}", prefix.repeat(20_000));
+        assert!(format_nodes(&parse_markdown(&source)).contains('é'), "{prefix:?}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    #[test]
+    fn every_letter_is_output_once(source in r"(é|é| |  |\t|\n|\n|\r\n|\*|\*\*|_|`|```|~|~~|> |- |1\. |# |\||-|\[|\]|\]: |\(|\)|\\|<|&){0,40}") {
+        let output = format_nodes(&parse_markdown(&source));
+        prop_assert_eq!(output.matches('é').count(), source.matches('é').count(), "{}", output);
+    }
+}
