@@ -171,7 +171,7 @@ testPage("owner pauses, resumes and limits the machine", { colorScheme: "light" 
   await localState.getByText("paused").waitFor();
   await page.getByRole("button", { name: "Resume" }).click();
   await localState.getByText("available").waitFor();
-  await page.getByLabel("Memory limit").fill("0.25");
+  await page.getByLabel("Memory limit").fill("250 MB");
   await page.getByRole("button", { name: "Set limit" }).click();
   await localState.getByText("250 MB").waitFor();
   await page.getByLabel("Admit a new machine").fill("not a code");

@@ -3,18 +3,14 @@
 import { describeError, fetchJson, sendRequest } from "./api.js";
 import { getElement, getField } from "./dom.js";
 import { describeState } from "./machines.js";
-import { formatNumber, formatQuantity } from "./status.js";
+import { formatQuantity } from "./status.js";
 
 /** @import {Status} from "./status.js" */
-
-const BYTES_PER_GB = 1e9;
 
 /** @returns {Promise<void>} */
 export async function setUpControls() {
   bindForm("pause-form", () => ({ command: "pause", duration_seconds: Number(getField("pause-duration").value) || null }));
-  bindForm("memory-form", () => {
-    return { command: "set_memory", budget_bytes: Math.round(getField("memory-limit").valueAsNumber * BYTES_PER_GB) };
-  });
+  bindForm("memory-form", () => ({ command: "set_memory", budget_bytes: getField("memory-limit").value }));
   bindForm("approve-form", () => ({ command: "approve", code: getField("pairing-code").value }));
   getElement("resume").onclick = () => runCommand({ command: "resume" });
 
@@ -33,7 +29,7 @@ export function showLocalState(status) {
   if (!member) return;
   const state = describeState(member).replaceAll("_", " ");
   getElement("local-state").textContent = `${member.name} · ${state} · gives up to ${formatQuantity(member.budget_bytes, "B")}`;
-  getField("memory-limit").placeholder = formatNumber(member.budget_bytes / BYTES_PER_GB);
+  getField("memory-limit").placeholder = formatQuantity(member.budget_bytes, "B");
 }
 
 /**

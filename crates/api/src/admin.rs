@@ -18,7 +18,10 @@ pub enum AdminCommand {
     /// Ends a pause or a drain.
     Resume,
     /// Changes this node's memory budget.
-    SetMemory { budget_bytes: u64 },
+    SetMemory {
+        #[serde(deserialize_with = "deserialize_budget")]
+        budget_bytes: u64,
+    },
     /// Moves this node's layers to other nodes, and replies when it holds none.
     Drain,
     /// Drains this node, removes it from the cluster and ends its process.
@@ -34,6 +37,14 @@ pub enum AdminCommand {
     Recover,
     /// Replies with a diagnosis of this node's network and memory.
     Doctor,
+}
+
+/// Accepts a number of bytes, or text as on the command line, such as `"500 MB"`.
+fn deserialize_budget<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    match serde_json::Value::deserialize(deserializer)? {
+        serde_json::Value::String(text) => layerpool_types::parse_budget(&text).map_err(serde::de::Error::custom),
+        value => u64::deserialize(value).map_err(serde::de::Error::custom),
+    }
 }
 
 /// The body of `POST /admin/share`.

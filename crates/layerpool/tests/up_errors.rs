@@ -28,6 +28,8 @@ fn bad_options_and_files_create_no_cluster() {
     let cases: &[(&[&str], &str)] = &[
         (&["--memory=plenty"], "plenty"),
         (&["--memory=48"], "no unit"),
+        (&["--memory=0.5"], "no unit"),
+        (&["--memory=900TB"], "900 TB is more than this machine's"),
         (&["--disk", "48", "GX"], "--disk: invalid size \"48 GX\""),
         (&["--threads=0"], "--threads"),
         (&["--kernels=sse"], "sse"),

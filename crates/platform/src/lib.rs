@@ -17,7 +17,7 @@ mod throttle;
 pub use cpu_share::CpuShareSampler;
 pub use heap::release_free_heap;
 pub use huge_pages::HugePageBuffer;
-pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget};
+pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory};
 pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
 pub use private_file::{read_optional_file, write_private_file};

@@ -31,6 +31,11 @@ pub(crate) fn read_memory_domains(system: &mut sysinfo::System) -> Vec<MemoryDom
     [host].into_iter().chain(read_cgroup_domains(Path::new("/"), host.total_bytes)).collect()
 }
 
+/// The machine's RAM in bytes, or the limit of a control group around the process if that is lower.
+pub fn get_total_memory() -> u64 {
+    read_memory_domains(&mut sysinfo::System::new()).iter().map(|domain| domain.total_bytes).fold(u64::MAX, u64::min)
+}
+
 /// RAM less the larger of 4 GiB and 10% (but at least half of it), and no more than the machine and every control
 /// group around the process have available now, with a margin.
 pub fn get_default_memory_budget() -> u64 {

@@ -3,6 +3,8 @@
 const DECIMAL_PREFIXES: [&str; 6] = ["", "k", "M", "G", "T", "P"];
 /// Further fraction digits are worth less than one byte at every prefix.
 const MAX_FRACTION_DIGITS: usize = 18;
+/// No model is served from less, so a smaller number without a unit was meant as megabytes or gigabytes.
+const MIN_UNITLESS_BUDGET_BYTES: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QuantityError {
@@ -12,6 +14,8 @@ pub enum QuantityError {
     InvalidRate(String),
     #[error("{0:?} is larger than the maximum of {max}", max = u64::MAX)]
     TooLarge(String),
+    #[error("the size {0} has no unit; write {0}GB or {0}MB")]
+    MissingUnit(String),
 }
 
 /// Parses a size in bytes. `48G` and `48 GB` are decimal, `48GiB` is binary, and letter case is ignored.
@@ -20,6 +24,17 @@ pub fn parse_size(text: &str) -> Result<u64, QuantityError> {
     let value = parse_prefixed_number(normalized.strip_suffix('b').unwrap_or(&normalized))
         .ok_or_else(|| QuantityError::InvalidSize(text.to_owned()))?;
     value.try_into().map_err(|_| QuantityError::TooLarge(text.to_owned()))
+}
+
+/// Parses a memory or disk budget, for the command line and the dashboard alike.
+pub fn parse_budget(text: &str) -> Result<u64, QuantityError> {
+    let byte_count = parse_size(text)?;
+    // A fraction such as `0.5` rounds down to zero bytes, so the text decides whether the value is zero.
+    let is_small = byte_count < MIN_UNITLESS_BUDGET_BYTES && text.contains(|character| matches!(character, '1'..='9'));
+    if is_small && !text.contains(char::is_alphabetic) {
+        return Err(QuantityError::MissingUnit(text.trim().to_owned()));
+    }
+    Ok(byte_count)
 }
 
 /// Parses a rate in bits per second, such as `100 Mbit/s` or `2.5gbit`.
@@ -96,6 +111,16 @@ mod tests {
         }
         assert!(matches!(parse_size("18447 PB"), Err(QuantityError::TooLarge(_))));
         assert!(matches!(parse_size(&format!("{0}.{0}P", "9".repeat(60))), Err(QuantityError::TooLarge(_))));
+    }
+
+    #[test]
+    fn small_budget_needs_a_unit() {
+        for (text, expected) in [("48 gb", 48_000_000_000), ("48B", 48), ("0", 0), ("14000000", 14_000_000)] {
+            assert_eq!(parse_budget(text), Ok(expected));
+        }
+        for text in ["48\r\n", "0.5", "1.5"] {
+            assert_eq!(parse_budget(text), Err(QuantityError::MissingUnit(text.trim().to_owned())));
+        }
     }
 
     #[test]

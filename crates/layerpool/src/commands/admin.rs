@@ -2,8 +2,9 @@
 
 use super::client::ClientOptions;
 use super::terminal::{sanitize_text, write_output};
-use super::values::{parse_budget, parse_duration, parse_words};
+use super::values::{parse_duration, parse_words};
 use layerpool_api::AdminCommand;
+use layerpool_types::parse_budget;
 
 #[derive(clap::Subcommand)]
 pub enum AdminSubcommand {

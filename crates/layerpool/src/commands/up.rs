@@ -5,12 +5,12 @@ use super::{
     options::{ComputeOptions, DEFAULT_API_ADDRESS, DataDirectoryOption},
     pairing::{confirm_new_cluster, pair_machine},
     terminal::write_output,
-    values::{parse_budget, parse_listen_address, parse_token_count, parse_words, read_option_file},
+    values::{parse_listen_address, parse_token_count, parse_words, read_option_file},
 };
 use crate::node::{
     Node, NodeBackend,
     data_directory::{DataDirectory, ModelRequest, Settings},
-    defaults::DEFAULT_SESSION_COUNT,
+    defaults::{DEFAULT_SESSION_COUNT, check_memory_budget},
     source::format_absolute_source,
 };
 use anyhow::{Context, ensure};
@@ -19,6 +19,7 @@ use layerpool_engine::Isa;
 use layerpool_model::ModelSource;
 use layerpool_planner::ForcedStage;
 use layerpool_transport::{ClusterCredentials, JoinCode};
+use layerpool_types::parse_budget;
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 /// Network tasks need little CPU time. A second thread keeps heartbeats going while the first encrypts shards.
@@ -96,6 +97,7 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     let join_code = (!options.join.is_empty()).then(|| options.join.concat().parse::<JoinCode>()).transpose()?;
     let request = options.build_model_request()?;
     let memory_bytes = parse_words(&options.node.memory, parse_budget).context("--memory")?;
+    memory_bytes.map(check_memory_budget).transpose().context("--memory")?;
     let disk_bytes = parse_words(&options.node.disk, parse_budget).context("--disk")?;
     let directory = DataDirectory::open_directory(options.node.data_directory.resolve_path()?)?;
     ensure!(

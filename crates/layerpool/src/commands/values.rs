@@ -1,29 +1,14 @@
 //! Option values as people type them. An ambiguous one is refused with a message that names the cause.
 
 use anyhow::{Context, ensure};
-use layerpool_types::parse_size;
 use std::{fs::File, io::Read, net::SocketAddr, path::Path, time::Duration};
 
-/// No model is served from less, so a smaller number without a unit was meant as megabytes or gigabytes.
-const MIN_UNITLESS_BYTES: u64 = 1_000_000;
 /// A fleet that lists 100,000 machines one by one has about 12 MB.
 const MAX_TOML_BYTES: u64 = 16 << 20;
 
 /// Parses a value that the shell has split into `words`, since it was typed with a space and no quotes.
-pub fn parse_words<T>(words: &[String], parse_text: fn(&str) -> anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+pub fn parse_words<T, E>(words: &[String], parse_text: fn(&str) -> Result<T, E>) -> Result<Option<T>, E> {
     (!words.is_empty()).then(|| parse_text(&words.join(" "))).transpose()
-}
-
-/// A memory or disk budget.
-pub fn parse_budget(text: &str) -> anyhow::Result<u64> {
-    let byte_count = parse_size(text)?;
-    let has_unit = text.contains(char::is_alphabetic);
-    ensure!(
-        has_unit || !(1..MIN_UNITLESS_BYTES).contains(&byte_count),
-        "the size {0} has no unit; write {0}GB or {0}MB",
-        text.trim()
-    );
-    Ok(byte_count)
 }
 
 /// A context length. As in the names of models, `32k` is 32,768.
@@ -63,14 +48,6 @@ pub fn read_option_file<T, E: std::error::Error + Send + Sync + 'static>(
 mod tests {
     use super::*;
     use proptest::prelude::*;
-
-    #[test]
-    fn small_budget_needs_a_unit() {
-        for (text, expected) in [("48 gb", 48_000_000_000), ("48B", 48), ("0", 0), ("14000000", 14_000_000)] {
-            assert_eq!(parse_budget(text).unwrap(), expected);
-        }
-        assert!(parse_budget("48\r\n").unwrap_err().to_string().contains("write 48GB"));
-    }
 
     #[test]
     fn localhost_is_a_listen_address_and_a_port_alone_is_not() {

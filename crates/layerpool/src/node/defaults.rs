@@ -2,6 +2,7 @@
 
 use anyhow::{Context, ensure};
 use layerpool_engine::MAX_THREAD_COUNT;
+use layerpool_types::format_size;
 use std::path::PathBuf;
 
 pub const DEFAULT_SESSION_COUNT: u32 = 6;
@@ -16,6 +17,25 @@ pub fn check_session_count(session_count: u32) -> anyhow::Result<u32> {
         "--sessions is {session_count}, expected 1 to {MAX_SESSION_COUNT}"
     );
     Ok(session_count)
+}
+
+/// Refuses a `budget_bytes` that this machine could never provide.
+pub fn check_memory_budget(budget_bytes: u64) -> anyhow::Result<u64> {
+    let total_bytes = layerpool_platform::get_total_memory();
+    ensure!(
+        budget_bytes <= total_bytes,
+        "the memory limit {} is more than this machine's {} of RAM",
+        format_size(budget_bytes),
+        format_size(total_bytes)
+    );
+    Ok(budget_bytes)
+}
+
+/// Applies the default of `--memory`. It also replaces a `stored_bytes` above the RAM, so that the node still starts.
+pub fn resolve_memory_budget(stored_bytes: Option<u64>) -> u64 {
+    let checked_bytes = stored_bytes.map(check_memory_budget).transpose();
+    (checked_bytes.inspect_err(|error| tracing::warn!("{error}, so the default applies")).ok().flatten())
+        .unwrap_or_else(layerpool_platform::get_default_memory_budget)
 }
 
 /// Applies the default of `--context`, and checks it against the model's `context_limit`.
@@ -44,6 +64,14 @@ pub fn get_default_thread_count() -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn memory_budget_is_at_most_the_ram() {
+        let total_bytes = layerpool_platform::get_total_memory();
+        assert_eq!(resolve_memory_budget(Some(total_bytes)), total_bytes);
+        assert!(check_memory_budget(total_bytes + 1).is_err());
+        assert!(resolve_memory_budget(Some(total_bytes + 1)) < total_bytes);
+    }
 
     #[test]
     fn context_is_limited_by_the_model_and_by_the_message_size() {

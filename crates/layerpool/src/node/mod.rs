@@ -86,7 +86,7 @@ impl Node {
         isa: Isa,
     ) -> anyhow::Result<Arc<Self>> {
         let (path, settings) = (data_directory.get_path().to_owned(), data_directory.get_settings());
-        let budget_bytes = settings.memory_bytes.unwrap_or_else(layerpool_platform::get_default_memory_budget);
+        let budget_bytes = defaults::resolve_memory_budget(settings.memory_bytes);
         let thread_count = settings.thread_count.unwrap_or_else(defaults::get_default_thread_count);
         let listen = settings.get_listen_address();
 

@@ -97,6 +97,7 @@ impl Node {
     }
 
     pub(super) fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
+        super::defaults::check_memory_budget(budget_bytes)?;
         self.data_directory.update_settings(|settings| settings.memory_bytes = Some(budget_bytes))?;
         self.limits.send_modify(|limits| limits.budget_bytes = budget_bytes);
         let charged_bytes = *self.ledger.watch_charged_bytes().borrow();
