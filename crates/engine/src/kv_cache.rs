@@ -2,6 +2,7 @@
 
 use crate::arena::reserve_buffer;
 use crate::batch::BatchRow;
+use crate::error::ensure_argument;
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{KvPages, KvShape, PAGE_POSITIONS, store_position};
@@ -53,6 +54,14 @@ impl KvGeometry {
     }
 }
 
+/// An operation on one KV page in all layers of a stage. A buffer has `StageModel::get_layer_page_bytes` opaque bytes
+/// for each layer, which are valid for that layer in any stage of the same model and numerics version.
+pub enum PageAccess<'a> {
+    Clear,
+    Export(&'a mut [u8]),
+    Import(&'a [u8]),
+}
+
 /// Ordered by layer, KV head and page, so that attention over consecutive pages reads consecutive addresses.
 pub(crate) struct KvCache {
     memory: HugePageBuffer,
@@ -73,6 +82,34 @@ impl KvCache {
         let layer_bytes = self.geometry.kv_head_count * head_bytes;
         let memory = &mut self.memory[layer_index * layer_bytes..][..layer_bytes];
         LayerCache { heads: Rows::new(memory, self.geometry.kv_head_count, head_bytes), geometry: self.geometry }
+    }
+
+    /// The parts of `page`, ordered by layer and KV head.
+    fn list_page_parts(&mut self, page: usize) -> impl Iterator<Item = &mut [u8]> {
+        self.memory.chunks_exact_mut(self.geometry.shape.get_page_bytes()).skip(page).step_by(self.page_count)
+    }
+
+    pub fn access_page(&mut self, page: usize, access: PageAccess) -> Result<(), EngineError> {
+        let (page_count, part_bytes) = (self.page_count, self.geometry.shape.get_page_bytes());
+        ensure_argument!(page < page_count, "page {page} is not below page_count {page_count}");
+        let page_bytes = self.memory.len() / page_count;
+        let check_length = |length: usize| {
+            ensure_argument!(length == page_bytes, "a page buffer has {length} bytes; expected {page_bytes}");
+            Ok(())
+        };
+        let parts = self.list_page_parts(page);
+        match access {
+            PageAccess::Clear => parts.for_each(|part| part.fill(0)),
+            PageAccess::Export(bytes) => {
+                check_length(bytes.len())?;
+                parts.zip(bytes.chunks_exact_mut(part_bytes)).for_each(|(part, bytes)| bytes.copy_from_slice(part));
+            }
+            PageAccess::Import(bytes) => {
+                check_length(bytes.len())?;
+                parts.zip(bytes.chunks_exact(part_bytes)).for_each(|(part, bytes)| part.copy_from_slice(bytes));
+            }
+        }
+        Ok(())
     }
 
     pub fn copy_page(&mut self, source_page: usize, destination_page: usize) {

@@ -22,6 +22,7 @@ mod stage;
 
 pub use batch::Segment;
 pub use error::EngineError;
+pub use kv_cache::PageAccess;
 pub use layerpool_kernels::Isa;
 pub use pool::{ComputePool, DEFAULT_SPIN_DURATION, MAX_THREAD_COUNT};
 pub use profile::{MAX_CONCURRENT_LOAD_COUNT, build_profile};

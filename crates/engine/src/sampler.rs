@@ -57,14 +57,19 @@ impl Sampler {
             workspace.candidates.clear();
             workspace.candidates.reserve_exact(logits.len());
             let id = self.select_token(logits, position, workspace);
-            if self.parameters.presence_penalty != 0.0 || self.parameters.frequency_penalty != 0.0 {
-                *self.token_counts.entry(id).or_default() += 1;
-            }
+            self.accept_token(id);
             match self.parameters.top_logprob_count {
                 Some(count) => self.report_logprobs(logits, id, count.into(), workspace),
                 None => SampledToken { id, logprob: None, top_logprobs: Vec::new() },
             }
         })
+    }
+
+    /// Advances the penalties past a generated token, as sampling that token does.
+    pub fn accept_token(&mut self, id: u32) {
+        if self.parameters.presence_penalty != 0.0 || self.parameters.frequency_penalty != 0.0 {
+            *self.token_counts.entry(id).or_default() += 1;
+        }
     }
 
     fn select_token(&self, logits: &[f32], position: u32, workspace: &mut Workspace) -> u32 {

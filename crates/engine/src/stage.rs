@@ -106,6 +106,15 @@ impl StageModel {
         self.layer_range.clone()
     }
 
+    /// Bytes of one KV page in one layer.
+    pub fn get_layer_page_bytes(&self) -> usize {
+        self.cache.geometry.count_page_bytes()
+    }
+
+    pub fn access_page(&mut self, page: u32, access: crate::PageAccess) -> Result<(), EngineError> {
+        self.cache.access_page(page as usize, access)
+    }
+
     /// Writes one row of `activations` for each token.
     pub fn embed_tokens(&self, tokens: &[u32], activations: &mut [f32]) -> Result<(), EngineError> {
         let shard = self.embedding.as_ref().ok_or(EngineError::MissingShard(ShardKey::Embedding))?;

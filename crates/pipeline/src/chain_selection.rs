@@ -1,11 +1,11 @@
 //! Chooses among replica chains without the leader, and with no state shared between routers.
 
-use crate::{router::Route, scheduler::Offer};
+use crate::{router::Route, scheduler::ChainEstimate};
 use layerpool_types::{CacheScope, ContentHash};
 
-/// Chains that are asked for an offer at once.
+/// Chains that are asked for an estimate at once.
 pub const ROUND_SIZE: usize = 4;
-/// Further rounds are asked until [`Offer::ends_search`].
+/// Further rounds are asked until [`ChainEstimate::ends_search`].
 pub const MAX_ROUND_COUNT: usize = 3;
 /// The time of one prompt token, as a fraction of an output token's.
 const PROMPT_TOKEN_COST: f32 = 0.05;
@@ -18,7 +18,7 @@ pub fn rank_routes(routes: &mut [Route], scope: CacheScope, conversation_key: u6
     routes.sort_by_cached_key(|route| ContentHash::hash_value(&(scope, conversation_key, route.first_node)));
 }
 
-impl Offer {
+impl ChainEstimate {
     /// Whether further chains need not be asked.
     pub fn ends_search(&self, is_follow_up: bool) -> bool {
         if is_follow_up {
@@ -43,40 +43,41 @@ impl Offer {
     }
 }
 
-/// The index of the offer that will finish soonest, among those that hold the conversation if any of them is not
+/// The index of the estimate that will finish soonest, among those that hold the conversation if any of them is not
 /// overloaded. A conversation that moves leaves its cache behind, which costs later requests too.
-pub fn select_offer(offers: &[Offer], max_tokens: u32) -> Option<usize> {
-    let measured = offers.iter().map(|offer| offer.token_seconds).filter(|&seconds| seconds > 0.0);
+pub fn select_estimate(estimates: &[ChainEstimate], max_tokens: u32) -> Option<usize> {
+    let measured = estimates.iter().map(|estimate| estimate.token_seconds).filter(|&seconds| seconds > 0.0);
     let default_token_seconds = measured.reduce(f32::min).unwrap_or(1.0);
-    let rank_offer = |offer: &Offer| {
-        let seconds = offer.estimate_finish_seconds(max_tokens.min(TYPICAL_OUTPUT_TOKENS), default_token_seconds);
+    let rank_estimate = |estimate: &ChainEstimate| {
+        let seconds = estimate.estimate_finish_seconds(max_tokens.min(TYPICAL_OUTPUT_TOKENS), default_token_seconds);
         // The bits of non-negative floats order like the floats.
-        (!offer.holds_conversation || offer.is_overloaded(), seconds.to_bits())
+        (!estimate.holds_conversation || estimate.is_overloaded(), seconds.to_bits())
     };
-    (0..offers.len()).min_by_key(|&index| rank_offer(&offers[index]))
+    (0..estimates.len()).min_by_key(|&index| rank_estimate(&estimates[index]))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn make_offer(uncached_tokens: u32, request_count: u32, token_seconds: f32) -> Offer {
-        Offer { uncached_tokens, holds_conversation: false, slot_count: 6, request_count, token_seconds }
+    fn build_estimate(uncached_tokens: u32, request_count: u32, token_seconds: f32) -> ChainEstimate {
+        ChainEstimate { uncached_tokens, holds_conversation: false, slot_count: 6, request_count, token_seconds }
     }
 
     #[test]
     fn conversation_stays_on_its_chain_until_that_is_overloaded() {
-        let make_holder = |request_count| Offer { holds_conversation: true, ..make_offer(20, request_count, 0.02) };
-        assert_eq!(select_offer(&[make_offer(400, 0, 0.01), make_holder(11)], 100), Some(1));
-        assert_eq!(select_offer(&[make_offer(400, 0, 0.01), make_holder(12)], 100), Some(0));
+        let make_holder =
+            |request_count| ChainEstimate { holds_conversation: true, ..build_estimate(20, request_count, 0.02) };
+        assert_eq!(select_estimate(&[build_estimate(400, 0, 0.01), make_holder(11)], 100), Some(1));
+        assert_eq!(select_estimate(&[build_estimate(400, 0, 0.01), make_holder(12)], 100), Some(0));
     }
 
     #[test]
     fn new_conversation_goes_to_the_chain_that_finishes_soonest() {
-        assert_eq!(select_offer(&[make_offer(20, 6, 0.01), make_offer(340, 5, 0.01)], 100), Some(1));
-        assert_eq!(select_offer(&[make_offer(20, 6, 0.01), make_offer(9000, 5, 0.01)], 100), Some(0));
-        assert_eq!(select_offer(&[make_offer(20, 5, 0.01), make_offer(20, 1, 0.05)], 100), Some(0));
-        assert_eq!(select_offer(&[make_offer(20, 20, 0.01), make_offer(20, 15, 0.01)], 100), Some(1));
-        assert_eq!(select_offer(&[], 100), None);
+        assert_eq!(select_estimate(&[build_estimate(20, 6, 0.01), build_estimate(340, 5, 0.01)], 100), Some(1));
+        assert_eq!(select_estimate(&[build_estimate(20, 6, 0.01), build_estimate(9000, 5, 0.01)], 100), Some(0));
+        assert_eq!(select_estimate(&[build_estimate(20, 5, 0.01), build_estimate(20, 1, 0.05)], 100), Some(0));
+        assert_eq!(select_estimate(&[build_estimate(20, 20, 0.01), build_estimate(20, 15, 0.01)], 100), Some(1));
+        assert_eq!(select_estimate(&[], 100), None);
     }
 }

@@ -4,7 +4,7 @@ use crate::{
     executor::{Executor, Submission},
     frame::{Audit, Fence},
 };
-use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa};
+use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa, StageModel};
 use layerpool_platform::ComputeThrottle;
 use parking_lot::Mutex;
 use std::{
@@ -29,6 +29,9 @@ pub enum Command {
     Reset(ExecutorId, Option<Fence>),
     Submit(ExecutorId, Submission),
     Audit(ExecutorId, Fence, Audit),
+    /// Copies KV pages between two steps. Dropped if the stage has stopped.
+    #[expect(dead_code, reason = "the page store is not connected yet")]
+    AccessPages(ExecutorId, Box<dyn FnOnce(&mut StageModel) + Send>),
     Run(Box<dyn FnOnce(&mut ComputePool) + Send>),
 }
 
@@ -100,6 +103,11 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
                         executor.accept_work(submission, wake_time);
                     }
                 }
+                Command::AccessPages(id, task) => {
+                    if let Some(executor) = executors.get_mut(&id) {
+                        task(executor.get_model_mut());
+                    }
+                }
                 Command::Audit(id, fence, audit) => {
                     executors.get(&id).into_iter().for_each(|e| e.forward_audit(fence, audit))
                 }
@@ -117,7 +125,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
 fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>) -> Option<Command> {
     let started_at = Instant::now();
     let command = pool.spin_for_value(|| commands.try_recv().ok()).or_else(|| commands.recv().ok())?;
-    let expects_work = matches!(command, Command::Submit(..)) && started_at.elapsed() < BUSY_SPIN_DURATION;
+    let expects_work =
+        matches!(command, Command::Submit(..) | Command::AccessPages(..)) && started_at.elapsed() < BUSY_SPIN_DURATION;
     pool.set_spin_duration(if expects_work { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
     pool.wake_workers();
     Some(command)

@@ -2,7 +2,7 @@
 
 use crate::{
     frame::{Audit, Completion, Work},
-    scheduler::{Offer, Output, RequestId, Scheduler, SchedulerConfig, UnexpectedCompletion},
+    scheduler::{ChainEstimate, Output, RequestId, Scheduler, SchedulerConfig, UnexpectedCompletion},
     statistics::Statistics,
 };
 use layerpool_types::{CacheScope, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
@@ -18,11 +18,11 @@ pub const AUDIT_INTERVAL: Duration = Duration::from_secs(2);
 pub enum CoordinatorCommand {
     SetPhase(ChainPhase),
     /// A chain that takes no requests drops the sender.
-    MakeOffer {
+    EstimateRequest {
         scope: CacheScope,
         prompt: Vec<u32>,
         conversation_key: u64,
-        reply: oneshot::Sender<Offer>,
+        reply: oneshot::Sender<ChainEstimate>,
     },
     /// `max_tokens` bounds the events.
     Submit(RequestId, GenerationRequest, mpsc::UnboundedSender<GenerationEvent>),
@@ -85,10 +85,10 @@ impl Coordinator {
                 self.phase = phase;
                 scheduler.iter_mut().filter(|_| phase == ChainPhase::Draining).for_each(Scheduler::handle_drain);
             }
-            (CoordinatorCommand::MakeOffer { scope, prompt, conversation_key, reply }, Some(scheduler))
+            (CoordinatorCommand::EstimateRequest { scope, prompt, conversation_key, reply }, Some(scheduler))
                 if is_active =>
             {
-                _ = reply.send(scheduler.make_offer(scope, &prompt, conversation_key));
+                _ = reply.send(scheduler.build_estimate(scope, &prompt, conversation_key));
             }
             (CoordinatorCommand::Submit(id, request, client), Some(scheduler)) if is_active => {
                 self.clients.insert(id, client);
@@ -102,7 +102,7 @@ impl Coordinator {
                 self.clients.remove(&id);
                 scheduler.handle_cancellation(id, Instant::now());
             }
-            (CoordinatorCommand::MakeOffer { .. } | CoordinatorCommand::Cancel(_), _) => {}
+            (CoordinatorCommand::EstimateRequest { .. } | CoordinatorCommand::Cancel(_), _) => {}
         }
     }
 

@@ -124,7 +124,7 @@ impl Executor {
         self.fence = fence;
         self.suspended_batch = None;
         self.resources.model.abandon_layer();
-        self.slots = (0..self.chain.slot_count).map(|_| Slot::default()).collect();
+        self.slots = (0..self.chain.get_max_session_count()).map(|_| Slot::default()).collect();
     }
 
     pub fn has_work(&self) -> bool {
@@ -147,6 +147,10 @@ impl Executor {
         }
     }
 
+    pub fn get_model_mut(&mut self) -> &mut StageModel {
+        &mut self.resources.model
+    }
+
     pub fn forward_audit(&self, fence: Fence, mut audit: Audit) {
         let jobs = self.slots.get(audit.slot as usize).into_iter().flat_map(|slot| &slot.jobs);
         audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
@@ -167,10 +171,13 @@ impl Executor {
         }
         let out_of_order = || Violation::OutOfOrder { slot: work.slot, start_position: work.start_position };
         let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
-        match &work.opening {
-            Some(opening) if slot.jobs.is_empty() => {
-                *slot = Slot { sampler: Some(Sampler::new(opening.sampling.clone())), ..Slot::default() };
-                if let Some(copy) = opening.page_copy {
+        match &work.session_setup {
+            Some(session_setup) if slot.jobs.is_empty() => {
+                *slot = Slot { sampler: Some(Sampler::new(session_setup.sampling.clone())), ..Slot::default() };
+                if let Some(sampler) = &mut slot.sampler {
+                    session_setup.generated_tokens.iter().for_each(|&token| sampler.accept_token(token));
+                }
+                if let Some(copy) = session_setup.page_copy {
                     self.resources.model.copy_page(copy.source, copy.destination)?;
                 }
             }
@@ -190,7 +197,7 @@ impl Executor {
         let is_consistent = if work.is_decode() {
             work.row_count as usize == work.count_sampled_rows()
         } else {
-            work.draft_tokens.is_empty()
+            work.draft_tokens.is_empty() || work.row_count as usize == work.count_sampled_rows()
         };
         let value_count = work.row_count as usize * self.resources.model.get_hidden_size();
         if !is_consistent

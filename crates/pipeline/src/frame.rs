@@ -63,10 +63,11 @@ pub struct Work {
     pub start_position: u32,
     pub row_count: u32,
     pub kind: WorkKind,
-    /// The tokens of a decode step's rows after the first. They are predictions, which the last stage verifies.
+    /// The tokens of the last rows, if those are predictions, which the last stage verifies. A retry's earlier output
+    /// travels as prompt chunks with no remaining rows, in which every row after the first is such a draft.
     pub draft_tokens: Vec<u32>,
     /// Present on the first work of a session, which replaces the slot's previous session.
-    pub opening: Option<Box<Opening>>,
+    pub session_setup: Option<Box<SessionSetup>>,
     /// Appended to the slot's page table.
     pub new_pages: Vec<u32>,
     /// The layer that these rows enter next. Only running a layer increments it.
@@ -138,8 +139,10 @@ impl BatchPolicy {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Opening {
+pub struct SessionSetup {
     pub sampling: SamplingParameters,
+    /// The output before an interruption of the request, which the sampler replays.
+    pub generated_tokens: Vec<u32>,
     pub page_copy: Option<PageCopy>,
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     erasure::{Assembly, Piece, split_message},
-    frame::{Completion, Fence, Frame, Opening, Timing, Work, WorkKind},
+    frame::{Completion, Fence, Frame, SessionSetup, Timing, Work, WorkKind},
     link::{LinkMessage, read_frames, write_frame},
     request_server::{RouterMessage, StreamMessage},
 };
@@ -30,7 +30,11 @@ fn list_streams() -> Vec<Vec<u8>> {
         row_count: 2,
         kind: WorkKind::Prompt { remaining_rows: 5 },
         draft_tokens: vec![3],
-        opening: Some(Box::new(Opening { sampling: Default::default(), page_copy: None })),
+        session_setup: Some(Box::new(SessionSetup {
+            sampling: Default::default(),
+            generated_tokens: vec![6],
+            page_copy: None,
+        })),
         new_pages: vec![4, 5],
         next_layer: 8,
         timing: Timing::default(),
@@ -43,14 +47,14 @@ fn list_streams() -> Vec<Vec<u8>> {
     for frame in [Frame::Work(fence, work, Vec::new()), Frame::Completion(fence, completion), Frame::Begin(fence)] {
         RUNTIME.block_on(write_frame(&mut stream, &frame)).unwrap();
     }
-    let offer = RouterMessage::RequestOffer {
+    let estimate = RouterMessage::EstimateRequest {
         chain: fence.chain,
         scope: Default::default(),
         prompt: Cow::Borrowed(&[1, 2]),
         conversation_key: 3,
     };
     let event = StreamMessage::Event { index: 0, event: GenerationEvent::Queued { position: 1 } };
-    vec![stream, encode_sample(&offer), encode_sample(&event)]
+    vec![stream, encode_sample(&estimate), encode_sample(&event)]
 }
 
 /// As a chain link's byte stream, and as one message in each direction of a request's connection.

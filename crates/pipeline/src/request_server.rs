@@ -5,7 +5,7 @@ use crate::{
     heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
     host::StageHost,
     link::StageAddress,
-    scheduler::Offer,
+    scheduler::ChainEstimate,
     stage::StageCommand,
 };
 use layerpool_transport::{Connection, write_message};
@@ -24,8 +24,8 @@ const ROUTER_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(2);
 /// From the router to the first stage.
 #[derive(Serialize, Deserialize)]
 pub enum RouterMessage<'a> {
-    /// Answered by an `Option<Offer>`.
-    RequestOffer {
+    /// Answered by an `Option<ChainEstimate>`.
+    EstimateRequest {
         chain: ChainId,
         scope: CacheScope,
         prompt: Cow<'a, [u32]>,
@@ -59,13 +59,13 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
     loop {
         match read_within(&mut reader, ROUTER_TIMEOUT).await? {
             RouterMessage::Heartbeat => {}
-            RouterMessage::RequestOffer { chain, scope, prompt, conversation_key } => {
-                let (reply, offer) = oneshot::channel::<Offer>();
+            RouterMessage::EstimateRequest { chain, scope, prompt, conversation_key } => {
+                let (reply, estimate) = oneshot::channel::<ChainEstimate>();
                 send_command(
                     chain,
-                    CoordinatorCommand::MakeOffer { scope, prompt: prompt.into_owned(), conversation_key, reply },
+                    CoordinatorCommand::EstimateRequest { scope, prompt: prompt.into_owned(), conversation_key, reply },
                 );
-                write_message(&mut writer, &offer.await.ok()).await?;
+                write_message(&mut writer, &estimate.await.ok()).await?;
             }
             RouterMessage::Submit { chain, request } => {
                 let (id, (sender, events)) = (host.allocate_id(), mpsc::unbounded_channel());

@@ -1,10 +1,10 @@
 //! The client's node: pins a request to one chain and relays its events.
 
 use crate::{
-    chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_offer},
+    chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_estimate},
     heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
     request_server::{RouterMessage, StreamMessage},
-    scheduler::Offer,
+    scheduler::ChainEstimate,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport, write_message};
@@ -24,7 +24,7 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
 const LOADING_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// A request whose prompt keeps breaking chains is given up after this many starts.
 const MAX_START_COUNT: u32 = 5;
-/// How long the other offers of a round are awaited after the first.
+/// How long the other estimates of a round are awaited after the first.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -167,44 +167,44 @@ impl Router {
             return Some((route.chain, self.connect_route(route).await.ok()?));
         }
         rank_routes(&mut routes, request.cache_scope, request.conversation_key);
-        let (mut offers, mut connections) = (Vec::new(), Vec::new());
+        let (mut estimates, mut connections) = (Vec::new(), Vec::new());
         for round in routes.chunks(ROUND_SIZE).take(MAX_ROUND_COUNT) {
             let mut answers: FuturesUnordered<_> =
-                round.iter().map(|&route| self.request_offer(route, request)).collect();
+                round.iter().map(|&route| self.request_estimate(route, request)).collect();
             let mut deadline = Instant::now() + SILENCE_TIMEOUT;
             while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-                if let Ok((chain, connection, Some(offer))) = answer {
-                    offers.push(offer);
+                if let Ok((chain, connection, Some(estimate))) = answer {
+                    estimates.push(estimate);
                     connections.push((chain, connection));
                     deadline = deadline.min(Instant::now() + OFFER_GRACE_PERIOD);
                 }
             }
-            if offers.iter().any(|offer| offer.ends_search(request.is_follow_up)) {
+            if estimates.iter().any(|estimate| estimate.ends_search(request.is_follow_up)) {
                 break;
             }
         }
-        Some(connections.swap_remove(select_offer(&offers, request.max_tokens)?))
+        Some(connections.swap_remove(select_estimate(&estimates, request.max_tokens)?))
     }
 
     async fn connect_route(&self, route: Route) -> io::Result<Connection> {
         limit_time(SILENCE_TIMEOUT, self.transport.connect_to_node(route.first_node, Service::Requests)).await
     }
 
-    async fn request_offer(
+    async fn request_estimate(
         &self,
         route: Route,
         request: &GenerationRequest,
-    ) -> io::Result<(ChainId, Connection, Option<Offer>)> {
+    ) -> io::Result<(ChainId, Connection, Option<ChainEstimate>)> {
         let mut connection = self.connect_route(route).await?;
-        let message = RouterMessage::RequestOffer {
+        let message = RouterMessage::EstimateRequest {
             chain: route.chain,
             scope: request.cache_scope,
             prompt: Cow::Borrowed(&request.prompt),
             conversation_key: request.conversation_key,
         };
         write_message(&mut connection, &message).await?;
-        let offer = read_within(&mut connection, SILENCE_TIMEOUT).await?;
-        Ok((route.chain, connection, offer))
+        let estimate = read_within(&mut connection, SILENCE_TIMEOUT).await?;
+        Ok((route.chain, connection, estimate))
     }
 }
 

@@ -9,7 +9,7 @@ mod speculation;
 use crate::{
     batch_sizing::{DecodeCost, RingTimes},
     fair_queue::FairQueue,
-    frame::{Audit, Completion, Opening, Timing, Work, WorkKind},
+    frame::{Audit, Completion, SessionSetup, Timing, Work, WorkKind},
     prefix_cache::{PageTable, PrefixCache},
     statistics::DecodeStep,
 };
@@ -52,7 +52,7 @@ pub enum Output {
 
 /// What a chain can do for one prompt.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Offer {
+pub struct ChainEstimate {
     pub uncached_tokens: u32,
     /// The cached prefix is an earlier turn of this conversation, not merely a system prompt that many share.
     pub holds_conversation: bool,
@@ -88,6 +88,7 @@ struct Session {
     /// Generated tokens are appended to `request.prompt`.
     request: GenerationRequest,
     prompt_length: usize,
+    start_time: Instant,
     cached_tokens: usize,
     table: PageTable,
     /// Positions that were cached or sent into the chain, without drafts that are in flight or were rejected.
@@ -138,6 +139,10 @@ impl Scheduler {
         self.slots.iter().flatten().count()
     }
 
+    pub fn find_oldest_start_time(&self) -> Option<Instant> {
+        self.slots.iter().flatten().map(|session| session.start_time).min()
+    }
+
     pub fn count_queued(&self) -> usize {
         self.queue.count_items()
     }
@@ -150,9 +155,9 @@ impl Scheduler {
         Some((work.issued_at, Audit { slot, end_position: work.end_position as u32, is_found: false }))
     }
 
-    pub fn make_offer(&self, scope: CacheScope, prompt: &[u32], conversation_key: u64) -> Offer {
+    pub fn build_estimate(&self, scope: CacheScope, prompt: &[u32], conversation_key: u64) -> ChainEstimate {
         let (cached_tokens, cached_conversation) = self.cache.find_prefix(scope, prompt);
-        Offer {
+        ChainEstimate {
             uncached_tokens: (prompt.len() - cached_tokens) as u32,
             holds_conversation: cached_conversation == Some(conversation_key),
             slot_count: self.config.slot_count,
@@ -259,7 +264,7 @@ impl Scheduler {
             if self.slots[slot].is_none()
                 && let Some(waiting) = self.queue.pop_item()
             {
-                self.slots[slot] = Some(self.admit_request(waiting));
+                self.slots[slot] = Some(self.admit_request(waiting, now));
                 has_admitted = true;
             }
         }
@@ -269,7 +274,7 @@ impl Scheduler {
         self.issue_rows(now);
     }
 
-    fn admit_request(&mut self, WaitingRequest { id, request }: WaitingRequest) -> Session {
+    fn admit_request(&mut self, WaitingRequest { id, request }: WaitingRequest, now: Instant) -> Session {
         let prompt_length = request.prompt.len();
         // A page copy references its source too, which must fit the slot's reservation.
         let may_copy = (prompt_length as u32).div_ceil(PAGE_TOKENS) < count_pages(1, self.config.context_tokens);
@@ -280,6 +285,7 @@ impl Scheduler {
             id,
             request,
             prompt_length,
+            start_time: now,
             cached_tokens: table.confirmed_count,
             issued_count: table.confirmed_count,
             table,
@@ -305,8 +311,12 @@ impl Scheduler {
         let tokens = [&session.request.prompt[start_position..session.issued_count], &draft_tokens].concat();
         let (end_position, row_count) = (start_position + tokens.len(), tokens.len() as u32);
         self.cache.extend_table(&mut session.table, end_position);
-        let opening = (session.announced_page_count == 0).then(|| {
-            Box::new(Opening { sampling: session.request.sampling.clone(), page_copy: session.table.page_copy })
+        let session_setup = (session.announced_page_count == 0).then(|| {
+            Box::new(SessionSetup {
+                sampling: session.request.sampling.clone(),
+                generated_tokens: Vec::new(),
+                page_copy: session.table.page_copy,
+            })
         });
         let work = Work {
             slot: slot as u32,
@@ -314,7 +324,7 @@ impl Scheduler {
             row_count,
             kind,
             draft_tokens,
-            opening,
+            session_setup,
             new_pages: session.table.pages[session.announced_page_count..].to_vec(),
             next_layer: 0,
             timing: Timing::default(),

@@ -30,6 +30,8 @@ pub struct StageStatus {
     /// At the first stage: the chain is draining, and its last request has ended.
     pub is_drained: bool,
     pub running_count: usize,
+    /// At the first stage: the arrival of the oldest request that has been admitted.
+    pub oldest_start_time: Option<Instant>,
 }
 
 pub enum StageCommand {
@@ -188,7 +190,7 @@ impl StageDriver {
 
     fn begin_incarnation(&mut self, fence: Fence) {
         self.fence = Some(fence);
-        self.decode_serials = vec![0; self.chain.slot_count as usize];
+        self.decode_serials = vec![0; self.chain.get_max_session_count() as usize];
         self.compute.send_command(Command::Reset(self.executor_id, self.fence));
         self.outbound.send_frame(Frame::Begin(fence));
     }
@@ -211,6 +213,7 @@ impl StageDriver {
             is_linked: if self.coordinator.is_some() { scheduler.is_some() } else { self.fence.is_some() },
             is_next_unreachable,
             is_drained: self.coordinator.as_ref().is_some_and(Coordinator::is_drained),
+            oldest_start_time: scheduler.and_then(|scheduler| scheduler.find_oldest_start_time()),
             running_count: scheduler.map_or(0, |scheduler| scheduler.count_running()),
         };
         self.status.send_if_modified(|current| std::mem::replace(current, status) != status);

@@ -67,6 +67,11 @@ impl Chain {
         self.stages.last().map_or(0, |stage| stage.get_layers().end)
     }
 
+    /// Sessions that may run at once. Those beyond `slot_count` use pages that the others have not reserved.
+    pub fn get_max_session_count(&self) -> u32 {
+        self.slot_count + self.slot_count.div_ceil(2)
+    }
+
     pub fn get_page_count(&self) -> u32 {
         count_pages(self.slot_count, self.context_tokens)
     }

@@ -85,9 +85,9 @@ impl MockChain {
         };
         let (work, tokens) = queue.pop_front().unwrap();
         let table = self.tables.entry(work.slot).or_default();
-        if let Some(opening) = &work.opening {
+        if let Some(session_setup) = &work.session_setup {
             table.clear();
-            if let Some(copy) = opening.page_copy {
+            if let Some(copy) = session_setup.page_copy {
                 self.pages[copy.destination as usize] = self.pages[copy.source as usize];
             }
         }
@@ -190,13 +190,13 @@ fn follow_up_and_regeneration_reuse_every_computed_token() {
 }
 
 #[test]
-fn scopes_share_no_cached_tokens_and_no_offer_reveals_any() {
+fn scopes_share_no_cached_tokens_and_no_estimate_reveals_any() {
     let mut chain = MockChain::new(CONFIG);
     let prompt: Vec<u32> = (0..100).map(|index| index % 3).collect();
     for (id, scope_byte, cached_tokens) in [(0, 1, 0), (1, 2, 0), (2, 1, 99), (3, 2, 99), (4, 0, 0)] {
         let cache_scope = CacheScope([scope_byte; 32]);
-        let offer = chain.scheduler.make_offer(cache_scope, &prompt[..99], 0);
-        assert_eq!((offer.uncached_tokens, offer.holds_conversation), (99 - cached_tokens, cached_tokens > 0));
+        let estimate = chain.scheduler.build_estimate(cache_scope, &prompt[..99], 0);
+        assert_eq!((estimate.uncached_tokens, estimate.holds_conversation), (99 - cached_tokens, cached_tokens > 0));
         let request = GenerationRequest { cache_scope, ..GenerationRequest::new(prompt.clone(), 3) };
         chain.scheduler.handle_request(id, request, Instant::now());
         chain.run_until_idle();
