@@ -57,6 +57,27 @@ async fn verify_record(testbed: &Testbed, cluster: &Cluster, record: &RequestRec
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn joining_node_with_the_same_source_reads_its_shards_locally() -> Result<()> {
+    const SOURCE: &str = "synthetic:tiny,layers=12,quant=Q4_K_M";
+    let (testbed, mut cluster) = prepare_cluster(SOURCE, 2, "32 MB")?;
+    cluster.start_creator().await?;
+    cluster.wait_for_status("the creator alone is too small", TIMEOUT, |status| status.shortfall_bytes > 0).await?;
+    let cache_directory = cluster.nodes[1].host_directory.join("cache");
+    cluster.nodes[1].environment.push(("LAYERPOOL_CACHE_DIR".into(), cache_directory.display().to_string()));
+    cluster.nodes[1].role_arguments.push(format!("--model={SOURCE}"));
+    cluster.start_remaining_nodes()?;
+    let status = cluster.wait_until_serving(TIMEOUT).await?;
+
+    let chain = &status.chains[0];
+    assert_eq!((chain.stages.len(), chain.slot_count, chain.context_tokens), (2, 2, 256));
+    verify_record(&testbed, &cluster, &ask_question(&cluster).await).await?;
+    assert_eq!(cluster.nodes[1].endpoint.fetch_status().await?.local.shard_bytes_received, 0);
+    assert!(count_cached_bytes(&cluster) > 0, "the creator did not cache its manifest");
+    assert!(!cache_directory.exists(), "the joining node hashed the whole model");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn hub_model_waits_for_three_nodes_and_answers_sensibly() -> Result<()> {
     if skip_unless_downloading("hub_model_waits_for_three_nodes_and_answers_sensibly") {
         return Ok(());

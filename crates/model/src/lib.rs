@@ -34,5 +34,5 @@ pub use header::*;
 pub use model_file::ModelFile;
 pub use progress::{Activity, Progress, ProgressCallback};
 pub use source::*;
-pub use synthetic::{Preset, SyntheticSpec};
+pub use synthetic::{LatentShape, Preset, PresetVariant, SyntheticSpec};
 pub use tokenizer::{StreamDecoder, Tokenizer, Vocabulary};

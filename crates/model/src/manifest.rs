@@ -25,18 +25,24 @@ pub fn compute_manifest(shards: &BTreeMap<ShardKey, Extent>, progress: ProgressC
         manifest.shards.push(ShardManifest { key, byte_count, chunk_bytes, chunk_hashes: Vec::new() });
     }
     let hashes = map_in_parallel(&chunks, |&(index, offset)| {
-        let ShardManifest { key, byte_count, chunk_bytes, .. } = manifest.shards[index];
-        let (end, mut hasher) = (byte_count.min(offset + u64::from(chunk_bytes)), blake3::Hasher::new());
-        shards[&key]
-            .visit_range(offset..end, &mut |piece| hasher.write_all(piece))
-            .map_err(ModelError::attach_path(format!("shard {key:?}")))?;
-        counter.add_bytes(end - offset);
-        Ok(ContentHash(hasher.finalize().into()))
+        let shard = &manifest.shards[index];
+        let hash = hash_chunk(&shards[&shard.key], shard, offset)?;
+        counter.add_bytes((shard.byte_count - offset).min(shard.chunk_bytes.into()));
+        Ok(hash)
     })?;
     for ((index, _), hash) in chunks.into_iter().zip(hashes) {
         manifest.shards[index].chunk_hashes.push(hash);
     }
     Ok(manifest)
+}
+
+/// Hashes the chunk of `content` that starts at `offset`.
+pub fn hash_chunk(content: &Extent, shard: &ShardManifest, offset: u64) -> Result<ContentHash> {
+    let (end, mut hasher) = (shard.byte_count.min(offset + u64::from(shard.chunk_bytes)), blake3::Hasher::new());
+    content
+        .visit_range(offset..end, &mut |piece| hasher.write_all(piece))
+        .map_err(ModelError::attach_path(format!("shard {:?}", shard.key)))?;
+    Ok(ContentHash(hasher.finalize().into()))
 }
 
 /// A missing or damaged cache entry is recomputed.

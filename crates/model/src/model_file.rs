@@ -2,10 +2,11 @@
 
 use crate::bytes::Extent;
 use crate::file_set::read_local_model;
-use crate::manifest::{compute_manifest, read_or_compute_manifest};
-use crate::{ModelHeader, ModelMetadata, ProgressCallback, Result};
-use layerpool_types::{ContentHash, Manifest, ShardKey, ShardSource};
-use std::collections::BTreeMap;
+use crate::manifest::{compute_manifest, hash_chunk, read_or_compute_manifest};
+use crate::progress::map_in_parallel;
+use crate::{ModelHeader, ModelMetadata, ProgressCallback, Result, TensorInfo};
+use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest, ShardSource};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -59,6 +60,36 @@ impl ModelFile {
     pub fn compute_manifest(&self, progress: ProgressCallback) -> Result<Manifest> {
         let compute = || compute_manifest(&self.shards, progress);
         self.manifest_path.as_ref().map_or_else(compute, |path| read_or_compute_manifest(path, compute))
+    }
+
+    /// Whether `manifest` has this model's shard sizes, its metadata and the middle chunk of each tensor. That reads
+    /// about 1% of a large model; whoever reads a shard still has to verify all of it.
+    pub fn matches_manifest(&self, manifest: &Manifest) -> Result<bool> {
+        let own_sizes = self.shards.iter().map(|(&key, content)| (key, content.get_length()));
+        let valid_shards = manifest.shards.iter().filter(|shard| shard.chunk_bytes > 0);
+        if !own_sizes.eq(valid_shards.clone().map(|shard| (shard.key, shard.byte_count))) {
+            return Ok(false);
+        }
+        let chunks: Vec<_> = valid_shards
+            .flat_map(|shard| self.list_sample_chunks(shard).into_iter().map(move |index| (shard, index)))
+            .collect();
+        let matches = map_in_parallel(&chunks, |&(shard, index)| {
+            let hash = hash_chunk(&self.shards[&shard.key], shard, index * u64::from(shard.chunk_bytes))?;
+            Ok(shard.chunk_hashes.get(index as usize) == Some(&hash))
+        })?;
+        Ok(!matches.contains(&false))
+    }
+
+    fn list_sample_chunks(&self, shard: &ShardManifest) -> BTreeSet<u64> {
+        let (chunk_bytes, mut end) = (u64::from(shard.chunk_bytes), 0);
+        if shard.key == ShardKey::Metadata {
+            return (0..shard.byte_count.div_ceil(chunk_bytes)).collect();
+        }
+        let find_middle_chunk = |tensor: &TensorInfo| {
+            end += tensor.byte_count;
+            (end - tensor.byte_count.div_ceil(2)) / chunk_bytes
+        };
+        self.get_header().get_tensors(shard.key).iter().map(find_middle_chunk).collect()
     }
 }
 

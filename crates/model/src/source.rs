@@ -3,7 +3,7 @@
 use crate::error::{invalid, require};
 use crate::file_set::read_local_model;
 use crate::hub::Repository;
-use crate::{ModelError, ModelFile, ModelHeader, Preset, ProgressCallback, Result};
+use crate::{ModelError, ModelFile, ModelHeader, PresetVariant, ProgressCallback, Result};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use std::{env, fmt};
@@ -14,7 +14,7 @@ use std::{env, fmt};
 pub enum ModelSource {
     Path(PathBuf),
     Hub { repository: String, revision: Option<String>, quantization: Option<String> },
-    Synthetic(Preset),
+    Synthetic(PresetVariant),
 }
 
 impl std::str::FromStr for ModelSource {
@@ -52,7 +52,7 @@ impl fmt::Display for ModelSource {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Path(path) => path.display().fmt(formatter),
-            Self::Synthetic(preset) => write!(formatter, "synthetic:{}", preset.get_name()),
+            Self::Synthetic(variant) => write!(formatter, "synthetic:{variant}"),
             Self::Hub { repository, revision, quantization } => {
                 write!(formatter, "hf:{repository}")?;
                 revision.iter().try_for_each(|revision| write!(formatter, "@{revision}"))?;
@@ -88,20 +88,14 @@ impl ModelCache {
 
 /// Reads no weights. Blocks: do not call it on an async thread.
 pub fn read_header(source: &ModelSource, cache: &ModelCache) -> Result<ModelHeader> {
-    let model = match source {
-        ModelSource::Synthetic(preset) => preset.get_spec().open_model()?,
-        _ => open_model(source, &ModelCache { download_limit_bytes: 0, ..cache.clone() }, &|_| {})?,
-    };
+    let model = open_model(source, &ModelCache { download_limit_bytes: 0, ..cache.clone() }, &|_| {})?;
     Ok(model.get_header().clone())
 }
 
 /// Downloads the model if necessary, after validating its header. Blocks: do not call it on an async thread.
 pub fn open_model(source: &ModelSource, cache: &ModelCache, progress: ProgressCallback) -> Result<ModelFile> {
     let (model, version) = match source {
-        ModelSource::Synthetic(Preset::Studio) => {
-            return Err(invalid!("{source} has headers only, for `layerpool plan`"));
-        }
-        ModelSource::Synthetic(preset) => return preset.get_spec().open_model(),
+        ModelSource::Synthetic(variant) => (variant.get_spec().open_model()?, variant.get_spec().compute_version()),
         ModelSource::Path(path) => read_local_model(path)?,
         ModelSource::Hub { repository, revision, quantization } => {
             let repository = Repository::pin_revision(cache, repository, revision.as_deref().unwrap_or("main"))?;
@@ -118,7 +112,10 @@ mod tests {
 
     #[test]
     fn source_ignores_case_and_whitespace_and_rejects_traversal() {
-        assert_eq!(" Synthetic:MOE\r\n".parse::<ModelSource>().unwrap(), ModelSource::Synthetic(Preset::Moe));
+        assert_eq!(
+            " Synthetic:MOE\r\n".parse::<ModelSource>().unwrap(),
+            ModelSource::Synthetic(crate::Preset::Moe.into())
+        );
         assert_eq!("HF:a/b@v1:Q8_0\n".parse::<ModelSource>().unwrap().to_string(), "hf:a/b@v1:Q8_0");
         assert_eq!(r"C:\m.gguf".parse::<ModelSource>().unwrap(), ModelSource::Path(r"C:\m.gguf".into()));
         for text in ["", "hf:a", "hf:../b", "hf:a/b/c", "hf:a/b:", "hf:a/b@..", "synthetic:huge", "https://host/a/b"] {

@@ -29,7 +29,13 @@ fn generate_tokens(reference: &mut Reference, prompt: &str, max_tokens: usize, t
 fn output_is_printable_varied_and_depends_on_distant_context() {
     let small_specs =
         ["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2"].map(SyntheticSpec::build_small);
-    for spec in small_specs.into_iter().chain([Preset::Micro.get_spec()]) {
+    let q4_k_m_spec = SyntheticSpec {
+        tensor_type: layerpool_kernels::TensorType::Q4_K,
+        hidden_size: 256,
+        feed_forward_size: 256,
+        ..SyntheticSpec::build_small("qwen3moe")
+    };
+    for spec in small_specs.into_iter().chain([Preset::Micro.get_spec(), q4_k_m_spec]) {
         let mut reference =
             Reference::load_model(&spec.open_model().unwrap(), 1024, THREAD_COUNT, Isa::detect_best()).unwrap();
         let tokens = generate_tokens(&mut reference, "Hello", 300, 2.0);

@@ -117,6 +117,11 @@ impl Store {
         Ok(())
     }
 
+    /// The stored manifests, by model hash.
+    pub fn list_manifests(&self) -> BTreeMap<ContentHash, Arc<Manifest>> {
+        self.lock_index().models.iter().map(|(&hash, model)| (hash, model.manifest.clone())).collect()
+    }
+
     /// Names the current models and the shards of each that chains use here, which are never evicted. Other
     /// shards of these models are evicted only after a peer has confirmed its own copy.
     pub fn set_pins(&self, pins: Vec<(ContentHash, ShardSet)>) {

@@ -8,7 +8,7 @@ use super::values::parse_token_count;
 use crate::node::source::format_absolute_source;
 use anyhow::Context;
 use layerpool_api::AdminCommand;
-use layerpool_model::{ModelSource, Preset};
+use layerpool_model::{ModelSource, PresetVariant};
 use layerpool_types::format_size;
 use std::path::PathBuf;
 
@@ -38,8 +38,11 @@ pub struct SetOptions {
 
 #[derive(clap::Args)]
 pub struct SynthOptions {
-    /// micro, sparse, tiny, dense or moe
-    preset: Preset,
+    /// micro, sparse, tiny, dense, moe, studio or deepseek, optionally followed by ,experts=N and ,quant=Q4_K_M
+    preset: PresetVariant,
+    /// The number of layers [default: the preset's]
+    #[arg(long = "layers", value_name = "N")]
+    layer_count: Option<String>,
     /// The file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -66,7 +69,9 @@ async fn set_model(options: SetOptions) -> anyhow::Result<()> {
 }
 
 fn write_synthetic_model(options: &SynthOptions) -> anyhow::Result<()> {
-    let mut spec = options.preset.get_spec();
+    let mut variant = options.preset;
+    options.layer_count.iter().try_for_each(|count| variant.set_option("layers", count))?;
+    let mut spec = variant.get_spec();
     spec.seed = options.seed.unwrap_or(spec.seed);
     spec.vocabulary_size = options.vocabulary_size.map_or(spec.vocabulary_size, |size| size as usize);
     let path = options.output.display();

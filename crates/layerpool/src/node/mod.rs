@@ -9,6 +9,7 @@ pub mod defaults;
 mod doctor;
 mod download_check;
 mod ledger;
+mod local_copy;
 mod metadata;
 mod owner;
 mod peers;

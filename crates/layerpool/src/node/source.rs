@@ -95,6 +95,9 @@ impl Node {
         if is_remote && (is_new || !self.check_for_model().await?) {
             self.wait_for_capacity(&workload).await;
         }
+        if !is_remote && let Some(model) = self.serve_local_copy(request, is_new).await? {
+            return Ok(Workload { model, ..workload });
+        }
         self.serve_source(request, workload).await
     }
 
@@ -152,7 +155,8 @@ impl Node {
                 return Ok(());
             }
             let Ok(workload) = &opened else { return opened.map(drop) };
-            match self.control.set_model(workload.clone()).await {
+            let is_copy = stored_request.is_none() && self.is_local_copy(&request, workload.model);
+            match if is_copy { Ok(()) } else { self.control.set_model(workload.clone()).await } {
                 Ok(()) => {
                     return self.data_directory.update_settings(|settings| {
                         (settings.model, settings.replaced_model) = (Some(request), None);

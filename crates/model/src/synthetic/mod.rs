@@ -3,10 +3,13 @@
 //! A synthetic model is an ordinary GGUF file. Any byte of it can be computed from the seed, so the GGUF reader can
 //! also read it without the file being stored.
 
+mod k_quants;
 mod presets;
+mod variant;
 mod weights;
 
 pub use presets::Preset;
+pub use variant::PresetVariant;
 
 use crate::architecture::{Architecture, find_architecture};
 use crate::assembly::{StoredTensor, assemble_model};
@@ -18,7 +21,7 @@ use crate::tensor_list::{list_tensors, list_weight_shards, qualify_name};
 use crate::tokenizer::encode_byte_level;
 use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
 use layerpool_kernels::TensorType;
-use layerpool_types::format_size;
+use layerpool_types::{ContentHash, format_size};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
@@ -29,6 +32,8 @@ const CONTROL_TOKENS: [&str; 3] = ["<|endoftext|>", "<|im_start|>", "<|im_end|>"
 /// The bytes, the control tokens and the result of the one merge that llama.cpp requires.
 const MIN_VOCABULARY_SIZE: usize = 260;
 const WRITE_CHUNK_BYTES: usize = 4 << 20;
+/// Part of the key of cached manifests. Increment it when the same spec gives other bytes.
+const GENERATOR_VERSION: u32 = 1;
 
 /// A seeded model. Start from [`SyntheticSpec::build_small`] or [`Preset::get_spec`] and change fields.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,7 +42,7 @@ pub struct SyntheticSpec {
     /// `llama`, `qwen2`, `qwen3`, `qwen3moe`, `granitemoe` or `deepseek2`.
     pub architecture: String,
     pub seed: u64,
-    /// Of the matrices: Q8_0, F16, BF16 or F32.
+    /// Of the matrices: Q8_0, F16, BF16, F32, or Q4_K, which stands for the mixture of types in Q4_K_M.
     pub tensor_type: TensorType,
     pub layer_count: usize,
     pub hidden_size: usize,
@@ -54,6 +59,19 @@ pub struct SyntheticSpec {
     pub vocabulary_size: usize,
     /// Llama 3 scaling for `llama`, YaRN for the other architectures.
     pub has_rope_scaling: bool,
+    /// For `deepseek2`. `None` derives a small shape from the other fields.
+    pub latent_shape: Option<LatentShape>,
+}
+
+/// The sizes that only a model with latent attention has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LatentShape {
+    pub query_rank: usize,
+    pub kv_rank: usize,
+    pub dense_layer_count: usize,
+    pub dense_feed_forward_size: usize,
+    /// A token selects its experts from half of the groups.
+    pub expert_group_count: usize,
 }
 
 impl SyntheticSpec {
@@ -100,6 +118,11 @@ impl SyntheticSpec {
         assemble_model(gguf::read_model(&self.name, &mut |_| self.build_file())?)
     }
 
+    /// Changes whenever the model's bytes do.
+    pub(crate) fn compute_version(&self) -> ContentHash {
+        ContentHash::hash_value(&(GENERATOR_VERSION, format!("{self:?}")))
+    }
+
     pub(crate) fn build_file(&self) -> Result<Extent> {
         let (properties, tensors) = self.build_content()?;
         Ok(gguf::build_file(&properties, &tensors))
@@ -116,7 +139,7 @@ impl SyntheticSpec {
         for key in list_weight_shards(&config) {
             for tensor in list_tensors(architecture, &config, key).into_iter().filter(|tensor| tensor.is_required) {
                 let name = qualify_name(key, &tensor.name);
-                tensors.push((name.clone(), weights::generate_tensor(self, &config, &name, tensor)?));
+                tensors.push((name.clone(), weights::generate_tensor(self, &config, key, &name, tensor)?));
             }
         }
         if self.has_rope_scaling && architecture.name == "llama" {
@@ -167,22 +190,30 @@ impl SyntheticSpec {
             factors.push(("rope.scaling.factor", 4.0));
         }
         if architecture.has_latent_attention {
-            // The proportions and the routing of DeepSeek V3, with a narrower latent space.
-            let (kv_rank, rotary_size) = (2 * self.head_size, self.head_size / 2);
+            // The routing is that of DeepSeek V3.
+            let shape = self.latent_shape.unwrap_or(LatentShape {
+                query_rank: self.head_size,
+                kv_rank: 2 * self.head_size,
+                dense_layer_count: 1,
+                dense_feed_forward_size: self.feed_forward_size,
+                expert_group_count: 4,
+            });
+            let (kv_rank, rotary_size) = (shape.kv_rank, self.head_size / 2);
             sizes.extend([
                 ("attention.head_count_kv", 1),
                 ("attention.key_length", kv_rank + rotary_size),
                 ("attention.value_length", kv_rank),
                 ("attention.key_length_mla", self.head_size + rotary_size),
                 ("attention.value_length_mla", self.head_size),
-                ("attention.q_lora_rank", self.head_size),
+                ("attention.q_lora_rank", shape.query_rank),
                 ("attention.kv_lora_rank", kv_rank),
                 ("rope.dimension_count", rotary_size),
-                ("leading_dense_block_count", 1),
+                ("leading_dense_block_count", shape.dense_layer_count),
+                ("feed_forward_length", shape.dense_feed_forward_size),
                 ("expert_shared_count", 1),
                 ("expert_gating_func", 2),
-                ("expert_group_count", 4),
-                ("expert_group_used_count", 2),
+                ("expert_group_count", shape.expert_group_count),
+                ("expert_group_used_count", shape.expert_group_count / 2),
             ]);
             factors.extend([("expert_weights_scale", 2.5), ("rope.scaling.yarn_log_multiplier", 0.1)]);
             properties.set_value("expert_weights_norm", true);

@@ -1,6 +1,6 @@
-//! The named synthetic models. All have 96 layers.
+//! The named synthetic models. All but `deepseek` have 96 layers.
 
-use super::{MIN_VOCABULARY_SIZE, SyntheticSpec};
+use super::{LatentShape, MIN_VOCABULARY_SIZE, SyntheticSpec};
 use crate::error::invalid;
 use crate::{ModelError, Result};
 use layerpool_kernels::TensorType;
@@ -18,12 +18,15 @@ pub enum Preset {
     Dense,
     /// 4.2 GB, a mixture of experts.
     Moe,
-    /// 420 GB with 4 KiB of KV per token and layer, for planning only.
+    /// 420 GB with 4 KiB of KV per token and layer.
     Studio,
+    /// 713 GB in 61 layers, the shape of DeepSeek V3.
+    DeepSeek,
 }
 
 impl Preset {
-    const ALL: [Self; 6] = [Self::Micro, Self::Sparse, Self::Tiny, Self::Dense, Self::Moe, Self::Studio];
+    const ALL: [Self; 7] =
+        [Self::Micro, Self::Sparse, Self::Tiny, Self::Dense, Self::Moe, Self::Studio, Self::DeepSeek];
 
     pub fn get_name(self) -> &'static str {
         match self {
@@ -33,6 +36,7 @@ impl Preset {
             Self::Dense => "dense",
             Self::Moe => "moe",
             Self::Studio => "studio",
+            Self::DeepSeek => "deepseek",
         }
     }
 
@@ -44,15 +48,26 @@ impl Preset {
             Self::Dense => ("llama", 2048, 16, 5888, 0, 0),
             Self::Moe => ("qwen3moe", 768, 12, 256, 4, 68),
             Self::Studio => ("qwen3moe", 6144, 96, 1536, 8, 139),
+            Self::DeepSeek => ("deepseek2", 7168, 128, 2048, 8, 256),
         };
-        let (kv_head_count, head_size, vocabulary_size) =
-            if self == Self::Studio { (8, 128, 151_936) } else { (1, 64, MIN_VOCABULARY_SIZE) };
+        let (layer_count, kv_head_count, head_size, vocabulary_size) = match self {
+            Self::Studio => (96, 8, 128, 151_936),
+            Self::DeepSeek => (61, 1, 128, 129_280),
+            _ => (96, 1, 64, MIN_VOCABULARY_SIZE),
+        };
+        let latent_shape = (self == Self::DeepSeek).then_some(LatentShape {
+            query_rank: 1536,
+            kv_rank: 512,
+            dense_layer_count: 3,
+            dense_feed_forward_size: 18_432,
+            expert_group_count: 8,
+        });
         SyntheticSpec {
             name: format!("synthetic-{}", self.get_name()),
             architecture: architecture.to_owned(),
             seed: 0,
             tensor_type: TensorType::Q8_0,
-            layer_count: 96,
+            layer_count,
             hidden_size,
             head_count,
             kv_head_count,
@@ -63,6 +78,7 @@ impl Preset {
             context_limit: 32_768,
             vocabulary_size,
             has_rope_scaling: false,
+            latent_shape,
         }
     }
 }

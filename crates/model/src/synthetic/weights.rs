@@ -8,14 +8,14 @@
 //!
 //! Only integer arithmetic and correctly rounded operations are used, so every CPU generates the same bytes.
 
-use super::SyntheticSpec;
+use super::{SyntheticSpec, k_quants};
 use crate::assembly::{StoredTensor, count_tensor_bytes};
 use crate::bytes::Extent;
 use crate::tensor_list::ExpectedTensor;
 use crate::{ModelConfig, ModelError, Result};
 use half::{bf16, f16};
 use layerpool_kernels::TensorType;
-use layerpool_types::ContentHash;
+use layerpool_types::{ContentHash, ShardKey};
 
 const BLOCK_COLUMNS: usize = 32;
 /// The standard deviation of a uniform integer from -127 to 127.
@@ -43,19 +43,24 @@ struct Distribution {
     mean: f32,
     deviation: f32,
     structure: Structure,
+    /// The scales that a block draws from. They differ, so that a kernel that applies the wrong block's scale gives a
+    /// wrong result.
+    block_scales: [f16; 256],
 }
 
 pub fn generate_tensor(
     spec: &SyntheticSpec,
     config: &ModelConfig,
+    key: ShardKey,
     full_name: &str,
     tensor: ExpectedTensor,
 ) -> Result<StoredTensor> {
-    if spec.tensor_type.is_quantized() && spec.tensor_type != TensorType::Q8_0 {
-        return Err(ModelError::refuse_feature("synthetic tensor type", spec.tensor_type.to_string()));
-    }
-    let is_float = tensor.shape.len() == 1 || tensor.name == "ffn_gate_inp.weight";
-    let tensor_type = if is_float { TensorType::F32 } else { spec.tensor_type };
+    let tensor_type = match spec.tensor_type {
+        _ if tensor.shape.len() == 1 || tensor.name == "ffn_gate_inp.weight" => TensorType::F32,
+        TensorType::Q4_K => k_quants::choose_mixed_type(key, &tensor.name, tensor.shape[0], config.layer_count),
+        TensorType::Q8_0 | TensorType::F16 | TensorType::BF16 | TensorType::F32 => spec.tensor_type,
+        other => return Err(ModelError::refuse_feature("synthetic tensor type", other.to_string())),
+    };
     let byte_count = count_tensor_bytes(full_name, tensor_type, &tensor.shape)?;
     let row_count: usize = tensor.shape[1..].iter().product();
     let hash = ContentHash::hash_value(&(spec.seed, full_name)).0;
@@ -107,11 +112,13 @@ fn choose_distribution(config: &ModelConfig, tensor: &ExpectedTensor, key: u64) 
         name if name.ends_with(".bias") => (0.0, 0.1, Structure::Random),
         _ => (0.0, unit_deviation, Structure::Random),
     };
-    Distribution { key, mean, deviation, structure }
+    let block_scales =
+        std::array::from_fn(|index| f16::from_f32(deviation / QUANT_DEVIATION * (0.75 + index as f32 / 510.0)));
+    Distribution { key, mean, deviation, structure, block_scales }
 }
 
 /// The output of the SplitMix64 generator `key` at position `index`.
-fn draw_word(key: u64, index: u64) -> u64 {
+pub fn draw_word(key: u64, index: u64) -> u64 {
     let word = key.wrapping_add(index.wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -128,29 +135,41 @@ impl Distribution {
             Structure::OutputHead => (0.0, Some(SUPPRESSION_WEIGHT)),
             Structure::Random | Structure::ZeroFirstRow(_) => (self.deviation, None),
         };
-        let block_bytes = tensor_type.get_row_bytes(BLOCK_COLUMNS).expect("synthetic types have blocks of 1 or 32");
-        for (block, output) in output.chunks_mut(block_bytes).enumerate() {
-            let (scale, quants) = draw_block(row_key, block as u64, deviation);
-            let fixed_value = first_column.filter(|_| block == 0);
-            if tensor_type == TensorType::Q8_0 && fixed_value.is_none() {
-                write_quantized_block(scale, quants, output);
-            } else {
-                let mut values = quants.map(|quant| self.mean + scale.to_f32() * f32::from(quant));
-                values[0] = fixed_value.unwrap_or(values[0]);
-                write_values(tensor_type, values, output);
+        match tensor_type {
+            TensorType::Q4_K => return k_quants::generate_q4_row(row_key, deviation, first_column, output),
+            TensorType::Q6_K => return k_quants::generate_q6_row(row_key, deviation, first_column, output),
+            _ => {}
+        }
+        let scales = if deviation == 0.0 { &[f16::ZERO; 256] } else { &self.block_scales };
+        if tensor_type == TensorType::Q8_0 {
+            for (output, block) in output.as_chunks_mut().0.iter_mut().zip(0..) {
+                draw_block(row_key, block, scales, output);
             }
+        }
+        let converted_count = if tensor_type == TensorType::Q8_0 { first_column.iter().len() } else { usize::MAX };
+        let block_bytes = tensor_type.get_row_bytes(BLOCK_COLUMNS).expect("these types have blocks of 1 or 32");
+        for (block, output) in output.chunks_mut(block_bytes).take(converted_count).enumerate() {
+            let mut bytes = [0; 2 + BLOCK_COLUMNS];
+            draw_block(row_key, block as u64, scales, &mut bytes);
+            let [scale_low, scale_high, quants @ ..] = bytes;
+            let scale = f16::from_le_bytes([scale_low, scale_high]).to_f32();
+            let mut values = quants.map(|quant| self.mean + scale * f32::from(quant as i8));
+            values[0] = first_column.filter(|_| block == 0).unwrap_or(values[0]);
+            write_values(tensor_type, values, output);
         }
     }
 }
 
-fn draw_block(row_key: u64, block: u64, deviation: f32) -> (f16, [i8; BLOCK_COLUMNS]) {
-    let words: [[u8; 8]; 4] = std::array::from_fn(|index| draw_word(row_key, 5 * block + index as u64).to_le_bytes());
-    let bytes = words.as_flattened();
-    // Replacing -128 makes the mean zero. A common bias would grow with every layer.
-    let quants = std::array::from_fn(|index| if bytes[index] == 0x80 { 0 } else { bytes[index] as i8 });
-    // Scales differ, so that a kernel that applies the wrong block's scale gives a wrong result.
-    let variation = 0.75 + f32::from(draw_word(row_key, 5 * block + 4) as u8) / 510.0;
-    (f16::from_f32(deviation / QUANT_DEVIATION * variation), quants)
+/// Writes a Q8_0 block.
+#[inline(always)]
+fn draw_block(row_key: u64, block: u64, scales: &[f16; 256], output: &mut [u8; 2 + BLOCK_COLUMNS]) {
+    const LOW_BITS: u64 = u64::from_le_bytes([0x7f; 8]);
+    output[..2].copy_from_slice(&scales[usize::from(draw_word(row_key, 5 * block + 4) as u8)].to_le_bytes());
+    for (bytes, index) in output[2..].as_chunks_mut().0.iter_mut().zip(5 * block..) {
+        let word = draw_word(row_key, index);
+        // Replacing each byte of -128 with 0 makes the mean zero. A common bias would grow with every layer.
+        *bytes = (word & (((word & LOW_BITS) + LOW_BITS) | LOW_BITS)).to_le_bytes();
+    }
 }
 
 fn write_quantized_block(scale: f16, quants: [i8; BLOCK_COLUMNS], output: &mut [u8]) {

@@ -88,10 +88,14 @@ fn presets_have_their_documented_sizes() {
         (Preset::Moe, 4242),
         (Preset::Studio, 420_402),
     ] {
-        let header = read_header(&ModelSource::Synthetic(preset), &cache).unwrap();
+        let header = read_header(&ModelSource::Synthetic(preset.into()), &cache).unwrap();
         assert_eq!((header.config.layer_count, header.count_weight_bytes() / 1_000_000), (96, megabytes));
     }
-    assert_error(open_model(&ModelSource::Synthetic(Preset::Studio), &cache, &|_| {}), "headers only");
+    // The published files of DeepSeek V3 have 713 and 404 GB.
+    for (variant, gigabytes) in [("studio,layers=12", 54), ("deepseek", 713), ("deepseek,quant=Q4_K_M", 404)] {
+        let model = open_model(&ModelSource::Synthetic(variant.parse().unwrap()), &cache, &|_| {}).unwrap();
+        assert_eq!(model.get_header().count_weight_bytes() / 1_000_000_000, gigabytes, "{variant}");
+    }
 }
 
 #[test]
