@@ -1,12 +1,14 @@
 //! Who may call what: bearer keys, and the `Host` and `Origin` checks that keep web pages away from loopback.
 
+use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::server::ApiState;
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header, uri::Authority};
+use axum::Extension;
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::{HeaderMap, Method, StatusCode, header, uri::Authority};
 use axum::middleware::Next;
-use axum::response::Response;
-use std::net::IpAddr;
+use axum::response::{IntoResponse, Response};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 /// How far a listener is exposed.
@@ -20,62 +22,121 @@ pub enum Exposure {
     Shared,
 }
 
-/// Refuses requests from pages of another origin, and pages whose DNS name was rebound to loopback.
-pub async fn check_origin(
-    State(exposure): State<Exposure>,
-    request: Request,
+/// What a request may do. Every request has one as an extension, and a `Caller` too unless it is `Denied`.
+#[derive(Clone)]
+pub enum Permission {
+    Administer,
+    Chat,
+    /// Chat, for a client on loopback without a valid key.
+    Keyless,
+    Denied(ApiError),
+}
+
+/// Identifies the caller. A valid key works under any `Host` and `Origin`, since a browser never adds one by itself.
+pub async fn authenticate_request(
+    State((state, exposure)): State<(Arc<ApiState>, Exposure)>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let host = get_header_text(request.headers(), header::HOST).unwrap_or_default();
-    if exposure == Exposure::Loopback && !is_loopback_host(host) {
-        let message = format!("Host {host:?} is not a loopback name; `layerpool share` opens the API to other hosts");
-        return Err(ApiError::new(StatusCode::FORBIDDEN, "invalid_host", message));
-    }
-    if let Some(origin) = request.headers().get(header::ORIGIN) {
-        let authority = origin.to_str().ok().and_then(|origin| origin.split_once("://"));
-        if !authority.is_some_and(|(_, authority)| authority.eq_ignore_ascii_case(host)) {
-            let message = format!("Origin {origin:?} does not match Host {host:?}");
-            return Err(ApiError::new(StatusCode::FORBIDDEN, "invalid_origin", message));
+    let headers = request.headers();
+    let (permission, caller) = match list_keys(headers).find_map(|key| identify_key(&state, key, peer.ip(), headers)) {
+        Some((permission, caller)) => (permission, Some(caller)),
+        None if exposure == Exposure::Loopback => {
+            check_local_origin(headers)?;
+            (Permission::Keyless, Some(Caller::from_loopback(&state.admin_key, list_keys(headers).next(), headers)))
         }
+        None => {
+            let message =
+                "this address needs the header `Authorization: Bearer KEY`, with a key from `layerpool share`";
+            (Permission::Denied(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)), None)
+        }
+    };
+    request.extensions_mut().insert(permission);
+    if let Some(caller) = caller {
+        request.extensions_mut().insert(caller);
     }
     Ok(next.run(request).await)
 }
 
-/// Accepts the chat key or the administration key.
-pub async fn require_chat_key(
-    State(state): State<Arc<ApiState>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    if has_key(request.headers(), &state.get_chat_key()) || has_key(request.headers(), &state.admin_key) {
-        return Ok(next.run(request).await);
+fn identify_key(state: &ApiState, key: &str, address: IpAddr, headers: &HeaderMap) -> Option<(Permission, Caller)> {
+    // Equality of `blake3::Hash` takes constant time.
+    let is_key = |expected: &str| blake3::hash(key.as_bytes()) == blake3::hash(expected.as_bytes());
+    if is_key(&state.admin_key) {
+        return Some((Permission::Administer, Caller::from_personal_key(key)));
     }
-    let message =
-        "this address needs the header `Authorization: Bearer KEY` with the key that `layerpool share` prints";
-    Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message))
+    is_key(&state.get_chat_key())
+        .then(|| (Permission::Chat, Caller::from_shared_key(key, address, &state.admin_key, headers)))
 }
 
-pub async fn require_admin_key(
-    State(state): State<Arc<ApiState>>,
+/// Refuses requests from pages of another origin, and pages whose DNS name was rebound to loopback.
+fn check_local_origin(headers: &HeaderMap) -> Result<(), ApiError> {
+    let host = get_header_text(headers, header::HOST).unwrap_or_default();
+    if !is_loopback_host(host) {
+        let message = format!("Host {host:?} is not a loopback name, so the request needs a valid key");
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "invalid_host", message));
+    }
+    if let Some(origin) = headers.get(header::ORIGIN) {
+        let authority = origin.to_str().ok().and_then(|origin| origin.split_once("://"));
+        if !authority.is_some_and(|(_, authority)| authority.eq_ignore_ascii_case(host)) {
+            let message = format!("Origin {origin:?} does not match Host {host:?}, so the request needs a valid key");
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "invalid_origin", message));
+        }
+    }
+    Ok(())
+}
+
+/// Lets pages of any origin send a key and read the response, which is a refusal unless the key is valid.
+///
+/// A response to a request without `Origin` gets no such header: on loopback it holds data, and a page could
+/// otherwise read it from the browser's cache.
+pub async fn allow_cross_origin(request: Request, next: Next) -> Response {
+    let headers = request.headers();
+    if !headers.contains_key(header::ORIGIN) {
+        return next.run(request).await;
+    }
+    let response = if request.method() == Method::OPTIONS {
+        let names = headers.get(header::ACCESS_CONTROL_REQUEST_HEADERS);
+        let allowed_names = names.map(|names| [(header::ACCESS_CONTROL_ALLOW_HEADERS, names.clone())]);
+        let fixed = [(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST"), (header::ACCESS_CONTROL_MAX_AGE, "7200")];
+        (StatusCode::NO_CONTENT, allowed_names, fixed).into_response()
+    } else {
+        next.run(request).await
+    };
+    ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"), (header::ACCESS_CONTROL_EXPOSE_HEADERS, "*")], response)
+        .into_response()
+}
+
+pub async fn require_chat_permission(
+    Extension(permission): Extension<Permission>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if has_key(request.headers(), &state.admin_key) {
-        return Ok(next.run(request).await);
+    match permission {
+        Permission::Denied(error) => Err(error),
+        _ => Ok(next.run(request).await),
     }
-    let is_chat_key = has_key(request.headers(), &state.get_chat_key());
-    let status = if is_chat_key { StatusCode::FORBIDDEN } else { StatusCode::UNAUTHORIZED };
+}
+
+pub async fn require_admin_permission(
+    Extension(permission): Extension<Permission>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let status = match permission {
+        Permission::Administer => return Ok(next.run(request).await),
+        Permission::Chat => StatusCode::FORBIDDEN,
+        Permission::Keyless | Permission::Denied(_) => StatusCode::UNAUTHORIZED,
+    };
     let message = "administration needs the key in the file `admin-key` of the node's data directory";
     Err(ApiError::new(status, "invalid_admin_key", message))
 }
 
-fn has_key(headers: &HeaderMap, expected_key: &str) -> bool {
+/// OpenAI's clients send `Authorization: Bearer KEY`, and Anthropic's send `x-api-key`.
+fn list_keys(headers: &HeaderMap) -> impl Iterator<Item = &str> {
     let credentials = get_header_text(headers, header::AUTHORIZATION).and_then(|value| value.split_once(' '));
-    // Equality of `blake3::Hash` takes constant time.
-    credentials.is_some_and(|(scheme, key)| {
-        scheme.eq_ignore_ascii_case("bearer")
-            && blake3::hash(key.trim().as_bytes()) == blake3::hash(expected_key.as_bytes())
-    })
+    let bearer_key = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, key)| key);
+    bearer_key.into_iter().chain(get_header_text(headers, header::HeaderName::from_static("x-api-key"))).map(str::trim)
 }
 
 fn get_header_text(headers: &HeaderMap, name: header::HeaderName) -> Option<&str> {

@@ -1,13 +1,15 @@
 //! The route table, and the handlers that only pass data through.
 
-use crate::access::{Exposure, check_origin, require_admin_key, require_chat_key};
+use crate::access::{
+    Exposure, allow_cross_origin, authenticate_request, require_admin_permission, require_chat_permission,
+};
 use crate::error::ApiError;
 use crate::server::ApiState;
 use crate::{AdminCommand, AdminReply, ShareReply, ShareRequest, dashboard, metrics, openai};
 use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -27,16 +29,14 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
         .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))
         .route("/chat/markdown", crate::markdown::build_route())
-        .route("/metrics", get(metrics::get_metrics));
-    if exposure != Exposure::Loopback {
-        router = router.route_layer(from_fn_with_state(state.clone(), require_chat_key));
-    }
+        .route("/metrics", get(metrics::get_metrics))
+        .route_layer(from_fn(require_chat_permission));
     if exposure != Exposure::Shared {
         let admin_router = Router::new()
             .route("/admin/access", get(async || StatusCode::NO_CONTENT))
             .route("/admin/command", post(run_command))
             .route("/admin/share", post(set_sharing))
-            .route_layer(from_fn_with_state(state.clone(), require_admin_key));
+            .route_layer(from_fn(require_admin_permission));
         router = router.merge(admin_router);
     }
     router
@@ -46,7 +46,8 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             refuse_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
         })
-        .layer(from_fn_with_state(exposure, check_origin))
+        .layer(from_fn_with_state((state.clone(), exposure), authenticate_request))
+        .layer(from_fn(allow_cross_origin))
         .with_state(state.clone())
 }
 

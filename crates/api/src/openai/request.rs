@@ -3,13 +3,13 @@
 use super::fields::Fields;
 use super::messages::take_chat_input;
 use crate::ServedModel;
+use crate::caller::Caller;
 use crate::error::ApiError;
 use axum::http::StatusCode;
 use layerpool_model::OutputParser;
 use layerpool_types::{ContentHash, GenerationRequest, SamplingParameters};
 use serde_json::{Map, Number, Value, json};
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 
 const MAX_STOP_COUNT: usize = 64;
@@ -57,7 +57,7 @@ pub fn parse_request(
     endpoint: Endpoint,
     body: &[u8],
     model: Arc<ServedModel>,
-    peer: IpAddr,
+    caller: &Caller,
 ) -> Result<ValidRequest, ApiError> {
     let body = serde_json::from_slice(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body)).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", format!("the request body is not valid JSON: {error}"))
@@ -74,7 +74,11 @@ pub fn parse_request(
         Some(mut options) => options.take_optional("include_usage")?.unwrap_or(false),
         None => false,
     };
-    let user: [Option<String>; 2] = [fields.take_optional("user")?, fields.take_optional("safety_identifier")?];
+    let scope_labels = [
+        fields.take_optional("user")?,
+        fields.take_optional("safety_identifier")?,
+        fields.take_optional("cache_salt")?,
+    ];
 
     let (prompt_name, prompt) = match endpoint {
         Endpoint::Chat => ("messages", encode_chat_prompt(fields, &model)?),
@@ -96,8 +100,8 @@ pub fn parse_request(
         max_tokens: max_tokens.min(u64::from(context_tokens) - prompt_token_count as u64) as u32,
         stop_tokens: if ignores_eos { Vec::new() } else { model.tokenizer.get_stop_tokens().to_vec() },
         sampling,
-        cache_scope: layerpool_types::CacheScope(layerpool_types::ContentHash::hash_value(&(peer, &user)).0),
-        user_key: compute_key(&(peer, user)),
+        user_key: caller.get_queue_key(),
+        cache_scope: caller.derive_cache_scope(&scope_labels),
         conversation_key: prompt.conversation_key,
         is_follow_up: prompt.is_follow_up,
     };

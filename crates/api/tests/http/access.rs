@@ -79,3 +79,29 @@ async fn keys_and_sharing_survive_a_restart_until_sharing_stops() {
     let reopened = set_sharing(&second, json!("127.0.0.1:0")).await;
     assert_eq!(fetch_status_code(list_models(reopened.address.unwrap())).await, 401);
 }
+
+#[tokio::test]
+async fn valid_key_works_from_any_origin_and_host_in_either_header() {
+    let fixture = Fixture::start_server(None).await;
+    let reply = set_sharing(&fixture, json!("127.0.0.1:0")).await;
+    for (address, refusal) in [(fixture.server.get_address(), 403), (reply.address.unwrap(), 401)] {
+        for (name, value) in
+            [("origin", "app://client"), ("origin", "https://proxy.example"), ("host", "proxy.example")]
+        {
+            let list_models = || build_request(address, Method::GET, "/v1/models").header(name, value);
+            assert_eq!(fetch_status_code(list_models().bearer_auth(&reply.chat_key)).await, 200, "{value}");
+            let request = list_models().bearer_auth("unused").header("x-api-key", &reply.chat_key);
+            assert_eq!(fetch_status_code(request).await, 200, "{value}");
+            assert_eq!(fetch_status_code(list_models().bearer_auth("wrong")).await, refusal, "{value}");
+            assert_eq!(fetch_status_code(list_models()).await, refusal, "{value}");
+        }
+        let build_cross_origin = |method| build_request(address, method, CHAT_PATH).header("origin", "app://client");
+        let preflight = build_cross_origin(Method::OPTIONS).header("access-control-request-headers", "authorization");
+        let response = preflight.send().await.unwrap();
+        assert_eq!(response.status(), 204);
+        assert_eq!(response.headers()["access-control-allow-headers"], "authorization");
+        let response = build_cross_origin(Method::POST).send().await.unwrap();
+        assert_eq!(response.status(), refusal);
+        assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    }
+}
