@@ -2,6 +2,7 @@
 
 use crate::{
     ControlError,
+    access::AccessChange,
     consensus::Consensus,
     message::{Command, Message},
     state::{State, WorkloadRole},
@@ -20,6 +21,7 @@ pub enum Request {
     SetWorkload(Arc<Workload>),
     RemoveNode(NodeId),
     Recover,
+    ChangeAccess(AccessChange),
 }
 
 pub type RequestResult = (u64, Result<(), ControlError>);
@@ -122,6 +124,8 @@ impl Commands {
                 return refuse(format!("{} is the cluster's only member", state.get_node_name(node)));
             }
             Request::RemoveNode(node) => Command::RemoveNode(*node),
+            Request::ChangeAccess(change) if leader.is_some() && change.is_applied(&state) => return Some(Ok(())),
+            Request::ChangeAccess(change) => Command::ChangeAccess(change.clone()),
             Request::Recover => return advance_recovery(now, leader, consensus, pending),
         };
         if let Some(recipient) = state.header.leader.filter(|_| is_due) {

@@ -2,6 +2,7 @@
 //!
 //! `node` is the state machine without I/O, and `driver` runs it. This crate knows nothing about tokens.
 
+mod access;
 mod commands;
 mod consensus;
 mod coordinator;
@@ -22,6 +23,7 @@ mod storage;
 mod table;
 mod view;
 
+pub use access::AccessView;
 pub use layerpool_planner::Workload;
 pub use storage::StorageError;
 pub use view::*;

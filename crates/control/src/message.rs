@@ -1,6 +1,7 @@
 //! The control plane's messages. Any of them may be lost, duplicated or reordered.
 
 use crate::{
+    access::AccessChange,
     consensus::ConsensusMessage,
     state::{Delta, Version},
 };
@@ -69,6 +70,7 @@ pub enum Command {
         replaced: ContentHash,
     },
     RemoveNode(NodeId),
+    ChangeAccess(AccessChange),
 }
 
 #[derive(Debug, Default)]

@@ -7,7 +7,7 @@ use crate::{
 use layerpool_membership::Beacon;
 use layerpool_planner::{PolicyState, Workload};
 use layerpool_transport::{Admission, ClusterSecret};
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, LinkEstimate, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, KeyId, KeyRecord, LinkEstimate, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -197,6 +197,8 @@ define_state! {
     plans: u64 => PlanRecord,
     policy: () => PolicyState,
     summary: () => Summary,
+    keys: KeyId => KeyRecord,
+    cache_generation: () => u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,5 +1,7 @@
 //! The durable state in a redb file.
 
+mod version_1;
+
 use crate::{
     consensus::DurableState,
     state::{Delta, Entry, State},
@@ -12,7 +14,7 @@ use std::{
 };
 
 /// Increment this with every change to the encoding of `Record` or of anything that it contains.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const FILE_NAME: &str = "control.redb";
 /// The one row holds the format version and the encoded record.
 const TABLE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("control");
@@ -26,7 +28,7 @@ type Record<S> = (u64, Option<NodeId>, S, Option<Box<Delta>>);
 pub enum StorageError {
     #[error(transparent)]
     Database(#[from] redb::Error),
-    #[error("its format version is {0}, and this release reads only version {FORMAT_VERSION}")]
+    #[error("its format version is {0}, and this release reads versions 1 to {FORMAT_VERSION}")]
     UnknownVersion(u32),
     #[error("its contents are corrupt; if the cluster has other members, delete it and they will supply the state")]
     Corrupt,
@@ -50,8 +52,10 @@ impl Storage {
     /// Returns `None` if no state was ever saved.
     pub fn load_state(&mut self) -> Result<Option<DurableState>, StorageError> {
         let Some((version, bytes)) = self.read_row()? else { return Ok(None) };
-        if version != FORMAT_VERSION {
-            return Err(StorageError::UnknownVersion(version));
+        match version {
+            FORMAT_VERSION => {}
+            1 => return version_1::decode_record(&bytes).map(Some).ok_or(StorageError::Corrupt),
+            _ => return Err(StorageError::UnknownVersion(version)),
         }
         let (term, voted_for, committed, delta): Record<State> =
             postcard::from_bytes(&bytes).map_err(|_| StorageError::Corrupt)?;

@@ -1,6 +1,7 @@
 //! What the rest of a node may know about the cluster's committed state.
 
 use crate::{
+    AccessView,
     members::{Members, is_alive},
     state::{State, WorkloadRole},
 };
@@ -43,6 +44,7 @@ pub struct ControlView {
     pub backup_shards: ShardSet,
     /// The most recent plans, oldest first.
     pub plans: Vec<Arc<PlanRecord>>,
+    pub access: AccessView,
 }
 
 impl ControlView {
@@ -147,6 +149,7 @@ pub(crate) fn build_view(
         nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
         backup_shards: state.backups.get_row(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
         plans: state.plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
+        access: state.into(),
         ..ControlView::default()
     };
     let (condition, activity) = describe_activity(&view, state);

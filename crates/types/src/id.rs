@@ -43,6 +43,10 @@ define_id!(
     /// A BLAKE3 hash.
     ContentHash, 32
 );
+define_id!(
+    /// The hash by which the cluster knows an API key.
+    KeyId, 16
+);
 
 impl ContentHash {
     pub fn hash_bytes(bytes: &[u8]) -> Self {

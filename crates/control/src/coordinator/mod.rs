@@ -17,6 +17,7 @@ pub use job::{PlanJob, PlanOutcome};
 
 use crate::{
     NodeRecord,
+    access::AccessChange,
     commands::hash_requested_workload,
     consensus::Consensus,
     members::{Members, is_alive},
@@ -80,6 +81,7 @@ pub struct Coordinator {
     requested_workload: Option<Arc<Workload>>,
     /// Nodes to remove, with the time and the sender of the latest request.
     removals: BTreeMap<NodeId, (Duration, NodeId)>,
+    access_changes: Vec<AccessChange>,
     health: Health,
     diagnoses: Diagnoses,
     voter_selector: VoterSelector,
@@ -99,6 +101,7 @@ impl Coordinator {
             admission_due: now,
             requested_workload: None,
             removals: BTreeMap::new(),
+            access_changes: Vec::new(),
             health: Health::default(),
             diagnoses: Diagnoses::default(),
             voter_selector: VoterSelector::default(),
@@ -130,6 +133,9 @@ impl Coordinator {
                 self.requested_workload = Some(workload);
             }
             Message::Command(Command::RemoveNode(node)) => _ = self.removals.insert(node, (now, from)),
+            Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
+                self.access_changes.push(change);
+            }
             _ => return,
         }
         self.request_step();
@@ -198,6 +204,7 @@ impl Coordinator {
     }
 
     fn apply_commands(&mut self, step: &mut Step) {
+        self.access_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft));
         if let Some(workload) = self.requested_workload.take() {
             step.draft.workloads.insert_row(WorkloadRole::Requested, workload);
             step.draft.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
