@@ -134,7 +134,7 @@ fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()>
         ("top_p 0.95", SamplingParameters { top_p: 0.95, ..base.clone() }),
         ("20 logprobs", SamplingParameters { top_logprob_count: Some(20), ..base }),
     ] {
-        let mut sampler = Sampler::new(parameters);
+        let mut sampler = Sampler::new(parameters, None);
         let seconds = measure_median(0.02, || {
             let start_time = Instant::now();
             black_box(sampler.sample_token(&logits, random.random()));

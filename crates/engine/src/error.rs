@@ -10,6 +10,8 @@ pub enum EngineError {
     UnsupportedModel(String),
     #[error("unsupported model: {0}")]
     UnsupportedShape(#[from] ShapeError),
+    #[error(transparent)]
+    InvalidVocabulary(#[from] layerpool_model::ModelError),
     /// The reader failed, or its length differs from the header's. Fetching the shard again can help.
     #[error("cannot read shard {key:?}: {source}")]
     ShardRead { key: ShardKey, source: io::Error },

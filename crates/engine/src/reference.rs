@@ -1,7 +1,7 @@
 //! The single-machine reference: one request at a time, with no prefix cache, scheduler or speculation.
 
 use crate::error::ensure_argument;
-use crate::{ComputePool, EngineError, LoadedShard, Sampler, Segment, StageModel, load_shard};
+use crate::{ComputePool, EngineError, LoadedShard, Segment, StageModel, load_shard};
 use layerpool_kernels::Isa;
 use layerpool_model::ModelFile;
 use layerpool_types::{FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, ShardKey};
@@ -40,7 +40,8 @@ impl Reference {
         let mut pool = ComputePool::new(thread_count, isa)?;
         let page_count = context_tokens.div_ceil(PAGE_TOKENS);
         let shards = load_all_shards(model, &mut pool)?;
-        let stage = StageModel::new(header, 0..header.config.layer_count as u32, shards, page_count)?;
+        let stage = StageModel::new(header, 0..header.config.layer_count as u32, shards, page_count)?
+            .with_vocabulary(&model.get_metadata().vocabulary)?;
         Ok(Self { pool, stage, context_tokens, page_table: (0..page_count).collect(), activations: Vec::new() })
     }
 
@@ -82,7 +83,7 @@ impl Reference {
         for (chunk, start_position) in request.prompt.chunks(chunk_rows).zip((0..).step_by(chunk_rows)) {
             self.run_chunk(chunk, start_position)?;
         }
-        let mut sampler = Sampler::new(request.sampling.clone());
+        let mut sampler = self.stage.create_sampler(request.sampling.clone());
         let mut is_open = emit(GenerationEvent::Started { epoch: 0, cached_tokens: 0 });
         let mut position = prompt_length;
         while is_open {

@@ -1,12 +1,15 @@
 //! Selects a token as a pure function of logits, parameters, earlier selections, seed and position.
 //!
-//! The steps are: bias and penalties, temperature, `top_k`, `top_p` among the remaining tokens, `min_p`. Of equal
-//! values, the lower token id ranks first. Log-probabilities are those of the unmodified logits.
+//! The steps are: penalties and bias, the grammar's mask, temperature, `top_k`, `top_p` among the remaining tokens,
+//! `min_p`. Of equal values, the lower token id ranks first. Log-probabilities are those of the unmodified logits.
+
+mod logit_processor;
 
 use layerpool_kernels::{Isa, apply_softmax, find_maximum};
+use layerpool_model::GrammarCompiler;
 use layerpool_types::{SampledToken, SamplingParameters};
+use logit_processor::LogitProcessor;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 
 /// Independent accumulators, so that the compiler vectorizes a reduction without changing its order.
 const LANE_COUNT: usize = 16;
@@ -39,44 +42,44 @@ pub(crate) fn count_workspace_bytes(vocabulary_size: usize) -> usize {
 /// The sampling state of one request.
 pub struct Sampler {
     parameters: SamplingParameters,
-    /// How often each token was selected. Empty without penalties.
-    token_counts: BTreeMap<u32, u32>,
+    processor: LogitProcessor,
     /// Every instruction set gives the same bits.
     isa: Isa,
 }
 
 impl Sampler {
-    pub fn new(parameters: SamplingParameters) -> Self {
-        Self { parameters, token_counts: BTreeMap::new(), isa: Isa::detect_best() }
+    /// Without `compiler`, a grammar in `parameters` fails at the first token.
+    pub fn new(parameters: SamplingParameters, compiler: Option<&GrammarCompiler>) -> Self {
+        Self { processor: LogitProcessor::new(&parameters, compiler), parameters, isa: Isa::detect_best() }
     }
 
-    /// Selects the token that will occupy `position`, and counts it for the penalties. For the first generated
-    /// token, `position` is the length of the prompt. `logits` is not empty.
+    /// Selects and accepts the token that will occupy `position`. For the first generated token, `position` is the
+    /// length of the prompt. `logits` is not empty.
     pub fn sample_token(&mut self, logits: &[f32], position: u32) -> SampledToken {
         WORKSPACE.with_borrow_mut(|workspace| {
             workspace.candidates.clear();
             workspace.candidates.reserve_exact(logits.len());
-            let id = self.select_token(logits, position, workspace);
+            logits.clone_into(&mut workspace.values);
+            self.processor.process_logits(&self.parameters, &mut workspace.values);
+            let id = self.select_token(position, workspace);
             self.accept_token(id);
-            match self.parameters.top_logprob_count {
+            let token = match self.parameters.top_logprob_count {
                 Some(count) => self.report_logprobs(logits, id, count.into(), workspace),
-                None => SampledToken { id, logprob: None, top_logprobs: Vec::new() },
-            }
+                None => SampledToken { id, ..SampledToken::default() },
+            };
+            SampledToken { has_grammar_failed: self.processor.has_grammar_failed(&self.parameters), ..token }
         })
     }
 
-    /// Advances the penalties past a generated token, as sampling that token does.
+    /// Advances the penalties and the grammar past a generated token, as sampling that token does.
     pub fn accept_token(&mut self, id: u32) {
-        if self.parameters.presence_penalty != 0.0 || self.parameters.frequency_penalty != 0.0 {
-            *self.token_counts.entry(id).or_default() += 1;
-        }
+        self.processor.accept_token(&self.parameters, id);
     }
 
-    fn select_token(&self, logits: &[f32], position: u32, workspace: &mut Workspace) -> u32 {
+    /// Selects from the processed logits in `workspace`.
+    fn select_token(&self, position: u32, workspace: &mut Workspace) -> u32 {
         let SamplingParameters { seed, temperature, top_k, top_p, min_p, .. } = self.parameters;
         let Workspace { values, candidates } = workspace;
-        logits.clone_into(values);
-        self.adjust_logits(values);
         let best_token = find_largest(self.isa, values);
         if temperature <= 0.0 || top_k == 1 {
             return best_token as u32;
@@ -106,17 +109,6 @@ impl Sampler {
         candidates[index].0
     }
 
-    fn adjust_logits(&self, logits: &mut [f32]) {
-        let SamplingParameters { presence_penalty, frequency_penalty, ref logit_bias, .. } = self.parameters;
-        let penalties =
-            self.token_counts.iter().map(|(&id, &count)| (id, -presence_penalty - count as f32 * frequency_penalty));
-        for (id, adjustment) in logit_bias.iter().copied().chain(penalties) {
-            if let Some(logit) = logits.get_mut(id as usize) {
-                *logit += adjustment;
-            }
-        }
-    }
-
     /// The result is finite for any logits.
     fn convert_to_probabilities(&self, logits: &mut [f32], best_token: usize, temperature: f32) {
         let largest = logits[best_token];
@@ -136,7 +128,7 @@ impl Sampler {
         let get_logprob = |id: u32| (logits[id as usize] - logits[best_token] + best_logprob).max(f32::MIN);
         collect_largest(self.isa, values, values[best_token], top_count, candidates);
         let top_logprobs = candidates.iter().map(|&(id, _)| (id, get_logprob(id))).collect();
-        SampledToken { id, logprob: Some(get_logprob(id)), top_logprobs }
+        SampledToken { id, logprob: Some(get_logprob(id)), top_logprobs, ..SampledToken::default() }
     }
 }
 

@@ -11,10 +11,10 @@ use crate::layer::step::Step;
 use crate::layer::{Layer, LayerContext};
 use crate::layout::ShardLayout;
 use crate::profile::{ArenaSize, choose_max_batch_rows};
-use crate::{ComputePool, EngineError, LoadedShard};
-use layerpool_model::{ModelConfig, ModelHeader};
+use crate::{ComputePool, EngineError, LoadedShard, Sampler};
+use layerpool_model::{GrammarCompiler, ModelConfig, ModelHeader, Tokenizer, Vocabulary};
 use layerpool_platform::HugePageBuffer;
-use layerpool_types::{INTERLEAVED_ROWS, ShardKey};
+use layerpool_types::{INTERLEAVED_ROWS, SamplingParameters, ShardKey};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -26,6 +26,7 @@ pub struct StageModel {
     embedding: Option<Arc<LoadedShard>>,
     layers: Vec<(Layer, Arc<LoadedShard>)>,
     head: Option<(Head, Arc<LoadedShard>)>,
+    grammar_compiler: Option<GrammarCompiler>,
     cache: KvCache,
     rope: RopeTables,
     batch_rows: Vec<BatchRow>,
@@ -80,11 +81,24 @@ impl StageModel {
             batch_rows: Vec::with_capacity(max_row_count),
             scratch: reserve_buffer(arena.count_bytes())?,
             suspended: None,
+            grammar_compiler: None,
             config,
             layer_range,
             layers,
             head,
         })
+    }
+
+    /// Lets the samplers of a stage that has the head apply grammars.
+    pub fn with_vocabulary(mut self, vocabulary: &Vocabulary) -> Result<Self, EngineError> {
+        if self.head.is_some() {
+            self.grammar_compiler = Some(GrammarCompiler::new(Arc::new(Tokenizer::new(vocabulary)?)));
+        }
+        Ok(self)
+    }
+
+    pub fn create_sampler(&self, parameters: SamplingParameters) -> Sampler {
+        Sampler::new(parameters, self.grammar_compiler.as_ref())
     }
 
     /// The values in one row of activations.

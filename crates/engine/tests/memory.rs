@@ -50,7 +50,7 @@ fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
         let mut activations = vec![1.0; profile.max_batch_rows as usize * spec.hidden_size];
         let tokens: Vec<u32> = (0..profile.max_batch_rows).collect();
         let page_table: Vec<u32> = (0..PAGE_COUNT).collect();
-        let mut sampler = Sampler::new(SamplingParameters { top_p: 0.999, ..Default::default() });
+        let mut sampler = Sampler::new(SamplingParameters { top_p: 0.999, ..Default::default() }, None);
 
         let initial_bytes = read_anonymous_bytes();
         let shards = load_all_shards(&model, &mut pool).unwrap();

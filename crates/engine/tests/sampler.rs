@@ -2,10 +2,12 @@
 #![expect(clippy::disallowed_methods, reason = "no result of the engine depends on this file's arithmetic")]
 
 use layerpool_engine::Sampler;
-use layerpool_types::SamplingParameters;
+use layerpool_model::{GrammarCompiler, SyntheticSpec, Tokenizer};
+use layerpool_types::{RepetitionPenalty, SampledToken, SamplingParameters};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::sync::Arc;
 
 fn rank_tokens(logits: &[f32]) -> Vec<usize> {
     let mut tokens: Vec<usize> = (0..logits.len()).collect();
@@ -51,7 +53,7 @@ fn frequencies_follow_the_filtered_distribution() {
         (1.0, 0, 0.99, 0.01),
     ] {
         let parameters = SamplingParameters { seed: 9, temperature, top_k, top_p, min_p, ..Default::default() };
-        let mut sampler = Sampler::new(parameters.clone());
+        let mut sampler = Sampler::new(parameters.clone(), None);
         let mut counts = vec![0.0; logits.len()];
         (0..DRAW_COUNT).for_each(|position| counts[sampler.sample_token(&logits, position).id as usize] += 1.0);
         for (count, probability) in counts.iter().zip(compute_expected_distribution(&logits, &parameters)) {
@@ -66,7 +68,7 @@ fn frequencies_follow_the_filtered_distribution() {
 fn a_token_depends_on_seed_and_position_and_not_on_call_order() {
     let logits = draw_logits(300);
     let sample = |seed, positions: &mut dyn Iterator<Item = u32>| {
-        let mut sampler = Sampler::new(SamplingParameters { seed, ..Default::default() });
+        let mut sampler = Sampler::new(SamplingParameters { seed, ..Default::default() }, None);
         positions.map(|position| sampler.sample_token(&logits, position).id).collect::<Vec<_>>()
     };
     let forward = sample(1, &mut (0..50));
@@ -76,15 +78,82 @@ fn a_token_depends_on_seed_and_position_and_not_on_call_order() {
 
 #[test]
 fn greedy_selection_applies_bias_and_penalties_and_breaks_ties_by_id() {
-    let mut sampler = Sampler::new(SamplingParameters {
-        temperature: 0.0,
-        presence_penalty: 1.0,
-        frequency_penalty: 0.5,
-        logit_bias: vec![(0, -100.0), (99, 100.0)],
-        ..Default::default()
-    });
+    let mut sampler = Sampler::new(
+        SamplingParameters {
+            temperature: 0.0,
+            presence_penalty: 1.0,
+            frequency_penalty: 0.5,
+            logit_bias: vec![(0, -100.0), (99, 100.0)],
+            ..Default::default()
+        },
+        None,
+    );
     let ids: Vec<u32> = (0..6).map(|position| sampler.sample_token(&[9.0, 2.0, 2.0, 3.75], position).id).collect();
     assert_eq!(ids, [3, 3, 1, 2, 3, 3]);
+}
+
+#[test]
+fn repetition_penalty_applies_to_prompt_and_output_within_its_window() {
+    for (window_tokens, expected) in [(u32::MAX, [1, 2, 0, 0]), (1, [1, 0, 1, 0])] {
+        for logits in [[4.0, 3.0, 2.5], [-2.5, -3.0, -4.0]] {
+            let repetition_penalty = Some(RepetitionPenalty { factor: 2.0, window_tokens, prompt_tokens: vec![0] });
+            let mut sampler =
+                Sampler::new(SamplingParameters { temperature: 0.0, repetition_penalty, ..Default::default() }, None);
+            assert_eq!([1, 2, 3, 4].map(|position| sampler.sample_token(&logits, position).id), expected);
+        }
+    }
+}
+
+fn build_tokenizer() -> Arc<Tokenizer> {
+    Arc::new(
+        Tokenizer::new(&SyntheticSpec::build_small("llama").open_model().unwrap().get_metadata().vocabulary).unwrap(),
+    )
+}
+
+#[test]
+fn grammar_holds_under_every_filter_and_after_a_replay_of_any_length() {
+    let tokenizer = build_tokenizer();
+    let compiler = GrammarCompiler::new(tokenizer.clone());
+    let logits = draw_logits(tokenizer.get_token_count());
+    for (temperature, top_k, top_p, min_p) in
+        [(0.0, 0, 1.0, 0.0), (2.0, 0, 1.0, 0.0), (2.0, 99, 1.0, 0.0), (2.0, 0, 0.99, 0.0), (2.0, 0, 1.0, 0.01)]
+    {
+        let grammar = Some(r#"start: /[0-9]{5}/ "é" /[a-z]{4}/"#.to_owned());
+        let parameters = SamplingParameters {
+            temperature,
+            top_k,
+            top_p,
+            min_p,
+            grammar,
+            frequency_penalty: 1.0,
+            ..Default::default()
+        };
+        let generate_after = |replayed: &[SampledToken]| -> Vec<SampledToken> {
+            let mut sampler = Sampler::new(parameters.clone(), Some(&compiler));
+            replayed.iter().for_each(|token| sampler.accept_token(token.id));
+            (replayed.len() as u32..12).map(|position| sampler.sample_token(&logits, position)).collect()
+        };
+        let tokens = generate_after(&[]);
+        let bytes: Vec<u8> = tokens.iter().flat_map(|token| tokenizer.get_token_bytes(token.id)).copied().collect();
+        assert!(bytes[..5].iter().all(u8::is_ascii_digit) && bytes[7..11].iter().all(u8::is_ascii_lowercase));
+        assert_eq!(&bytes[5..7], "é".as_bytes());
+        assert!(tokenizer.get_stop_tokens().contains(&tokens[11].id) && !tokens[11].has_grammar_failed);
+        (1..12).for_each(|count| assert_eq!(generate_after(&tokens[..count]), tokens[count..]));
+    }
+}
+
+#[test]
+fn grammar_that_cannot_be_applied_is_reported() {
+    let tokenizer = build_tokenizer();
+    let compiler = GrammarCompiler::new(tokenizer.clone());
+    for (grammar, compiler, replayed) in
+        [("start: /a/", None, ""), ("start: (", Some(&compiler), ""), ("start: /a+/", Some(&compiler), "b")]
+    {
+        let mut sampler =
+            Sampler::new(SamplingParameters { grammar: Some(grammar.into()), ..Default::default() }, compiler);
+        tokenizer.encode_text(replayed).into_iter().for_each(|id| sampler.accept_token(id));
+        assert!(sampler.sample_token(&draw_logits(tokenizer.get_token_count()), 0).has_grammar_failed, "{grammar}");
+    }
 }
 
 #[test]
@@ -97,7 +166,7 @@ fn logprobs_are_those_of_the_unmodified_logits() {
         top_logprob_count: Some(20),
         ..Default::default()
     };
-    let token = Sampler::new(parameters).sample_token(&logits, 0);
+    let token = Sampler::new(parameters, None).sample_token(&logits, 0);
     assert_eq!(token.id, 7);
     assert!(token.top_logprobs.iter().map(|&(id, _)| id as usize).eq(rank_tokens(&logits).into_iter().take(20)));
     for (id, logprob) in token.top_logprobs.into_iter().chain([(7, token.logprob.unwrap())]) {
@@ -115,7 +184,7 @@ proptest! {
         min_p in prop::sample::select(vec![0.0, 0.5, 1.0]),
     ) {
         let parameters = SamplingParameters { temperature, top_k, top_p, min_p, top_logprob_count: Some(3), ..Default::default() };
-        let token = Sampler::new(parameters).sample_token(&logits, 0);
+        let token = Sampler::new(parameters, None).sample_token(&logits, 0);
         prop_assert!((token.id as usize) < logits.len() && token.logprob.unwrap().is_finite());
     }
 }

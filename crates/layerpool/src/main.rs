@@ -19,7 +19,18 @@ struct Arguments {
     exit_with_stdin: bool,
 }
 
+/// A node with a dead task or thread must not keep running. llguidance reports some limits by panicking, and installs
+/// a hook in front of this one for the panics that it catches, which `panic = "abort"` would not allow.
+fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+}
+
 fn main() -> ExitCode {
+    abort_on_panic();
     let arguments = Arguments::parse();
     let filter = EnvFilter::try_from_env("LAYERPOOL_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     let has_colors = console::colors_enabled_stderr();

@@ -173,7 +173,10 @@ impl Executor {
         let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
         match &work.session_setup {
             Some(session_setup) if slot.jobs.is_empty() => {
-                *slot = Slot { sampler: Some(Sampler::new(session_setup.sampling.clone())), ..Slot::default() };
+                *slot = Slot {
+                    sampler: Some(self.resources.model.create_sampler(session_setup.sampling.clone())),
+                    ..Slot::default()
+                };
                 if let Some(sampler) = &mut slot.sampler {
                     session_setup.generated_tokens.iter().for_each(|&token| sampler.accept_token(token));
                 }

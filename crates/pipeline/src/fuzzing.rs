@@ -39,7 +39,7 @@ fn list_streams() -> Vec<Vec<u8>> {
         next_layer: 8,
         timing: Timing::default(),
     };
-    let tokens = vec![SampledToken { id: 7, logprob: Some(-1.0), top_logprobs: vec![(7, -1.0)] }];
+    let tokens = vec![SampledToken { id: 7, logprob: Some(-1.0), top_logprobs: vec![(7, -1.0)], ..Default::default() }];
     let completion = Completion { slot: 1, end_position: 34, decode_serial: Some(9), tokens, timing: work.timing };
     let mut stream = Vec::new();
     let fragment = LinkMessage::Fragment(Cow::Borrowed(serde_bytes::Bytes::new(&[0; MAX_ACTIVATION_BYTES])));

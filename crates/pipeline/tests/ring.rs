@@ -73,6 +73,7 @@ impl Cluster {
     fn start_stage(&self, chain: &Arc<Chain>, stage_index: usize) -> RunningStage {
         let (header, stage) = (self.model.get_header(), &chain.stages[stage_index]);
         let model = StageModel::new(header, stage.get_layers(), self.shards.clone(), chain.get_page_count()).unwrap();
+        let model = model.with_vocabulary(&self.model.get_metadata().vocabulary).unwrap();
         let node_index = self.transports.iter().position(|transport| transport.get_node_id() == stage.node).unwrap();
         let stage = self.hosts[node_index].start_stage(
             chain.clone(),
@@ -122,7 +123,10 @@ impl Outcome {
             GenerationEvent::Started { epoch, cached_tokens } => {
                 (self.epoch, self.cached_tokens) = (epoch, cached_tokens)
             }
-            GenerationEvent::Token(token) => self.tokens.push(token),
+            GenerationEvent::Token(token) => {
+                assert!(!token.has_grammar_failed);
+                self.tokens.push(token);
+            }
             end => self.end = Some(end),
         }
     }
@@ -199,8 +203,10 @@ async fn accepted_and_rejected_drafts_change_neither_output_nor_cache() {
         let placement = Cluster::create_random_placement(&mut random);
         let _stages = cluster.start_chain(&cluster.build_chain(1, &placement));
         // The bias makes one token likely and a second possible, so predictions often hold and sometimes fail.
-        let requests = [(); 3].map(|()| {
+        // The grammar of the last request counts tokens, so it would be disturbed by a rejected draft.
+        let requests = [None, None, None, Some("start: /([0-9]{9};){99}/")].map(|grammar| {
             let mut request = make_request(&mut random, &[], 50, 200);
+            request.sampling.grammar = grammar.map(str::to_owned);
             (request.sampling.temperature, request.sampling.frequency_penalty) = (10.0, 0.05);
             request.sampling.logit_bias = vec![(50, 200.0), (51, 170.0)];
             request

@@ -12,12 +12,25 @@ pub struct SamplingParameters {
     pub top_k: u32,
     pub top_p: f32,
     pub min_p: f32,
-    /// Penalties count generated tokens only.
+    /// These two penalties count generated tokens only.
     pub presence_penalty: f32,
     pub frequency_penalty: f32,
+    pub repetition_penalty: Option<RepetitionPenalty>,
     pub logit_bias: Vec<(u32, f32)>,
+    /// Restricts the generated text. The syntax is llguidance's variant of Lark.
+    pub grammar: Option<String>,
     /// `Some(n)` reports each token's log-probability with the `n` most likely alternatives.
     pub top_logprob_count: Option<u8>,
+}
+
+/// Divides the positive logits of tokens that have occurred by `factor`, and multiplies their negative logits by it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RepetitionPenalty {
+    pub factor: f32,
+    /// How many of the most recent tokens count.
+    pub window_tokens: u32,
+    /// The end of the prompt, as far as it is in the window.
+    pub prompt_tokens: Vec<u32>,
 }
 
 impl Default for SamplingParameters {
@@ -30,7 +43,9 @@ impl Default for SamplingParameters {
             min_p: 0.0,
             presence_penalty: 0.0,
             frequency_penalty: 0.0,
+            repetition_penalty: None,
             logit_bias: Vec::new(),
+            grammar: None,
             top_logprob_count: None,
         }
     }
@@ -81,11 +96,13 @@ impl GenerationRequest {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SampledToken {
     pub id: u32,
     pub logprob: Option<f32>,
     pub top_logprobs: Vec<(u32, f32)>,
+    /// The request's grammar could not be applied to this token, so the request must end with an error.
+    pub has_grammar_failed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

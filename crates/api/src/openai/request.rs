@@ -167,6 +167,7 @@ fn take_sampling(
         frequency_penalty: fields.take_in_range("frequency_penalty", -2.0..=2.0)?.unwrap_or(defaults.frequency_penalty),
         logit_bias: take_logit_bias(fields, model)?,
         top_logprob_count,
+        ..defaults
     };
     Ok((seed, sampling))
 }

@@ -28,6 +28,7 @@ async fn sampling_parameters_reach_the_backend() {
         frequency_penalty: 2.0,
         logit_bias: vec![(65, 1.5), (70, -100.0)],
         top_logprob_count: Some(3),
+        ..SamplingParameters::default()
     };
     assert_eq!((request.sampling, request.max_tokens, request.stop_tokens), (expected, 5, vec![]));
 }

@@ -51,7 +51,12 @@ impl Job {
         let top_count = self.request.sampling.top_logprob_count;
         let tokens = ids.into_iter().take(max_tokens).map(|id| {
             let top_logprobs = (0..top_count.unwrap_or(0).into()).map(|rank| (rank, f32::NEG_INFINITY)).collect();
-            GenerationEvent::Token(SampledToken { id, logprob: top_count.map(|_| -0.25), top_logprobs })
+            GenerationEvent::Token(SampledToken {
+                id,
+                logprob: top_count.map(|_| -0.25),
+                top_logprobs,
+                ..Default::default()
+            })
         });
         let start = GenerationEvent::Started { epoch: EPOCH, cached_tokens: 3 };
         std::iter::once(start).chain(tokens).chain([GenerationEvent::Finished(reason)]).collect()

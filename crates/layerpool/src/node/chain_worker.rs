@@ -87,7 +87,8 @@ impl ChainWorker {
 
     async fn load_and_serve(&mut self) -> anyhow::Result<Infallible> {
         self.publish_report(ChainReport::Fetching { done_bytes: 0, total_bytes: 0 });
-        let header = Arc::new(fetch_metadata(&self.node, self.chain.model).await?.header);
+        let metadata = fetch_metadata(&self.node, self.chain.model).await?;
+        let (header, vocabulary) = (Arc::new(metadata.header), Arc::new(metadata.vocabulary));
         let report_progress =
             |done_bytes, total_bytes| self.publish_report(ChainReport::Fetching { done_bytes, total_bytes });
         self.node.exchange.fetch_shards(self.chain.model, &self.keys, Priority::Foreground, report_progress).await?;
@@ -99,13 +100,15 @@ impl ChainWorker {
         for (stage_index, stage) in self.node.list_own_stages(&self.chain) {
             let (header, shards, reservation) = (header.clone(), shards.clone(), reservation.clone());
             let (layers, page_count) = (stage.get_layers(), self.chain.get_page_count());
+            let vocabulary = vocabulary.clone();
             let resources = run_at_lowest_priority(move || {
-                Ok(StageResources { model: StageModel::new(&header, layers, shards, page_count)?, reservation })
+                let model = StageModel::new(&header, layers, shards, page_count)?.with_vocabulary(&vocabulary)?;
+                Ok(StageResources { model, reservation })
             });
             let stage = self.node.host.start_stage(self.chain.clone(), stage_index, resources.await?, &self.profile);
             stages.push((stage_index, stage));
         }
-        drop((shards, reservation));
+        drop((shards, reservation, vocabulary));
         self.serve_stages(&stages).await
     }
 

@@ -3,7 +3,15 @@
 use super::Tokenizer;
 use crate::chat::is_output_marker;
 
-/// Turns generated tokens into whole characters. Control tokens give no text, unless they mark reasoning or tool calls.
+impl Tokenizer {
+    /// What a generated token adds to the text. A control token adds nothing, unless it marks reasoning or tool calls.
+    pub(crate) fn get_output_bytes(&self, id: u32) -> &[u8] {
+        let bytes = self.get_token_bytes(id);
+        if !self.is_control_token(id) || str::from_utf8(bytes).is_ok_and(is_output_marker) { bytes } else { &[] }
+    }
+}
+
+/// Turns generated tokens into whole characters.
 #[derive(Clone, Debug, Default)]
 pub struct StreamDecoder {
     /// The start of a character whose remaining bytes have not arrived.
@@ -13,10 +21,7 @@ pub struct StreamDecoder {
 impl StreamDecoder {
     /// Invalid UTF-8 becomes U+FFFD.
     pub fn push_token(&mut self, tokenizer: &Tokenizer, id: u32) -> String {
-        let bytes = tokenizer.get_token_bytes(id);
-        if !tokenizer.is_control_token(id) || str::from_utf8(bytes).is_ok_and(is_output_marker) {
-            self.pending_bytes.extend(bytes);
-        }
+        self.pending_bytes.extend(tokenizer.get_output_bytes(id));
         let tail = self.pending_bytes.utf8_chunks().last().map_or(&[][..], |chunk| chunk.invalid());
         let is_incomplete = str::from_utf8(tail).is_err_and(|error| error.error_len().is_none());
         let incomplete =

@@ -103,7 +103,7 @@ impl MockChain {
             assert_eq!(cell.1, hash, "position {position} of slot {} holds KV of another prefix", work.slot);
             let is_sampled = position + work.count_sampled_rows() >= work.get_end_position() as usize;
             if is_sampled && samples.iter().zip(&work.draft_tokens).all(|(sample, &draft)| sample.id == draft) {
-                samples.push(SampledToken { id: select_token(hash, cell.0), logprob: None, top_logprobs: Vec::new() });
+                samples.push(SampledToken { id: select_token(hash, cell.0), ..SampledToken::default() });
             }
         }
         let completion = Completion {

@@ -1,0 +1,67 @@
+//! The changes to logits that depend on earlier tokens: penalties and the grammar's mask.
+
+use layerpool_model::{GrammarCompiler, GrammarMatcher};
+use layerpool_types::SamplingParameters;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct LogitProcessor {
+    /// How often each token was generated. Empty without a presence or frequency penalty.
+    token_counts: BTreeMap<u32, u32>,
+    /// For each token, the value of `history_length` before its last occurrence. Empty without a repetition penalty.
+    last_indexes: BTreeMap<u32, u32>,
+    history_length: u32,
+    /// `None` without a grammar, and once the grammar has failed.
+    matcher: Option<Box<GrammarMatcher>>,
+}
+
+impl LogitProcessor {
+    pub fn new(parameters: &SamplingParameters, compiler: Option<&GrammarCompiler>) -> Self {
+        let matcher = parameters.grammar.as_ref().and_then(|grammar| compiler?.compile_grammar(grammar).ok());
+        let mut processor = Self { matcher: matcher.map(Box::new), ..Self::default() };
+        for &id in parameters.repetition_penalty.iter().flat_map(|penalty| &penalty.prompt_tokens) {
+            processor.extend_history(id);
+        }
+        processor
+    }
+
+    pub fn has_grammar_failed(&self, parameters: &SamplingParameters) -> bool {
+        parameters.grammar.is_some() && self.matcher.is_none()
+    }
+
+    pub fn process_logits(&mut self, parameters: &SamplingParameters, logits: &mut [f32]) {
+        if let Some(penalty) = &parameters.repetition_penalty {
+            for (&id, &index) in &self.last_indexes {
+                if self.history_length - index <= penalty.window_tokens
+                    && let Some(logit) = logits.get_mut(id as usize)
+                {
+                    *logit = if *logit > 0.0 { *logit / penalty.factor } else { *logit * penalty.factor };
+                }
+            }
+        }
+        let SamplingParameters { presence_penalty, frequency_penalty, ref logit_bias, .. } = *parameters;
+        let penalties =
+            self.token_counts.iter().map(|(&id, &count)| (id, -presence_penalty - count as f32 * frequency_penalty));
+        for (id, adjustment) in logit_bias.iter().copied().chain(penalties) {
+            if let Some(logit) = logits.get_mut(id as usize) {
+                *logit += adjustment;
+            }
+        }
+        self.matcher.take_if(|matcher| matcher.mask_logits(logits).is_err());
+    }
+
+    pub fn accept_token(&mut self, parameters: &SamplingParameters, id: u32) {
+        if parameters.presence_penalty != 0.0 || parameters.frequency_penalty != 0.0 {
+            *self.token_counts.entry(id).or_default() += 1;
+        }
+        if parameters.repetition_penalty.is_some() {
+            self.extend_history(id);
+        }
+        self.matcher.take_if(|matcher| matcher.accept_token(id).is_err());
+    }
+
+    fn extend_history(&mut self, id: u32) {
+        self.last_indexes.insert(id, self.history_length);
+        self.history_length += 1;
+    }
+}
