@@ -1,10 +1,14 @@
-//! A queue in which users take turns and each user's items keep their order.
+//! A queue in which users take turns. Within one user's turns, the cache scopes take turns, so that the people behind
+//! one server's key are served fairly without that key gaining turns. Each scope's items keep their order.
 
+use layerpool_types::CacheScope;
 use std::collections::VecDeque;
 
+/// The front entry is served next. No entry's queue is empty.
+type RoundRobin<K, V> = VecDeque<(K, VecDeque<V>)>;
+
 pub struct FairQueue<T> {
-    /// The front user is served next. No user's queue is empty.
-    users: VecDeque<(u64, VecDeque<T>)>,
+    users: RoundRobin<u64, (CacheScope, VecDeque<T>)>,
 }
 
 impl<T> Default for FairQueue<T> {
@@ -15,52 +19,105 @@ impl<T> Default for FairQueue<T> {
 
 impl<T> FairQueue<T> {
     pub fn count_items(&self) -> usize {
-        self.users.iter().map(|(_, items)| items.len()).sum()
+        self.users.iter().map(|(_, scopes)| count_values(scopes)).sum()
     }
 
-    pub fn push_item(&mut self, user_key: u64, item: T) {
-        match self.users.iter_mut().find(|(key, _)| *key == user_key) {
-            Some((_, items)) => items.push_back(item),
-            None => self.users.push_back((user_key, VecDeque::from([item]))),
-        }
+    pub fn push_item(&mut self, (user_key, scope): (u64, CacheScope), item: T) {
+        get_or_insert_queue(get_or_insert_queue(&mut self.users, user_key), scope).push_back(item);
     }
 
     pub fn pop_item(&mut self) -> Option<T> {
-        let (user_key, mut items) = self.users.pop_front()?;
-        let item = items.pop_front();
-        if !items.is_empty() {
-            self.users.push_back((user_key, items));
-        }
+        serve_front(&mut self.users, |scopes| serve_front(scopes, VecDeque::pop_front))
+    }
+
+    /// Removes the newest item of the user and scope that have the most. `newest_owner` loses a tie.
+    pub fn evict_item(&mut self, newest_owner: (u64, CacheScope)) -> Option<T> {
+        let (_, scopes) =
+            self.users.iter_mut().max_by_key(|(key, each)| (count_values(each), *key == newest_owner.0))?;
+        let (_, items) = scopes.iter_mut().max_by_key(|(scope, each)| (each.len(), *scope == newest_owner.1))?;
+        let item = items.pop_back();
+        self.remove_empty_queues();
         item
     }
 
     pub fn retain_items(&mut self, is_kept: impl Fn(&T) -> bool) {
-        self.users.retain_mut(|(_, items)| {
-            items.retain(&is_kept);
-            !items.is_empty()
-        });
+        self.users.iter_mut().flat_map(|(_, scopes)| scopes).for_each(|(_, items)| items.retain(&is_kept));
+        self.remove_empty_queues();
     }
 
     /// The items in the order in which `pop_item` would return them.
     pub fn list_items(&self) -> impl Iterator<Item = &T> {
-        let round_count = self.users.iter().map(|(_, items)| items.len()).max().unwrap_or(0);
-        (0..round_count).flat_map(|round| self.users.iter().filter_map(move |(_, items)| items.get(round)))
+        let users = self.users.iter().map(|(user_key, scopes)| {
+            (*user_key, scopes.iter().map(|(scope, items)| (*scope, items.iter().collect())).collect())
+        });
+        let mut references = FairQueue { users: users.collect() };
+        std::iter::from_fn(move || references.pop_item())
     }
+
+    fn remove_empty_queues(&mut self) {
+        self.users.retain_mut(|(_, scopes)| {
+            scopes.retain(|(_, items)| !items.is_empty());
+            !scopes.is_empty()
+        });
+    }
+}
+
+fn count_values<K, V>(entries: &RoundRobin<K, V>) -> usize {
+    entries.iter().map(|(_, values)| values.len()).sum()
+}
+
+fn get_or_insert_queue<K: PartialEq, V>(entries: &mut RoundRobin<K, V>, key: K) -> &mut VecDeque<V> {
+    let index = entries.iter().position(|(each, _)| *each == key).unwrap_or_else(|| {
+        entries.push_back((key, VecDeque::new()));
+        entries.len() - 1
+    });
+    &mut entries[index].1
+}
+
+fn serve_front<K, V, T>(entries: &mut RoundRobin<K, V>, pop_item: fn(&mut VecDeque<V>) -> Option<T>) -> Option<T> {
+    let (key, mut values) = entries.pop_front()?;
+    let item = pop_item(&mut values);
+    if !values.is_empty() {
+        entries.push_back((key, values));
+    }
+    item
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// An item's name is its user, its scope and a serial number.
+    fn get_owner(item: &str) -> (u64, CacheScope) {
+        (item.as_bytes()[0].into(), CacheScope([item.as_bytes()[1]; 32]))
+    }
+
+    fn build_queue(items: &[&'static str]) -> FairQueue<&'static str> {
+        let mut queue = FairQueue::default();
+        items.iter().for_each(|item| queue.push_item(get_owner(item), *item));
+        queue
+    }
+
     #[test]
     fn a_burst_from_one_user_does_not_delay_other_users() {
-        let mut queue = FairQueue::default();
-        for (user_key, item) in [(1, "a1"), (1, "a2"), (1, "a3"), (2, "b1"), (3, "c1"), (2, "b2")] {
-            queue.push_item(user_key, item);
-        }
-        queue.retain_items(|item| *item != "c1");
-        let expected = ["a1", "b1", "a2", "b2", "a3"];
+        let mut queue = build_queue(&["ax1", "ax2", "ax3", "bx1", "cx1", "bx2"]);
+        queue.retain_items(|item| *item != "cx1");
+        let expected = ["ax1", "bx1", "ax2", "bx2", "ax3"];
         assert_eq!(queue.list_items().copied().collect::<Vec<_>>(), expected);
         assert_eq!(std::iter::from_fn(|| queue.pop_item()).collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn scopes_share_the_turns_of_their_user() {
+        let queue = build_queue(&["ax1", "ax2", "ay1", "az1", "bx1", "bx2"]);
+        assert_eq!(queue.list_items().copied().collect::<Vec<_>>(), ["ax1", "bx1", "ay1", "bx2", "az1", "ax2"]);
+    }
+
+    #[test]
+    fn eviction_takes_from_the_longest_queue_and_then_from_the_newcomer() {
+        let mut queue = build_queue(&["bx1", "ax1", "ax2", "ay1", "cx1"]);
+        let evicted: Vec<_> = (0..3).filter_map(|_| queue.evict_item(get_owner("bx1"))).collect();
+        assert_eq!(evicted, ["ax2", "ax1", "bx1"]);
+        assert_eq!(queue.list_items().copied().collect::<Vec<_>>(), ["ay1", "cx1"]);
     }
 }

@@ -171,7 +171,13 @@ impl Scheduler {
         if let Err(error) = self.check_request(&request) {
             return self.outputs.push_back(Output::Event(id, GenerationEvent::Failed(error)));
         }
-        self.queue.push_item(request.user_key, WaitingRequest { id, request });
+        let owner = (request.user_key, request.cache_scope);
+        self.queue.push_item(owner, WaitingRequest { id, request });
+        if self.count_queued() > QUEUE_CAPACITY
+            && let Some(evicted) = self.queue.evict_item(owner)
+        {
+            self.outputs.push_back(Output::Event(evicted.id, GenerationEvent::Failed(GenerationError::QueueFull)));
+        }
         self.advance_sessions(now);
         self.report_queue_positions();
     }
@@ -247,9 +253,6 @@ impl Scheduler {
             return Err(GenerationError::Invalid(format!(
                 "token {token} is outside the vocabulary of {vocabulary_size}"
             )));
-        }
-        if self.count_queued() >= QUEUE_CAPACITY {
-            return Err(GenerationError::QueueFull);
         }
         Ok(())
     }
