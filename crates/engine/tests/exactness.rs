@@ -130,7 +130,17 @@ fn assert_random_schedule_is_exact(spec: &SyntheticSpec, lengths: &[usize], seed
 
 #[test]
 fn every_architecture_is_exact_under_random_schedules() {
-    for (seed, architecture) in (0..).zip(["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2"]) {
+    for (seed, architecture) in (0..).zip([
+        "llama",
+        "qwen2",
+        "qwen3",
+        "qwen3moe",
+        "granitemoe",
+        "deepseek2",
+        "glm4moe",
+        "minimax-m2",
+        "smollm3",
+    ]) {
         assert_random_schedule_is_exact(&SyntheticSpec::build_small(architecture), &[330, 150, 65, 1], seed);
     }
 }

@@ -107,7 +107,8 @@ fn synthetic_models_agree_with_llama_cpp() {
     let (model_path, text_path) = (directory.path().join("model.gguf"), directory.path().join("text.txt"));
     let text = Alphanumeric.sample_string(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), 4 * CONTEXT_TOKENS);
     std::fs::write(&text_path, text).unwrap();
-    let architectures = ["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2"];
+    let architectures =
+        ["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2", "glm4moe", "minimax-m2", "smollm3"];
     let mut failures = Vec::new();
     for mut spec in architectures.map(SyntheticSpec::build_small).into_iter().chain([Preset::Micro.get_spec()]) {
         if spec.architecture == "qwen2" {

@@ -18,13 +18,31 @@ pub struct Architecture {
     /// Differs where the GGUF converter permutes the rows of the query and key matrices.
     pub safetensors_rope_layout: RopeLayout,
     pub has_attention_bias: bool,
-    pub has_head_norms: bool,
+    pub query_key_norm: QueryKeyNorm,
+    /// What GGUF files call `ffn_norm`.
+    pub feed_forward_norm_name: &'static str,
     pub has_experts: bool,
     pub has_latent_attention: bool,
     /// Whether the embedding, the residual updates and the logits have scale factors.
     pub has_scale_factors: bool,
     /// The default of `expert_weights_norm`.
     pub normalizes_expert_weights: bool,
+    /// The default of `expert_gating_func`.
+    pub expert_gating: ExpertGating,
+    /// The default of `rope.freq_base`.
+    pub rope_base: f64,
+    /// By default, the last of every so many layers has no RoPE.
+    pub unrotated_layer_interval: Option<usize>,
+}
+
+/// The extent of the RMS norms of queries and keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum QueryKeyNorm {
+    Absent,
+    EachHead,
+    /// Only some models of the architecture have the tensors.
+    EachHeadIfPresent,
+    AllHeads,
 }
 
 const LLAMA: Architecture = Architecture {
@@ -33,24 +51,34 @@ const LLAMA: Architecture = Architecture {
     gguf_rope_layout: RopeLayout::Interleaved,
     safetensors_rope_layout: RopeLayout::Halves,
     has_attention_bias: false,
-    has_head_norms: false,
+    query_key_norm: QueryKeyNorm::Absent,
+    feed_forward_norm_name: "ffn_norm",
     has_experts: false,
     has_latent_attention: false,
     has_scale_factors: false,
     normalizes_expert_weights: true,
+    expert_gating: ExpertGating::Softmax,
+    rope_base: 10_000.0,
+    unrotated_layer_interval: None,
 };
 
 const QWEN3: Architecture = Architecture {
     name: "qwen3",
     model_types: &["qwen3"],
     gguf_rope_layout: RopeLayout::Halves,
-    has_head_norms: true,
+    query_key_norm: QueryKeyNorm::EachHead,
     ..LLAMA
 };
 
-pub const ARCHITECTURES: [Architecture; 6] = [
+pub const ARCHITECTURES: [Architecture; 9] = [
     LLAMA,
-    Architecture { name: "qwen2", model_types: &["qwen2"], has_attention_bias: true, has_head_norms: false, ..QWEN3 },
+    Architecture {
+        name: "qwen2",
+        model_types: &["qwen2"],
+        has_attention_bias: true,
+        query_key_norm: QueryKeyNorm::Absent,
+        ..QWEN3
+    },
     QWEN3,
     Architecture { name: "qwen3moe", model_types: &["qwen3_moe"], has_experts: true, ..QWEN3 },
     Architecture {
@@ -62,11 +90,36 @@ pub const ARCHITECTURES: [Architecture; 6] = [
     },
     Architecture {
         name: "deepseek2",
-        model_types: &["deepseek_v2", "deepseek_v3"],
+        model_types: &["deepseek_v2", "deepseek_v3", "kimi_k2"],
         safetensors_rope_layout: RopeLayout::Interleaved,
         has_experts: true,
         has_latent_attention: true,
         normalizes_expert_weights: false,
+        ..LLAMA
+    },
+    Architecture {
+        name: "glm4moe",
+        model_types: &["glm4_moe"],
+        query_key_norm: QueryKeyNorm::EachHeadIfPresent,
+        feed_forward_norm_name: "post_attention_norm",
+        has_experts: true,
+        expert_gating: ExpertGating::Sigmoid,
+        ..QWEN3
+    },
+    Architecture {
+        name: "minimax-m2",
+        model_types: &["minimax_m2"],
+        query_key_norm: QueryKeyNorm::AllHeads,
+        has_experts: true,
+        expert_gating: ExpertGating::Sigmoid,
+        rope_base: 5_000_000.0,
+        ..QWEN3
+    },
+    Architecture {
+        name: "smollm3",
+        model_types: &["smollm3"],
+        rope_base: 2_000_000.0,
+        unrotated_layer_interval: Some(4),
         ..LLAMA
     },
 ];
@@ -119,9 +172,11 @@ impl Architecture {
             head_count.is_multiple_of(kv_head_count),
             "attention.head_count {head_count} is not a multiple of attention.head_count_kv {kv_head_count}"
         );
-        let (rope, yarn_attention_factor) = compute_rope(properties, rope_layout, rotary_size, rope_divisors)?;
+        let (rope, yarn_attention_factor) =
+            compute_rope(properties, rope_layout, self.rope_base, rotary_size, rope_divisors)?;
         let read_scale = |key| if self.has_scale_factors { properties.get_factor(key) } else { Ok(None) };
-        let attention_scale = properties.get_factor("attention.scale")?.unwrap_or(1.0 / (key_size as f64).sqrt());
+        let default_scale = if self.has_scale_factors { 1.0 } else { 1.0 / (key_size as f64).sqrt() };
+        let attention_scale = properties.get_factor("attention.scale")?.unwrap_or(default_scale);
         Ok(ModelConfig {
             architecture: self.name.to_owned(),
             layer_count,
@@ -135,6 +190,7 @@ impl Architecture {
             feed_forward_size: properties.get_size("feed_forward_length")?,
             norm_epsilon: properties.get_required::<f64>("attention.layer_norm_rms_epsilon")? as f32,
             rope,
+            unrotated_layers: self.list_unrotated_layers(properties, layer_count)?,
             attention_scale: (attention_scale * yarn_attention_factor) as f32,
             embedding_scale: read_scale("embedding_scale")?.unwrap_or(1.0) as f32,
             residual_scale: read_scale("residual_scale")?.unwrap_or(1.0) as f32,
@@ -142,6 +198,17 @@ impl Architecture {
             experts: self.has_experts.then(|| self.read_experts(properties)).transpose()?,
             latent_attention,
         })
+    }
+
+    /// GGUF files have neither of these keys.
+    fn list_unrotated_layers(&self, properties: &Properties, layer_count: usize) -> Result<Vec<usize>> {
+        let Some(default_interval) = self.unrotated_layer_interval else { return Ok(Vec::new()) };
+        if let Some(flags) = properties.get_optional::<Vec<i64>>("rope.layer_flags")? {
+            require!(flags.len() >= layer_count, "no_rope_layers has {} entries for {layer_count} layers", flags.len());
+            return Ok((0..layer_count).filter(|&layer| flags[layer] == 0).collect());
+        }
+        let interval = properties.get_optional("rope.unrotated_layer_interval")?.unwrap_or(default_interval);
+        Ok((0..layer_count).filter(|layer| (layer + 1).is_multiple_of(interval)).collect())
     }
 
     fn read_experts(&self, properties: &Properties) -> Result<ExpertConfig> {
@@ -167,7 +234,8 @@ impl Architecture {
             shared_feed_forward_size: shared_size.unwrap_or(read_count("expert_shared_count")? * feed_forward_size),
             first_layer: read_count("leading_dense_block_count")?,
             gating: match read_count("expert_gating_func")? {
-                0 | 1 => ExpertGating::Softmax,
+                0 => self.expert_gating,
+                1 => ExpertGating::Softmax,
                 2 => ExpertGating::Sigmoid,
                 other => return Err(ModelError::refuse_feature("expert_gating_func", other.to_string())),
             },

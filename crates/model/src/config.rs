@@ -15,7 +15,7 @@
 //! | --- | --- |
 //! | `attn_q`, `attn_k`, `attn_v` | grouped-query attention; query head `h` uses KV head `h / group size` |
 //! | `attn_q.bias`, `attn_k.bias`, `attn_v.bias`, `attn_output.bias` | added after the projection |
-//! | `attn_q_norm`, `attn_k_norm` `[key_size]` | RMS norm of each head before RoPE |
+//! | `attn_q_norm`, `attn_k_norm` | RMS norm before RoPE, over as many elements as the tensor has: one head or all |
 //! | `ffn_gate`, `ffn_up`, `ffn_down` | `down(silu(gate(x)) * up(x))` |
 //! | `ffn_gate_inp`, `ffn_{gate,up,down}_exps` `[columns, rows, experts]` | routed experts, see [`ExpertConfig`] |
 //! | `exp_probs_b.bias` | added to the router's scores for selection only |
@@ -43,6 +43,9 @@ pub struct ModelConfig {
     pub feed_forward_size: usize,
     pub norm_epsilon: f32,
     pub rope: RopeConfig,
+    /// The layers that do not apply `rope`. The metadata shard stores them in its extension.
+    #[serde(skip)]
+    pub unrotated_layers: Vec<usize>,
     /// Multiplies query-key products before the softmax. Includes the usual `1 / sqrt(key_size)`.
     pub attention_scale: f32,
     pub embedding_scale: f32,
@@ -86,7 +89,7 @@ pub struct ExpertConfig {
     pub normalizes_weights: bool,
     pub weight_scale: f32,
     /// Above one, selection is limited to the `active_group_count` best of this many equal runs of experts.
-    /// A group's score is the sum of its two highest biased scores.
+    /// A group's score is the sum of its two highest biased scores, or with softmax gating its highest.
     pub group_count: usize,
     pub active_group_count: usize,
 }

@@ -1,6 +1,6 @@
 //! The description of a model without its weights.
 
-use crate::{ModelConfig, ModelError, Result, Vocabulary};
+use crate::ModelConfig;
 use layerpool_kernels::TensorType;
 use layerpool_types::ShardKey;
 use serde::{Deserialize, Serialize};
@@ -45,25 +45,6 @@ pub struct TensorInfo {
     /// Innermost dimension first: `[length]`, `[columns, rows]` or `[columns, rows, matrices]`.
     pub shape: Vec<usize>,
     pub byte_count: u64,
-}
-
-/// The content of the metadata shard.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ModelMetadata {
-    pub header: ModelHeader,
-    pub vocabulary: Vocabulary,
-    /// Jinja source. A base model has none.
-    pub chat_template: Option<String>,
-}
-
-impl ModelMetadata {
-    pub fn encode_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("plain data always serializes")
-    }
-
-    pub fn decode_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(bytes).map_err(|error| ModelError::Invalid(format!("metadata shard: {error}")))
-    }
 }
 
 /// Serializes a tensor type as its ggml id.

@@ -59,7 +59,12 @@ impl ModelFile {
     /// Hashes every shard in parallel, unless the result for these files is cached.
     pub fn compute_manifest(&self, progress: ProgressCallback) -> Result<Manifest> {
         let compute = || compute_manifest(&self.shards, progress);
-        self.manifest_path.as_ref().map_or_else(compute, |path| read_or_compute_manifest(path, compute))
+        let mut manifest =
+            self.manifest_path.as_ref().map_or_else(compute, |path| read_or_compute_manifest(path, compute))?;
+        // The cache key omits the metadata's extension, so that a new field does not rehash the weights.
+        let metadata_shard = [(ShardKey::Metadata, self.shards[&ShardKey::Metadata].clone())].into();
+        manifest.shards.splice(..1, compute_manifest(&metadata_shard, &|_| {})?.shards);
+        Ok(manifest)
     }
 
     /// Whether `manifest` has this model's shard sizes, its metadata and the middle chunk of each tensor. That reads

@@ -84,6 +84,11 @@ impl Properties {
         self.0.insert(key.to_owned(), value.into_property());
     }
 
+    /// Keeps the value that `key` already has.
+    pub fn set_default(&mut self, key: &str, value: impl PropertyType) {
+        self.0.entry(key.to_owned()).or_insert(value.into_property());
+    }
+
     pub fn get_optional<T: PropertyType>(&self, key: &str) -> Result<Option<T>> {
         let convert = |property| {
             T::from_property(property)

@@ -9,10 +9,11 @@ use std::f64::consts::TAU;
 pub fn compute_rope(
     properties: &Properties,
     layout: RopeLayout,
+    default_base: f64,
     rotary_size: usize,
     divisors: Option<&[f32]>,
 ) -> Result<(RopeConfig, f64)> {
-    let base = properties.get_factor("rope.freq_base")?.unwrap_or(10_000.0);
+    let base = properties.get_factor("rope.freq_base")?.unwrap_or(default_base);
     let mut frequencies: Vec<f64> =
         (0..rotary_size / 2).map(|pair| libm::pow(base, -2.0 * pair as f64 / rotary_size as f64)).collect();
     if let Some(divisors) = divisors {
@@ -54,12 +55,14 @@ pub fn compute_rope(
             for (pair, frequency) in frequencies.iter_mut().enumerate() {
                 interpolate(frequency, ((pair as f64 - first) / (last - first).max(0.001)).clamp(0.0, 1.0));
             }
-            let compute_gain = |multiplier: f64| 1.0 + multiplier * libm::log(factor.max(1.0));
+            let compute_gain = |multiplier| compute_yarn_gain(factor, multiplier);
             match properties.get_factor("rope.scaling.yarn_log_multiplier")? {
                 // DeepSeek applies the gain to the whole query and key, not only to their rotated parts.
                 Some(multiplier) => attention_factor = compute_gain(multiplier) * compute_gain(multiplier),
                 None => magnitude = compute_gain(0.1),
             }
+            // Only safetensors configurations give this.
+            magnitude = properties.get_factor("rope.scaling.yarn_magnitude")?.unwrap_or(magnitude);
         }
         other => return Err(ModelError::refuse_feature("RoPE scaling", other)),
     }
@@ -70,4 +73,9 @@ pub fn compute_rope(
         "RoPE frequencies for base {base} and factor {factor} are not finite"
     );
     Ok((RopeConfig { layout, frequencies, magnitude: magnitude as f32 }, attention_factor))
+}
+
+/// Compensates for the flatter softmax over a context that is `factor` times as long.
+pub fn compute_yarn_gain(factor: f64, log_multiplier: f64) -> f64 {
+    1.0 + log_multiplier * libm::log(factor.max(1.0))
 }

@@ -1,6 +1,6 @@
 //! The tensors that a configuration implies. Validation and synthesis both use this list.
 
-use crate::architecture::Architecture;
+use crate::architecture::{Architecture, QueryKeyNorm};
 use crate::{ExpertGating, ModelConfig};
 use layerpool_types::ShardKey;
 
@@ -71,9 +71,14 @@ impl TensorList {
                 self.add_weight(stem, &[hidden_size, row_count]);
                 self.add_bias(stem, row_count, architecture.has_attention_bias);
             }
-            if architecture.has_head_norms {
-                self.add_weight("attn_q_norm", &[key_size]);
-                self.add_weight("attn_k_norm", &[key_size]);
+            for (name, row_count) in ["attn_q_norm.weight", "attn_k_norm.weight"].into_iter().zip(row_counts) {
+                let (length, is_required) = match architecture.query_key_norm {
+                    QueryKeyNorm::Absent => continue,
+                    QueryKeyNorm::EachHead => (key_size, true),
+                    QueryKeyNorm::EachHeadIfPresent => (key_size, false),
+                    QueryKeyNorm::AllHeads => (row_count, true),
+                };
+                self.0.push(ExpectedTensor { name: name.to_owned(), shape: vec![length], is_required });
             }
         }
         self.add_weight("attn_output", &[head_count * value_size, hidden_size]);

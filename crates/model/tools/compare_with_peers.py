@@ -64,6 +64,13 @@ CHATS: list[tuple[list[Json], list[Json], bool | None]] = [
 
 LLAMA3_ROPE = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
 YARN_ROPE = {"rope_type": "yarn", "factor": 8.0}
+EXPERTS = {
+    "first_k_dense_replace": 1,
+    "n_routed_experts": 16,
+    "n_shared_experts": 2,
+    "num_experts_per_tok": 4,
+    "moe_intermediate_size": 64,
+}
 DEEPSEEK = {
     "rope_parameters": {**YARN_ROPE, "mscale": 0.707, "mscale_all_dim": 0.707},
     "num_key_value_heads": 4,
@@ -71,12 +78,9 @@ DEEPSEEK = {
     "qk_nope_head_dim": 64,
     "qk_rope_head_dim": 32,
     "v_head_dim": 64,
-    "first_k_dense_replace": 1,
-    "n_routed_experts": 16,
-    "n_shared_experts": 2,
-    "num_experts_per_tok": 4,
-    "moe_intermediate_size": 64,
+    **EXPERTS,
 }
+# The first word of a name is the model type.
 MODELS: dict[str, Json] = {
     "llama": {"rope_parameters": LLAMA3_ROPE, "attention_bias": True},
     "mistral": {"rope_parameters": {"rope_type": "linear", "factor": 2.0}},
@@ -86,6 +90,40 @@ MODELS: dict[str, Json] = {
     "granitemoe": {"embedding_multiplier": 12.0, "residual_multiplier": 0.22, "attention_multiplier": 0.1},
     "deepseek_v2": {**DEEPSEEK, "q_lora_rank": None},
     "deepseek_v3": {**DEEPSEEK, "q_lora_rank": 64, "n_group": 4, "topk_group": 2},
+    "glm4_moe": {**EXPERTS, "attention_bias": True, "use_qk_norm": True, "routed_scaling_factor": 2.5},
+    "minimax_m2": {"num_local_experts": 8, "num_experts_per_tok": 2, "rotary_dim": 64},
+    "smollm3": {"no_rope_layers": [1, 0, 0, 1], "tie_word_embeddings": False},
+    "deepseek_v2 groups": {**DEEPSEEK, "topk_method": "group_limited_greedy", "n_group": 4, "topk_group": 2},
+    "deepseek_v3 like Kimi K2": {
+        **DEEPSEEK,
+        "n_group": 1,
+        "topk_group": 1,
+        "rope_parameters": {**YARN_ROPE, "mscale": 1.0, "mscale_all_dim": 1.0, "beta_fast": 1.0},
+    },
+    "deepseek_v3 without mscale": {**DEEPSEEK, "rope_parameters": {**YARN_ROPE, "mscale_all_dim": 1.0}},
+    "qwen3 mscale": {"rope_parameters": {**YARN_ROPE, "mscale": 1.0, "mscale_all_dim": 0.5}},
+    "qwen3 attention_factor": {"rope_parameters": {**YARN_ROPE, "attention_factor": 0.8}},
+}
+MINIMAL_DEEPSEEK = {"n_routed_experts": 32, "kv_lora_rank": 128, "num_key_value_heads": 4, "num_experts_per_tok": 8}
+# The `config.json` of these has only the given keys and `SIZES`, so both implementations apply their defaults.
+MINIMAL_MODELS: dict[str, Json] = {
+    **{model_type: {} for model_type in ["llama", "mistral", "qwen2", "qwen3", "smollm3"]},
+    **{model_type: {"num_local_experts": 8} for model_type in ["granitemoe", "minimax_m2"]},
+    "glm4_moe": {"n_routed_experts": 16},
+    "deepseek_v3": MINIMAL_DEEPSEEK,
+    "deepseek_v2": {**MINIMAL_DEEPSEEK, "moe_intermediate_size": 64},
+    "qwen3_moe": {"num_experts": 8},
+}
+SIZES = {
+    "vocab_size": 256,
+    "hidden_size": 256,
+    "intermediate_size": 128,
+    "num_hidden_layers": 4,
+    "num_attention_heads": 4,
+    "num_key_value_heads": 2,
+    "num_experts_per_tok": 2,
+    "max_position_embeddings": 1024,
+    **dict.fromkeys(["pad_token_id", "bos_token_id", "eos_token_id"], 0),
 }
 # The median over positions of the largest logit error, relative to the logits' deviation. The KV cache has 16 bits.
 LOGIT_TOLERANCE = 0.02
@@ -170,29 +208,31 @@ def compare_logits(_options: argparse.Namespace) -> Outcomes:
     alphabet = sorted(tokenizers.pre_tokenizers.ByteLevel.alphabet())
     tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE({text: index for index, text in enumerate(alphabet)}, []))
     tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.ByteLevel(add_prefix_space=False)
-    sizes = {"vocab_size": 256, "hidden_size": 256, "intermediate_size": 128, "num_hidden_layers": 3}
-    sizes |= {"num_attention_heads": 4, "num_key_value_heads": 2, "max_position_embeddings": 1024}
-    for model_type, settings in MODELS.items():
+    minimal_models = {f"{model_type} defaults": settings for model_type, settings in MINIMAL_MODELS.items()}
+    for case_name, settings in (MODELS | minimal_models).items():
+        model_type = case_name.split()[0]
         torch.manual_seed(0)
         if "rope_parameters" in settings:
             rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
             settings = {**settings, "rope_parameters": rope}
-        config = transformers.AutoConfig.for_model(model_type, **(sizes | settings))
+        config = transformers.AutoConfig.for_model(model_type, **(SIZES | settings))
         model = transformers.AutoModelForCausalLM.from_config(config).eval()
         tokens = torch.randint(256, (1, 300))
         with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
             for name, tensor in model.state_dict().items():
-                tensor.normal_(float("norm" in name), 0.08)
+                tensor.normal_(float("norm" in name), 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.08)
             model.save_pretrained(directory, max_shard_size="1MB")
             tokenizer.save(f"{directory}/tokenizer.json")
+            if case_name in minimal_models:
+                Path(directory, "config.json").write_text(json.dumps({"model_type": model_type} | SIZES | settings))
             [answer] = evaluate_requests(Path(directory), [{"tokens": tokens[0].tolist()}])
             expected = model(tokens).logits[0]
         if "error" in answer:
-            yield model_type, answer["error"]
+            yield case_name, answer["error"]
             continue
         error = float((torch.tensor(answer["logits"]) - expected).abs().amax(1).median() / expected.std())
-        print(f"{model_type}: relative logit error {error:.4f}")
-        yield model_type, None if error < LOGIT_TOLERANCE else f"the error exceeds {LOGIT_TOLERANCE}"
+        print(f"{case_name}: relative logit error {error:.4f}")
+        yield case_name, None if error < LOGIT_TOLERANCE else f"the error exceeds {LOGIT_TOLERANCE}"
 
 
 def measure_speed(options: argparse.Namespace) -> Outcomes:

@@ -1,4 +1,4 @@
-//! Grouped-query attention, with optional biases and norms of each head.
+//! Grouped-query attention, with optional biases, norms and rotation.
 
 use super::{LayerContext, LocateNext, attention};
 use crate::EngineError;
@@ -8,16 +8,20 @@ use crate::pool::Share;
 use crate::product::{InputRows, locate_share, multiply_matrices};
 use crate::rows::Rows;
 use layerpool_kernels::{Isa, add_scaled, normalize_heads};
+use layerpool_model::ModelConfig;
+use layerpool_types::ShardKey;
 
 pub(super) struct GroupedQueryAttention {
     query: Projection,
     key: Projection,
     value: Projection,
+    is_rotated: bool,
 }
 
 struct Projection {
     matrix: Matrix,
     bias: Option<Vector>,
+    /// As long as one head, or as all heads if they are normalized together.
     head_norm: Option<Vector>,
 }
 
@@ -42,11 +46,12 @@ impl Projection {
 }
 
 impl GroupedQueryAttention {
-    pub fn new(layout: &ShardLayout) -> Result<Self, EngineError> {
+    pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
         Ok(Self {
             query: Projection::new(layout, "attn_q")?,
             key: Projection::new(layout, "attn_k")?,
             value: Projection::new(layout, "attn_v")?,
+            is_rotated: config.unrotated_layers.iter().all(|&layer| layout.key != ShardKey::Layer(layer as u32)),
         })
     }
 
@@ -81,8 +86,10 @@ impl GroupedQueryAttention {
             self.query.finish_row(isa, weights, epsilon, query);
             self.key.finish_row(isa, weights, epsilon, key);
             self.value.finish_row(isa, weights, epsilon, value);
-            rope.rotate_heads(isa, row, head_width, query);
-            rope.rotate_heads(isa, row, head_width, key);
+            if self.is_rotated {
+                rope.rotate_heads(isa, row, head_width, query);
+                rope.rotate_heads(isa, row, head_width, key);
+            }
         });
         context.cache.store_rows(context.pool, rows, &keys, &values);
         context.pool.set_lookahead(locate_next);

@@ -69,7 +69,7 @@ impl Layer {
     pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
         let attention = match config.latent_attention {
             Some(_) => Attention::Latent(LatentAttention::new(layout)?),
-            None => Attention::GroupedQuery(GroupedQueryAttention::new(layout)?),
+            None => Attention::GroupedQuery(GroupedQueryAttention::new(config, layout)?),
         };
         let experts = match (&config.experts, layout.find_matrix("ffn_gate_inp.weight")) {
             (Some(expert_config), Some(router)) => Some(RoutedExperts::new(expert_config, layout, router)?),

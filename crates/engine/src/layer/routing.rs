@@ -36,7 +36,7 @@ pub(super) fn select_experts(
     priorities.copy_from_slice(scores);
     priorities.iter_mut().zip(bias.unwrap_or_default()).for_each(|(priority, bias)| *priority += bias);
     if config.group_count > 1 {
-        exclude_groups(isa, priorities, group_scores, config.active_group_count);
+        exclude_groups(isa, config, priorities, group_scores);
     }
     for selection in selections.iter_mut() {
         let expert = take_largest(isa, priorities);
@@ -48,15 +48,15 @@ pub(super) fn select_experts(
 }
 
 /// Gives the lowest priority to every expert outside the `active_group_count` best groups.
-fn exclude_groups(isa: Isa, priorities: &mut [f32], group_scores: &mut [f32], active_group_count: usize) {
+fn exclude_groups(isa: Isa, config: &ExpertConfig, priorities: &mut [f32], group_scores: &mut [f32]) {
     let group_size = priorities.len() / group_scores.len();
     for (score, group) in group_scores.iter_mut().zip(priorities.chunks_exact(group_size)) {
         let keep_two_largest =
             |(first, second): (f32, f32), &value: &f32| (first.max(value), second.max(first.min(value)));
         let (first, second) = group.iter().fold((f32::MIN, f32::MIN), keep_two_largest);
-        *score = if group_size > 1 { first + second } else { first };
+        *score = if config.gating == ExpertGating::Sigmoid { first + second } else { first };
     }
-    (0..active_group_count).for_each(|_| _ = take_largest(isa, group_scores));
+    (0..config.active_group_count).for_each(|_| _ = take_largest(isa, group_scores));
     for (&score, group) in group_scores.iter().zip(priorities.chunks_exact_mut(group_size)) {
         if score != f32::NEG_INFINITY {
             group.fill(f32::NEG_INFINITY);
@@ -111,5 +111,12 @@ mod tests {
     fn the_best_expert_is_excluded_with_its_group() {
         let config = ExpertConfig { gating: ExpertGating::Sigmoid, group_count: 2, ..CONFIG };
         assert_eq!(select_two_experts(&config, None, [9.0, -9.0, -9.0, 1.0, -9.0, 1.0]), [(3, 1.5), (5, 1.5)]);
+    }
+
+    #[test]
+    fn softmax_gating_selects_the_group_of_the_best_expert() {
+        let config = ExpertConfig { group_count: 2, ..CONFIG };
+        let selections = select_two_experts(&config, None, [1.1, -8.0, -9.0, 1.0, -9.0, 1.0]);
+        assert_eq!(selections.map(|(expert, _)| expert), [0, 1]);
     }
 }

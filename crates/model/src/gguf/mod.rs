@@ -1,19 +1,24 @@
 //! The GGUF format, versions 2 and 3, in one file or split into several.
 
+mod defaults;
 mod reader;
+mod tensors;
 mod vocabulary;
 mod writer;
 
 pub use writer::build_file;
 
 use crate::architecture::find_architecture;
-use crate::assembly::StoredModel;
+use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel};
 use crate::error::{invalid, require};
 use crate::file_set::FileOpener;
-use crate::{ModelError, Result};
+use crate::properties::Properties;
+use crate::{ModelError, Result, SamplingDefaults};
 use reader::read_file;
+use std::collections::BTreeMap;
 
 const MAGIC: [u8; 4] = *b"GGUF";
+const TEMPLATE_KEY: &str = "tokenizer.chat_template";
 const DEFAULT_ALIGNMENT: usize = 32;
 
 /// The type ids of metadata values that need more than a width.
@@ -47,20 +52,31 @@ pub fn read_model(file_name: &str, opener: FileOpener) -> Result<StoredModel> {
             tensors.insert(tensor_name, tensor);
         }
     }
-    let hyperparameters = properties.select_scope(architecture.name);
+    let mut hyperparameters = properties.select_scope(architecture.name);
     if !architecture.has_experts && hyperparameters.get_factor("expert_count")?.is_some() {
         return Err(ModelError::refuse_feature("architecture", format!("{} with experts", architecture.name)));
     }
+    tensors::remove_prediction_layers(&mut hyperparameters, &mut tensors)?;
+    defaults::add_defaults(architecture, &tensors, &mut hyperparameters)?;
     let file_stem = || first_name.trim_end_matches(".gguf").to_owned();
     Ok(StoredModel {
         name: properties.get_optional("general.name")?.unwrap_or_else(file_stem),
         architecture,
         hyperparameters,
         rope_layout: architecture.gguf_rope_layout,
-        tensors,
+        tensors: tensors::rename_tensors(architecture, tensors),
         vocabulary: vocabulary::read_vocabulary(&properties)?,
-        chat_template: properties.get_optional("tokenizer.chat_template")?,
+        chat_templates: read_templates(&properties)?,
+        sampling: SamplingDefaults::from_gguf(&properties),
     })
+}
+
+fn read_templates(properties: &Properties) -> Result<BTreeMap<String, String>> {
+    let mut templates = properties.select_scope(TEMPLATE_KEY);
+    if let Some(template) = properties.get_optional::<String>(TEMPLATE_KEY)? {
+        templates.set_value(DEFAULT_TEMPLATE_NAME, template);
+    }
+    templates.0.keys().map(|name| Ok((name.clone(), templates.get_required(name)?))).collect()
 }
 
 /// For a name of the form `NAME-00002-of-00009.gguf`, the name of the split with the given 1-based number.

@@ -2,19 +2,8 @@
 
 use crate::error::require;
 use crate::properties::Properties;
-use crate::tokenizer::{
-    Alphabet, GPT2_PATTERN, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, split_merge,
-};
+use crate::tokenizer::*;
 use crate::{ModelError, Result};
-
-const LLAMA3_PATTERN: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
-const QWEN2_PATTERN: &str =
-    r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
-const DEEPSEEK_V3_PATTERNS: [&str; 3] = [
-    r"\p{N}{1,3}",
-    r"[\u4e00-\u9fa5\u3040-\u30ff]+",
-    r"[[:punct:]][A-Za-z]+|[^\r\n\p{L}\p{P}\p{S}]?[\p{L}\p{M}]+| ?[\p{P}\p{S}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+",
-];
 
 pub fn read_vocabulary(properties: &Properties) -> Result<Vocabulary> {
     let texts = properties.get_texts("tokenizer.ggml.tokens")?.iter_texts();
@@ -78,6 +67,18 @@ fn configure_pre_tokenizer(name: &str, options: &mut TokenizerOptions) -> Result
         "llama-bpe" | "llama3" | "llama-v3" => {
             (options.prefers_whole_words, options.adds_bos) = (true, true);
             &[LLAMA3_PATTERN]
+        }
+        "glm4" | "chatglm-bpe" => {
+            options.prefers_whole_words = true;
+            &[LLAMA3_PATTERN]
+        }
+        "kimi-k2" => {
+            options.prefers_whole_words = true;
+            &[KIMI_K2_PATTERN]
+        }
+        "minimax-m2" => {
+            options.composes_characters = true;
+            &[O200K_PATTERN]
         }
         _ => return Err(ModelError::refuse_feature("pre-tokenizer", name)),
     };

@@ -2,10 +2,11 @@
 
 use crate::architecture::Architecture;
 use crate::properties::{Properties, Property};
+use crate::rope::compute_yarn_gain;
 use crate::{ModelError, Result};
 use serde_json::{Value, json};
 
-const CONFIG_KEYS: [(&str, &str); 29] = [
+const CONFIG_KEYS: [(&str, &str); 31] = [
     ("num_hidden_layers", "block_count"),
     ("hidden_size", "embedding_length"),
     ("intermediate_size", "feed_forward_length"),
@@ -16,6 +17,8 @@ const CONFIG_KEYS: [(&str, &str); 29] = [
     ("head_dim", "attention.value_length"),
     ("rms_norm_eps", "attention.layer_norm_rms_epsilon"),
     ("rope_theta", "rope.freq_base"),
+    ("no_rope_layers", "rope.layer_flags"),
+    ("no_rope_layer_interval", "rope.unrotated_layer_interval"),
     ("num_experts", "expert_count"),
     ("num_local_experts", "expert_count"),
     ("n_routed_experts", "expert_count"),
@@ -50,45 +53,121 @@ const ROPE_KEYS: [(&str, &str); 9] = [
     ("beta_slow", "rope.scaling.yarn_beta_slow"),
 ];
 
+/// Adds the defaults of the Transformers class of `model_type` that differ from those of the GGUF keys.
+/// The sizes without which a model cannot be read have no default here.
+pub fn add_defaults(config: &mut Value, model_type: &str) {
+    let type_defaults = match model_type {
+        "mistral" => json!({"sliding_window": 4096, "num_key_value_heads": 8}),
+        "qwen2" => json!({"num_key_value_heads": 32}),
+        "qwen3" => json!({"num_key_value_heads": 32, "head_dim": 128}),
+        "qwen3_moe" => json!({"num_key_value_heads": 4, "norm_topk_prob": false, "moe_intermediate_size": 768}),
+        "deepseek_v2" => json!({"q_lora_rank": 1536, "n_shared_experts": 2, "topk_method": "greedy"}),
+        "deepseek_v3" | "kimi_k2" => json!({
+            "q_lora_rank": 1536, "n_shared_experts": 1, "first_k_dense_replace": 3, "moe_intermediate_size": 2048,
+            "n_group": 8, "topk_group": 4, "norm_topk_prob": true, "routed_scaling_factor": 2.5,
+        }),
+        "glm4_moe" => json!({
+            "num_key_value_heads": 8, "partial_rotary_factor": 0.5, "rms_norm_eps": 1e-5, "n_shared_experts": 1,
+            "first_k_dense_replace": 1, "moe_intermediate_size": 1408,
+        }),
+        "minimax_m2" => json!({"num_key_value_heads": 8, "head_dim": 128}),
+        "smollm3" => json!({"num_key_value_heads": 4, "tie_word_embeddings": true}),
+        _ => json!({}),
+    };
+    let Some(config) = config.as_object_mut() else { return };
+    for (key, value) in type_defaults.as_object().into_iter().flatten() {
+        config.entry(key).or_insert_with(|| value.clone());
+    }
+    config.entry("rms_norm_eps").or_insert(json!(1e-6));
+}
+
 pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<Properties> {
-    let rope = if config["rope_scaling"].is_null() { &config["rope_parameters"] } else { &config["rope_scaling"] };
     require_supported(config, "quantization_config", &[])?;
     require_supported(config, "hidden_act", &[json!("silu")])?;
     require_supported(config, "use_sliding_window", &[json!(false)])?;
-    require_supported(config, "topk_method", &[json!("greedy"), json!("noaux_tc")])?;
-    require_supported(config, "rope_interleave", &[json!(true)])?;
-    require_supported(config, "rope_interleaved", &[json!(false)])?;
-    require_supported(config, "partial_rotary_factor", &[json!(1.0), json!(1)])?;
-    require_supported(rope, "partial_rotary_factor", &[json!(1.0), json!(1)])?;
-    require_supported(rope, "attention_factor", &[])?;
-    require_supported(rope, "truncate", &[json!(true)])?;
-    require_supported(rope, "mscale", std::slice::from_ref(&rope["mscale_all_dim"]))?;
-
     let mut properties = Properties::default();
     copy_keys(config, &CONFIG_KEYS, &mut properties);
-    copy_keys(rope, &ROPE_KEYS, &mut properties);
-    if properties.get_optional::<String>("rope.scaling.type")?.as_deref() == Some("default") {
-        properties.set_value("rope.scaling.type", "none".to_owned());
-    }
-    // Within its window, sliding-window attention equals full attention.
-    if let Some(window) = config["sliding_window"].as_u64().filter(|_| config["model_type"] == "mistral") {
-        properties.set_value("context_length", properties.get_size("context_length")?.min(window as usize));
-    }
+    translate_rope(config, architecture, &mut properties)?;
     if architecture.has_latent_attention {
-        let plain_size = config["qk_nope_head_dim"].as_u64().unwrap_or(0) as usize;
-        properties.set_value(
-            "attention.key_length_mla",
-            plain_size.saturating_add(properties.get_size("rope.dimension_count")?),
-        );
-        properties.set_value("rope.scaling.yarn_log_multiplier", 0.1 * rope["mscale_all_dim"].as_f64().unwrap_or(0.0));
-        if config["model_type"] == "deepseek_v3" {
-            properties.set_value("expert_gating_func", 2);
-        } else {
-            // The greedy method ignores groups.
-            properties.set_value("expert_group_count", 1);
+        let plain_size = config["qk_nope_head_dim"].as_u64().unwrap_or(128) as usize;
+        properties.set_default("rope.dimension_count", 64);
+        properties.set_default("attention.value_length_mla", 128);
+        let key_size = plain_size.saturating_add(properties.get_size("rope.dimension_count")?);
+        properties.set_value("attention.key_length_mla", key_size);
+    }
+    match config["model_type"].as_str() {
+        Some("mistral") => {
+            // Within its window, sliding-window attention equals full attention.
+            let window = config["sliding_window"].as_u64().map_or(usize::MAX, |window| window as usize);
+            properties.set_value("context_length", properties.get_size("context_length")?.min(window));
         }
+        Some("deepseek_v2") => {
+            require_supported(config, "topk_method", &[json!("greedy"), json!("group_limited_greedy")])?;
+            require_supported(config, "scoring_func", &[json!("softmax")])?;
+            // Transformers ignores `norm_topk_prob`, and with the greedy method the groups.
+            properties.set_value("expert_weights_norm", false);
+            if config["topk_method"] != "group_limited_greedy" {
+                properties.set_value("expert_group_count", 1);
+            }
+        }
+        Some("deepseek_v3" | "kimi_k2" | "glm4_moe" | "minimax_m2") => {
+            require_supported(config, "topk_method", &[json!("greedy"), json!("noaux_tc")])?;
+            require_supported(config, "scoring_func", &[json!("sigmoid")])?;
+            properties.set_value("expert_gating_func", 2);
+        }
+        _ => {}
     }
     Ok(properties)
+}
+
+fn translate_rope(config: &Value, architecture: &Architecture, properties: &mut Properties) -> Result<()> {
+    let has_scaling = config["rope_scaling"].as_object().is_some_and(|scaling| !scaling.is_empty());
+    let rope = &config[if has_scaling { "rope_scaling" } else { "rope_parameters" }];
+    require_supported(config, "rope_interleave", &[json!(true)])?;
+    require_supported(config, "rope_interleaved", &[json!(false)])?;
+    require_supported(rope, "truncate", &[json!(true)])?;
+    copy_keys(rope, &ROPE_KEYS, properties);
+    copy_keys(config, &[("original_max_position_embeddings", "rope.scaling.original_context_length")], properties);
+
+    let fraction_source = if rope["partial_rotary_factor"].is_null() { config } else { rope };
+    if matches!(architecture.name, "glm4moe" | "minimax-m2") {
+        copy_keys(config, &[("rotary_dim", "rope.dimension_count")], properties);
+        if let Some(fraction) = fraction_source["partial_rotary_factor"].as_f64() {
+            let default_size =
+                properties.get_size("embedding_length")? / properties.get_size("attention.head_count")?;
+            let head_size = properties.get_optional("attention.key_length")?.unwrap_or(default_size);
+            properties.set_value("rope.dimension_count", (head_size as f64 * fraction) as usize);
+        }
+    } else {
+        require_supported(fraction_source, "partial_rotary_factor", &[json!(1.0), json!(1)])?;
+    }
+
+    match properties.get_optional::<String>("rope.scaling.type")?.as_deref() {
+        None | Some("default") => properties.set_value("rope.scaling.type", "none".to_owned()),
+        Some("yarn") => translate_yarn(rope, architecture, properties)?,
+        Some(_) => {}
+    }
+    Ok(())
+}
+
+fn translate_yarn(rope: &Value, architecture: &Architecture, properties: &mut Properties) -> Result<()> {
+    let context = properties.get_size("context_length")?;
+    properties.set_default("rope.scaling.original_context_length", context);
+    let original_context = properties.get_size("rope.scaling.original_context_length")?;
+    properties.set_default("rope.scaling.factor", context as f64 / original_context as f64);
+    let factor = properties.get_required("rope.scaling.factor")?;
+    let [rotary_multiplier, head_multiplier] = ["mscale", "mscale_all_dim"]
+        .map(|key| rope[key].as_f64().filter(|&scale| scale != 0.0).map(|scale| 0.1 * scale));
+    let magnitude = match (rope["attention_factor"].as_f64(), rotary_multiplier.zip(head_multiplier)) {
+        (Some(magnitude), _) => magnitude,
+        (None, Some((rotary, head))) => compute_yarn_gain(factor, rotary) / compute_yarn_gain(factor, head),
+        (None, None) => compute_yarn_gain(factor, 0.1),
+    };
+    properties.set_value("rope.scaling.yarn_magnitude", magnitude);
+    if let Some(multiplier) = head_multiplier.filter(|_| architecture.has_latent_attention) {
+        properties.set_value("rope.scaling.yarn_log_multiplier", multiplier);
+    }
+    Ok(())
 }
 
 /// Refuses a value of `key` that changes the forward pass in a way that is not implemented.
@@ -109,6 +188,9 @@ fn copy_keys(source: &Value, keys: &[(&str, &str)], properties: &mut Properties)
             Value::Bool(value) => Property::Boolean(*value),
             Value::Number(number) => {
                 number.as_i64().map_or(Property::Float(number.as_f64().unwrap_or(f64::NAN)), Property::Integer)
+            }
+            Value::Array(items) if items.iter().all(Value::is_i64) => {
+                Property::Integers(items.iter().filter_map(Value::as_i64).collect())
             }
             other => Property::Text(other.as_str().map_or_else(|| other.to_string(), String::from)),
         };

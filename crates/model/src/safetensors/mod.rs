@@ -6,10 +6,10 @@ mod tensor_names;
 mod vocabulary;
 
 use crate::architecture::ARCHITECTURES;
-use crate::assembly::{StoredModel, StoredTensors};
+use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel, StoredTensors};
 use crate::error::{invalid, require};
 use crate::file_set::FileOpener;
-use crate::{ModelError, Result};
+use crate::{ModelError, Result, SamplingDefaults};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,10 +31,11 @@ pub fn contains_model(file_names: &BTreeSet<String>) -> bool {
 }
 
 pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener) -> Result<StoredModel> {
-    let config: Value = read_json("config.json", opener)?;
-    let model_type = config["model_type"].as_str().ok_or_else(|| invalid!("config.json has no model_type"))?;
-    let architecture = ARCHITECTURES.iter().find(|architecture| architecture.model_types.contains(&model_type));
-    let architecture = architecture.ok_or_else(|| ModelError::refuse_feature("architecture", model_type))?;
+    let mut config: Value = read_json("config.json", opener)?;
+    let model_type = config["model_type"].as_str().ok_or_else(|| invalid!("config.json has no model_type"))?.to_owned();
+    let architecture = ARCHITECTURES.iter().find(|architecture| architecture.model_types.contains(&&*model_type));
+    let architecture = architecture.ok_or_else(|| ModelError::refuse_feature("architecture", &model_type))?;
+    hyperparameters::add_defaults(&mut config, &model_type);
     let hyperparameters = hyperparameters::translate_config(&config, architecture)?;
 
     let mut read_optional = |name| if file_names.contains(name) { read_json(name, opener) } else { Ok(Value::Null) };
@@ -43,13 +44,9 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let vocabulary = vocabulary::read_vocabulary(
         read_json("tokenizer.json", opener)?,
         &tokenizer_config,
-        [&config, &generation_config],
+        generation_config.get("eos_token_id").filter(|ids| !ids.is_null()).unwrap_or(&config["eos_token_id"]),
     )?;
-    let chat_template = if file_names.contains(TEMPLATE_NAME) {
-        Some(read_text(TEMPLATE_NAME, opener)?.replace("\r\n", "\n"))
-    } else {
-        select_template(&tokenizer_config["chat_template"]).map(String::from)
-    };
+    let chat_templates = read_templates(&tokenizer_config["chat_template"], file_names, opener)?;
 
     let weight_files: BTreeSet<String> = if file_names.contains(WEIGHTS_NAME) {
         [WEIGHTS_NAME.to_owned()].into()
@@ -74,14 +71,30 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
         hyperparameters,
         rope_layout: architecture.safetensors_rope_layout,
         vocabulary,
-        chat_template,
+        chat_templates,
+        sampling: SamplingDefaults::from_generation_config(&generation_config),
     })
 }
 
-/// `templates` is a string or a list of named templates.
-fn select_template(templates: &Value) -> Option<&str> {
-    let find_default = || templates.as_array()?.iter().find(|entry| entry["name"] == "default")?["template"].as_str();
-    templates.as_str().or_else(find_default)
+/// `configured` is a string or a list of named templates. Template files replace it.
+fn read_templates(
+    configured: &Value,
+    file_names: &BTreeSet<String>,
+    opener: FileOpener,
+) -> Result<BTreeMap<String, String>> {
+    let mut templates = BTreeMap::new();
+    for file_name in file_names {
+        let name = file_name.strip_prefix("additional_chat_templates/").and_then(|name| name.strip_suffix(".jinja"));
+        if let Some(name) = name.or((file_name == TEMPLATE_NAME).then_some(DEFAULT_TEMPLATE_NAME)) {
+            templates.insert(name.to_owned(), read_text(file_name, opener)?.replace("\r\n", "\n"));
+        }
+    }
+    if templates.is_empty() {
+        let read_entry = |entry: &Value| Some((entry["name"].as_str()?.into(), entry["template"].as_str()?.into()));
+        templates.extend(configured.as_array().into_iter().flatten().filter_map(read_entry));
+        templates.extend(configured.as_str().map(|template| (DEFAULT_TEMPLATE_NAME.into(), template.into())));
+    }
+    Ok(templates)
 }
 
 fn read_text(name: &str, opener: FileOpener) -> Result<String> {

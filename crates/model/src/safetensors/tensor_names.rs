@@ -13,7 +13,7 @@ const GLOBAL_NAMES: [(&str, &str); 3] = [
 ];
 
 /// Without `model.layers.N.`, and without `.weight` or `.bias`.
-const LAYER_STEMS: [(&str, &str); 24] = [
+const LAYER_STEMS: [(&str, &str); 25] = [
     ("input_layernorm", "attn_norm"),
     ("self_attn.q_proj", "attn_q"),
     ("self_attn.k_proj", "attn_k"),
@@ -37,11 +37,29 @@ const LAYER_STEMS: [(&str, &str); 24] = [
     ("mlp.shared_experts.down_proj", "ffn_down_shexp"),
     ("block_sparse_moe.router.layer", "ffn_gate_inp"),
     ("block_sparse_moe.output_linear", "ffn_down_exps"),
-    ("block_sparse_moe.input_linear", FUSED_EXPERTS_STEM),
+    ("block_sparse_moe.input_linear", "ffn_gate_up_exps"),
+    ("block_sparse_moe.gate", "ffn_gate_inp"),
 ];
 
-/// Each expert's gate rows, followed by its up rows.
-const FUSED_EXPERTS_STEM: &str = "ffn_gate_up_exps";
+/// Without `model.layers.N.`, the names that have no suffix.
+const LAYER_NAMES: [(&str, &str); 5] = [
+    ("mlp.gate.e_score_correction_bias", "exp_probs_b.bias"),
+    ("mlp.e_score_correction_bias", "exp_probs_b.bias"),
+    ("block_sparse_moe.e_score_correction_bias", "exp_probs_b.bias"),
+    ("mlp.experts.gate_up_proj", "ffn_gate_up_exps.weight"),
+    ("mlp.experts.down_proj", "ffn_down_exps.weight"),
+];
+
+/// Each is followed by an expert's index and one of `EXPERT_NAMES`.
+const EXPERT_PREFIXES: [&str; 2] = ["mlp.experts.", "block_sparse_moe.experts."];
+const EXPERT_NAMES: [(&str, &str); 6] = [
+    ("gate_proj.weight", "ffn_gate_exps.weight"),
+    ("up_proj.weight", "ffn_up_exps.weight"),
+    ("down_proj.weight", "ffn_down_exps.weight"),
+    ("w1.weight", "ffn_gate_exps.weight"),
+    ("w3.weight", "ffn_up_exps.weight"),
+    ("w2.weight", "ffn_down_exps.weight"),
+];
 
 pub fn translate_tensors(tensors: StoredTensors, layer_count: usize) -> Result<StoredTensors> {
     let mut translated = StoredTensors::new();
@@ -52,22 +70,19 @@ pub fn translate_tensors(tensors: StoredTensors, layer_count: usize) -> Result<S
             translated.insert(find_name(&GLOBAL_NAMES, &name).ok_or_else(refuse_tensor)?.to_owned(), tensor);
             continue;
         };
-        // DeepSeek's multi-token prediction layer and stored RoPE frequencies are not part of the forward pass.
+        // Multi-token prediction layers and stored RoPE frequencies are not part of the forward pass.
         if layer >= layer_count || local_name == "self_attn.rotary_emb.inv_freq" {
             continue;
         }
-        if let Some((expert, projection)) = split_index(local_name, "mlp.experts.") {
-            let role = projection.strip_suffix("_proj.weight").ok_or_else(refuse_tensor)?;
-            experts.entry(format!("blk.{layer}.ffn_{role}_exps.weight")).or_default().insert(expert, tensor);
-        } else if local_name == "mlp.gate.e_score_correction_bias" {
-            translated.insert(format!("blk.{layer}.exp_probs_b.bias"), tensor);
+        if let Some((expert, projection)) = EXPERT_PREFIXES.iter().find_map(|prefix| split_index(local_name, prefix)) {
+            let stack_name = find_name(&EXPERT_NAMES, projection).ok_or_else(refuse_tensor)?;
+            experts.entry(format!("blk.{layer}.{stack_name}")).or_default().insert(expert, tensor);
+        } else if let Some(gguf_name) = find_name(&LAYER_NAMES, local_name) {
+            translated.insert(format!("blk.{layer}.{gguf_name}"), tensor);
         } else {
             let (stem, suffix) = local_name.rsplit_once('.').ok_or_else(refuse_tensor)?;
-            let parts = match find_name(&LAYER_STEMS, stem).ok_or_else(refuse_tensor)? {
-                FUSED_EXPERTS_STEM => split_fused_experts(&name, &tensor)?,
-                stem => vec![(stem, tensor)],
-            };
-            translated.extend(parts.into_iter().map(|(stem, part)| (format!("blk.{layer}.{stem}.{suffix}"), part)));
+            let gguf_stem = find_name(&LAYER_STEMS, stem).ok_or_else(refuse_tensor)?;
+            translated.insert(format!("blk.{layer}.{gguf_stem}.{suffix}"), tensor);
         }
     }
     for (name, matrices) in experts {
@@ -102,26 +117,4 @@ fn stack_experts(name: &str, matrices: BTreeMap<usize, StoredTensor>) -> Result<
         shape,
         data: Extent::concatenate_parts(matrices.into_values().map(|matrix| matrix.data)),
     })
-}
-
-fn split_fused_experts(name: &str, tensor: &StoredTensor) -> Result<Vec<(&'static str, StoredTensor)>> {
-    let shape = match tensor.shape[..] {
-        [column_count, row_count, expert_count] if row_count % 2 == 0 => {
-            vec![column_count, row_count / 2, expert_count]
-        }
-        _ => {
-            return Err(invalid!(
-                "tensor {name:?} has the shape {:?}; expected an even number of rows per expert",
-                tensor.shape
-            ));
-        }
-    };
-    let expert_count = shape[2] as u64;
-    let half_bytes = tensor.data.get_length() / expert_count / 2;
-    let select_half = |half: u64| {
-        let slices = (0..expert_count)
-            .filter_map(|expert| tensor.data.slice_range((2 * expert + half) * half_bytes, half_bytes));
-        StoredTensor { tensor_type: tensor.tensor_type, shape: shape.clone(), data: Extent::concatenate_parts(slices) }
-    };
-    Ok(vec![("ffn_gate_exps", select_half(0)), ("ffn_up_exps", select_half(1))])
 }

@@ -83,12 +83,8 @@ impl<'de> Visitor<'de> for MergeList {
     }
 }
 
-/// `model_configs` are `config.json` and `generation_config.json`, which name stop tokens.
-pub fn read_vocabulary(
-    file: TokenizerFile,
-    tokenizer_config: &Value,
-    model_configs: [&Value; 2],
-) -> Result<Vocabulary> {
+/// `stop_ids` is one token id or a list.
+pub fn read_vocabulary(file: TokenizerFile, tokenizer_config: &Value, stop_ids: &Value) -> Result<Vocabulary> {
     let mut options = TokenizerOptions { prefers_whole_words: file.model.ignore_merges, ..Default::default() };
     configure_steps(&file, &mut options)?;
     let tokens = list_tokens(&file)?;
@@ -102,10 +98,8 @@ pub fn read_vocabulary(
         || list_steps(&file.post_processor, "processors")
             .iter()
             .any(|step| step.pointer("/single/0/SpecialToken").is_some());
-    for ids in model_configs.map(|config| &config["eos_token_id"]) {
-        let ids = ids.as_array().map_or(std::slice::from_ref(ids), Vec::as_slice);
-        options.stop_tokens.extend(ids.iter().filter_map(|id| u32::try_from(id.as_u64()?).ok()));
-    }
+    let stop_ids = stop_ids.as_array().map_or(std::slice::from_ref(stop_ids), Vec::as_slice);
+    options.stop_tokens.extend(stop_ids.iter().filter_map(|id| u32::try_from(id.as_u64()?).ok()));
     let MergeList { left_tokens, right_tokens } = &file.model.merges;
     let pairs = left_tokens.iter_texts().zip(right_tokens.iter_texts());
     Vocabulary::new(&tokens, MergeSource::Pairs(Box::new(pairs.map(Ok))), options)
@@ -162,6 +156,12 @@ fn configure_steps(file: &TokenizerFile, options: &mut TokenizerOptions) -> Resu
     for step in list_steps(&file.pre_tokenizer, "pretokenizers") {
         let pattern = match (step["type"].as_str(), step["pattern"]["Regex"].as_str()) {
             (Some("Split"), Some(pattern)) if step["behavior"] == "Isolated" && step["invert"] != true => Some(pattern),
+            // This form keeps only the matches. Patterns that were converted from tiktoken match all text.
+            (Some("Split"), Some(pattern))
+                if step["behavior"] == "Removed" && step["invert"] == true && pattern.ends_with(WHITESPACE_SUFFIX) =>
+            {
+                Some(pattern)
+            }
             (Some("Digits"), _) => Some(if step["individual_digits"] == true { r"\p{N}" } else { r"\p{N}+" }),
             (Some("ByteLevel"), _) if step["add_prefix_space"] == false => {
                 alphabet = Some(Alphabet::Bytes);

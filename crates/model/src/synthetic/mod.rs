@@ -17,7 +17,7 @@ use crate::bytes::Extent;
 use crate::file_set::{create_parent_directory, get_partial_path};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::properties::{Properties, Property};
-use crate::tensor_list::{list_tensors, list_weight_shards, qualify_name};
+use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};
 use crate::tokenizer::encode_byte_level;
 use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
 use layerpool_kernels::TensorType;
@@ -39,7 +39,7 @@ const GENERATOR_VERSION: u32 = 1;
 #[derive(Clone, Debug, PartialEq)]
 pub struct SyntheticSpec {
     pub name: String,
-    /// `llama`, `qwen2`, `qwen3`, `qwen3moe`, `granitemoe` or `deepseek2`.
+    /// The GGUF name of any supported architecture.
     pub architecture: String,
     pub seed: u64,
     /// Of the matrices: Q8_0, F16, BF16, F32, or Q4_K, which stands for the mixture of types in Q4_K_M.
@@ -135,10 +135,14 @@ impl SyntheticSpec {
         let config =
             architecture.read_config(&hyperparameters, vocabulary_size, architecture.gguf_rope_layout, None)?;
 
+        // GLM-4.5 has the optional biases and norms of queries, keys and values.
+        let is_generated = |tensor: &ExpectedTensor| {
+            tensor.is_required || architecture.name == "glm4moe" && tensor.name != "attn_output.bias"
+        };
         let mut tensors = Vec::new();
         for key in list_weight_shards(&config) {
-            for tensor in list_tensors(architecture, &config, key).into_iter().filter(|tensor| tensor.is_required) {
-                let name = qualify_name(key, &tensor.name);
+            for tensor in list_tensors(architecture, &config, key).into_iter().filter(is_generated) {
+                let name = qualify_name(key, &tensor.name.replace("ffn_norm", architecture.feed_forward_norm_name));
                 tensors.push((name.clone(), weights::generate_tensor(self, &config, key, &name, tensor)?));
             }
         }
@@ -188,6 +192,14 @@ impl SyntheticSpec {
             properties.set_value("rope.scaling.type", "yarn".to_owned());
             sizes.push(("rope.scaling.original_context_length", self.context_limit as usize / 4));
             factors.push(("rope.scaling.factor", 4.0));
+        }
+        if matches!(architecture.name, "glm4moe" | "minimax-m2") {
+            sizes.extend([("rope.dimension_count", self.head_size / 2), ("expert_gating_func", 2)]);
+        }
+        if architecture.name == "glm4moe" {
+            sizes.extend([("leading_dense_block_count", 1), ("expert_shared_count", 1)]);
+            factors.push(("expert_weights_scale", 2.5));
+            properties.set_value("expert_weights_norm", true);
         }
         if architecture.has_latent_attention {
             // The routing is that of DeepSeek V3.

@@ -12,7 +12,7 @@ fn open_bytes(bytes: Vec<u8>) -> Result<ModelFile> {
     open_files(&[("m.gguf".to_owned(), bytes)].into())
 }
 
-fn open_edited(architecture: &str, edit: impl FnOnce(&mut Properties, &mut NamedTensors)) -> Result<ModelFile> {
+pub fn open_edited(architecture: &str, edit: impl FnOnce(&mut Properties, &mut NamedTensors)) -> Result<ModelFile> {
     let (mut properties, mut tensors) = SyntheticSpec::build_small(architecture).build_content().unwrap();
     edit(&mut properties, &mut tensors);
     open_bytes(write_gguf(&properties, &tensors))

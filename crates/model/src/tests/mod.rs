@@ -1,5 +1,6 @@
 //! Tests of whole formats. They build their input files with the crate's private writer.
 
+mod architectures;
 mod gguf;
 mod hub;
 mod mock_hub;

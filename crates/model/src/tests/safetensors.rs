@@ -23,7 +23,7 @@ pub fn build_directory() -> Files {
     let config = json!({
         "model_type": "qwen3_moe", "num_hidden_layers": 1, "hidden_size": 32, "intermediate_size": 64, "num_attention_heads": 1,
         "max_position_embeddings": 512, "rms_norm_eps": 1e-6, "rope_theta": 100, "rope_scaling": null, "num_experts": 11,
-        "num_experts_per_tok": 2, "moe_intermediate_size": 32, "norm_topk_prob": false, "tie_word_embeddings": true,
+        "num_experts_per_tok": 2, "moe_intermediate_size": 32, "num_key_value_heads": 1, "tie_word_embeddings": true,
     });
     let tokenizer = json!({
         "added_tokens": [{"id": 4, "content": "<end>", "special": true}],
@@ -89,6 +89,16 @@ fn sharded_directory_is_presented_like_gguf() {
     let tokenizer = Tokenizer::new(&model.get_metadata().vocabulary).unwrap();
     assert_eq!(tokenizer.encode_prompt("b a<end>"), [3, 2, 4]);
     assert_eq!((tokenizer.get_stop_tokens(), tokenizer.get_token_count()), (&[3, 4][..], 8));
+}
+
+#[test]
+fn generation_config_gives_the_sampling_defaults() {
+    let read_sampling =
+        |key, value| open_with_setting("generation_config.json", key, value).unwrap().get_metadata().sampling;
+    assert_eq!(read_sampling("top_p", json!(0.95)).top_p, Some(0.95));
+    assert_eq!(read_sampling("top_k", json!(-1)).top_k, Some(0));
+    assert_eq!(read_sampling("do_sample", json!(false)).temperature, Some(0.0));
+    assert_eq!(read_sampling("temperature", json!("high")), Default::default());
 }
 
 #[test]

@@ -6,12 +6,14 @@
 mod byte_level;
 mod decoder;
 mod merger;
+mod patterns;
 mod splitter;
 mod vocabulary;
 
 pub use byte_level::encode_byte_level;
 pub use decoder::StreamDecoder;
-pub use splitter::GPT2_PATTERN;
+pub use patterns::*;
+pub use splitter::WHITESPACE_SUFFIX;
 pub use vocabulary::{
     Alphabet, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, parse_byte_token, split_merge,
 };

@@ -4,11 +4,9 @@ use crate::{ModelError, Result};
 use regex_automata::meta::Regex;
 use regex_automata::{Anchored, Input};
 
-pub const GPT2_PATTERN: &str = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+";
-
 /// The only lookahead in the supported patterns: a run of whitespace leaves its last character to the next word.
 /// It is compiled as a second pattern, `\s+`, whose matches are shortened.
-const WHITESPACE_SUFFIX: &str = r"|\s+(?!\S)|\s+";
+pub const WHITESPACE_SUFFIX: &str = r"|\s+(?!\S)|\s+";
 const MAX_PATTERN_COUNT: usize = 16;
 
 pub struct Splitter(Vec<Regex>);
@@ -58,20 +56,24 @@ fn split_text(regexes: &[Regex], text: &str, visit: &mut impl FnMut(&str)) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tokenizer::{GPT2_PATTERN, KIMI_K2_PATTERN, O200K_PATTERN};
     use proptest::prelude::*;
     use std::sync::LazyLock;
 
-    static SPLITTER: LazyLock<Splitter> = LazyLock::new(|| Splitter::new(&[GPT2_PATTERN.to_owned()]).unwrap());
-    static BACKTRACKING: LazyLock<fancy_regex::Regex> =
-        LazyLock::new(|| fancy_regex::Regex::new(GPT2_PATTERN).unwrap());
+    static ENGINES: LazyLock<[(Splitter, fancy_regex::Regex); 3]> = LazyLock::new(|| {
+        [GPT2_PATTERN, KIMI_K2_PATTERN, O200K_PATTERN]
+            .map(|pattern| (Splitter::new(&[pattern.to_owned()]).unwrap(), fancy_regex::Regex::new(pattern).unwrap()))
+    });
 
     proptest! {
         #[test]
-        fn words_equal_those_of_a_backtracking_engine(text in "[ \n\t\u{a0}\u{3000}as'1é!😀]{0,24}") {
-            let mut words = Vec::new();
-            SPLITTER.visit_words(&text, &mut |word| words.push(word.to_owned()));
-            let expected: Vec<&str> = BACKTRACKING.find_iter(&text).map(|found| found.unwrap().as_str()).collect();
-            prop_assert_eq!(words, expected);
+        fn words_equal_those_of_a_backtracking_engine(text in "[ \n\t\u{a0}\u{3000}asA'1é!/😀漢\u{301}]{0,24}") {
+            for (splitter, backtracking) in &*ENGINES {
+                let mut words = Vec::new();
+                splitter.visit_words(&text, &mut |word| words.push(word.to_owned()));
+                let expected: Vec<&str> = backtracking.find_iter(&text).map(|found| found.unwrap().as_str()).collect();
+                prop_assert_eq!(words, expected);
+            }
         }
     }
 }

@@ -191,6 +191,10 @@ impl Vocabulary {
         Ok(Self { tokens: table, merges, options })
     }
 
+    pub(crate) fn get_split_patterns(&self) -> &[String] {
+        &self.options.split_patterns
+    }
+
     /// Adds unused tokens until every row of the embedding has one.
     pub(crate) fn pad_tokens(&mut self, row_count: usize) -> Result<()> {
         let token_count = self.tokens.get_count();

@@ -1,0 +1,27 @@
+//! The values of keys that GGUF converters omit, where the model's own value is not the general default.
+
+use crate::Result;
+use crate::architecture::Architecture;
+use crate::assembly::StoredTensors;
+use crate::properties::Properties;
+
+const KIMI_K2_EXPERT_COUNT: usize = 384;
+
+/// DeepSeek's expert groups are restored later, from the whole configuration.
+pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, properties: &mut Properties) -> Result<()> {
+    // Transformers has no setting for the gating function, and gives a selection bias only to sigmoid routers.
+    if tensors.keys().any(|name| name.ends_with(".exp_probs_b.bias")) {
+        properties.set_default("expert_gating_func", 2);
+    }
+    match architecture.name {
+        "deepseek2" if properties.get_optional("expert_count")? == Some(KIMI_K2_EXPERT_COUNT) => {
+            properties.set_default("rope.scaling.yarn_beta_fast", 1.0);
+        }
+        "glm4moe" => {
+            let head_size = properties.get_size("attention.key_length")?;
+            properties.set_default("rope.dimension_count", head_size / 2);
+        }
+        _ => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! The metadata shard and its encoding.
+//!
+//! Data directories store the shard, and the model's hash covers its bytes. It is a postcard record, whose fields
+//! cannot change, followed by a JSON [`Extension`] unless that is empty. Every new field goes into the extension.
+
+use crate::expert_groups::{infer_expert_groups, restore_expert_groups};
+use crate::{ModelError, ModelHeader, Result, SamplingDefaults, Vocabulary};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The content of the metadata shard. Its `Serialize` covers the postcard record only: use `encode_bytes`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelMetadata {
+    pub header: ModelHeader,
+    pub vocabulary: Vocabulary,
+    /// Jinja source. A base model has none.
+    pub chat_template: Option<String>,
+    /// The model's other templates by name, such as `tool_use`.
+    #[serde(skip)]
+    pub named_chat_templates: BTreeMap<String, String>,
+    #[serde(skip)]
+    pub sampling: SamplingDefaults,
+}
+
+/// Fields with their default value are omitted, so that adding a field keeps the hash of models that do not use it.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Extension {
+    #[serde(skip_serializing_if = "is_default")]
+    named_chat_templates: BTreeMap<String, String>,
+    #[serde(skip_serializing_if = "is_default")]
+    sampling: SamplingDefaults,
+    #[serde(skip_serializing_if = "is_default")]
+    unrotated_layers: Vec<usize>,
+    /// Distinguishes a single group that the model's file states from one that an earlier release assumed.
+    #[serde(skip_serializing_if = "is_default")]
+    declares_single_expert_group: bool,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl ModelMetadata {
+    pub fn encode_bytes(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(self).expect("plain data always serializes");
+        let extension = Extension {
+            named_chat_templates: self.named_chat_templates.clone(),
+            sampling: self.sampling,
+            unrotated_layers: self.header.config.unrotated_layers.clone(),
+            declares_single_expert_group: infer_expert_groups(&self.header.config, &self.vocabulary).is_some(),
+        };
+        if !is_default(&extension) {
+            serde_json::to_writer(&mut bytes, &extension).expect("plain data always serializes");
+        }
+        bytes
+    }
+
+    pub fn decode_bytes(bytes: &[u8]) -> Result<Self> {
+        let describe_error = |error: &dyn std::error::Error| ModelError::Invalid(format!("metadata shard: {error}"));
+        let (mut metadata, json) = postcard::take_from_bytes::<Self>(bytes).map_err(|error| describe_error(&error))?;
+        let Extension { named_chat_templates, sampling, unrotated_layers, declares_single_expert_group } = match json {
+            [] => Extension::default(),
+            _ => serde_json::from_slice(json).map_err(|error| describe_error(&error))?,
+        };
+        metadata.header.config.unrotated_layers = unrotated_layers;
+        if !declares_single_expert_group {
+            restore_expert_groups(&mut metadata.header.config, &metadata.vocabulary);
+        }
+        Ok(Self { named_chat_templates, sampling, ..metadata })
+    }
+}

@@ -1,0 +1,113 @@
+//! Defaults of omitted keys, and the variants in which converters store the same model.
+
+use super::gguf::open_edited;
+use super::*;
+use crate::bytes::Extent;
+use crate::{ExpertGating, ModelMetadata, SamplingDefaults};
+
+fn open_deepseek(expert_count: usize, edit: impl FnOnce(&mut Properties)) -> ModelMetadata {
+    let spec = SyntheticSpec { expert_count, layer_count: 2, ..SyntheticSpec::build_small("deepseek2") };
+    let (mut properties, tensors) = spec.build_content().unwrap();
+    properties.0.retain(|key, _| !key.contains("expert_group"));
+    edit(&mut properties);
+    open_files(&[("m.gguf".to_owned(), write_gguf(&properties, &tensors))].into()).unwrap().get_metadata().clone()
+}
+
+fn get_groups(metadata: &ModelMetadata) -> (usize, usize) {
+    metadata.header.config.experts.as_ref().map(|experts| (experts.group_count, experts.active_group_count)).unwrap()
+}
+
+fn assert_same_model(architecture: &str, edit: impl FnOnce(&mut Properties, &mut NamedTensors)) {
+    let expected = compute_manifest(&open_edited(architecture, |_, _| {}).unwrap());
+    assert_eq!(compute_manifest(&open_edited(architecture, edit).unwrap()), expected);
+}
+
+#[test]
+fn omitted_expert_groups_are_those_of_the_published_model() {
+    for (expert_count, pre_tokenizer, expected) in
+        [(256, "gpt-2", (8, 4)), (160, "deepseek-v3", (8, 4)), (384, "kimi-k2", (1, 1)), (64, "kimi-k2", (1, 1))]
+    {
+        let metadata =
+            open_deepseek(expert_count, |keys| keys.set_value("tokenizer.ggml.pre", pre_tokenizer.to_owned()));
+        assert_eq!(get_groups(&metadata), expected, "expert_count {expert_count}");
+    }
+}
+
+#[test]
+fn stored_metadata_gets_its_groups_unless_the_file_declared_one() {
+    let metadata = open_deepseek(256, |keys| keys.set_value("deepseek2.expert_group_count", 1));
+    assert_eq!(get_groups(&metadata), (1, 1));
+    assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
+    // Earlier releases stored the postcard record alone, with one group if the key was absent.
+    let stored = ModelMetadata::decode_bytes(&postcard::to_stdvec(&metadata).unwrap()).unwrap();
+    assert_eq!(get_groups(&stored), (8, 4));
+}
+
+#[test]
+fn omitted_keys_of_kimi_k2_and_of_sigmoid_routers_have_the_published_values() {
+    let get_rope = |expert_count, beta: Option<f64>| {
+        let key = "deepseek2.rope.scaling.yarn_beta_fast";
+        open_deepseek(expert_count, |keys| beta.into_iter().for_each(|beta| keys.set_value(key, beta)))
+            .header
+            .config
+            .rope
+    };
+    assert_eq!(get_rope(384, None), get_rope(8, Some(1.0)));
+    assert_eq!(get_rope(384, Some(32.0)), get_rope(8, None));
+    assert_ne!(get_rope(384, None), get_rope(8, None));
+    let metadata = open_deepseek(8, |keys| drop(keys.0.remove("deepseek2.expert_gating_func")));
+    assert_eq!(metadata.header.config.experts.unwrap().gating, ExpertGating::Sigmoid);
+}
+
+#[test]
+fn extension_fields_survive_the_metadata_shard() {
+    let edit = |keys: &mut Properties, _: &mut NamedTensors| {
+        keys.set_value("general.sampling.temp", 0.6);
+        keys.set_value("general.sampling.top_k", 20);
+        keys.set_value("general.sampling.top_p", 7.0);
+        keys.set_value("tokenizer.chat_template.tool_use", "T".to_owned());
+    };
+    let metadata = open_edited("smollm3", edit).unwrap().get_metadata().clone();
+    assert_eq!(metadata.sampling, SamplingDefaults { temperature: Some(0.6), top_k: Some(20), ..Default::default() });
+    assert_eq!(metadata.named_chat_templates, [("tool_use".to_owned(), "T".to_owned())].into());
+    assert_eq!(metadata.header.config.unrotated_layers, [3]);
+    assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
+}
+
+#[test]
+fn prediction_layers_are_omitted_with_or_without_their_tensors() {
+    for (architecture, names) in [("glm4moe", &["nextn.enorm", "attn_norm"][..]), ("deepseek2", &[])] {
+        assert_same_model(architecture, |keys, tensors| {
+            keys.set_value(&format!("{architecture}.block_count"), 5);
+            keys.set_value(&format!("{architecture}.nextn_predict_layers"), 1);
+            let norm = tensors[1].1.clone();
+            tensors.extend(names.iter().map(|name| (format!("blk.4.{name}.weight"), norm.clone())));
+        });
+    }
+    // Here `block_count` excludes the declared layer, so the last block is an ordinary one.
+    assert_same_model("deepseek2", |keys, _| keys.set_value("deepseek2.nextn_predict_layers", 1));
+    assert_error(open_edited("glm4moe", |keys, _| keys.set_value("glm4moe.block_count", 5)), "blk.4.attn_norm");
+}
+
+#[test]
+fn fused_tensors_are_split() {
+    assert_same_model("glm4moe", |_, tensors| {
+        for (fused_name, part_names) in [
+            ("ffn_gate_up_exps.weight", &["ffn_gate_exps.weight", "ffn_up_exps.weight"][..]),
+            ("attn_qkv.weight", &["attn_q.weight", "attn_k.weight", "attn_v.weight"]),
+            ("attn_qkv.bias", &["attn_q.bias", "attn_k.bias", "attn_v.bias"]),
+        ] {
+            let is_part = |name: &str| name.strip_prefix("blk.2.").is_some_and(|name| part_names.contains(&name));
+            let parts: Vec<_> = tensors.extract_if(.., |(name, _)| is_part(name)).map(|(_, part)| part).collect();
+            let (mut shape, mut bytes) = (parts[0].shape.clone(), Vec::new());
+            let (axis, matrix_count) = (usize::from(shape.len() > 1), shape.get(2).copied().unwrap_or(1));
+            shape[axis] = parts.iter().map(|part| part.shape[axis]).sum();
+            for (matrix, part) in (0..matrix_count).flat_map(|matrix| parts.iter().map(move |part| (matrix, part))) {
+                let data = part.data.read_all("part", u64::MAX).unwrap();
+                bytes.extend(data.chunks(data.len() / matrix_count).nth(matrix).unwrap());
+            }
+            let fused = StoredTensor { tensor_type: parts[0].tensor_type, shape, data: Extent::from_bytes(bytes) };
+            tensors.push((format!("blk.2.{fused_name}"), fused));
+        }
+    });
+}
