@@ -39,6 +39,7 @@ pub struct MemberStatus {
     pub budget_bytes: u64,
     pub assigned_bytes: u64,
     pub reason: String,
+    pub compute_speed: Option<layerpool_types::ComputeSpeed>,
     /// The measured access link, away from the node.
     pub link: Option<LinkStatus>,
 }

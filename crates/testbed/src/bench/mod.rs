@@ -3,6 +3,7 @@
 mod backups;
 mod hardware;
 mod peer;
+mod pooled_roofline;
 mod report;
 mod roofline;
 mod scenarios;
@@ -11,7 +12,8 @@ mod stage_times;
 pub use backups::{FAST_LINK_BITS_PER_SECOND, wait_for_backups};
 pub use hardware::HardwareLimits;
 pub use peer::{PeerOptions, PeerServer};
+pub use pooled_roofline::PooledRoofline;
 pub use report::{Measure, Report, Sample};
-pub use roofline::Roofline;
+pub use roofline::{Roofline, read_model_profile};
 pub use scenarios::{Scenario, ScenarioOptions, ScenarioResult, ScenarioTarget};
 pub use stage_times::StageTimes;

@@ -11,10 +11,14 @@ pub enum Measure {
     ChatMedianGap,
     ChatP99Gap,
     ChatFollowUpFirstToken,
+    ChatMedianFirstToken,
     ChatP95FirstToken,
+    ChatLongestRequest,
+    ChatLowestRate,
     ChatPrefillRatio,
     ChatNewTextRatio,
     ChatPromptLength,
+    ChatContextLength,
     DecodeOneRate,
     DecodeAllRate,
     PrefillRate,
@@ -24,6 +28,8 @@ pub enum Measure {
     InterferenceFirstToken,
     FollowUpFirstToken,
     FollowUpShare,
+    LongFirstToken,
+    LongDecodeRate,
     StartTime,
 }
 
@@ -35,6 +41,10 @@ impl Measure {
             Self::ChatP99Gap => "chat: p99 gap, s",
             Self::ChatFollowUpFirstToken => "chat: median follow-up TTFT, s",
             Self::ChatP95FirstToken => "chat: p95 TTFT, s",
+            Self::ChatMedianFirstToken => "chat: median TTFT, s",
+            Self::ChatLongestRequest => "chat: slowest request, s",
+            Self::ChatLowestRate => "chat: lowest tokens/s of a request",
+            Self::ChatContextLength => "chat: mean context of an output token",
             Self::ChatPrefillRatio => "chat: uncached prompt tokens per output token",
             Self::ChatNewTextRatio => "chat: bytes of new messages per output token",
             Self::ChatPromptLength => "chat: mean prompt, tokens",
@@ -47,6 +57,8 @@ impl Measure {
             Self::InterferenceFirstToken => "beside decoding: TTFT of the prefill, s",
             Self::FollowUpFirstToken => "full context: follow-up TTFT, s",
             Self::FollowUpShare => "full context: follow-up TTFT, % of cold",
+            Self::LongFirstToken => "long context: TTFT, s",
+            Self::LongDecodeRate => "long context: decode, tokens/s",
             Self::StartTime => "start until serving, s",
         }
     }

@@ -34,21 +34,13 @@ impl Work {
 }
 
 impl<'a> Roofline<'a> {
-    /// Takes the model's sizes from `layerpool plan --json`.
     pub fn from_plan_output(
         fleet: &'a Fleet,
         limits: HardwareLimits,
         options: &ClusterOptions,
         directory: &std::path::Path,
     ) -> Result<Self> {
-        let fleet_path = directory.join("studio.toml");
-        std::fs::write(&fleet_path, layerpool_fleet::STUDIO_TOML)?;
-        let mut command = Command::new(&options.binary);
-        let plan =
-            run_to_completion(command.args(["plan", "--json", "--model", &options.model, "--fleet"]).arg(fleet_path))?;
-        let profile: ModelProfile =
-            serde_json::from_value(serde_json::from_str::<serde_json::Value>(&plan)?["profile"].take())
-                .context("the output of `layerpool plan --json` has no valid profile")?;
+        let profile = read_model_profile(options, directory)?;
         let cached_tokens = f64::from(options.session_count) * f64::from(options.context_tokens);
         let layer_bytes =
             average_layers(&profile, |layer| layer.disk_bytes as f64 + layer.kv_bytes_per_token as f64 * cached_tokens);
@@ -166,6 +158,17 @@ impl<'a> Roofline<'a> {
         }
         counts
     }
+}
+
+/// Takes the model's sizes from `layerpool plan --json`. Writes a fleet file into `directory`.
+pub fn read_model_profile(options: &ClusterOptions, directory: &std::path::Path) -> Result<ModelProfile> {
+    let fleet_path = directory.join("studio.toml");
+    std::fs::write(&fleet_path, layerpool_fleet::STUDIO_TOML)?;
+    let mut command = Command::new(&options.binary);
+    let plan =
+        run_to_completion(command.args(["plan", "--json", "--model", &options.model, "--fleet"]).arg(fleet_path))?;
+    serde_json::from_value(serde_json::from_str::<serde_json::Value>(&plan)?["profile"].take())
+        .context("the output of `layerpool plan --json` has no valid profile")
 }
 
 fn average_layers(profile: &ModelProfile, get_value: impl Fn(&ShardProfile) -> f64) -> f64 {

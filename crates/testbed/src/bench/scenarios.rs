@@ -3,7 +3,8 @@
 use super::{FAST_LINK_BITS_PER_SECOND, Measure, StageTimes};
 use crate::Endpoint;
 use crate::load::{
-    ChatClient, ChatScript, Distribution, LoadSummary, RequestRecord, create_message, create_single_turn_request,
+    ChatClient, ChatScript, ConversationLoad, Distribution, LoadSummary, RequestRecord, ScheduleOptions, TurnSchedule,
+    create_message, create_single_turn_request,
 };
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
@@ -11,7 +12,7 @@ use futures::future::join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
 const SHORT_PROMPT_BYTES: usize = 16;
@@ -24,7 +25,7 @@ const FOLLOW_UP_CONTEXT_SHARE: f64 = 0.92;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
-    /// Multi-turn chat traffic: the main number and its guards
+    /// Multi-turn chat traffic with short messages, for scaled-down models
     Chat,
     /// Decode alone, one session
     DecodeOne,
@@ -36,6 +37,16 @@ pub enum Scenario {
     Interference,
     /// Time to first token of a follow-up turn in a nearly full context
     FollowUp,
+    /// Chat traffic of real lengths: the main number and its guards
+    RealChat,
+    /// Prefill of one long prompt, and then decode at that context
+    LongContext,
+}
+
+impl Scenario {
+    /// The scenarios that suit a scaled-down model.
+    pub const SCALED: [Self; 6] =
+        [Self::Chat, Self::DecodeOne, Self::DecodeAll, Self::Prefill, Self::Interference, Self::FollowUp];
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -61,6 +72,8 @@ pub struct ScenarioOptions {
     /// Start timing at once, while a new cluster still makes its backup copies of shards
     #[arg(long = "during-backups")]
     pub overlaps_backups: bool,
+    #[command(flatten)]
+    pub schedule: ScheduleOptions,
 }
 
 fn parse_count() -> RangedU64ValueParser<usize> {
@@ -110,6 +123,8 @@ impl ScenarioTarget<'_> {
             Scenario::Prefill => runner.measure_prefill().await?,
             Scenario::Interference => runner.measure_interference().await?,
             Scenario::FollowUp => runner.measure_follow_up().await?,
+            Scenario::RealChat => runner.measure_real_chat().await?,
+            Scenario::LongContext => runner.measure_long_context().await?,
         };
         let failure = records.iter().find(|record| record.has_failed()).map(|record| &record.outcome);
         ensure!(failure.is_none(), "a request of the scenario {scenario:?} ended with {failure:?}");
@@ -146,19 +161,31 @@ impl ScenarioRunner<'_> {
         let opened_script = script.open_conversations(endpoints, self.target.get_event_timeout()).await?;
         self.start_times = self.target.fetch_stage_times().await?;
         let records = opened_script.run_timed_turns().await?;
-        // The script keeps all users in flight, so every request-second counts.
-        let summary = LoadSummary::from_records(&records, 1);
-        let values = vec![
-            (Measure::ChatRate, summary.tokens_per_session_second),
-            (Measure::ChatMedianGap, summary.gap_seconds.p50),
-            (Measure::ChatP99Gap, summary.gap_seconds.p99),
-            (Measure::ChatFollowUpFirstToken, summary.follow_up_first_token_seconds.p50),
-            (Measure::ChatP95FirstToken, summary.first_token_seconds.p95),
-            (Measure::ChatPrefillRatio, summary.get_uncached_tokens_per_output_token()),
-            (Measure::ChatNewTextRatio, script.compute_prefill_ratio()),
-            (Measure::ChatPromptLength, summary.prompt_tokens as f64 / summary.completed_count as f64),
-        ];
+        let mut values = summarize_chat(&records);
+        values.push((Measure::ChatNewTextRatio, script.compute_prefill_ratio()));
         Ok((values, records))
+    }
+
+    async fn measure_real_chat(&mut self) -> Result<Measurements> {
+        let ScenarioTarget { endpoints, options, context_tokens, .. } = *self.target;
+        let (random, event_timeout) = (&mut self.random, self.target.get_event_timeout());
+        let schedule = TurnSchedule::draw_schedule(random, &options.schedule, options.user_count, context_tokens);
+        let mut load = ConversationLoad::new(random, schedule, &options.schedule, endpoints, event_timeout);
+        let start = Instant::now();
+        load.send_histories().await?;
+        eprintln!("  the histories took {:.1} s", start.elapsed().as_secs_f64());
+        self.start_times = self.target.fetch_stage_times().await?;
+        let records = load.run_timed_turns().await?;
+        Ok((summarize_chat(&records), records))
+    }
+
+    async fn measure_long_context(&mut self) -> Result<Measurements> {
+        let mut request =
+            self.create_long_request(self.target.options.prefill_tokens, self.target.options.decode_tokens);
+        request["logprobs"] = true.into();
+        let (record, seconds) = self.time_first_token(0, request).await?;
+        let rate = record.list_gaps().count() as f64 * record.get_tokens_per_chunk() / record.list_gaps().sum::<f64>();
+        Ok((vec![(Measure::LongFirstToken, seconds), (Measure::LongDecodeRate, rate)], vec![record]))
     }
 
     /// Measures over the time in which every session has its first token and none has its last.
@@ -260,4 +287,27 @@ impl ScenarioRunner<'_> {
         let byte_count = prompt_tokens.saturating_sub(TEMPLATE_TOKENS) as f64 * self.target.options.bytes_per_token;
         create_single_turn_request(byte_count as usize, max_tokens, self.random.random::<u32>() >> 1)
     }
+}
+
+/// The chat scenarios keep all users in flight, so every request-second counts.
+fn summarize_chat(records: &[RequestRecord]) -> Vec<(Measure, f64)> {
+    let summary = LoadSummary::from_records(records, 1);
+    let requests = records.iter().filter_map(|record| Some((record.usage?, record.end_time - record.start_time)));
+    let rates = requests.clone().map(|(usage, seconds)| usage.completion_tokens as f64 / seconds);
+    let contexts = requests
+        .clone()
+        .map(|(usage, _)| usage.completion_tokens * (usage.prompt_tokens + usage.completion_tokens / 2));
+    vec![
+        (Measure::ChatRate, summary.tokens_per_session_second),
+        (Measure::ChatMedianGap, summary.gap_seconds.p50),
+        (Measure::ChatP99Gap, summary.gap_seconds.p99),
+        (Measure::ChatFollowUpFirstToken, summary.follow_up_first_token_seconds.p50),
+        (Measure::ChatMedianFirstToken, summary.first_token_seconds.p50),
+        (Measure::ChatP95FirstToken, summary.first_token_seconds.p95),
+        (Measure::ChatLongestRequest, requests.map(|(_, seconds)| seconds).fold(0.0, f64::max)),
+        (Measure::ChatLowestRate, rates.fold(f64::INFINITY, f64::min)),
+        (Measure::ChatPrefillRatio, summary.get_uncached_tokens_per_output_token()),
+        (Measure::ChatPromptLength, summary.prompt_tokens as f64 / summary.completed_count as f64),
+        (Measure::ChatContextLength, contexts.sum::<u64>() as f64 / summary.output_tokens as f64),
+    ]
 }

@@ -47,7 +47,7 @@ pub struct BenchOptions {
     /// The servers to run, separated by commas [default: all that the options provide]
     #[arg(long, value_enum, value_delimiter = ',')]
     servers: Vec<Server>,
-    /// The scenarios to run, separated by commas [default: all]
+    /// The scenarios to run, separated by commas [default: all but real-chat and long-context]
     #[arg(long, value_enum, value_delimiter = ',')]
     scenarios: Vec<Scenario>,
     /// Run these of the scenarios on the first server only, since llama.cpp takes minutes for some
@@ -70,7 +70,7 @@ pub async fn run_bench(mut options: BenchOptions) -> Result<()> {
             .extend(options.peer.peer_directory.iter().flat_map(|_| [Server::LlamaRpc, Server::LlamaSingle]));
     }
     if options.scenarios.is_empty() {
-        options.scenarios = Scenario::value_variants().to_vec();
+        options.scenarios = Scenario::SCALED.to_vec();
     }
     let testbed = options.deployment.create_testbed()?;
     let mut columns: Vec<_> = options.servers.iter().map(|server| server.get_name()).collect();

@@ -3,8 +3,10 @@
 use super::RemoteOptions;
 use anyhow::Result;
 use layerpool_fleet::Fleet;
-use layerpool_testbed::bench::{Scenario, ScenarioOptions, ScenarioTarget};
+use layerpool_testbed::bench::{PooledRoofline, Scenario, ScenarioOptions, ScenarioTarget, read_model_profile};
+use layerpool_testbed::load::write_json_lines;
 use layerpool_testbed::{ClusterOptions, Reference, Testbed, TestbedOptions};
+use std::path::PathBuf;
 
 #[derive(clap::Args)]
 #[command(mut_arg("isolation", |argument| argument.default_value("loopback")))]
@@ -17,6 +19,9 @@ pub struct MeasureOptions {
     /// The scenarios to run, separated by commas
     #[arg(long, value_enum, value_delimiter = ',', default_value = "chat")]
     scenarios: Vec<Scenario>,
+    /// Write the timed requests to this file for `layerpool reference --check`, instead of checking them here
+    #[arg(long = "record", value_name = "FILE")]
+    record_path: Option<PathBuf>,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]
@@ -39,9 +44,18 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
         let result = target.run_scenario(scenario).await?;
         result.values.into_iter().for_each(|(measure, value)| println!("  {}: {value:.4}", measure.get_label()));
         print!("{}", result.stage_description);
-        all_records.extend(result.records);
+        all_records.extend_from_slice(&result.records);
+        options.record_path.iter().try_for_each(|path| write_json_lines(path, &all_records))?;
+        if scenario == Scenario::RealChat && !options.is_peer {
+            let profile = read_model_profile(&options.cluster, tempfile::tempdir()?.path())?;
+            let status = target.endpoints[0].fetch_status().await?;
+            println!("    {}", PooledRoofline::new(&profile, &status, &result.records, options.workload.user_count));
+            println!("    {}", status.describe_state());
+        }
     }
-    if !options.is_peer {
+    if let Some(path) = &options.record_path {
+        println!("to check: layerpool reference --model {} --check {}", options.cluster.model, path.display());
+    } else if !options.is_peer {
         // The testbed only runs the reference.
         let testbed = Testbed::create_for_fleet(Fleet::load_studio(), &options.testbed)?;
         Reference::start_processes(&testbed, &options.cluster, 2).await?.verify_records(&all_records).await?;

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 /// Lengths are stated for this context, and shrink in proportion for a smaller one.
 const FULL_LENGTH_CONTEXT_TOKENS: f64 = 4096.0;
 /// An upper bound on what a chat template adds to one message.
-const MESSAGE_OVERHEAD_TOKENS: usize = 32;
+pub(super) const MESSAGE_OVERHEAD_TOKENS: usize = 32;
 /// What the template of the synthetic models adds to a turn.
 const TURN_OVERHEAD_TOKENS: usize = 12;
 
@@ -133,13 +133,17 @@ impl ChatUser {
         text_bytes + (self.messages.len() + 1) * MESSAGE_OVERHEAD_TOKENS
     }
 
-    fn compute_length(&self, (median, exponent, maximum): (f64, f64, f64), quantile: f64) -> usize {
-        self.scale_length((median * (quantile / (1.0 - quantile)).powf(exponent)).min(maximum))
+    fn compute_length(&self, distribution: (f64, f64, f64), quantile: f64) -> usize {
+        self.scale_length(compute_log_logistic_quantile(distribution, quantile))
     }
 
     fn scale_length(&self, length: f64) -> usize {
         ((length * (self.context_tokens as f64 / FULL_LENGTH_CONTEXT_TOKENS).min(1.0)) as usize).max(2)
     }
+}
+
+pub(super) fn compute_log_logistic_quantile((median, exponent, maximum): (f64, f64, f64), quantile: f64) -> f64 {
+    (median * (quantile / (1.0 - quantile)).powf(exponent)).min(maximum)
 }
 
 /// The entry into whose share of the total weight `quantile` falls.

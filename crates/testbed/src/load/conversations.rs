@@ -1,0 +1,137 @@
+//! Sends the turns of a [`TurnSchedule`] with a constant number of requests in flight.
+//!
+//! All users draw from one queue, so a server that delays a long prompt gets no more short ones in exchange. The queue
+//! continues, untimed, until the last timed request has ended, so that each of them runs under the full load.
+
+use super::schedule::{ScheduleOptions, Turn, TurnSchedule};
+use super::{ChatClient, RequestRecord, create_chat_request, create_message, generate_text};
+use crate::Endpoint;
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Two unrelated texts may begin with this many equal bytes.
+const MAX_COMMON_PREFIX_BYTES: usize = 64;
+
+pub struct ConversationLoad {
+    schedule: TurnSchedule,
+    options: ScheduleOptions,
+    seed: u64,
+    clients: Vec<ChatClient>,
+    messages: BTreeMap<usize, Vec<Value>>,
+    /// The conversations that have a request in flight.
+    busy_indices: BTreeSet<usize>,
+    /// Turns that are drawn and not sent, each with its index in the schedule.
+    waiting_turns: Vec<(u64, Turn)>,
+    drawn_count: u64,
+}
+
+impl ConversationLoad {
+    /// Conversation `i` uses `endpoints[i % endpoints.len()]`, and a `user` value of its own.
+    pub fn new(
+        random: &mut impl Rng,
+        schedule: TurnSchedule,
+        options: &ScheduleOptions,
+        endpoints: &[Endpoint],
+        event_timeout: Duration,
+    ) -> Self {
+        Self {
+            schedule,
+            options: options.clone(),
+            seed: random.random(),
+            clients: endpoints.iter().map(|endpoint| ChatClient::new(endpoint, event_timeout)).collect(),
+            messages: BTreeMap::new(),
+            busy_indices: BTreeSet::new(),
+            waiting_turns: Vec::new(),
+            drawn_count: 0,
+        }
+    }
+
+    /// Brings the conversations that are open at the start into the server's cache.
+    pub async fn send_histories(&mut self) -> Result<()> {
+        let turns = self.schedule.history_turns.clone();
+        let requests: Vec<_> =
+            (0..).zip(&turns).map(|(index, &turn)| self.start_turn(self.seed, index, turn)).collect();
+        for (turn, record) in turns.iter().zip(try_join_all(requests).await?) {
+            self.finish_turn(turn, &record);
+        }
+        Ok(())
+    }
+
+    /// Returns the timed requests, in the order of the schedule.
+    pub async fn run_timed_turns(mut self) -> Result<Vec<RequestRecord>> {
+        let (request_count, user_count) = (self.options.request_count, self.schedule.history_turns.len());
+        let text_seed = !self.seed ^ self.options.text_seed;
+        let (mut in_flight, mut records) = (FuturesUnordered::new(), BTreeMap::new());
+        while records.len() < request_count.into() {
+            while in_flight.len() < user_count {
+                let (index, turn) = self.take_ready_turn();
+                let request = self.start_turn(text_seed, index, turn);
+                in_flight.push(async move { anyhow::Ok((index, turn, request.await?)) });
+            }
+            let (index, turn, record) = in_flight.next().await.context("no request is in flight")??;
+            self.finish_turn(&turn, &record);
+            if index < request_count.into() {
+                check_new_text_was_uncached(&turn, &record)?;
+                records.insert(index, record);
+            }
+        }
+        Ok(records.into_values().collect())
+    }
+
+    /// The earliest unsent turn whose conversation has no request in flight.
+    fn take_ready_turn(&mut self) -> (u64, Turn) {
+        loop {
+            let is_ready = |(_, turn): &(u64, Turn)| !self.busy_indices.contains(&turn.conversation_index);
+            if let Some(position) = self.waiting_turns.iter().position(is_ready) {
+                return self.waiting_turns.remove(position);
+            }
+            self.waiting_turns.push((self.drawn_count, self.schedule.draw_turn()));
+            self.drawn_count += 1;
+        }
+    }
+
+    /// The text depends on `text_seed` and `index`, and not on the order in which turns are sent.
+    fn start_turn(
+        &mut self,
+        text_seed: u64,
+        index: u64,
+        turn: Turn,
+    ) -> impl Future<Output = Result<RequestRecord>> + use<> {
+        let mut random = ChaCha8Rng::seed_from_u64(text_seed);
+        random.set_stream(index);
+        self.busy_indices.insert(turn.conversation_index);
+        let messages = self.messages.entry(turn.conversation_index).or_default();
+        if turn.system_tokens > 0 {
+            messages.push(create_message("system", &generate_text(&mut random, turn.system_tokens)));
+        }
+        messages.push(create_message("user", &generate_text(&mut random, turn.message_tokens)));
+        let mut request = create_chat_request(messages, turn.answer_tokens, random.random::<u32>() >> 1);
+        request["user"] = format!("user-{}", turn.conversation_index).into();
+        request["logprobs"] = true.into();
+        let client = self.clients[turn.conversation_index % self.clients.len()].clone();
+        async move { Ok(RequestRecord { kind: turn.kind, ..client.complete_request(request).await? }) }
+    }
+
+    fn finish_turn(&mut self, turn: &Turn, record: &RequestRecord) {
+        self.busy_indices.remove(&turn.conversation_index);
+        self.messages.entry(turn.conversation_index).or_default().push(create_message("assistant", &record.text));
+    }
+}
+
+/// Fails if the server computed less than half of the turn's new text, which an earlier run must then have cached.
+fn check_new_text_was_uncached(turn: &Turn, record: &RequestRecord) -> Result<()> {
+    let usage = record.usage.context("the response has no usage")?;
+    let new_bytes = turn.count_new_tokens().saturating_sub(MAX_COMMON_PREFIX_BYTES) as u64;
+    let new_tokens = usage.prompt_tokens * new_bytes / record.request["messages"].to_string().len() as u64;
+    let uncached_tokens = usage.prompt_tokens.saturating_sub(usage.cached_tokens);
+    ensure!(
+        2 * uncached_tokens >= new_tokens,
+        "a request with about {new_tokens} new tokens had {uncached_tokens} uncached ones; pass another --text-seed"
+    );
+    Ok(())
+}
