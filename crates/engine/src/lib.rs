@@ -19,6 +19,7 @@ mod sampler;
 mod shard;
 mod speed;
 mod stage;
+mod streaming_reference;
 
 pub use batch::Segment;
 pub use error::EngineError;
@@ -31,3 +32,4 @@ pub use sampler::Sampler;
 pub use shard::{LoadedShard, load_shard};
 pub use speed::{SpeedMeasurement, combine_measured_speeds, measure_speed};
 pub use stage::StageModel;
+pub use streaming_reference::{RecordedAnswer, StreamingReference, divide_answers};
