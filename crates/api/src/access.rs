@@ -3,13 +3,17 @@
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::server::ApiState;
+use crate::{KeyStatus, KeyType};
 use axum::Extension;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, header, uri::Authority};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use layerpool_types::KeyId;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+
+const OWNER_NAME: &str = "owner";
 
 /// How far a listener is exposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,34 +43,70 @@ pub async fn authenticate_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let headers = request.headers();
-    let (permission, caller) = match list_keys(headers).find_map(|key| identify_key(&state, key, peer.ip(), headers)) {
-        Some((permission, caller)) => (permission, Some(caller)),
+    let permission = match identify_caller(&state, request.headers(), peer.ip().to_canonical()) {
+        Some(Ok((permission, caller))) => {
+            request.extensions_mut().insert(caller);
+            permission
+        }
+        Some(Err(error)) => Permission::Denied(error),
         None if exposure == Exposure::Loopback => {
+            let headers = request.headers();
             check_local_origin(headers)?;
-            (Permission::Keyless, Some(Caller::from_loopback(&state.admin_key, list_keys(headers).next(), headers)))
+            let caller = Caller::from_loopback(&state.admin_key, list_keys(headers).next(), headers);
+            request.extensions_mut().insert(caller.attach_labels(OWNER_NAME, None));
+            Permission::Keyless
         }
         None => {
-            let message =
-                "this address needs the header `Authorization: Bearer KEY`, with a key from `layerpool share`";
-            (Permission::Denied(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)), None)
+            let message = "this address needs the header `Authorization: Bearer KEY`, with a key from `layerpool share` \
+                           or `layerpool keys create`";
+            Permission::Denied(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message))
         }
     };
     request.extensions_mut().insert(permission);
-    if let Some(caller) = caller {
-        request.extensions_mut().insert(caller);
-    }
     Ok(next.run(request).await)
 }
 
-fn identify_key(state: &ApiState, key: &str, address: IpAddr, headers: &HeaderMap) -> Option<(Permission, Caller)> {
-    // Equality of `blake3::Hash` takes constant time.
-    let is_key = |expected: &str| blake3::hash(key.as_bytes()) == blake3::hash(expected.as_bytes());
-    if is_key(&state.admin_key) {
-        return Some((Permission::Administer, Caller::from_personal_key(key)));
+/// Returns `None` if the request has no key that is or was valid.
+fn identify_caller(
+    state: &ApiState,
+    headers: &HeaderMap,
+    address: IpAddr,
+) -> Option<Result<(Permission, Caller), ApiError>> {
+    let [admin_id, chat_id] = [&state.admin_key, &state.get_chat_key()].map(|key| KeyId::hash_key(key));
+    let policy = state.policy.borrow();
+    list_keys(headers).find_map(|key| {
+        // Only hashes are compared, so the time of a comparison reveals nothing about a key.
+        let id = KeyId::hash_key(key);
+        if id == admin_id {
+            return Some(Ok((Permission::Administer, Caller::from_personal_key(key).attach_labels(OWNER_NAME, None))));
+        }
+        let status = policy.keys.get(&id);
+        let caller = match status {
+            Some(KeyStatus { kind: KeyType::Personal, name, .. }) => {
+                Caller::from_personal_key(key).attach_labels(name, Some(id))
+            }
+            None if id != chat_id => return None,
+            _ => Caller::from_shared_key(key, address, &policy.machine_id, headers)
+                .attach_labels(format!("link, {address}"), Some(id)),
+        };
+        Some(status.map_or(Ok(()), KeyStatus::check_validity).map(|()| (Permission::Chat, caller)))
+    })
+}
+
+impl KeyStatus {
+    pub(crate) fn check_validity(&self) -> Result<(), ApiError> {
+        match self.kind {
+            _ if !self.is_revoked => Ok(()),
+            KeyType::Personal => {
+                Err(ApiError::new(StatusCode::UNAUTHORIZED, "key_revoked", "this key has been revoked"))
+            }
+            KeyType::Link => Err(build_sharing_ended_error()),
+        }
     }
-    is_key(&state.get_chat_key())
-        .then(|| (Permission::Chat, Caller::from_shared_key(key, address, &state.admin_key, headers)))
+}
+
+pub fn build_sharing_ended_error() -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, "sharing_ended", "sharing with this link has ended")
 }
 
 /// Refuses requests from pages of another origin, and pages whose DNS name was rebound to loopback.

@@ -1,5 +1,6 @@
 //! Counts of the requests that enter through this node: totals for `/metrics`, recent samples for the dashboard.
 
+use crate::open_requests::OpenRequest;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -11,8 +12,6 @@ use tokio::time::Instant;
 
 /// One for each second.
 const SAMPLE_COUNT: usize = 300;
-/// Requests beyond this many get a 429 before their bodies are read.
-pub const MAX_OPEN_REQUESTS: usize = 1024;
 
 pub struct Activity {
     pub requests: Family<[(&'static str, &'static str); 1], Counter>,
@@ -59,19 +58,15 @@ impl Default for Activity {
 }
 
 impl Activity {
-    /// Returns `None` while `MAX_OPEN_REQUESTS` are open.
-    pub fn open_request(self: &Arc<Self>) -> Option<RequestTracker> {
-        let is_admitted = self.update_sample(|sample| {
-            let is_admitted = sample.waiting_count + sample.running_count < MAX_OPEN_REQUESTS;
-            sample.waiting_count += usize::from(is_admitted);
-            is_admitted
-        });
-        is_admitted.then(|| RequestTracker {
+    pub fn track_request(self: &Arc<Self>, request: Arc<OpenRequest>) -> RequestTracker {
+        self.update_sample(|sample| sample.waiting_count += 1);
+        RequestTracker {
             activity: self.clone(),
+            request,
             previous_time: Instant::now(),
             has_token: false,
             outcome: "cancelled",
-        })
+        }
     }
 
     pub fn get_current_sample(&self) -> Sample {
@@ -108,6 +103,7 @@ impl Activity {
 /// One open request. Dropping it counts the request under `outcome`.
 pub struct RequestTracker {
     activity: Arc<Activity>,
+    pub request: Arc<OpenRequest>,
     /// Of the arrival, then of the latest token.
     previous_time: Instant,
     has_token: bool,
@@ -156,7 +152,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn samples_follow_a_request_and_stay_bounded() {
         let activity = Arc::new(Activity::default());
-        let mut tracker = activity.open_request().unwrap();
+        let mut tracker = activity.track_request(OpenRequest::create_for_test());
         tokio::time::advance(Duration::from_millis(2500)).await;
         tracker.record_token();
         tracker.record_token();
@@ -170,14 +166,5 @@ mod tests {
         let samples = activity.list_samples();
         assert_eq!(samples.len(), SAMPLE_COUNT);
         assert!(samples.iter().all(|sample| sample.token_count == 0 && sample.running_count == 0));
-    }
-
-    #[test]
-    fn open_requests_are_limited() {
-        let activity = Arc::new(Activity::default());
-        let mut trackers: Vec<_> = (0..MAX_OPEN_REQUESTS).map(|_| activity.open_request().unwrap()).collect();
-        assert!(activity.open_request().is_none());
-        trackers.pop();
-        assert!(activity.open_request().is_some());
     }
 }

@@ -37,6 +37,10 @@ pub enum AdminCommand {
     Recover,
     /// Replies with a diagnosis of this node's network and memory.
     Doctor,
+    /// Revokes the key whose name or id prefix is `key`, and ends its requests.
+    RevokeKey { key: String },
+    /// Ends the request that `/cluster/requests` lists under `id`.
+    CancelRequest { id: String },
 }
 
 /// Accepts a number of bytes, or text as on the command line, such as `"500 MB"`.
@@ -51,7 +55,7 @@ fn deserialize_budget<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Resu
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShareRequest {
-    /// `None` closes the shared listener and replaces the chat key.
+    /// `None` ends sharing on every node, and revokes the keys of all links.
     pub listen: Option<SocketAddr>,
 }
 
@@ -60,6 +64,9 @@ pub struct ShareReply {
     /// The bound address of the shared listener, if there is one.
     pub address: Option<SocketAddr>,
     pub chat_key: String,
+    pub sharing: crate::SharingStatus,
+    /// Present if the change is in effect, but is not yet stored or committed.
+    pub warning: Option<String>,
 }
 
 /// The body of a successful reply to `POST /admin/command`.

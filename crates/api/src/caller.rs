@@ -1,7 +1,7 @@
 //! Who sent a request, and the queue key and cache scope that follow from that.
 
 use axum::http::HeaderMap;
-use layerpool_types::CacheScope;
+use layerpool_types::{CacheScope, KeyId};
 use std::net::IpAddr;
 
 /// Headers in which reverse proxies name their client.
@@ -10,6 +10,10 @@ const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "x-forwarded-for", "x-real-i
 /// One person or script, as far as the API can tell them apart. It holds no key, only hashes of it.
 #[derive(Clone)]
 pub struct Caller {
+    /// Shown to administrators.
+    pub name: String,
+    /// `None` for the machine's owner, whose access cannot be revoked.
+    pub key_id: Option<KeyId>,
     queue_key: u64,
     scope_key: [u8; 32],
 }
@@ -41,9 +45,15 @@ impl Caller {
         let derive_hash = |context| hash_parts(&blake3::derive_key(context, key.as_bytes()), location.iter().copied());
         let queue_hash = derive_hash("layerpool queue key 1");
         Self {
+            name: String::new(),
+            key_id: None,
             queue_key: u64::from_le_bytes(std::array::from_fn(|index| queue_hash[index])),
             scope_key: hash_parts(&derive_hash("layerpool cache scope 1"), claims.iter().copied()),
         }
+    }
+
+    pub fn attach_labels(self, name: impl Into<String>, key_id: Option<KeyId>) -> Self {
+        Self { name: name.into(), key_id, ..self }
     }
 
     /// Requests with equal queue keys share one turn in the queue, and one share of the node's limits.

@@ -1,6 +1,6 @@
 //! The small files that the API keeps in a node's data directory.
 
-use layerpool_platform::{read_optional_file, write_private_file};
+use layerpool_platform::{open_reserved_file, write_reserved_file};
 use std::{io, path::PathBuf};
 
 /// Holds the `HOST:PORT` at which client commands reach the running node.
@@ -11,34 +11,41 @@ pub const CHAT_KEY_FILE_NAME: &str = "api-key";
 pub const SHARE_FILE_NAME: &str = "share-address";
 
 /// Without a directory, nothing is found and nothing is written.
+#[derive(Clone)]
 pub struct ApiFiles(pub Option<PathBuf>);
 
 impl ApiFiles {
     /// Returns the trimmed content, or `None` for a file that is missing or empty.
     pub fn read_value(&self, file_name: &str) -> io::Result<Option<String>> {
         let Some(directory) = &self.0 else { return Ok(None) };
-        let bytes = read_optional_file(&directory.join(file_name))?.unwrap_or_default();
-        let text = String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}').trim().to_owned();
+        let bytes = open_reserved_file(&directory.join(file_name))?.unwrap_or_default();
+        let text = trim_value(&String::from_utf8_lossy(&bytes)).to_owned();
         Ok(Some(text).filter(|text| !text.is_empty()))
     }
 
-    /// Replaces the file atomically, unless it has that value already. Only its owner can read it.
+    /// Replaces the file, even on a full disk, unless it has that value already. Only its owner can read it.
     pub fn write_value(&self, file_name: &str, value: &str) -> io::Result<()> {
         let Some(directory) = &self.0 else { return Ok(()) };
         if self.read_value(file_name)?.unwrap_or_default() == value {
             return Ok(());
         }
-        write_private_file(&directory.join(file_name), format!("{value}\n").as_bytes())
+        write_reserved_file(&directory.join(file_name), format!("{value}\n").as_bytes())
     }
 
     /// Returns the key in `file_name`, which is created if necessary.
     pub fn load_key(&self, file_name: &str) -> io::Result<String> {
-        self.read_value(file_name)?.map_or_else(|| self.replace_key(file_name), Ok)
-    }
-
-    pub fn replace_key(&self, file_name: &str) -> io::Result<String> {
-        let key = format!("lp-{}", hex::encode(rand::random::<[u8; 16]>()));
+        let key = self.read_value(file_name)?.unwrap_or_else(crate::keys::generate_key);
         self.write_value(file_name, &key)?;
         Ok(key)
     }
+
+    pub fn remove_value(&self, file_name: &str) -> io::Result<()> {
+        let path = self.0.as_ref().map(|directory| directory.join(file_name));
+        path.filter(|path| path.exists()).map_or(Ok(()), std::fs::remove_file)
+    }
+}
+
+/// Removes the byte-order mark and the whitespace that editors add to a key or an address.
+pub fn trim_value(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
 }

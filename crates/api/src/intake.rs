@@ -1,51 +1,145 @@
 //! Admits a generation request of any protocol, and reads and parses its body within the node's limits.
 
 use crate::ServedModel;
-use crate::activity::{MAX_OPEN_REQUESTS, RequestTracker};
+use crate::activity::RequestTracker;
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::routes::convert_failure;
 use crate::server::ApiState;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use futures::TryStreamExt;
-use layerpool_types::GenerationError;
-use std::sync::Arc;
+use layerpool_types::{GenerationError, GenerationRequest};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 /// A body may have this many bytes for each token of the context, and at least `MIN_BODY_LIMIT_BYTES`.
 const BODY_BYTES_PER_TOKEN: usize = 64;
 const MIN_BODY_LIMIT_BYTES: usize = 2 << 20;
+/// Holds 32,768 tokens of ordinary text.
+const MAX_SMALL_BODY_BYTES: usize = 192 << 10;
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a body's turn to be read, and again for its transfer.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// The part of the fixed overhead that open requests may use, besides the headroom of the memory budget.
+const REQUEST_OVERHEAD_BYTES: u64 = 16 << 20;
+/// The API, the router and the first stage each keep a request.
+const REQUEST_COPY_COUNT: usize = 3;
+
+/// Limits the bodies that are in memory. The others stay in their sockets, and large ones never delay small ones.
+pub struct BodyPermits {
+    small: FairSemaphore,
+    large: FairSemaphore,
+}
+
+impl Default for BodyPermits {
+    fn default() -> Self {
+        Self { small: FairSemaphore::new(16, 4), large: FairSemaphore::new(2, 1) }
+    }
+}
 
 /// `parse_body` validates and tokenizes, on a thread that may block.
-pub async fn receive_request<T: Send + 'static>(
+pub async fn receive_request<T: AsRef<GenerationRequest> + Send + 'static>(
     state: &ApiState,
     caller: &Caller,
     body: Body,
     parse_body: impl FnOnce(&[u8], Arc<ServedModel>, &Caller) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<(T, RequestTracker), ApiError> {
-    let mut tracker = state.activity.open_request().ok_or_else(|| {
-        let message = format!("this node already has {MAX_OPEN_REQUESTS} open requests");
-        ApiError::new(StatusCode::TOO_MANY_REQUESTS, "queue_full", message)
-    })?;
+    let (mut tracker, permits) = match admit_request(state, caller, body.size_hint().exact()).await {
+        Ok(admission) => admission,
+        Err(error) => {
+            _ = timeout(DISCARD_TIMEOUT, read_body(body, 0)).await;
+            return Err(error);
+        }
+    };
     let read_request = async {
         let model = state.backend.get_model();
         let context_tokens = model.as_ref().map_or(0, |model| model.context_tokens as usize);
         // The body is read even without a model, since a client that is still sending would miss the 503.
         let body = read_body(body, MIN_BODY_LIMIT_BYTES.max(context_tokens * BODY_BYTES_PER_TOKEN)).await?;
-        let model = model.map_err(GenerationError::Unavailable)?;
-        let permit = state.tokenizer_permits.clone().acquire_owned().await.map_err(convert_failure)?;
-        let caller = caller.clone();
+        let (model, caller) = (model.map_err(GenerationError::Unavailable)?, caller.clone());
         let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            parse_body(&body, model, &caller)
+            let (result, is_large) = (parse_body(&body, model, &caller), body.len() > MAX_SMALL_BODY_BYTES);
+            drop(body);
+            if is_large {
+                layerpool_platform::release_free_heap();
+            }
+            drop(permits);
+            result
         });
-        task.await.map_err(convert_failure)?
+        let request = task.await.map_err(convert_failure)??;
+        charge_memory(state, &tracker, request.as_ref())?;
+        Ok::<_, ApiError>(request)
     };
     let request = read_request.await.inspect_err(|error| tracker.outcome = error.code)?;
     Ok((request, tracker))
+}
+
+/// Opens the request, and waits for the permits to read a body of `body_bytes`.
+async fn admit_request(
+    state: &ApiState,
+    caller: &Caller,
+    body_bytes: Option<u64>,
+) -> Result<(RequestTracker, [OwnedSemaphorePermit; 2]), ApiError> {
+    let mut tracker = state.activity.track_request(state.open_requests.open_request(caller, state.max_request_count)?);
+    confirm_key(state, caller).await.inspect_err(|error| tracker.outcome = error.code)?;
+    let is_small = body_bytes.is_some_and(|byte_count| byte_count <= MAX_SMALL_BODY_BYTES as u64);
+    let semaphore = if is_small { &state.body_permits.small } else { &state.body_permits.large };
+    let Ok(permits) = timeout(BODY_TIMEOUT, semaphore.acquire_permits(caller.get_queue_key())).await else {
+        let error = ApiError::from(GenerationError::QueueFull);
+        tracker.outcome = error.code;
+        return Err(error);
+    };
+    Ok((tracker, permits))
+}
+
+/// A restarted node generates nothing for a key until it knows whether that key was revoked meanwhile.
+async fn confirm_key(state: &ApiState, caller: &Caller) -> Result<(), ApiError> {
+    let Some(key_id) = caller.key_id else { return Ok(()) };
+    match timeout(CONFIRMATION_TIMEOUT, state.policy.clone().wait_for(|policy| !policy.is_unconfirmed)).await {
+        Ok(Ok(policy)) => policy.keys.get(&key_id).map_or(Ok(()), |key| key.check_validity()),
+        _ => Err(GenerationError::Unavailable(state.backend.get_status().explanation).into()),
+    }
+}
+
+fn charge_memory(state: &ApiState, tracker: &RequestTracker, request: &GenerationRequest) -> Result<(), ApiError> {
+    let sampling_bytes = postcard::experimental::serialized_size(&request.sampling).map_err(convert_failure)?;
+    let byte_count = REQUEST_COPY_COUNT * (size_of_val(&request.prompt[..]) + sampling_bytes);
+    let max_bytes = REQUEST_OVERHEAD_BYTES + state.cluster.as_ref().map_or(0, |cluster| cluster.get_headroom_bytes());
+    state.open_requests.charge_request(&tracker.request, request.prompt.len() as u32, byte_count as u64, max_bytes)
+}
+
+/// A semaphore of which one caller can hold, or wait for, only `caller_permit_count` permits.
+struct FairSemaphore {
+    shared: Arc<Semaphore>,
+    caller_permit_count: usize,
+    by_queue_key: Mutex<HashMap<u64, Weak<Semaphore>>>,
+}
+
+impl FairSemaphore {
+    fn new(permit_count: usize, caller_permit_count: usize) -> Self {
+        Self { shared: Arc::new(Semaphore::new(permit_count)), caller_permit_count, by_queue_key: Mutex::default() }
+    }
+
+    async fn acquire_permits(&self, queue_key: u64) -> [OwnedSemaphorePermit; 2] {
+        let own_permit = self.get_caller_semaphore(queue_key).acquire_owned().await;
+        [own_permit, self.shared.clone().acquire_owned().await].map(|permit| permit.expect("no semaphore is closed"))
+    }
+
+    fn get_caller_semaphore(&self, queue_key: u64) -> Arc<Semaphore> {
+        let mut semaphores = self.by_queue_key.lock();
+        semaphores.retain(|_, semaphore| semaphore.strong_count() > 0);
+        let existing = semaphores.get(&queue_key).and_then(Weak::upgrade);
+        let semaphore = existing.unwrap_or_else(|| Arc::new(Semaphore::new(self.caller_permit_count)));
+        semaphores.insert(queue_key, Arc::downgrade(&semaphore));
+        semaphore
+    }
 }
 
 /// The excess of an oversized body is read and discarded: a client that writes all before it reads would otherwise see

@@ -8,22 +8,32 @@ mod activity;
 mod admin;
 mod backend;
 mod caller;
+mod cluster;
 mod dashboard;
 mod error;
 mod files;
 mod intake;
+mod keys;
+mod listener;
 mod markdown;
 mod metrics;
+mod open_requests;
 mod openai;
+mod request_list;
 mod routes;
 mod server;
+mod sharing;
 mod status;
 
 pub use admin::*;
 pub use async_trait::async_trait;
 pub use backend::*;
-pub use files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME};
-pub use server::{ApiServer, start_api};
+pub use cluster::*;
+pub use files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, trim_value};
+pub use keys::{CreateKeyReply, CreateKeyRequest};
+pub use open_requests::{OpenRequests, RequestState, RequestSummary};
+pub use request_list::{RequestList, RequestStatus};
+pub use server::{ApiServer, start_api, start_cluster_api};
 pub use status::*;
 
 pub fn get_unix_seconds() -> u64 {

@@ -3,16 +3,20 @@
 use crate::access::{
     Exposure, allow_cross_origin, authenticate_request, require_admin_permission, require_chat_permission,
 };
+use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::server::ApiState;
-use crate::{AdminCommand, AdminReply, ShareReply, ShareRequest, dashboard, metrics, openai};
+use crate::{
+    AdminCommand, AdminReply, KeyType, ShareReply, ShareRequest, SharingStatus, dashboard, keys, metrics, openai,
+    request_list, sharing,
+};
 use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use layerpool_types::GenerationError;
 use serde_json::json;
 use std::sync::Arc;
@@ -29,12 +33,15 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
         .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))
         .route("/chat/markdown", crate::markdown::build_route())
+        .route("/cluster/requests", get(request_list::list_requests))
+        .route("/cluster/sharing", get(get_sharing))
         .route("/metrics", get(metrics::get_metrics))
         .route_layer(from_fn(require_chat_permission));
     if exposure != Exposure::Shared {
         let admin_router = Router::new()
             .route("/admin/access", get(async || StatusCode::NO_CONTENT))
             .route("/admin/command", post(run_command))
+            .route("/admin/keys", get(keys::list_keys).post(keys::create_key))
             .route("/admin/share", post(set_sharing))
             .route_layer(from_fn(require_admin_permission));
         router = router.merge(admin_router);
@@ -78,11 +85,22 @@ async fn set_sharing(
     request: Result<Json<ShareRequest>, JsonRejection>,
 ) -> Result<Json<ShareReply>, ApiError> {
     let Json(request) = request.map_err(convert_rejection)?;
-    let task = tokio::task::spawn_blocking(move || state.set_sharing(request.listen));
+    let task = tokio::spawn(async move {
+        match request.listen {
+            Some(listen) => sharing::start_sharing(&state, listen).await,
+            None => Ok(sharing::stop_sharing(&state).await),
+        }
+    });
     task.await.map_err(convert_failure)?.map(Json).map_err(convert_failure)
 }
 
-fn convert_rejection(rejection: JsonRejection) -> ApiError {
+async fn get_sharing(State(state): SharedState, Extension(caller): Extension<Caller>) -> Json<SharingStatus> {
+    let policy = state.policy.borrow();
+    let key = caller.key_id.and_then(|id| policy.keys.get(&id)).filter(|key| key.kind == KeyType::Personal);
+    Json(SharingStatus { key_name: key.map(|key| key.name.clone()), ..policy.sharing.clone() })
+}
+
+pub fn convert_rejection(rejection: JsonRejection) -> ApiError {
     // The source omits the preamble about deserialization, which means nothing to a user of the dashboard.
     let message = std::error::Error::source(&rejection).map_or_else(|| rejection.body_text(), ToString::to_string);
     ApiError::new(rejection.status(), "invalid_json", message)

@@ -1,23 +1,23 @@
-//! Listeners, and the state that their handlers share.
+//! Starts the API, and holds the state that its handlers share.
 
 use crate::access::Exposure;
 use crate::activity::Activity;
-use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME, SHARE_FILE_NAME};
-use crate::{Backend, ShareReply, routes};
-use axum::serve::ListenerExt;
+use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME};
+use crate::intake::BodyPermits;
+use crate::listener::{ConnectionTable, Listener};
+use crate::sharing::{self, SharedListeners};
+use crate::{AccessPolicy, Backend, Cluster, OpenRequests};
 use parking_lot::Mutex;
-use socket2::SockRef;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::{io, path::Path};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
-/// Requests whose bodies are parsed and tokenized at one time.
-const TOKENIZER_CONCURRENCY: usize = 4;
-/// Left to itself the kernel buffers megabytes, which would hide a client that has stopped reading.
-const SEND_BUFFER_BYTES: usize = 64 << 10;
+/// For the cluster: a full queue of other nodes' requests, chain links, shard transfers and files.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 192;
+const MIN_CONNECTION_COUNT: u64 = 16;
+const MAX_CONNECTION_COUNT: u64 = 1280;
 
 /// A running API. Dropping it closes its listeners.
 pub struct ApiServer {
@@ -34,14 +34,42 @@ pub async fn start_api(
     data_directory: Option<&Path>,
     backend: Arc<dyn Backend>,
 ) -> io::Result<ApiServer> {
+    start_server(listen, data_directory, backend, None).await
+}
+
+/// As `start_api`, with the keys, sharing and request list of the cluster of `node`.
+pub async fn start_cluster_api(
+    listen: SocketAddr,
+    data_directory: &Path,
+    node: Arc<impl Backend + Cluster>,
+) -> io::Result<ApiServer> {
+    start_server(listen, Some(data_directory), node.clone(), Some(node)).await
+}
+
+async fn start_server(
+    listen: SocketAddr,
+    data_directory: Option<&Path>,
+    backend: Arc<dyn Backend>,
+    cluster: Option<Arc<dyn Cluster>>,
+) -> io::Result<ApiServer> {
     let files = ApiFiles(data_directory.map(Path::to_owned));
+    let descriptor_count = layerpool_platform::raise_descriptor_limit()?.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    // A request needs a second descriptor, for the connection to its first stage.
+    let max_connection_count = (descriptor_count / 2).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT) as usize;
     let state = Arc::new(ApiState {
         backend,
+        policy: cluster.as_ref().map_or_else(|| watch::Sender::default().subscribe(), |cluster| cluster.watch_policy()),
+        open_requests: cluster.as_ref().map(|cluster| cluster.get_open_requests()).unwrap_or_default(),
+        cluster,
         admin_key: files.load_key(ADMIN_KEY_FILE_NAME)?,
         chat_key: Mutex::new(files.load_key(CHAT_KEY_FILE_NAME)?),
         activity: Arc::default(),
-        tokenizer_permits: Arc::new(Semaphore::new(TOKENIZER_CONCURRENCY)),
-        shared_listener: Mutex::new(None),
+        // The remaining connections serve status, administration and refusals.
+        max_request_count: max_connection_count * 4 / 5,
+        body_permits: BodyPermits::default(),
+        connections: Arc::new(ConnectionTable::new(max_connection_count)),
+        shared_listeners: tokio::sync::Mutex::default(),
+        shutdown: CancellationToken::new(),
         files,
     });
     let exposure = if listen.ip().is_loopback() { Exposure::Loopback } else { Exposure::Network };
@@ -52,13 +80,8 @@ pub async fn start_api(
     if let Err(error) = state.files.write_value(ADDRESS_FILE_NAME, &address) {
         tracing::warn!("commands need --api {address}, since the address cannot be stored: {error}");
     }
-    if let Some(text) = state.files.read_value(SHARE_FILE_NAME)? {
-        // The machine's address may have changed since; the node must start regardless.
-        let listen = text.parse().map_err(io::Error::other);
-        if let Err(error) = listen.and_then(|listen| state.set_sharing(Some(listen))) {
-            tracing::warn!("sharing on {text} is off until `layerpool share` is run again: {error}");
-        }
-    }
+    sharing::resume_sharing(state).await?;
+    tokio::spawn(state.shutdown.clone().run_until_cancelled_owned(sharing::follow_policy(state.clone())));
     Ok(server)
 }
 
@@ -91,73 +114,30 @@ impl ApiServer {
 
 impl Drop for ApiServer {
     fn drop(&mut self) {
-        // The shared listener's task holds the state that holds the listener.
-        self.state.shared_listener.lock().take();
+        // The tasks hold the state that holds the shared listeners.
+        self.state.shutdown.cancel();
     }
 }
 
 pub struct ApiState {
     pub backend: Arc<dyn Backend>,
+    pub cluster: Option<Arc<dyn Cluster>>,
+    pub policy: watch::Receiver<AccessPolicy>,
     pub admin_key: String,
+    /// The key of this node's share link, and of `--api-listen` on a network address.
+    pub chat_key: Mutex<String>,
     pub activity: Arc<Activity>,
-    pub tokenizer_permits: Arc<Semaphore>,
-    chat_key: Mutex<String>,
-    shared_listener: Mutex<Option<Listener>>,
-    files: ApiFiles,
+    pub open_requests: Arc<OpenRequests>,
+    pub max_request_count: usize,
+    pub body_permits: BodyPermits,
+    pub connections: Arc<ConnectionTable>,
+    pub shared_listeners: tokio::sync::Mutex<SharedListeners>,
+    pub shutdown: CancellationToken,
+    pub files: ApiFiles,
 }
 
 impl ApiState {
     pub fn get_chat_key(&self) -> String {
         self.chat_key.lock().clone()
     }
-
-    /// Opens the shared listener on `listen`, or closes it and replaces the chat key. Blocks on the disk.
-    pub fn set_sharing(self: &Arc<Self>, listen: Option<SocketAddr>) -> io::Result<ShareReply> {
-        let mut shared_listener = self.shared_listener.lock();
-        match listen {
-            Some(listen) if shared_listener.as_ref().is_some_and(|listener| listener.address == listen) => {}
-            Some(listen) => {
-                let listener = Listener::bind_address(listen, Exposure::Shared, self)?;
-                self.files.write_value(SHARE_FILE_NAME, &listener.address.to_string())?;
-                *shared_listener = Some(listener);
-            }
-            None => {
-                *shared_listener = None;
-                let chat_key = self.files.replace_key(CHAT_KEY_FILE_NAME)?;
-                *self.chat_key.lock() = chat_key;
-                self.files.write_value(SHARE_FILE_NAME, "")?;
-            }
-        }
-        Ok(ShareReply {
-            address: shared_listener.as_ref().map(|listener| listener.address),
-            chat_key: self.get_chat_key(),
-        })
-    }
-}
-
-struct Listener {
-    address: SocketAddr,
-    _task: AbortOnDropHandle<io::Result<()>>,
-}
-
-impl Listener {
-    fn bind_address(listen: SocketAddr, exposure: Exposure, state: &Arc<ApiState>) -> io::Result<Self> {
-        let listener = std::net::TcpListener::bind(listen)
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen for HTTP on {listen}: {error}")))?;
-        listener.set_nonblocking(true)?;
-        let address = listener.local_addr()?;
-        let listener = TcpListener::from_std(listener)?.tap_io(|stream| {
-            if let Err(error) = configure_connection(stream) {
-                tracing::debug!("cannot set the options of an HTTP connection: {error}");
-            }
-        });
-        let service = routes::build_router(state, exposure).into_make_service_with_connect_info::<SocketAddr>();
-        let task = tokio::spawn(axum::serve(listener, service).into_future());
-        Ok(Self { address, _task: AbortOnDropHandle::new(task) })
-    }
-}
-
-fn configure_connection(stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    SockRef::from(stream).set_send_buffer_size(SEND_BUFFER_BYTES)
 }

@@ -1,11 +1,12 @@
 //! This release opens the data directory that the first one wrote, and refuses files of an unknown version.
 //!
-//! `fixtures/data-directory-1` holds a cluster of one node whose keys protect nothing. It must never be regenerated:
-//! a release that changes a format migrates it, and adds a fixture of its own.
+//! `fixtures/data-directory-1` holds a cluster of one node whose keys protect nothing, and `data-directory-1-shared`
+//! one that has also removed a machine and printed a share link. They must never be regenerated: a release that
+//! changes a format migrates them, and adds a fixture of its own.
 
 use anyhow::Result;
 use layerpool_testbed::{
-    Cluster, ClusterOptions, Isolation, Reference, Testbed,
+    Cluster, ClusterOptions, Endpoint, Isolation, Reference, Testbed,
     load::{ChatClient, Outcome, create_single_turn_request},
     run_to_completion, wait_until,
 };
@@ -16,7 +17,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-1");
 
 /// The node is not started, and resumes from a copy of the fixture.
-fn prepare_cluster() -> Result<Cluster> {
+fn prepare_cluster(fixture_directory: &str) -> Result<Cluster> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 256);
     let mut cluster =
         Cluster::prepare_nodes(&Testbed::create_uniform(1, "100 MB", Isolation::Loopback)?, &options, [0])?;
@@ -24,14 +25,14 @@ fn prepare_cluster() -> Result<Cluster> {
     node.role_arguments.clear();
     fs::create_dir_all(&node.data_directory)?;
     run_to_completion(
-        Command::new("cp").arg("-R").arg(format!("{FIXTURE_DIRECTORY}/data/.")).arg(&node.data_directory),
+        Command::new("cp").arg("-R").arg(format!("{fixture_directory}/data/.")).arg(&node.data_directory),
     )?;
     Ok(cluster)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn first_release_directory_serves_its_plan() -> Result<()> {
-    let mut cluster = prepare_cluster()?;
+    let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
     cluster.start_remaining_nodes()?;
     let status = cluster.wait_until_serving(TIMEOUT).await?;
     let endpoint = &cluster.nodes[0].endpoint;
@@ -50,7 +51,7 @@ async fn first_release_directory_serves_its_plan() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn file_of_an_unknown_version_stops_the_node_and_is_kept() -> Result<()> {
     for file_name in ["cluster", "identity"] {
-        let mut cluster = prepare_cluster()?;
+        let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
         let path = cluster.nodes[0].data_directory.join(file_name);
         let mut bytes = fs::read(&path)?;
         bytes[0] = 200;
@@ -61,6 +62,30 @@ async fn file_of_an_unknown_version_stops_the_node_and_is_kept() -> Result<()> {
         let log = cluster.nodes[0].read_log()?;
         assert!(log.contains(&format!("{file_name}: format version 200 is not supported")), "{log}");
         assert_eq!(fs::read(&path)?, bytes);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn share_link_and_rotated_secret_of_version_1_survive_the_migration() -> Result<()> {
+    let fixture_directory = format!("{FIXTURE_DIRECTORY}-shared");
+    let read_fixture = |name| fs::read_to_string(format!("{fixture_directory}/{name}"));
+    let parse_credentials = |code: String| code.parse::<layerpool_transport::JoinCode>().map(|code| code.credentials);
+    let mut cluster = prepare_cluster(&fixture_directory)?;
+    let (address, link_key) = (Testbed::allocate_loopback_address(), read_fixture("data/api-key")?.trim().to_owned());
+    fs::write(cluster.nodes[0].data_directory.join("share-address"), format!("{address}\n"))?;
+    let link = Endpoint { address, api_key: Some(link_key), ..cluster.nodes[0].endpoint.clone() };
+    // The second start reads what the first one has migrated.
+    for key_name in ["first", "second"] {
+        cluster.start_remaining_nodes()?;
+        assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.members.len(), 1);
+        let node = &mut cluster.nodes[0];
+        ChatClient::new(&link, TIMEOUT).complete_request(create_single_turn_request(40, 8, 1)).await?;
+        assert_eq!(parse_credentials(node.run_cli(&["invite"])?)?, parse_credentials(read_fixture("join-code")?)?);
+        node.run_cli(&["keys", "create", key_name])?;
+        let keys = node.run_cli(&["keys", "list"])?;
+        assert!(keys.contains("link of node-0") && keys.contains("first"), "{keys}");
+        node.kill_process();
     }
     Ok(())
 }

@@ -58,6 +58,7 @@ pub struct Membership {
     driver: Arc<Driver>,
     prober: Arc<Prober>,
     discovery: Arc<DiscoveryState>,
+    uses_discovery: bool,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -93,7 +94,7 @@ impl Membership {
         let prober = Arc::new(Prober::new(driver.clone(), uses_discovery.then(|| discovery.clone())));
         tasks.spawn(prober.clone().serve_requests());
         tasks.spawn(AccessProber::new(prober.clone(), ping_samples).run_event_loop());
-        Ok(Self { driver, prober, discovery, _tasks: Arc::new(tasks) })
+        Ok(Self { driver, prober, discovery, uses_discovery, _tasks: Arc::new(tasks) })
     }
 
     /// Edits this node's facts. Changes are merged and published at a bounded rate, so frequent calls are cheap.
@@ -141,6 +142,22 @@ impl Membership {
     pub async fn approve_pairing(&self, code: PairingCode) -> Result<String, PairingError> {
         let join_code = self.driver.transport.create_join_code();
         pairing::approve_candidate(self.discovery.observations.subscribe(), code, &join_code).await
+    }
+
+    /// Answers mDNS queries for `name` with this machine's address while `rank` is `Some`, unless a node of a lower
+    /// rank does. Returns `false`, and does nothing, if this node does not use discovery.
+    pub fn serve_host_name(&self, name: String, mut rank: watch::Receiver<Option<u32>>) -> bool {
+        if self.uses_discovery {
+            let transport = self.driver.transport.clone();
+            tokio::spawn(async move {
+                while rank.wait_for(Option::is_some).await.is_ok() {
+                    if let Err(error) = discovery::answer_queries(&name, &transport, &mut rank).await {
+                        return tracing::warn!("cannot answer for {name}: {error}");
+                    }
+                }
+            });
+        }
+        self.uses_discovery
     }
 
     pub fn get_counters(&self) -> MembershipCounters {

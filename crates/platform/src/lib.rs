@@ -2,6 +2,7 @@
 
 mod cgroup;
 mod cpu_share;
+mod descriptors;
 mod heap;
 mod huge_pages;
 mod memory;
@@ -9,12 +10,14 @@ mod memory_pressure;
 mod power;
 mod private_file;
 mod processor;
+mod reserved_file;
 mod service;
 mod swap;
 mod thread_priority;
 mod throttle;
 
 pub use cpu_share::CpuShareSampler;
+pub use descriptors::raise_descriptor_limit;
 pub use heap::release_free_heap;
 pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory};
@@ -22,6 +25,7 @@ pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
 pub use private_file::{read_optional_file, write_private_file};
 pub use processor::read_processor_model;
+pub use reserved_file::{open_reserved_file, write_reserved_file};
 pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
 pub use thread_priority::lower_thread_priority;

@@ -27,6 +27,6 @@ pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
-fn attach_path(path: &Path, error: io::Error) -> io::Error {
+pub(crate) fn attach_path(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }

@@ -15,6 +15,7 @@ pub enum Service {
     Shards,
     ChainLink,
     Requests,
+    RequestList,
     Status,
 }
 

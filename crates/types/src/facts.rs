@@ -1,6 +1,6 @@
 //! What each node declares about itself through gossip.
 
-use crate::{ComputeSpeed, ContentHash, ShardKey, ShardSet};
+use crate::{ComputeSpeed, ContentHash, KeyId, ShardKey, ShardSet};
 use serde::{Deserialize, Serialize};
 
 /// Every change reaches every member, so only slowly changing values belong here.
@@ -17,6 +17,10 @@ pub struct NodeFacts {
     pub availability: Availability,
     /// Verified shards that this node can serve from its disk, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
+    /// The port on which this node serves the cluster's share link.
+    pub gateway_port: Option<u16>,
+    /// Keys that were revoked on this node, until the voters have committed that.
+    pub revoked_keys: Vec<KeyId>,
 }
 
 impl ComputeSpeed {

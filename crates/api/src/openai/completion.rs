@@ -76,7 +76,7 @@ impl Completion {
             epoch: None,
             cached_token_count: 0,
             output_token_count: 0,
-            events: relay_events(events),
+            events: relay_events(events, tracker.request.clone()),
             tracker,
             decoder: StreamDecoder::default(),
             stop_filter: StopFilter::new(std::mem::take(&mut request.stop_strings)),

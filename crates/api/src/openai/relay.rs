@@ -1,9 +1,11 @@
 //! Decouples a backend from a slow client, and cancels the request of a client that has stopped reading.
 
 use crate::error::ApiError;
+use crate::open_requests::OpenRequest;
 use axum::http::StatusCode;
 use layerpool_types::GenerationEvent;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -14,36 +16,42 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub type RelayedEvents = mpsc::Receiver<Result<GenerationEvent, ApiError>>;
 
 /// Drains `source` as fast as it fills. The backlog is bounded by the request's `max_tokens`.
-pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>) -> RelayedEvents {
+pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>, request: Arc<OpenRequest>) -> RelayedEvents {
     let (sender, receiver) = mpsc::channel(1);
     tokio::spawn(async move {
         let mut backlog = VecDeque::new();
         let mut deadline = Instant::now();
         let mut is_source_open = true;
-        while is_source_open || !backlog.is_empty() {
+        let error = loop {
+            if !is_source_open && backlog.is_empty() {
+                break None;
+            }
             tokio::select! {
                 biased;
-                () = sender.closed() => return,
+                () = sender.closed() => break None,
+                error = request.wait_for_cancellation() => break Some(error),
                 Ok(permit) = sender.reserve(), if !backlog.is_empty() => {
                     permit.send(Ok(backlog.pop_front().expect("the backlog is not empty")));
                     deadline = Instant::now() + STALL_TIMEOUT;
                 }
                 () = sleep_until(deadline), if !backlog.is_empty() => {
-                    drop((source, backlog));
                     let message = format!("the client read no output for {STALL_TIMEOUT:?}");
-                    let error = ApiError::new(StatusCode::REQUEST_TIMEOUT, "client_stalled", message);
-                    // This fails only if the client has disconnected meanwhile.
-                    let _ = sender.send(Err(error)).await;
-                    return;
+                    break Some(ApiError::new(StatusCode::REQUEST_TIMEOUT, "client_stalled", message));
                 }
                 event = source.recv(), if is_source_open => {
                     if backlog.is_empty() {
                         deadline = Instant::now() + STALL_TIMEOUT;
                     }
                     is_source_open = event.is_some();
-                    backlog.extend(event);
+                    backlog.extend(event.inspect(|event| request.record_event(event)));
                 }
             }
+        };
+        drop((source, backlog));
+        request.record_end();
+        if let Some(error) = error {
+            // This fails only if the client has disconnected meanwhile.
+            let _ = sender.send(Err(error)).await;
         }
     });
     receiver
@@ -56,7 +64,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_client_gets_every_event_and_never_blocks_the_source() {
         let (sender, source) = mpsc::channel(1);
-        let mut events = relay_events(source);
+        let mut events = relay_events(source, OpenRequest::create_for_test());
         let start_time = Instant::now();
         for position in 0..100 {
             sender.send(GenerationEvent::Queued { position }).await.unwrap();
@@ -73,7 +81,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn stalled_client_is_cancelled_and_then_told_why() {
         let (sender, source) = mpsc::channel(1);
-        let mut events = relay_events(source);
+        let mut events = relay_events(source, OpenRequest::create_for_test());
         let start_time = Instant::now();
         for position in 0..3 {
             sender.send(GenerationEvent::Queued { position }).await.unwrap();

@@ -45,6 +45,12 @@ pub struct ValidRequest {
     pub includes_usage: bool,
 }
 
+impl AsRef<GenerationRequest> for ValidRequest {
+    fn as_ref(&self) -> &GenerationRequest {
+        &self.generation
+    }
+}
+
 struct Prompt {
     tokens: Vec<u32>,
     conversation_key: u64,

@@ -53,6 +53,13 @@ pub enum AdminSubcommand {
     Recover(ClientOptions),
     /// Diagnose this machine's network and memory
     Doctor(ClientOptions),
+    /// End a running or waiting request, on whichever machine it is
+    Cancel {
+        /// The id that `layerpool status` shows
+        id: String,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
 }
 
 pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result<()> {
@@ -71,6 +78,7 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
         AdminSubcommand::Leave(client) => (client, AdminCommand::Leave),
         AdminSubcommand::Remove { node, force, client } => (client, AdminCommand::Remove { node, force }),
         AdminSubcommand::Recover(client) => (client, AdminCommand::Recover),
+        AdminSubcommand::Cancel { id, client } => (client, AdminCommand::CancelRequest { id }),
         AdminSubcommand::Doctor(client) => (client, AdminCommand::Doctor),
     };
     send_command(&client, &command).await

@@ -3,7 +3,7 @@
 use super::options::DataDirectoryOption;
 use anyhow::{Context, anyhow, bail};
 use futures::TryStreamExt;
-use layerpool_api::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, AdminCommand, AdminReply, ClusterStatus};
+use layerpool_api::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, AdminCommand, AdminReply, ClusterStatus, trim_value};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
@@ -68,7 +68,7 @@ impl ApiClient {
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but cross-compiles without CMake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).connect_timeout(CONNECT_TIMEOUT).build()?;
-        Ok(Self { url, key: key.map(|key| key.trim().to_owned()), http })
+        Ok(Self { url, key: key.map(|key| trim_value(key).to_owned()), http })
     }
 
     pub fn from_address(address: impl std::fmt::Display, key: Option<&str>) -> anyhow::Result<Self> {

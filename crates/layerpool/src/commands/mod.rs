@@ -5,6 +5,7 @@ mod chat;
 mod client;
 mod demo;
 mod foreground;
+mod keys;
 mod model;
 mod options;
 mod pairing;
@@ -32,6 +33,9 @@ pub enum Command {
     Dashboard(client::ClientOptions),
     /// Open the API and the chat page to colleagues whose machines are not nodes
     Share(share::ShareOptions),
+    /// Create, list and revoke the keys of people and scripts
+    #[command(subcommand)]
+    Keys(keys::KeysCommand),
     #[command(flatten)]
     Admin(admin::AdminSubcommand),
     /// Change the served model, or write a synthetic one
@@ -54,6 +58,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Chat(options) => run_future(chat::run_chat(options)),
         Command::Dashboard(options) => run_future(share::run_dashboard(options)),
         Command::Share(options) => run_future(share::run_share(options)),
+        Command::Keys(command) => run_future(keys::run_keys_command(command)),
         Command::Admin(subcommand) => run_future(admin::run_admin_subcommand(subcommand)),
         Command::Model(command) => run_future(model::run_model_command(command)),
         Command::Service(command) => service::run_service_command(command),

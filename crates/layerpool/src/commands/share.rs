@@ -1,7 +1,7 @@
 //! `layerpool share` and `layerpool dashboard`: links to the web pages, with their keys.
 
 use super::client::ClientOptions;
-use super::terminal::write_output;
+use super::terminal::{sanitize_line, write_notice, write_output};
 use super::values::parse_listen_address;
 use layerpool_api::{ShareReply, ShareRequest};
 use std::net::SocketAddr;
@@ -13,26 +13,38 @@ pub struct ShareOptions {
     /// The address that colleagues connect to
     #[arg(long, value_name = "ADDR:PORT", default_value = "0.0.0.0:7182", value_parser = parse_listen_address)]
     listen: SocketAddr,
-    /// Stop sharing, and make the old key useless
+    /// Stop sharing on all machines, and revoke the keys of all share links
     #[arg(long, conflicts_with = "listen")]
     stop: bool,
 }
 
 pub async fn run_share(options: ShareOptions) -> anyhow::Result<()> {
     let request = ShareRequest { listen: (!options.stop).then_some(options.listen) };
-    let ShareReply { address, chat_key } = options.client.build_client()?.post_json("/admin/share", &request).await?;
+    let ShareReply { address, chat_key, sharing, warning } =
+        options.client.build_client()?.post_json("/admin/share", &request).await?;
+    if let Some(warning) = warning {
+        write_notice(format!("Warning: {}.\n", sanitize_line(&warning)));
+    }
     let Some(address) = address else {
         write_output("Sharing is off, and the old key no longer works.\n");
         return Ok(());
     };
-    for address in expand_wildcard(address)? {
-        write_output(&format!("Chat page:  http://{address}/chat#key={chat_key}\nOpenAI API: http://{address}/v1\n"));
-    }
+    let urls: Vec<_> = expand_wildcard(address)?.iter().map(|address| format!("http://{address}")).collect();
+    let name_url = sharing.name_url.filter(|_| address.ip().is_unspecified());
+    write_output(&format_addresses(name_url.as_ref(), &urls, &chat_key));
     write_output(&format!(
         "API key:    {chat_key}\n\nThe key allows chat and status, not administration. This address uses plain HTTP, \
-         so share it on a network that you trust.\n`layerpool share --stop` ends sharing.\n"
+         so share it on a network that you trust.\n`layerpool keys create NAME` gives a person a key of their own. \
+         `layerpool share --stop` ends sharing.\n"
     ));
     Ok(())
+}
+
+/// The links for `key`: first under the cluster's name, which outlasts any one machine.
+pub fn format_addresses(name_url: Option<&String>, machine_urls: &[String], key: &str) -> String {
+    let format_links = |url: &String| format!("Chat page:  {url}/chat#key={key}\nOpenAI API: {url}/v1\n");
+    let name_links = name_url.map(|url| format_links(url) + "\nWhere .local names do not resolve:\n");
+    name_links.into_iter().chain(machine_urls.iter().map(format_links)).collect()
 }
 
 /// The addresses under which other machines reach a listener that is bound to `address`.

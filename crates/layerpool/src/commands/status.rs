@@ -3,12 +3,16 @@
 use super::client::ClientOptions;
 use super::terminal::{format_table, sanitize_line, write_output};
 use console::style;
-use layerpool_api::{ChainState, ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus};
+use layerpool_api::{
+    ChainState, ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus, RequestList,
+    RequestStatus,
+};
 use layerpool_types::{format_bit_rate, format_size};
 use serde::Serialize;
 
 /// The tables of a larger cluster would scroll the summary and any failure out of the terminal.
 const MAX_FULL_MEMBER_COUNT: usize = 64;
+const MAX_REQUEST_ROW_COUNT: usize = 20;
 
 #[derive(clap::Args)]
 pub struct StatusOptions {
@@ -17,18 +21,51 @@ pub struct StatusOptions {
     /// Print the JSON of /cluster/status
     #[arg(long)]
     json: bool,
-    /// Also list the serving chains and available machines of a cluster of more than 64
+    /// List every request, and the serving chains and available machines of a cluster of more than 64
     #[arg(long, conflicts_with = "json")]
     all: bool,
 }
 
 pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
     let client = options.client.build_client()?;
-    write_output(&match options.json {
-        true => format!("{:#}\n", client.fetch_json::<serde_json::Value>("/cluster/status").await?),
-        false => format_status(&client.fetch_status().await?, options.all),
-    });
+    if options.json {
+        write_output(&format!("{:#}\n", client.fetch_json::<serde_json::Value>("/cluster/status").await?));
+        return Ok(());
+    }
+    write_output(&format_status(&client.fetch_status().await?, options.all));
+    write_output(&format_requests(&client.fetch_json("/cluster/requests").await?, options.all));
     Ok(())
+}
+
+fn format_requests(list: &RequestList, lists_all: bool) -> String {
+    let RequestList { running_count, waiting_count, tokens_per_second, is_complete, requests } = list;
+    let scope = if *is_complete { "Requests" } else { "Requests on this machine (the others cannot be listed)" };
+    let title = format!("{scope}: {running_count} running, {waiting_count} waiting, {tokens_per_second:.1} tokens/s");
+    let mut text = format!("\n{}\n", style(title).bold());
+    let row_count = if lists_all { requests.len() } else { requests.len().min(MAX_REQUEST_ROW_COUNT) };
+    if row_count > 0 {
+        let heading = ["REQUEST", "USER", "MACHINE", "STATE", "AGE", "PROMPT", "OUTPUT", "TOKENS/S"].map(str::to_owned);
+        let rows = std::iter::once(heading).chain(requests[..row_count].iter().map(build_request_row));
+        text += &format_table(&Vec::from_iter(rows));
+    }
+    if row_count < requests.len() {
+        text += &format!("and {} more; --all lists them\n", requests.len() - row_count);
+    }
+    text
+}
+
+fn build_request_row(request: &RequestStatus) -> [String; 8] {
+    let cells = [
+        Some(request.id.clone()),
+        request.user.clone().or(request.is_own.then(|| "you".to_owned())),
+        request.node.clone(),
+        Some(get_variant_name(request.state)),
+        Some(format!("{:.0} s", request.elapsed_seconds)),
+        request.prompt_tokens.map(|token_count| token_count.to_string()),
+        Some(request.output_tokens.to_string()),
+        request.tokens_per_second.map(|speed| format!("{speed:.1}")),
+    ];
+    cells.map(|cell| cell.unwrap_or("-".to_owned()))
 }
 
 /// One line: the state, the number of machines, and what the cluster is doing or waiting for.

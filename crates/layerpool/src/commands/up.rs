@@ -182,7 +182,7 @@ async fn run_node(
     let api_listen = settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?;
     let node = Node::start_services(directory, credentials, isa).await?;
     let backend = Arc::new(NodeBackend(node.clone()));
-    let server = layerpool_api::start_api(api_listen, Some(node.data_directory.get_path()), backend.clone()).await;
+    let server = layerpool_api::start_cluster_api(api_listen, node.data_directory.get_path(), backend.clone()).await;
     let server = server.with_context(|| format!("cannot serve the API on {api_listen}; pass another --api-listen"))?;
     if settings.is_creator {
         // The code holds the cluster's secret, which stays out of log files.

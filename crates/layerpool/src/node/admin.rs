@@ -1,7 +1,7 @@
 //! Carries out administration commands.
 
 use super::{
-    Node,
+    MIN_ID_PREFIX_LENGTH, Node,
     status::{DisplayNames, is_removed},
 };
 use anyhow::{bail, ensure};
@@ -11,9 +11,6 @@ use layerpool_membership::{Member, MemberState};
 use layerpool_planner::list_weight_shards;
 use layerpool_types::{NodeId, ShardKey};
 use std::sync::Arc;
-
-/// A shorter prefix of an id could match a machine by accident.
-const MIN_ID_PREFIX_LENGTH: usize = 6;
 
 impl Node {
     pub(super) async fn run_command(self: &Arc<Self>, command: AdminCommand) -> Result<String, AdminError> {
@@ -30,12 +27,11 @@ impl Node {
             AdminCommand::Remove { node, force } => self.remove_member(&node, force).await,
             AdminCommand::Recover => self.recover_quorum().await,
             AdminCommand::Approve { code } => self.approve_machine(&code).await,
+            AdminCommand::RevokeKey { key } => self.access.revoke_key(&key).await,
+            AdminCommand::CancelRequest { id } => self.requests.cancel_request(&id).await,
             AdminCommand::Doctor => Ok(self.run_doctor().await),
         };
-        result.map_err(|error| match error.downcast_ref() {
-            Some(ControlError::Unavailable(_)) => AdminError::Unavailable(format!("{error:#}")),
-            _ => AdminError::Refused(format!("{error:#}")),
-        })
+        result.map_err(convert_error)
     }
 
     async fn approve_machine(&self, code: &str) -> anyhow::Result<String> {
@@ -112,4 +108,11 @@ impl Node {
 /// Empty if `loss`, from `describe_shard_loss`, is `None`.
 pub(super) fn format_loss_warning(loss: Option<String>) -> String {
     loss.map_or(String::new(), |loss| format!("\nWarning: {loss}. `layerpool model set SOURCE` supplies them again."))
+}
+
+pub(super) fn convert_error(error: anyhow::Error) -> AdminError {
+    match error.downcast_ref() {
+        Some(ControlError::Unavailable(_)) => AdminError::Unavailable(format!("{error:#}")),
+        _ => AdminError::Refused(format!("{error:#}")),
+    }
 }

@@ -1,11 +1,14 @@
 //! Presents the node to the HTTP API.
 
-use super::Node;
-use layerpool_api::{AdminCommand, AdminError, Backend, ClusterStatus, PlanRecord, ServedModel};
+use super::{Node, admin::convert_error, status::DisplayNames};
+use layerpool_api::{
+    AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, LocalSharing, OpenRequests, PlanRecord,
+    RequestSummary, ServedModel,
+};
 use layerpool_control::{ChainView, ClusterCondition};
-use layerpool_types::{ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest};
+use layerpool_types::{ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest, KeyId};
 use std::sync::Arc;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 pub struct NodeBackend(pub Arc<Node>);
 
@@ -41,5 +44,39 @@ impl Backend for NodeBackend {
 
     async fn run_command(&self, command: AdminCommand) -> Result<String, AdminError> {
         self.0.run_command(command).await
+    }
+}
+
+#[async_trait::async_trait]
+impl Cluster for NodeBackend {
+    fn watch_policy(&self) -> watch::Receiver<AccessPolicy> {
+        self.0.access.watch_policy()
+    }
+
+    fn publish_sharing(&self, sharing: LocalSharing) {
+        self.0.access.publish_sharing(sharing);
+    }
+
+    async fn add_personal_key(&self, name: &str, id: KeyId) -> Result<(), AdminError> {
+        self.0.access.add_personal_key(name, id).await.map_err(convert_error)
+    }
+
+    async fn revoke_links(&self) -> Option<String> {
+        self.0.access.revoke_links().await
+    }
+
+    fn get_open_requests(&self) -> Arc<OpenRequests> {
+        self.0.requests.open_requests.clone()
+    }
+
+    async fn list_peer_requests(&self) -> Option<Vec<(String, Vec<RequestSummary>)>> {
+        let requests = self.0.requests.list_peer_requests().await?;
+        let names = DisplayNames::new(&self.0.get_view(), &self.0.membership.watch_members().borrow());
+        Some(requests.into_iter().map(|(node, summaries)| (names.get_name(&node), summaries)).collect())
+    }
+
+    fn get_headroom_bytes(&self) -> u64 {
+        let budget_bytes = self.0.limits.borrow().budget_bytes;
+        budget_bytes - layerpool_planner::get_usable_bytes(budget_bytes)
     }
 }

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, bail, ensure};
 use layerpool_planner::ForcedStage;
-use layerpool_platform::{read_optional_file, write_private_file};
+use layerpool_platform::{open_reserved_file, write_reserved_file};
+use layerpool_types::KeyId;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
@@ -38,6 +39,8 @@ pub struct Settings {
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,
     pub has_left: bool,
+    /// Keys that were revoked on this node, until the voters have committed that.
+    pub pending_revocations: Vec<KeyId>,
 }
 
 impl Settings {
@@ -75,6 +78,8 @@ struct Versioned<T> {
 pub struct DataDirectory {
     path: PathBuf,
     settings: parking_lot::Mutex<Settings>,
+    /// The content of the file, which lags behind `settings` after a failed write. Locked during an update.
+    stored_settings: parking_lot::Mutex<Settings>,
     _lock: File,
 }
 
@@ -90,7 +95,7 @@ impl DataDirectory {
             result => result.with_context(describe_error)?,
         }
         let settings = read_settings(&path.join(SETTINGS_FILE_NAME)).with_context(describe_error)?;
-        Ok(Self { path, settings: settings.into(), _lock: lock })
+        Ok(Self { path, stored_settings: settings.clone().into(), settings: settings.into(), _lock: lock })
     }
 
     pub fn get_path(&self) -> &Path {
@@ -101,15 +106,17 @@ impl DataDirectory {
         self.settings.lock().clone()
     }
 
-    /// Stores the result of `update` durably. Unchanged settings are not written, so a node resumes on a full disk.
+    /// Applies `update` and stores the result durably, in space that is reserved for it. The result is in effect even
+    /// if an error says that it was not stored.
     pub fn update_settings(&self, update: impl FnOnce(&mut Settings)) -> anyhow::Result<()> {
-        let mut stored = self.settings.lock();
-        let mut content = stored.clone();
+        let mut stored = self.stored_settings.lock();
+        let mut content = self.get_settings();
         update(&mut content);
+        *self.settings.lock() = content.clone();
         if content != *stored {
             let text = serde_json::to_string_pretty(&Versioned { format_version: FORMAT_VERSION, content: &content })?;
             let path = self.path.join(SETTINGS_FILE_NAME);
-            write_private_file(&path, text.as_bytes())?;
+            write_reserved_file(&path, text.as_bytes())?;
             *stored = content;
         }
         Ok(())
@@ -117,7 +124,7 @@ impl DataDirectory {
 }
 
 fn read_settings(path: &Path) -> anyhow::Result<Settings> {
-    let Some(bytes) = read_optional_file(path)? else { return Ok(Settings::default()) };
+    let Some(bytes) = open_reserved_file(path)? else { return Ok(Settings::default()) };
     let describe_error = || format!("{SETTINGS_FILE_NAME} is corrupt");
     let Versioned { format_version, content } =
         serde_json::from_slice::<Versioned<serde_json::Value>>(&bytes).with_context(describe_error)?;

@@ -1,5 +1,6 @@
 //! A running node: connects the crates to each other.
 
+mod access;
 mod admin;
 mod backend;
 mod chain_worker;
@@ -15,6 +16,7 @@ mod owner;
 mod peers;
 mod progress;
 mod replan;
+mod request_directory;
 pub mod source;
 mod speed;
 mod speed_history;
@@ -23,6 +25,7 @@ mod worker;
 
 pub use backend::NodeBackend;
 
+use access::AccessManager;
 use anyhow::Context;
 use data_directory::DataDirectory;
 use layerpool_api::{Progress, ServedModel};
@@ -36,6 +39,7 @@ use layerpool_transport::{ClusterCredentials, Identity, Transport};
 use layerpool_types::{Availability, Chain, ChainPhase, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
 use ledger::MemoryLedger;
 use parking_lot::Mutex;
+use request_directory::RequestDirectory;
 use speed::SpeedMonitor;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -45,6 +49,8 @@ use tokio::{
 
 /// The delay after a background task has failed for a local reason, such as a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A shorter prefix of an id could match a machine or a key by accident.
+const MIN_ID_PREFIX_LENGTH: usize = 6;
 
 /// What the machine's owner allows now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,10 +60,12 @@ pub struct Limits {
 }
 
 pub struct Node {
-    pub data_directory: DataDirectory,
+    pub data_directory: Arc<DataDirectory>,
     pub transport: Transport,
     pub membership: Membership,
     control: Control,
+    access: Arc<AccessManager>,
+    requests: Arc<RequestDirectory>,
     store: Store,
     exchange: ShardExchange,
     host: Arc<StageHost>,
@@ -114,6 +122,7 @@ impl Node {
             cpu_share_percent: None,
             availability: Availability::Available,
             holdings: store.watch_holdings().borrow().clone(),
+            ..NodeFacts::default()
         };
         let identity = Identity::load_or_create(&path)?;
         let stored_state = StoredState::load_or_create(&path, settings.is_creator.then(|| identity.get_node_id()))?;
@@ -134,7 +143,15 @@ impl Node {
             peers::GossipDirectory { node_id: transport.get_node_id(), members: membership.watch_members() };
         let directory = Arc::new(directory);
         let routing_table = watch::Sender::default();
+        let data_directory = Arc::new(data_directory);
         let node = Arc::new(Self {
+            access: AccessManager::start_service(
+                control.clone(),
+                membership.clone(),
+                transport.clone(),
+                data_directory.clone(),
+            ),
+            requests: RequestDirectory::start_service(control.clone(), membership.clone(), transport.clone()),
             exchange: ShardExchange::start_service(store.clone(), transport.clone(), directory.clone()),
             host: StageHost::start_service(
                 transport.clone(),

@@ -1,6 +1,6 @@
 //! The owner comes first: pauses, the memory limit, the power source and memory pressure decide what the node offers.
 
-use super::Node;
+use super::{Node, data_directory::Settings};
 use layerpool_api::get_unix_seconds;
 use layerpool_platform::{IdleSleepBlock, MemoryPressureMonitor};
 use layerpool_types::{Availability, format_size};
@@ -80,25 +80,25 @@ impl Node {
         let end = duration_seconds.map_or(u64::MAX, |seconds| seconds.saturating_add(get_unix_seconds() + 1));
         let mut charged_bytes = self.ledger.watch_charged_bytes();
         let size = format_size(*charged_bytes.borrow());
-        self.data_directory.update_settings(|settings| settings.pause_end_unix_seconds = Some(end))?;
+        let warning = self.change_setting(|settings| settings.pause_end_unix_seconds = Some(end));
         self.update_conditions(|_| {});
         let is_freed = tokio::time::timeout(RELEASE_TIMEOUT, charged_bytes.wait_for(|&bytes| bytes == 0)).await.is_ok();
         let period = duration_seconds.map_or("until `layerpool resume`".to_owned(), |seconds| {
             format!("for {}", humantime::format_duration(Duration::from_secs(seconds)))
         });
         let verb = if is_freed { "Freed" } else { "Still freeing" };
-        Ok(format!("Paused {period}. {verb} {size} of memory; the shards stay on disk."))
+        Ok(format!("Paused {period}. {verb} {size} of memory; the shards stay on disk.{warning}"))
     }
 
     pub(super) fn resume_node(&self) -> anyhow::Result<String> {
-        self.data_directory.update_settings(|settings| settings.pause_end_unix_seconds = None)?;
+        let warning = self.change_setting(|settings| settings.pause_end_unix_seconds = None);
         self.update_conditions(|conditions| conditions.is_draining = false);
-        Ok("Resumed. The cluster may use this machine again.".to_owned())
+        Ok(format!("Resumed. The cluster may use this machine again.{warning}"))
     }
 
     pub(super) fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
         super::defaults::check_memory_budget(budget_bytes)?;
-        self.data_directory.update_settings(|settings| settings.memory_bytes = Some(budget_bytes))?;
+        let warning = self.change_setting(|settings| settings.memory_bytes = Some(budget_bytes));
         self.limits.send_modify(|limits| limits.budget_bytes = budget_bytes);
         let charged_bytes = *self.ledger.watch_charged_bytes().borrow();
         let mut message = format!("The memory limit is now {}.", format_size(budget_bytes));
@@ -107,7 +107,15 @@ impl Node {
             message +=
                 &format!(" This machine holds {size} until a new plan has moved layers; a pause frees it at once.");
         }
-        Ok(message)
+        Ok(message + &warning)
+    }
+
+    /// An owner's command takes effect whatever the state of the disk. Returns a warning, or an empty string.
+    fn change_setting(&self, update: impl FnOnce(&mut Settings)) -> String {
+        let error = self.data_directory.update_settings(update).err();
+        error.map_or(String::new(), |error| {
+            format!("\nWarning: a restart undoes this, since it cannot be stored: {error:#}")
+        })
     }
 }
 

@@ -3,10 +3,12 @@
 //! Every query and response waits for a random delay whose range is proportional to the cluster size, and is cancelled
 //! when another node's is heard first. So about one node asks, and about one node of each cluster answers.
 
+mod name;
 mod observations;
 mod packet;
 mod socket;
 
+pub(crate) use name::answer_queries;
 pub(crate) use observations::Observations;
 pub(crate) use packet::{Announcement, DiscoveryPacket};
 pub(crate) use socket::DiscoverySocket;

@@ -8,7 +8,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use tokio::net::UdpSocket;
 
 const GROUP: Ipv4Addr = Ipv4Addr::new(224, 0, 0, 251);
-const PORT: u16 = 5353;
+pub(super) const PORT: u16 = 5353;
+pub(super) const MAX_PACKET_BYTES: usize = 1500;
 
 pub(crate) struct DiscoverySocket {
     socket: UdpSocket,
@@ -46,10 +47,21 @@ impl DiscoverySocket {
     }
 
     pub async fn send_packet(&self, packet: &DiscoveryPacket) {
+        self.send_multicast(|address| packet.encode_packet(address)).await;
+    }
+
+    pub async fn send_unicast(&self, bytes: &[u8], destination: SocketAddr) {
+        if let Err(error) = self.socket.send_to(bytes, destination).await {
+            tracing::debug!(%destination, %error, "cannot send an mDNS reply");
+        }
+    }
+
+    /// Sends on each interface the packet that `encode_packet` returns for that interface's address.
+    pub async fn send_multicast(&self, encode_packet: impl Fn(Ipv4Addr) -> simple_dns::Result<Vec<u8>>) {
         for address in &self.addresses {
             let send = async {
                 SockRef::from(&self.socket).set_multicast_if_v4(address)?;
-                self.socket.send_to(&packet.encode_packet(*address).map_err(io::Error::other)?, (GROUP, PORT)).await
+                self.socket.send_to(&encode_packet(*address).map_err(io::Error::other)?, (GROUP, PORT)).await
             };
             if let Err(error) = send.await {
                 tracing::debug!(%address, %error, "cannot send an mDNS packet");
@@ -59,12 +71,20 @@ impl DiscoverySocket {
 
     /// Returns the next packet of this service and its source. Cancel safe.
     pub async fn receive_packet(&self) -> (DiscoveryPacket, IpAddr) {
-        let mut buffer = [0; 1500];
+        let mut buffer = [0; MAX_PACKET_BYTES];
         loop {
-            if let Ok((length, source)) = self.socket.recv_from(&mut buffer).await
-                && let Some(packet) = DiscoveryPacket::decode_packet(&buffer[..length])
-            {
+            let (length, source) = self.receive_bytes(&mut buffer).await;
+            if let Some(packet) = DiscoveryPacket::decode_packet(&buffer[..length]) {
                 return (packet, source.ip());
+            }
+        }
+    }
+
+    /// Returns the length and the source of the next datagram. Cancel safe.
+    pub async fn receive_bytes(&self, buffer: &mut [u8]) -> (usize, SocketAddr) {
+        loop {
+            if let Ok(reception) = self.socket.recv_from(buffer).await {
+                return reception;
             }
         }
     }

@@ -19,6 +19,7 @@ mod verdict;
 pub use campaign::{CampaignOptions, run_campaign};
 pub use cases::Case;
 pub use checker::{Promise, Violation, check_history};
+pub use disk::Disk;
 pub use fleets::Topology;
 pub use harness::{Harness, HarnessOptions};
 pub use history::{Checkpoint, History, Recorder};

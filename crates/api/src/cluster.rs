@@ -1,0 +1,82 @@
+//! What the API of one node needs from the rest of its cluster: keys, sharing, and the other nodes' requests.
+
+use crate::{AdminError, OpenRequests, RequestSummary};
+use layerpool_types::KeyId;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use tokio::sync::watch;
+
+#[async_trait::async_trait]
+pub trait Cluster: Send + Sync + 'static {
+    fn watch_policy(&self) -> watch::Receiver<AccessPolicy>;
+
+    fn publish_sharing(&self, sharing: LocalSharing);
+
+    /// Returns once the key is committed and in the policy.
+    async fn add_personal_key(&self, name: &str, id: KeyId) -> Result<(), AdminError>;
+
+    /// Revokes the key of every share link. Returns a warning if that is in effect but not committed.
+    async fn revoke_links(&self) -> Option<String>;
+
+    /// The table in which the API records this node's requests.
+    fn get_open_requests(&self) -> Arc<OpenRequests>;
+
+    /// The other nodes' requests, by node name. `None` if they cannot be obtained.
+    async fn list_peer_requests(&self) -> Option<Vec<(String, Vec<RequestSummary>)>>;
+
+    /// The part of this node's memory budget that no plan may assign.
+    fn get_headroom_bytes(&self) -> u64;
+}
+
+/// Whom this node admits, and where.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AccessPolicy {
+    /// The node has restarted, and `keys` may lack a revocation that was committed meanwhile.
+    pub is_unconfirmed: bool,
+    pub node_name: String,
+    /// Differs between any two nodes that run on different machines.
+    pub machine_id: String,
+    pub keys: BTreeMap<KeyId, KeyStatus>,
+    /// Where this node serves the cluster's share, if it is one of the gateways.
+    pub gateway_listen: Option<SocketAddr>,
+    pub sharing: SharingStatus,
+}
+
+/// One entry of `GET /admin/keys`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyStatus {
+    pub id: String,
+    pub name: String,
+    pub kind: KeyType,
+    pub created_unix_seconds: u64,
+    #[serde(skip)]
+    pub is_revoked: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyType {
+    Personal,
+    Link,
+}
+
+/// The body of `GET /cluster/sharing`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharingStatus {
+    pub cluster_id: String,
+    /// The URL of the `.local` name, which always resolves to a live gateway.
+    pub name_url: Option<String>,
+    /// The URLs of the live gateways.
+    pub urls: Vec<String>,
+    /// The name of the caller's personal key.
+    pub key_name: Option<String>,
+}
+
+/// This node's part in sharing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LocalSharing {
+    /// The key and listen address of the link that `layerpool share` printed on this node.
+    pub link: Option<(KeyId, SocketAddr)>,
+    /// The port of `AccessPolicy::gateway_listen`, once it is open.
+    pub gateway_port: Option<u16>,
+}

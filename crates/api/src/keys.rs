@@ -1,0 +1,47 @@
+//! The routes that create and list the cluster's keys.
+
+use crate::error::ApiError;
+use crate::routes::convert_rejection;
+use crate::server::ApiState;
+use crate::{AdminError, KeyStatus, SharingStatus};
+use axum::Json;
+use axum::extract::{State, rejection::JsonRejection};
+use layerpool_types::KeyId;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The body of `POST /admin/keys`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateKeyRequest {
+    pub name: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CreateKeyReply {
+    pub name: String,
+    /// No machine stores this.
+    pub key: String,
+    pub sharing: SharingStatus,
+}
+
+pub fn generate_key() -> String {
+    format!("lp-{}", hex::encode(rand::random::<[u8; 16]>()))
+}
+
+pub async fn create_key(
+    State(state): State<Arc<ApiState>>,
+    request: Result<Json<CreateKeyRequest>, JsonRejection>,
+) -> Result<Json<CreateKeyReply>, ApiError> {
+    let (name, key) = (request.map_err(convert_rejection)?.name.trim().to_owned(), generate_key());
+    let cluster = state.cluster.as_ref().ok_or_else(|| AdminError::Refused("only a cluster has keys".to_owned()))?;
+    cluster.add_personal_key(&name, KeyId::hash_key(&key)).await?;
+    Ok(Json(CreateKeyReply { name, key, sharing: state.policy.borrow().sharing.clone() }))
+}
+
+/// The valid keys, oldest first.
+pub async fn list_keys(State(state): State<Arc<ApiState>>) -> Json<Vec<KeyStatus>> {
+    let mut keys: Vec<_> = state.policy.borrow().keys.values().filter(|key| !key.is_revoked).cloned().collect();
+    keys.sort_by_key(|key| key.created_unix_seconds);
+    Json(keys)
+}

@@ -1,0 +1,249 @@
+//! The generation requests that are open on this node: their progress, their limits and their cancellation.
+
+use crate::caller::Caller;
+use crate::error::ApiError;
+use axum::http::StatusCode;
+use layerpool_types::GenerationEvent;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::Instant;
+
+/// One caller may hold this many times what remains free of a limit: 80% of it alone, and never all of it.
+const MAX_SHARE_OF_FREE: u64 = 4;
+/// A request's speed is measured over one to two of these.
+const SPEED_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct OpenRequests {
+    /// Oldest first.
+    requests: Mutex<Vec<Weak<OpenRequest>>>,
+    arrivals: Notify,
+}
+
+/// A request is open until the last reference to this is dropped.
+pub(crate) struct OpenRequest {
+    id: u64,
+    caller: Caller,
+    start_time: Instant,
+    progress: Mutex<RequestProgress>,
+    cancellation: SetOnce<ApiError>,
+}
+
+#[derive(Default)]
+struct RequestProgress {
+    /// `None` before the request is validated, and after its generation has ended.
+    state: Option<RequestState>,
+    queue_position: Option<u32>,
+    prompt_tokens: u32,
+    output_tokens: u32,
+    charged_bytes: u64,
+    /// Two times at which a token arrived, the older first, each with the value of `output_tokens`.
+    speed_samples: Option<[(Instant, u32); 2]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestState {
+    Waiting,
+    Prefilling,
+    Generating,
+}
+
+/// What nodes tell each other about a request. It holds none of the request's text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestSummary {
+    pub id: u64,
+    pub queue_key: u64,
+    pub user: String,
+    pub state: RequestState,
+    pub queue_position: Option<u32>,
+    pub elapsed_seconds: f32,
+    pub prompt_tokens: u32,
+    pub output_tokens: u32,
+    pub tokens_per_second: Option<f32>,
+}
+
+impl OpenRequests {
+    /// The requests that wait or run.
+    pub fn list_summaries(&self) -> Vec<RequestSummary> {
+        self.list_requests().iter().filter_map(|request| request.build_summary()).collect()
+    }
+
+    /// Returns at once if a request was validated since the previous call.
+    pub async fn wait_for_arrival(&self) {
+        self.arrivals.notified().await;
+    }
+
+    /// Ends request `id` with an error. Returns whether it was open.
+    pub fn cancel_request(&self, id: u64) -> bool {
+        let error = ApiError::new(StatusCode::CONFLICT, "request_cancelled", "an administrator cancelled this request");
+        self.list_requests().iter().find(|request| request.id == id).map(|each| each.cancellation.set(error)).is_some()
+    }
+
+    /// Ends each request for whose key `find_error` returns an error.
+    pub(crate) fn cancel_by_key(&self, find_error: impl Fn(layerpool_types::KeyId) -> Option<ApiError>) {
+        for request in self.list_requests() {
+            if let Some(error) = request.caller.key_id.and_then(&find_error) {
+                _ = request.cancellation.set(error);
+            }
+        }
+    }
+
+    pub(crate) fn open_request(&self, caller: &Caller, max_count: usize) -> Result<Arc<OpenRequest>, ApiError> {
+        let mut requests = self.requests.lock();
+        requests.retain(|request| request.strong_count() > 0);
+        check_share(&requests, caller, |_| 1, 1, max_count as u64, "open requests")?;
+        let request = Arc::new(OpenRequest {
+            id: rand::random(),
+            caller: caller.clone(),
+            start_time: Instant::now(),
+            progress: Mutex::default(),
+            cancellation: SetOnce::new(),
+        });
+        requests.push(Arc::downgrade(&request));
+        Ok(request)
+    }
+
+    /// Charges the `byte_count` that a validated request occupies until it ends, and lists it as waiting.
+    pub(crate) fn charge_request(
+        &self,
+        request: &OpenRequest,
+        prompt_tokens: u32,
+        byte_count: u64,
+        max_bytes: u64,
+    ) -> Result<(), ApiError> {
+        let requests = self.requests.lock();
+        let get_bytes = |each: &OpenRequest| each.progress.lock().charged_bytes;
+        check_share(&requests, &request.caller, get_bytes, byte_count, max_bytes, "bytes for open requests")?;
+        let state = Some(RequestState::Waiting);
+        *request.progress.lock() =
+            RequestProgress { state, prompt_tokens, charged_bytes: byte_count, ..Default::default() };
+        self.arrivals.notify_one();
+        Ok(())
+    }
+
+    fn list_requests(&self) -> Vec<Arc<OpenRequest>> {
+        self.requests.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+/// Checks that `caller` may add `amount` to the sum of `get_amount`. A caller that holds nothing needs only a `limit`
+/// that is not yet reached, so that the largest valid request is always possible.
+fn check_share(
+    requests: &[Weak<OpenRequest>],
+    caller: &Caller,
+    get_amount: impl Fn(&OpenRequest) -> u64,
+    amount: u64,
+    limit: u64,
+    unit: &str,
+) -> Result<(), ApiError> {
+    let (mut own_amount, mut total_amount) = (0, 0);
+    for request in requests.iter().filter_map(Weak::upgrade) {
+        let each = get_amount(&request);
+        total_amount += each;
+        own_amount += if request.caller.get_queue_key() == caller.get_queue_key() { each } else { 0 };
+    }
+    let free_amount = limit.saturating_sub(total_amount + amount);
+    if (own_amount == 0 && total_amount < limit) || own_amount + amount <= MAX_SHARE_OF_FREE * free_amount {
+        return Ok(());
+    }
+    let message = format!("{total_amount} of this node's {limit} {unit} are in use, {own_amount} of them by this user");
+    Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, "queue_full", message))
+}
+
+impl OpenRequest {
+    #[cfg(test)]
+    pub fn create_for_test() -> Arc<Self> {
+        OpenRequests::default().open_request(&Caller::from_personal_key("key"), 1).unwrap()
+    }
+
+    pub fn record_event(&self, event: &GenerationEvent) {
+        let progress = &mut *self.progress.lock();
+        progress.queue_position = None;
+        progress.state = match *event {
+            GenerationEvent::Prefill(_) => Some(RequestState::Prefilling),
+            GenerationEvent::Queued { position, .. } => {
+                progress.queue_position = Some(position);
+                Some(RequestState::Waiting)
+            }
+            GenerationEvent::Waiting(_) => Some(RequestState::Waiting),
+            GenerationEvent::Started { .. } => Some(RequestState::Generating),
+            GenerationEvent::Token(_) => {
+                progress.output_tokens += 1;
+                let sample = (Instant::now(), progress.output_tokens);
+                let samples = progress.speed_samples.get_or_insert([sample; 2]);
+                if sample.0 - samples[1].0 >= SPEED_INTERVAL {
+                    *samples = [samples[1], sample];
+                }
+                Some(RequestState::Generating)
+            }
+            GenerationEvent::Finished(_) | GenerationEvent::Failed(_) => None,
+        };
+    }
+
+    /// The request no longer waits or runs, although its client may not have read the whole response.
+    pub fn record_end(&self) {
+        self.progress.lock().state = None;
+    }
+
+    pub async fn wait_for_cancellation(&self) -> ApiError {
+        self.cancellation.wait().await.clone()
+    }
+
+    fn build_summary(&self) -> Option<RequestSummary> {
+        let progress = self.progress.lock();
+        let speed_sample = progress.speed_samples.filter(|_| progress.output_tokens > 1).map(|[older, _]| older);
+        Some(RequestSummary {
+            id: self.id,
+            queue_key: self.caller.get_queue_key(),
+            state: progress.state?,
+            user: self.caller.name.clone(),
+            queue_position: progress.queue_position,
+            elapsed_seconds: self.start_time.elapsed().as_secs_f32(),
+            prompt_tokens: progress.prompt_tokens,
+            output_tokens: progress.output_tokens,
+            tokens_per_second: speed_sample.map(|(time, token_count)| {
+                (progress.output_tokens - token_count) as f32 / time.elapsed().as_secs_f32()
+            }),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn callers_at_their_limits_leave_room_for_others() {
+        let table = OpenRequests::default();
+        let open_all = |key| {
+            let caller = Caller::from_personal_key(key);
+            std::iter::from_fn(|| table.open_request(&caller, 100).ok()).collect::<Vec<_>>()
+        };
+        let requests = ["a", "b", "c", "d", "e"].map(open_all);
+        assert_eq!(requests.each_ref().map(Vec::len), [80, 16, 3, 1, 0]);
+        let charged = requests[0].iter().filter(|request| table.charge_request(request, 1, 100, 1000).is_ok());
+        assert_eq!(charged.count(), 8);
+        assert!(table.charge_request(&requests[1][0], 1, 100, 1000).is_ok());
+        drop(requests);
+        assert_eq!(open_all("e").len(), 80);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn speed_follows_the_recent_tokens() {
+        let table = OpenRequests::default();
+        let request = table.open_request(&Caller::from_personal_key("a"), 1).unwrap();
+        let token =
+            layerpool_types::SampledToken { id: 0, logprob: None, top_logprobs: Vec::new(), has_grammar_failed: false };
+        for (gap_milliseconds, expected) in [(125, 8.0), (1000, 1.0)] {
+            for _ in 0..20 {
+                tokio::time::advance(Duration::from_millis(gap_milliseconds)).await;
+                request.record_event(&GenerationEvent::Token(token.clone()));
+            }
+            assert_eq!(table.list_summaries()[0].tokens_per_second, Some(expected));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The listeners for other machines: that of this node's own share link, and its gateway to the cluster's.
+//!
+//! The node's files, not the committed state, define its own link. So sharing starts and stops without a quorum.
+
+use crate::access::Exposure;
+use crate::files::{CHAT_KEY_FILE_NAME, SHARE_FILE_NAME};
+use crate::keys::generate_key;
+use crate::listener::Listener;
+use crate::server::ApiState;
+use crate::{LocalSharing, ShareReply};
+use layerpool_types::KeyId;
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const BIND_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct SharedListeners {
+    /// Kept even if it cannot be bound, since the gateways still serve the link.
+    link_address: Option<SocketAddr>,
+    link_listener: Option<Listener>,
+    gateway_listener: Option<Listener>,
+}
+
+/// Opens the listener of the stored link, if there is one.
+pub async fn resume_sharing(state: &Arc<ApiState>) -> io::Result<()> {
+    let mut listeners = state.shared_listeners.lock().await;
+    if let Some(text) = state.files.read_value(SHARE_FILE_NAME)? {
+        listeners.link_address = text.parse().ok();
+        let listen = listeners.link_address.ok_or_else(|| io::Error::other("it is not an address"));
+        // The machine's address may have changed since; the node must start regardless.
+        match listen.and_then(|listen| Listener::bind_address(listen, Exposure::Shared, state)) {
+            Ok(listener) => listeners.link_listener = Some(listener),
+            Err(error) => tracing::warn!("sharing on {text} is off until `layerpool share` is run again: {error}"),
+        }
+    }
+    Ok(())
+}
+
+pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> io::Result<ShareReply> {
+    let mut listeners = state.shared_listeners.lock().await;
+    let result = listeners.open_link(state, listen).await;
+    listeners.update_gateway(state).await;
+    drop(listeners);
+    let (address, id, mut policy) = (result?, KeyId::hash_key(&state.get_chat_key()), state.policy.clone());
+    let commit = policy.wait_for(|policy| {
+        policy.keys.contains_key(&id) && !(address.ip().is_unspecified() && policy.sharing.urls.is_empty())
+    });
+    let is_late = timeout(COMMIT_TIMEOUT, commit).await.is_err();
+    let warning = is_late.then(|| "the link works only on this machine until the voters commit its key".to_owned());
+    Ok(build_reply(state, Some(address), warning))
+}
+
+/// Ends sharing in the whole cluster.
+pub async fn stop_sharing(state: &Arc<ApiState>) -> ShareReply {
+    let mut listeners = state.shared_listeners.lock().await;
+    let local_warning = listeners.close_link(state).await.err().map(|error| describe_storage_failure(&error));
+    listeners.update_gateway(state).await;
+    drop(listeners);
+    let cluster_warning = match &state.cluster {
+        Some(cluster) => cluster.revoke_links().await,
+        None => None,
+    };
+    state.shared_listeners.lock().await.update_gateway(state).await;
+    build_reply(state, None, cluster_warning.or(local_warning))
+}
+
+/// Applies each change of the policy to the listeners and the open requests.
+pub async fn follow_policy(state: Arc<ApiState>) {
+    let mut policy = state.policy.clone();
+    loop {
+        policy.mark_unchanged();
+        state.open_requests.cancel_by_key(|id| policy.borrow().keys.get(&id)?.check_validity().err());
+        let mut listeners = state.shared_listeners.lock().await;
+        let own_id = KeyId::hash_key(&state.get_chat_key());
+        let is_link_revoked = policy.borrow().keys.get(&own_id).is_some_and(|key| key.is_revoked);
+        if is_link_revoked && let Err(error) = listeners.close_link(&state).await {
+            tracing::warn!("{}", describe_storage_failure(&error));
+        }
+        let is_complete = listeners.update_gateway(&state).await;
+        drop(listeners);
+        tokio::select! {
+            result = policy.changed() => if result.is_err() { return },
+            () = sleep(BIND_RETRY_DELAY), if !is_complete => {}
+        }
+    }
+}
+
+impl SharedListeners {
+    /// Returns the bound address.
+    async fn open_link(&mut self, state: &Arc<ApiState>, listen: SocketAddr) -> io::Result<SocketAddr> {
+        if self.link_listener.as_ref().is_some_and(|listener| listener.address == listen) {
+            return Ok(listen);
+        }
+        close_listener(self.gateway_listener.take_if(|listener| listener.address.port() == listen.port())).await;
+        let listener = Listener::bind_address(listen, Exposure::Shared, state)?;
+        let (files, address) = (state.files.clone(), listener.address);
+        tokio::task::spawn_blocking(move || files.write_value(SHARE_FILE_NAME, &address.to_string())).await??;
+        (self.link_address, self.link_listener) = (Some(address), Some(listener));
+        Ok(address)
+    }
+
+    /// Closes the listener and replaces the chat key. An error only says that this was not stored.
+    async fn close_link(&mut self, state: &Arc<ApiState>) -> io::Result<()> {
+        let (files, new_key) = (state.files.clone(), generate_key());
+        let old_id = KeyId::hash_key(&std::mem::replace(&mut *state.chat_key.lock(), new_key.clone()));
+        state.open_requests.cancel_by_key(|id| (id == old_id).then(crate::access::build_sharing_ended_error));
+        self.link_address = None;
+        close_listener(self.link_listener.take()).await;
+        let store = move || files.remove_value(SHARE_FILE_NAME).and(files.write_value(CHAT_KEY_FILE_NAME, &new_key));
+        tokio::task::spawn_blocking(store).await?
+    }
+
+    /// Opens or closes the gateway, and publishes the result. Returns `false` if its address cannot be bound.
+    async fn update_gateway(&mut self, state: &Arc<ApiState>) -> bool {
+        let link_port = self.link_listener.as_ref().map(|listener| listener.address.port());
+        let gateway_listen = state.policy.borrow().gateway_listen;
+        let listen = gateway_listen.filter(|listen| Some(listen.port()) != link_port);
+        close_listener(self.gateway_listener.take_if(|listener| Some(listener.address) != listen)).await;
+        if let (Some(listen), None) = (listen, &self.gateway_listener) {
+            let listener = Listener::bind_address(listen, Exposure::Shared, state);
+            self.gateway_listener = listener.inspect_err(|error| tracing::debug!("not a gateway: {error}")).ok();
+        }
+        let is_complete = listen.is_none() || self.gateway_listener.is_some();
+        if let Some(cluster) = &state.cluster {
+            cluster.publish_sharing(LocalSharing {
+                link: self.link_address.map(|address| (KeyId::hash_key(&state.get_chat_key()), address)),
+                gateway_port: gateway_listen.filter(|_| is_complete).map(|listen| listen.port()),
+            });
+        }
+        is_complete
+    }
+}
+
+async fn close_listener(listener: Option<Listener>) {
+    if let Some(listener) = listener {
+        listener.release_port().await;
+    }
+}
+
+fn describe_storage_failure(error: &io::Error) -> String {
+    format!("sharing is off, but this machine could not store that: {error}")
+}
+
+fn build_reply(state: &ApiState, address: Option<SocketAddr>, warning: Option<String>) -> ShareReply {
+    ShareReply { address, chat_key: state.get_chat_key(), sharing: state.policy.borrow().sharing.clone(), warning }
+}

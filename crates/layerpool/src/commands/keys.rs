@@ -1,0 +1,65 @@
+//! `layerpool keys`: a key for each person or script.
+
+use super::admin::send_command;
+use super::client::ClientOptions;
+use super::share::format_addresses;
+use super::terminal::{format_table, write_notice, write_output};
+use layerpool_api::{AdminCommand, CreateKeyReply, CreateKeyRequest, KeyStatus};
+use std::time::{Duration, UNIX_EPOCH};
+
+#[derive(clap::Subcommand)]
+pub enum KeysCommand {
+    /// Print a new key, which works on every machine of the cluster
+    Create {
+        /// The person or script that will use it
+        #[arg(required = true)]
+        name: Vec<String>,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// List the valid keys
+    List(ClientOptions),
+    /// Make a key invalid, and end its requests
+    Revoke {
+        /// The key's name, or the start of its id
+        #[arg(required = true)]
+        name: Vec<String>,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+}
+
+pub async fn run_keys_command(command: KeysCommand) -> anyhow::Result<()> {
+    match command {
+        KeysCommand::Create { name, client } => create_key(name.join(" "), &client).await,
+        KeysCommand::List(client) => list_keys(&client).await,
+        KeysCommand::Revoke { name, client } => {
+            send_command(&client, &AdminCommand::RevokeKey { key: name.join(" ") }).await
+        }
+    }
+}
+
+/// Standard output has the key alone, for scripts.
+async fn create_key(name: String, client: &ClientOptions) -> anyhow::Result<()> {
+    let CreateKeyReply { key, sharing, .. } =
+        client.build_client()?.post_json("/admin/keys", &CreateKeyRequest { name }).await?;
+    write_output(&format!("{key}\n"));
+    let addresses = match sharing.urls.is_empty() {
+        true => "`layerpool share` opens an address at which other machines can use it.\n".to_owned(),
+        false => format_addresses(sharing.name_url.as_ref(), &sharing.urls, &key),
+    };
+    write_notice(format!("\nNo machine stores this key, so it cannot be shown again.\n{addresses}"));
+    Ok(())
+}
+
+async fn list_keys(client: &ClientOptions) -> anyhow::Result<()> {
+    let keys: Vec<KeyStatus> = client.build_client()?.fetch_json("/admin/keys").await?;
+    let rows = keys.into_iter().map(|key| {
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(key.created_unix_seconds));
+        [format!("{:.8}", key.id), key.name, time.to_string()]
+    });
+    write_output(&format_table(&Vec::from_iter(
+        [["ID", "NAME", "CREATED"].map(str::to_owned)].into_iter().chain(rows),
+    )));
+    Ok(())
+}

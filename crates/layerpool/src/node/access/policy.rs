@@ -1,0 +1,121 @@
+//! Which keys are valid and which machines are gateways, as a pure function of the committed state and gossip.
+//!
+//! A gateway is a machine that listens on the port of the cluster's share link.
+
+use crate::node::status::{DisplayNames, is_removed};
+use layerpool_api::{AccessPolicy, KeyStatus, KeyType, SharingStatus};
+use layerpool_control::{ClusterCondition, ControlView};
+use layerpool_membership::{MemberMap, MemberState};
+use layerpool_types::{ClusterId, KeyId, KeyKind, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+const MIN_GATEWAY_COUNT: usize = 3;
+
+pub struct PolicyInputs<'a> {
+    pub node: NodeId,
+    pub cluster_id: ClusterId,
+    /// The address of `--listen`. A gateway is exposed no further than the node itself.
+    pub listen_address: IpAddr,
+    /// `None` without discovery.
+    pub host_name: Option<&'a str>,
+    pub view: Arc<ControlView>,
+    pub members: Arc<MemberMap>,
+    /// This node's facts, which reach `members` only after a delay.
+    pub pending_revocations: Vec<KeyId>,
+    pub gateway_port: Option<u16>,
+}
+
+impl PolicyInputs<'_> {
+    pub fn build_policy(&self) -> AccessPolicy {
+        let names = DisplayNames::new(&self.view, &self.members);
+        let mut policy = AccessPolicy {
+            is_unconfirmed: !self.view.is_confirmed,
+            node_name: names.get_name(&self.node),
+            // Nodes that listen on loopback reach only each other, so they share one machine.
+            machine_id: if self.listen_address.is_loopback() { String::new() } else { self.node.to_string() },
+            keys: self.describe_keys(&names),
+            gateway_listen: None,
+            sharing: SharingStatus { cluster_id: self.cluster_id.to_string(), ..SharingStatus::default() },
+        };
+        if let Some((port, gateways)) = self.select_gateways() {
+            policy.gateway_listen = gateways.contains(&self.node).then_some((self.listen_address, port).into());
+            policy.sharing.name_url = self.host_name.map(|name| format!("http://{name}:{port}"));
+            let open_gateways = gateways.iter().filter(|node| self.find_gateway_port(node) == Some(port));
+            let addresses = open_gateways.filter_map(|node| self.members.get(node)?.addresses.first());
+            policy.sharing.urls =
+                addresses.map(|each| format!("http://{}", SocketAddr::new(each.ip(), port))).collect();
+        }
+        policy
+    }
+
+    /// The order in which this node answers for the host name; `None` unless its gateway is open.
+    pub fn compute_name_rank(&self) -> Option<u32> {
+        let (_, gateways) = self.gateway_port.and_then(|_| self.select_gateways())?;
+        // A gateway that has lost its cluster answers only if no other does.
+        let offset = if self.view.condition == ClusterCondition::Serving { 0 } else { gateways.len() };
+        Some((offset + gateways.iter().position(|node| *node == self.node)?) as u32)
+    }
+
+    fn describe_keys(&self, names: &DisplayNames) -> BTreeMap<KeyId, KeyStatus> {
+        let gossiped_ids = self.members.values().flat_map(|member| &member.facts.revoked_keys);
+        let revoked_ids: BTreeSet<_> = gossiped_ids.chain(&self.pending_revocations).collect();
+        let keys = self.view.access.keys.iter().map(|(id, record)| {
+            let (kind, name, is_exposed) = match &record.kind {
+                KeyKind::Personal { name } => (KeyType::Personal, name.clone(), false),
+                // A removed machine still has its link's key on its disk.
+                KeyKind::Link { node, .. } => {
+                    (KeyType::Link, format!("link of {}", names.get_name(node)), is_removed(&self.view, node))
+                }
+            };
+            let is_revoked = record.is_revoked || is_exposed || revoked_ids.contains(id);
+            (
+                *id,
+                KeyStatus {
+                    id: id.to_string(),
+                    name,
+                    kind,
+                    created_unix_seconds: record.created_unix_seconds,
+                    is_revoked,
+                },
+            )
+        });
+        keys.collect()
+    }
+
+    /// The port of the oldest link that listens on all addresses, and the live machines that serve it: the voters,
+    /// which are chosen for staying on, the link's own machine, and others if those are too few.
+    fn select_gateways(&self) -> Option<(u16, Vec<NodeId>)> {
+        let links = self.view.access.keys.values().filter_map(|record| match record.kind {
+            KeyKind::Link { node, listen } if !record.is_revoked && listen.ip().is_unspecified() => {
+                Some((record.created_unix_seconds, node, listen.port()))
+            }
+            _ => None,
+        });
+        let (_, origin, port) = links.min()?;
+        let mut gateways = Vec::new();
+        let mut add_gateway = |node: NodeId, max_count: usize| {
+            let is_reachable = || {
+                self.members
+                    .get(&node)
+                    .is_some_and(|each| each.state != MemberState::Dead && !each.link.is_inbound_blocked)
+            };
+            if gateways.len() < max_count
+                && !gateways.contains(&node)
+                && is_reachable()
+                && !is_removed(&self.view, &node)
+            {
+                gateways.push(node);
+            }
+        };
+        self.view.voters.iter().chain([&origin]).for_each(|node| add_gateway(*node, usize::MAX));
+        let stage_nodes = self.view.chains.iter().flat_map(|chain| &chain.chain.stages).map(|stage| &stage.node);
+        stage_nodes.chain(self.view.nodes.keys()).for_each(|node| add_gateway(*node, MIN_GATEWAY_COUNT));
+        Some((port, gateways))
+    }
+
+    fn find_gateway_port(&self, node: &NodeId) -> Option<u16> {
+        if *node == self.node { self.gateway_port } else { self.members.get(node)?.facts.gateway_port }
+    }
+}

@@ -1,0 +1,235 @@
+//! Makes every node's open requests visible, and cancellable, from every other node.
+//!
+//! A node that has requests sends their summaries to one collector each second. A node that is asked for the list
+//! fetches it from the collector. The cost follows the number of requests and viewers, and an idle cluster has none.
+
+use anyhow::{Context, ensure};
+use layerpool_api::{OpenRequests, RequestSummary};
+use layerpool_control::Control;
+use layerpool_membership::{MemberState, Membership};
+use layerpool_transport::{Connection, Service, Transport, read_message, write_message};
+use layerpool_types::NodeId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Covers two lost datagrams.
+const REPORT_LIFETIME: Duration = Duration::from_millis(3500);
+/// This many of the largest summaries fit one datagram.
+const SUMMARIES_PER_REPORT: usize = 8;
+/// A fetched list is reused for this time, and for `CACHE_TIME_PER_MEMBER` for each member.
+const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
+/// Limits the collector to 200 queries a second, even if every node has a viewer.
+const CACHE_TIME_PER_MEMBER: Duration = Duration::from_millis(5);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_MESSAGE_BYTES: usize = 4 << 20;
+
+pub type RequestsByNode = BTreeMap<NodeId, Vec<RequestSummary>>;
+
+/// One datagram with a part of the sender's requests.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    part_index: usize,
+    part_count: usize,
+    summaries: Vec<RequestSummary>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Query {
+    /// To the collector, which answers with `RequestsByNode`.
+    List,
+    /// To the request's node, which answers whether it was open.
+    Cancel(u64),
+}
+
+/// The latest reports, by sender and part index.
+#[derive(Default)]
+struct CollectedReports(BTreeMap<NodeId, BTreeMap<usize, (Instant, Report)>>);
+
+pub struct RequestDirectory {
+    pub open_requests: Arc<OpenRequests>,
+    control: Control,
+    membership: Membership,
+    transport: Transport,
+    collected: Mutex<CollectedReports>,
+    /// Locked during a fetch, so that concurrent viewers share it.
+    cached_list: tokio::sync::Mutex<Option<(Instant, Option<RequestsByNode>)>>,
+}
+
+impl RequestDirectory {
+    pub fn start_service(control: Control, membership: Membership, transport: Transport) -> Arc<Self> {
+        let (open_requests, collected, cached_list) = Default::default();
+        let directory = Arc::new(Self { open_requests, control, membership, transport, collected, cached_list });
+        tokio::spawn(directory.clone().send_reports());
+        tokio::spawn(directory.clone().serve_peers());
+        directory
+    }
+
+    /// `None` if the collector does not answer.
+    pub async fn list_peer_requests(&self) -> Option<RequestsByNode> {
+        let member_count = self.membership.watch_members().borrow().len() as u32;
+        let cache_time = MIN_CACHE_TIME + CACHE_TIME_PER_MEMBER * member_count;
+        let mut cached_list = self.cached_list.lock().await;
+        if cached_list.as_ref().is_none_or(|(time, _)| time.elapsed() >= cache_time) {
+            let list = match self.select_collector() {
+                collector if collector == self.transport.get_node_id() => Some(self.list_collected_requests()),
+                collector => self.send_query(collector, Query::List).await.ok(),
+            };
+            *cached_list = Some((Instant::now(), list));
+        }
+        let mut list = cached_list.as_ref()?.1.clone()?;
+        list.remove(&self.transport.get_node_id());
+        Some(list)
+    }
+
+    pub async fn cancel_request(&self, id_text: &str) -> anyhow::Result<String> {
+        let describe_unknown = || format!("no open request has the id {id_text:?}; `layerpool status` lists them");
+        let id = u64::from_str_radix(id_text.trim(), 16).ok().with_context(describe_unknown)?;
+        if !self.open_requests.cancel_request(id) {
+            let list = self.list_peer_requests().await.context("cannot list the other machines' requests")?;
+            let entry = list.into_iter().find(|(_, summaries)| summaries.iter().any(|summary| summary.id == id));
+            let was_open = self.send_query(entry.with_context(describe_unknown)?.0, Query::Cancel(id)).await;
+            let was_open: bool = was_open.context("cannot reach the request's machine")?;
+            ensure!(was_open, describe_unknown());
+        }
+        Ok(format!("Cancelled request {id:016x}."))
+    }
+
+    /// The first live voter, or else the first live member, so that nodes agree on it without a quorum.
+    fn select_collector(&self) -> NodeId {
+        let (view, members) =
+            (self.control.watch_view().borrow().clone(), self.membership.watch_members().borrow().clone());
+        let is_reachable = |node: &&NodeId| {
+            members.get(node).is_some_and(|member| member.state != MemberState::Dead && !member.link.is_inbound_blocked)
+        };
+        view.voters.iter().chain(members.keys()).find(is_reachable).copied().unwrap_or(self.transport.get_node_id())
+    }
+
+    fn list_collected_requests(&self) -> RequestsByNode {
+        let mut list = self.collected.lock().list_requests();
+        list.insert(self.transport.get_node_id(), self.open_requests.list_summaries());
+        list
+    }
+
+    async fn send_reports(self: Arc<Self>) {
+        loop {
+            self.open_requests.wait_for_arrival().await;
+            let mut has_requests = true;
+            while has_requests {
+                let (summaries, collector) = (self.open_requests.list_summaries(), self.select_collector());
+                has_requests = !summaries.is_empty();
+                if collector != self.transport.get_node_id() {
+                    encode_reports(&summaries)
+                        .for_each(|bytes| self.transport.send_datagram(collector, Service::RequestList, &bytes));
+                }
+                sleep(REPORT_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn serve_peers(self: Arc<Self>) {
+        let mut datagrams = self.transport.listen_datagrams(Service::RequestList);
+        let mut connections = self.transport.listen_for_service(Service::RequestList);
+        loop {
+            tokio::select! {
+                Some(datagram) = datagrams.recv() => self.collected.lock().handle_report(datagram.sender, &datagram.payload),
+                Some(connection) = connections.recv() => {
+                    tokio::spawn(timeout(QUERY_TIMEOUT, self.clone().answer_query(connection)));
+                }
+                else => return,
+            }
+        }
+    }
+
+    async fn answer_query(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
+        match read_message(&mut connection, MAX_MESSAGE_BYTES).await? {
+            Query::List => write_message(&mut connection, &self.list_collected_requests()).await,
+            Query::Cancel(id) => write_message(&mut connection, &self.open_requests.cancel_request(id)).await,
+        }
+    }
+
+    async fn send_query<T: DeserializeOwned>(&self, node: NodeId, query: Query) -> anyhow::Result<T> {
+        let exchange = async {
+            let mut connection = self.transport.connect_to_node(node, Service::RequestList).await?;
+            write_message(&mut connection, &query).await?;
+            Ok(read_message(&mut connection, MAX_MESSAGE_BYTES).await?)
+        };
+        timeout(QUERY_TIMEOUT, exchange).await?
+    }
+}
+
+/// Yields at least one datagram, so that the collector learns of the last request's end.
+fn encode_reports(summaries: &[RequestSummary]) -> impl Iterator<Item = Vec<u8>> {
+    let mut parts = summaries.chunks(SUMMARIES_PER_REPORT);
+    let part_count = parts.len().max(1);
+    (0..part_count).map(move |part_index| {
+        let report = Report { part_index, part_count, summaries: parts.next().unwrap_or_default().to_vec() };
+        postcard::to_stdvec(&report).expect("plain data always serializes")
+    })
+}
+
+impl CollectedReports {
+    fn handle_report(&mut self, sender: NodeId, bytes: &[u8]) {
+        if let Ok(report) = postcard::from_bytes::<Report>(bytes) {
+            let parts = self.0.entry(sender).or_default();
+            parts.retain(|&part_index, _| part_index < report.part_count);
+            parts.insert(report.part_index, (Instant::now(), report));
+        }
+    }
+
+    fn list_requests(&mut self) -> RequestsByNode {
+        self.0.retain(|_, parts| {
+            parts.retain(|_, (time, _)| time.elapsed() < REPORT_LIFETIME);
+            !parts.is_empty()
+        });
+        let lists = self.0.iter().map(|(node, parts)| {
+            // A request only moves to earlier parts, so after a lost datagram the earliest copy is the newest.
+            let summaries = parts.values().rev().flat_map(|(_, report)| &report.summaries);
+            let by_id: BTreeMap<_, _> = summaries.map(|summary| (summary.id, summary.clone())).collect();
+            (*node, by_id.into_values().collect())
+        });
+        lists.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_api::RequestState;
+    use layerpool_transport::MAX_DATAGRAM_PAYLOAD_BYTES;
+
+    fn build_largest_summary(index: u64) -> RequestSummary {
+        RequestSummary {
+            id: u64::MAX - 100 + index,
+            queue_key: u64::MAX,
+            user: "u".repeat(100),
+            state: RequestState::Generating,
+            queue_position: Some(u32::MAX),
+            elapsed_seconds: 1.0,
+            prompt_tokens: u32::MAX,
+            output_tokens: u32::MAX,
+            tokens_per_second: Some(1.0),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn collector_tolerates_loss_and_forgets_a_silent_node() {
+        let (node, summaries) = (NodeId([1; 32]), Vec::from_iter((0..20).map(build_largest_summary)));
+        let mut collected = CollectedReports::default();
+        let mut send_reports = |summaries, delivered_count| {
+            for bytes in encode_reports(summaries).take(delivered_count) {
+                assert!(bytes.len() <= MAX_DATAGRAM_PAYLOAD_BYTES);
+                collected.handle_report(node, &bytes);
+            }
+            assert_eq!(collected.list_requests()[&node], summaries);
+        };
+        send_reports(&summaries, 3);
+        send_reports(&summaries[2..], 1);
+        send_reports(&[], 1);
+        send_reports(&summaries, 3);
+        tokio::time::advance(REPORT_LIFETIME).await;
+        assert!(collected.list_requests().is_empty());
+    }
+}

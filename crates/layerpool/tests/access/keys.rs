@@ -1,0 +1,82 @@
+//! Keys as cluster state, the cache scope, and the cluster's request list.
+
+use crate::*;
+use layerpool_testbed::load::{Outcome, create_chat_request, create_message};
+use serde_json::json;
+
+async fn count_cached_tokens(endpoint: &Endpoint, salary: &str, fields: Value) -> Result<u64> {
+    let text = format!("Write an offer letter for our new designer. The salary is {salary} euros.");
+    let mut request = create_chat_request(&[create_message("user", &text)], 2, 1);
+    request.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    let record = ChatClient::new(endpoint, TIMEOUT).complete_request(request).await?;
+    Ok(record.usage.context("the stream has no usage")?.cached_tokens)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cached_tokens_reveal_a_prompt_only_to_its_sender_on_any_node() -> Result<()> {
+    let cluster = start_loopback_cluster(2).await?;
+    let [first, second] = [0, 1].map(|index| &cluster.nodes[index].endpoint);
+    let link = share_on_loopback(&cluster.nodes[0])?;
+    let (ana_key, ben_key) = (create_key(&cluster.nodes[0], "Ana")?, create_key(&cluster.nodes[1], "Ben")?);
+    let remote_link = Endpoint { api_key: link.api_key.clone(), ..second.clone() };
+    let people = [
+        (attach_key(first, &ana_key), attach_key(second, &ana_key), json!({})),
+        (attach_key(second, &ben_key), attach_key(first, &ben_key), json!({})),
+        (link.clone(), remote_link.clone(), json!({})),
+        (link.clone(), remote_link.clone(), json!({"user": "x"})),
+        (link, remote_link, json!({"cache_salt": "x"})),
+        (first.clone(), first.clone(), json!({})),
+        (second.clone(), second.clone(), json!({})),
+    ];
+    for (index, (endpoint, later_endpoint, fields)) in people.into_iter().enumerate() {
+        // Each person after the first guesses the previous one's whole prompt.
+        assert_eq!(count_cached_tokens(&endpoint, "73412", fields.clone()).await?, 0, "person {index}");
+        let wrong_count = count_cached_tokens(&later_endpoint, "10000", fields.clone()).await?;
+        assert!(wrong_count > 50, "person {index}");
+        assert!(count_cached_tokens(&later_endpoint, "73412", fields).await? > wrong_count, "person {index}");
+    }
+    let mut search = std::process::Command::new("grep");
+    let exit_status = search.args(["-rqF", &ana_key]).arg(cluster.testbed.get_directory()).status()?;
+    assert_eq!(exit_status.code(), Some(1), "a file holds a personal key");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn administrator_sees_cancels_and_revokes_from_another_node() -> Result<()> {
+    let mut cluster = start_loopback_cluster(3).await?;
+    let observer = &cluster.nodes[2];
+    let (ana_key, ben_key) = (create_key(&cluster.nodes[0], "Ana")?, create_key(&cluster.nodes[1], "Ben")?);
+    assert!(create_key(&cluster.nodes[0], " ana").unwrap_err().to_string().contains("already has a key"));
+    let mut ana_requests = start_long_requests(&attach_key(&cluster.nodes[0].endpoint, &ana_key), 1);
+    wait_for_requests(&observer.endpoint, |list| list.tokens_per_second > 0.0).await?;
+    let mut ben_requests = start_long_requests(&attach_key(&cluster.nodes[1].endpoint, &ben_key), 2);
+    for node in &cluster.nodes {
+        let is_full = |list: &RequestList| (list.running_count, list.waiting_count) == (1, 2);
+        let list = wait_for_requests(&attach_key(&node.endpoint, &ben_key), is_full).await?;
+        assert_eq!(list.requests.iter().filter(|request| request.is_own).count(), 2);
+        assert!(list.requests.iter().all(|request| request.user.is_none() && request.node.is_none()));
+    }
+
+    let status = observer.run_cli(&["status"])?;
+    let row = status.lines().find(|line| line.contains(" Ana ") && line.contains("node-0")).context(status.clone())?;
+    observer.run_cli(&["cancel", &row[..16]])?;
+    let outcome = ana_requests.join_next().await.unwrap()?.outcome;
+    assert!(matches!(&outcome, Outcome::ErrorEvent(message) if message.contains("cancelled")), "{outcome:?}");
+
+    cluster.nodes[2].run_cli(&["keys", "revoke", "ben"])?;
+    while let Some(record) = ben_requests.join_next().await {
+        let outcome = record?.outcome;
+        assert!(matches!(&outcome, Outcome::ErrorEvent(message) if message.contains("revoked")), "{outcome:?}");
+    }
+    wait_for_requests(&cluster.nodes[2].endpoint, |list| list.requests.is_empty()).await?;
+    request_answer(&attach_key(&cluster.nodes[2].endpoint, &ana_key)).await?;
+
+    cluster.nodes.iter_mut().for_each(Node::kill_process);
+    cluster.start_remaining_nodes()?;
+    for node in &cluster.nodes {
+        wait_for_error_code(&attach_key(&node.endpoint, &ben_key), Some("key_revoked")).await?;
+        let keys = node.run_cli(&["keys", "list"])?;
+        assert!(keys.contains("Ana") && !keys.contains("Ben"), "{keys}");
+    }
+    Ok(())
+}

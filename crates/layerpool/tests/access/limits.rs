@@ -1,0 +1,71 @@
+//! One client with too many connections, requests or bytes.
+
+use crate::*;
+use layerpool_testbed::load::Outcome;
+use std::{fs, os::unix::fs::PermissionsExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+/// Returns the status code, and leaves the connection open.
+async fn send_bytes(endpoint: &Endpoint, request: &str) -> Result<(String, TcpStream)> {
+    let exchange = async {
+        let (mut stream, mut status_line) = (endpoint.open_connection().await?, [0; 12]);
+        stream.write_all(request.as_bytes()).await?;
+        stream.read_exact(&mut status_line).await?;
+        Ok((String::from_utf8(status_line[9..].to_vec())?, stream))
+    };
+    tokio::time::timeout(TIMEOUT, exchange).await?
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_connections_beyond_the_descriptor_limit_stop_nobody() -> Result<()> {
+    layerpool_platform::raise_descriptor_limit()?;
+    let mut cluster = prepare_cluster(2, Isolation::Loopback)?;
+    let placement = cluster.testbed.write_placement([("node-0", 48), ("node-1", 48)])?;
+    cluster.nodes[0].role_arguments.push(placement);
+    for (node, option) in cluster.nodes.iter_mut().zip(["-n", "-Sn"]) {
+        let wrapper = node.host_directory.join("limited");
+        fs::write(&wrapper, format!("#!/bin/sh\nulimit {option} 256\nexec '{}' \"$@\"\n", node.binary.display()))?;
+        fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755))?;
+        node.binary = wrapper;
+    }
+    let mut cluster = start_nodes(cluster).await?;
+    let mut connections = Vec::new();
+    for (node, expected_range) in cluster.nodes.iter_mut().zip([0..128, 400..512]) {
+        for _ in 0..300 {
+            connections.push(send_bytes(&node.endpoint, "GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n").await?.1);
+        }
+        for partial_header in ["", "GET /"].repeat(50) {
+            connections.push(node.endpoint.open_connection().await?);
+            connections.last_mut().unwrap().write_all(partial_header.as_bytes()).await?;
+        }
+        node.endpoint.check_health().await?;
+        let descriptor_count = node.measure_resources()?.descriptor_count;
+        assert!(expected_range.contains(&descriptor_count), "{} has {descriptor_count} descriptors", node.name);
+    }
+    for node in &cluster.nodes {
+        request_answer(&node.endpoint).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn script_that_fills_the_queue_loses_its_excess_to_others() -> Result<()> {
+    let cluster = start_loopback_cluster(1).await?;
+    let node = &cluster.nodes[0];
+    let [script, person] =
+        [create_key(node, "script")?, create_key(node, "Ana")?].map(|key| attach_key(&node.endpoint, &key));
+    let mut script_requests = start_long_requests(&script, 140);
+    for _ in 0..140 - 129 {
+        let outcome = script_requests.join_next().await.unwrap()?.outcome;
+        assert!(matches!(outcome, Outcome::Refused { status: 429, .. }), "{outcome:?}");
+    }
+    let _own_request = start_long_requests(&person, 1);
+    let is_next = |list: &RequestList| {
+        list.requests.iter().any(|each| each.is_own && each.queue_position.is_some_and(|position| position <= 2))
+    };
+    wait_for_requests(&person, is_next).await?;
+    let outcome = script_requests.join_next().await.unwrap()?.outcome;
+    assert!(matches!(&outcome, Outcome::ErrorEvent(message) if message.contains("queue is full")), "{outcome:?}");
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! The shared address, and the owner's controls on a full disk.
+
+use crate::*;
+use layerpool_api::SharingStatus;
+use layerpool_testbed::{Namespace, Network, faults::Disk, skip_unless_root};
+use simple_dns::{CLASS, Name, Packet, Question, TYPE, rdata::RData};
+use std::net::{Ipv4Addr, UdpSocket};
+use std::time::Instant;
+
+const MDNS_GROUP: Ipv4Addr = Ipv4Addr::new(224, 0, 0, 251);
+const MDNS_PORT: u16 = 5353;
+const SHARE_PORT: u16 = 7182;
+
+/// Returns the first answer's address and time to live. From `MDNS_PORT` the query is that of a system resolver, and
+/// from any other `source_port` that of a one-shot client.
+fn resolve_name(namespace: &Namespace, source: Ipv4Addr, source_port: u16, name: &str) -> Result<(Ipv4Addr, u32)> {
+    let socket = namespace.run_inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, source_port)))?;
+    socket.join_multicast_v4(&MDNS_GROUP, &source)?;
+    socket2::SockRef::from(&socket).set_multicast_if_v4(&source)?;
+    socket.set_read_timeout(Some(Duration::from_secs(5)))?;
+    let mut query = Packet::new_query(0);
+    query.questions.push(Question::new(Name::new(name)?, TYPE::A.into(), CLASS::IN.into(), false));
+    socket.send_to(&query.build_bytes_vec()?, (MDNS_GROUP, MDNS_PORT))?;
+    let mut buffer = [0; 1500];
+    for _ in 0..100 {
+        let length = socket.recv(&mut buffer)?;
+        if let [record] = &Packet::parse(&buffer[..length])?.answers[..]
+            && let (RData::A(answer), true) = (&record.rdata, record.name.to_string() == name)
+        {
+            return Ok((answer.address.into(), record.ttl));
+        }
+    }
+    anyhow::bail!("no packet answers for {name}")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn name_moves_to_another_gateway_and_sharing_stops_everywhere() -> Result<()> {
+    if skip_unless_root("name_moves_to_another_gateway_and_sharing_stops_everywhere") {
+        return Ok(());
+    }
+    let mut cluster = prepare_cluster(4, Isolation::Namespaces)?;
+    let client = cluster.nodes.pop().unwrap().endpoint;
+    let mut cluster = start_nodes(cluster).await?;
+    cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    let (address, key) = start_sharing(&cluster.nodes[0], "0.0.0.0:7182")?;
+    let name = address.strip_suffix(":7182").filter(|name| name.ends_with(".local")).context(address.clone())?;
+    let resolve_from = |port| resolve_name(client.namespace.as_ref().unwrap(), Network::get_address(3, 0), port, name);
+    let build_endpoint =
+        |address: Ipv4Addr| Endpoint { address: (address, SHARE_PORT).into(), ..attach_key(&client, &key) };
+    let addresses = [0, 1, 2].map(|index| Network::get_address(index, 0));
+    for address in addresses {
+        let check_gateways = async || {
+            let sharing: SharingStatus = build_endpoint(address).fetch_json("/cluster/sharing").await?;
+            ensure!(sharing.urls.len() == 3, "{sharing:?}");
+            Ok(())
+        };
+        wait_until("every voter is a gateway", TIMEOUT, check_gateways).await?;
+    }
+
+    let (first_address, time_to_live) = resolve_from(MDNS_PORT)?;
+    assert!(time_to_live <= 5);
+    let first_index = addresses.iter().position(|address| *address == first_address).unwrap();
+    cluster.nodes[first_index].pause_process()?;
+    let start_time = Instant::now();
+    for source_port in [0, MDNS_PORT] {
+        let (address, _) = resolve_from(source_port)?;
+        assert_ne!(address, first_address);
+        check_error_code(&build_endpoint(address), None).await?;
+        println!("a client on port {source_port} reached another gateway after {:.2?}", start_time.elapsed());
+    }
+    let gateway = build_endpoint(resolve_from(0)?.0);
+    wait_until("the other gateway serves a chat", TIMEOUT, async || request_answer(&gateway).await).await?;
+    cluster.nodes[first_index].resume_process()?;
+
+    // The link's own machine is off while another one ends sharing.
+    cluster.nodes[0].kill_process();
+    cluster.nodes[1].run_cli(&["share", "--stop"])?;
+    cluster.start_remaining_nodes()?;
+    wait_for_error_code(&attach_key(&cluster.nodes[0].endpoint, &key), Some("sharing_ended")).await?;
+    for address in addresses {
+        let check_closed = async || build_endpoint(address).open_connection().await.err().context("the port is open");
+        wait_until("the gateway is closed", TIMEOUT, check_closed).await?;
+    }
+    let (new_address, new_key) = start_sharing(&cluster.nodes[0], "0.0.0.0:7182")?;
+    assert!(new_address == address && new_key != key);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owner_controls_work_on_a_full_disk_and_survive_a_restart() -> Result<()> {
+    if skip_unless_root("owner_controls_work_on_a_full_disk_and_survive_a_restart") {
+        return Ok(());
+    }
+    let cluster = prepare_cluster(2, Isolation::Loopback)?;
+    let mount_disk = |node: &Node| Disk::mount_new_image(node.data_directory.parent().unwrap(), 64 << 20);
+    let disks = cluster.nodes.iter().map(mount_disk).collect::<Result<Vec<_>>>()?;
+    let mut cluster = start_nodes(cluster).await?;
+    let (link, ana_key) = (share_on_loopback(&cluster.nodes[0])?, create_key(&cluster.nodes[1], "Ana")?);
+    disks.iter().try_for_each(Disk::fill_space)?;
+    let node = &mut cluster.nodes[0];
+    assert!(std::fs::write(node.data_directory.join("probe"), [1; 100]).is_err(), "the disk is not full");
+    for command in ["share --stop", "keys revoke Ana", "pause", "resume", "memory 900MB", "pause"] {
+        let output = node.run_cli(&Vec::from_iter(command.split(' ')))?;
+        assert!(!output.contains("restart"), "{output}");
+    }
+
+    disks[0].cut_power()?;
+    node.kill_process();
+    disks[0].restore_power()?;
+    // Unlike `start_process`, this passes no --memory.
+    let _process = cluster.testbed.spawn_process(&mut cluster.nodes[0].create_cli_command(&["up"]), "restarted")?;
+    for node in &cluster.nodes {
+        let old_link = Endpoint { api_key: link.api_key.clone(), ..node.endpoint.clone() };
+        wait_for_error_code(&old_link, Some("sharing_ended")).await?;
+        wait_for_error_code(&attach_key(&node.endpoint, &ana_key), Some("key_revoked")).await?;
+    }
+    assert!(link.open_connection().await.is_err());
+    wait_until("the node is paused, with its new budget", TIMEOUT, async || {
+        let status = cluster.nodes[0].run_cli(&["status"])?;
+        ensure!(
+            status.lines().any(|line| ["node-0", "paused", "900 MB"].iter().all(|text| line.contains(text))),
+            status
+        );
+        Ok(())
+    })
+    .await
+}
