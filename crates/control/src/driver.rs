@@ -12,11 +12,11 @@ use crate::{
 use layerpool_membership::{HopError, Membership};
 use layerpool_planner::Hop;
 use layerpool_transport::{Clock, Transport};
-use layerpool_types::{LinkEstimate, WorkerReport};
+use layerpool_types::{ChainId, LinkEstimate, WorkerReport};
 use std::{
     collections::BTreeMap,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -29,6 +29,7 @@ type JobSender = std::sync::mpsc::Sender<(PlanJob, oneshot::Sender<PlanOutcome>)
 enum Completion {
     Write(Storage, Result<(), StorageError>),
     Plan(PlanOutcome),
+    PathCheck(Hop, Result<(), HopError>),
     Hop(Hop, Result<LinkEstimate, HopError>),
 }
 
@@ -75,6 +76,7 @@ impl Driver {
     pub async fn run_node(
         mut self,
         mut reports: watch::Receiver<WorkerReport>,
+        mut answer_start_times: watch::Receiver<BTreeMap<ChainId, Instant>>,
         mut requests: mpsc::Receiver<(Request, ReplySender)>,
     ) {
         let (mut members, mut beacon) = (self.membership.watch_members(), self.membership.watch_beacon());
@@ -95,6 +97,11 @@ impl Driver {
                 Ok(()) = reports.changed() => {
                     self.node.set_report(self.clock.get_time(), reports.borrow_and_update().clone());
                 }
+                Ok(()) = answer_start_times.changed() => {
+                    let start_times = answer_start_times.borrow_and_update();
+                    let ages = start_times.iter().map(|(id, time)| (*id, time.elapsed())).collect();
+                    self.node.set_answer_ages(self.clock.get_time(), ages);
+                }
                 Some(completion) = self.tasks.join_next() => {
                     self.handle_completion(completion.expect("a control task has panicked"));
                 }
@@ -112,7 +119,7 @@ impl Driver {
     pub fn advance_node(&mut self) -> Duration {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
         self.node.set_incompatibilities(self.transport.list_incompatible_peers().into_iter().map(|(_, reason)| reason));
-        let Effects { messages, write, plan_jobs, hops, committed, view, results, deadline } =
+        let Effects { messages, write, plan_jobs, hops, path_checks, committed, view, results, deadline } =
             self.node.advance_time(self.clock.get_time(), unix_seconds);
         for (to, message) in messages {
             self.network.send_message(to, message);
@@ -133,6 +140,10 @@ impl Driver {
         for (from, to) in hops {
             let membership = self.membership.clone();
             self.tasks.spawn(async move { Completion::Hop((from, to), membership.measure_hop(from, to).await) });
+        }
+        for (from, to) in path_checks {
+            let membership = self.membership.clone();
+            self.tasks.spawn(async move { Completion::PathCheck((from, to), membership.check_path(from, to).await) });
         }
         committed.inspect(|state| self.publish_state(state));
         if let Some(view) = view.filter(|view| *view != **self.view.borrow()) {
@@ -164,6 +175,7 @@ impl Driver {
                 self.storage = Some(storage);
                 self.node.handle_write_result(now, result.is_ok());
             }
+            Completion::PathCheck(hop, result) => self.node.handle_path_check(hop, result),
             Completion::Plan(outcome) => self.node.handle_plan_outcome(outcome),
             Completion::Hop(hop, result) => self.node.handle_hop_result(now, hop, result),
         }

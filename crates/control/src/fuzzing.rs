@@ -57,8 +57,8 @@ fn list_samples() -> Vec<Vec<u8>> {
         Message::FetchReply { start_id, version, delta: Some(next.compute_delta(Version::default())) },
         Message::Report { start_id, sequence: 1, report: PAIR.report.clone() },
         Message::ReportReply { start_id, sequence: 1, version },
-        Message::Offer { offer_id: 1, memory_bytes: 1000, disk_bytes: 1000 },
-        Message::OfferReply { offer_id: 1, result: Err("refused".into()) },
+        Message::BudgetCheck { check_id: 1, memory_bytes: 1000, disk_bytes: 1000 },
+        Message::BudgetCheckReply { check_id: 1, result: Err("refused".into()) },
         Message::Command(Command::RemoveNode(PAIR.ids[1])),
         Message::Command(Command::SetWorkload {
             workload: build_workload(1).into(),

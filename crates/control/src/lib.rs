@@ -3,6 +3,7 @@
 //! `node` is the state machine without I/O, and `driver` runs it. This crate knows nothing about tokens.
 
 mod access;
+mod answers;
 mod commands;
 mod consensus;
 mod coordinator;
@@ -33,11 +34,13 @@ use consensus::DurableState;
 use driver::{Driver, ReplySender};
 use layerpool_membership::Membership;
 use layerpool_transport::{Admission, ClusterSecret, Transport};
-use layerpool_types::{NodeId, WorkerReport};
+use layerpool_types::{ChainId, NodeId, WorkerReport};
 use node::ControlNode;
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 use storage::Storage;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -87,6 +90,7 @@ pub enum ControlError {
 #[derive(Clone)]
 pub struct Control {
     view: watch::Receiver<Arc<ControlView>>,
+    answer_start_times: watch::Sender<BTreeMap<ChainId, Instant>>,
     requests: mpsc::Sender<(Request, ReplySender)>,
 }
 
@@ -103,8 +107,17 @@ impl Control {
         driver.advance_node();
         let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let view = driver.watch_view();
-        tokio::spawn(driver.run_node(reports, receiver));
-        Self { view, requests }
+        let answer_start_times = watch::Sender::default();
+        tokio::spawn(driver.run_node(reports, answer_start_times.subscribe(), receiver));
+        Self { view, answer_start_times, requests }
+    }
+
+    /// Declares when the oldest running answer of `chain`, whose first stage is on this node, started.
+    pub fn set_answer_start_time(&self, chain: ChainId, start_time: Option<Instant>) {
+        self.answer_start_times.send_if_modified(|times| match start_time {
+            Some(time) => times.insert(chain, time) != start_time,
+            None => times.remove(&chain).is_some(),
+        });
     }
 
     pub fn watch_view(&self) -> watch::Receiver<Arc<ControlView>> {

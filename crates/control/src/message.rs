@@ -2,6 +2,7 @@
 
 use crate::{
     access::AccessChange,
+    answers::AnswerAges,
     consensus::ConsensusMessage,
     state::{Delta, Version},
 };
@@ -41,14 +42,14 @@ pub enum Message {
         version: Version,
     },
     /// Asks a node whether it can hold its part of a plan that is about to be committed.
-    Offer {
-        offer_id: u64,
+    BudgetCheck {
+        check_id: u64,
         memory_bytes: u64,
         disk_bytes: u64,
     },
     /// Carries the declared budget that the node checked, or the reason for its refusal.
-    OfferReply {
-        offer_id: u64,
+    BudgetCheckReply {
+        check_id: u64,
         result: Result<u64, String>,
     },
     Command(Command),
@@ -59,6 +60,8 @@ pub enum Message {
         leader: NodeId,
         silence: Duration,
     },
+    /// Tells a voter about the chains whose first stage is on the sender.
+    AnswerAges(AnswerAges),
 }
 
 /// A request to the leader. The sender repeats it until the committed state shows its effect.

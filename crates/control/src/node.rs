@@ -5,6 +5,7 @@
 
 use crate::{
     ControlView,
+    answers::{AnswerAges, RunningAnswers},
     commands::{Commands, Request, RequestResult},
     consensus::{Consensus, DurableState},
     coordinator::{Coordinator, PlanJob, PlanOutcome},
@@ -33,6 +34,8 @@ pub struct Effects {
     pub plan_jobs: Vec<PlanJob>,
     /// To measure and then report through `handle_hop_result`.
     pub hops: Vec<Hop>,
+    /// To check and then report through `handle_path_check`.
+    pub path_checks: Vec<Hop>,
     /// Present when the committed state has changed.
     pub committed: Option<Entry>,
     /// Present when the view may have changed.
@@ -50,6 +53,7 @@ pub struct ControlNode {
     consensus: Consensus,
     fetcher: Fetcher,
     reporter: Reporter,
+    answers: RunningAnswers,
     commands: Commands,
     coordinator: Option<Coordinator>,
     /// The process started from a stored state, and has not met a running leader since.
@@ -72,6 +76,7 @@ impl ControlNode {
             consensus: Consensus::new(id, durable, is_new_cluster, ChaCha8Rng::from_rng(&mut random)),
             fetcher: Fetcher::new(id, start_id, ChaCha8Rng::from_rng(&mut random)),
             reporter: Reporter::new(id, start_id),
+            answers: RunningAnswers::default(),
             commands: Commands::new(id),
             coordinator: None,
             is_cold_start: !is_new_cluster,
@@ -103,6 +108,10 @@ impl ControlNode {
         self.reporter.set_report(now, report);
     }
 
+    pub fn set_answer_ages(&mut self, now: Duration, ages: AnswerAges) {
+        self.answers.set_local_ages(now, ages);
+    }
+
     /// The result appears in [`Effects::results`] under `request_id`.
     pub fn submit_request(&mut self, now: Duration, request_id: u64, request: Request) {
         // A recovery declares the absent machines lost, so repairs need not wait for them.
@@ -128,6 +137,12 @@ impl ControlNode {
     pub fn handle_hop_result(&mut self, now: Duration, hop: Hop, result: Result<LinkEstimate, HopError>) {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_hop_result(now, hop, result);
+        }
+    }
+
+    pub fn handle_path_check(&mut self, hop: Hop, result: Result<(), HopError>) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_path_check(hop, result);
         }
     }
 
@@ -162,14 +177,15 @@ impl ControlNode {
                 }
                 return self.fetcher.handle_rumor(now, version, &committed);
             }
-            Message::Offer { offer_id, memory_bytes, disk_bytes } => {
-                Message::OfferReply { offer_id, result: self.check_offer(memory_bytes, disk_bytes) }
+            Message::BudgetCheck { check_id, memory_bytes, disk_bytes } => {
+                Message::BudgetCheckReply { check_id, result: self.check_budgets(memory_bytes, disk_bytes) }
             }
             Message::LeaderSilent { leader, silence } => {
                 return self.consensus.suspect_leader(now, leader, now.saturating_sub(silence));
             }
+            Message::AnswerAges(ages) => return self.answers.handle_ages(now, from, ages),
             Message::LeaveReply => return self.commands.handle_leave_reply(),
-            Message::Report { .. } | Message::OfferReply { .. } | Message::Command(_) => {
+            Message::Report { .. } | Message::BudgetCheckReply { .. } | Message::Command(_) => {
                 match &mut self.coordinator {
                     Some(coordinator) => coordinator.handle_message(now, from, message, &mut self.consensus),
                     // The sender's state may name a former leader.
@@ -212,6 +228,7 @@ impl ControlNode {
             self.consensus.get_deadline(),
             self.fetcher.get_deadline(committed.version),
             self.commands.get_deadline(),
+            self.answers.get_deadline(),
             self.coordinator.as_ref().map(Coordinator::get_deadline),
         ];
         effects.deadline = deadlines.into_iter().flatten().fold(self.reporter.get_deadline(), Duration::min);
@@ -228,7 +245,14 @@ impl ControlNode {
             let coordinator = self.coordinator.get_or_insert_with(|| {
                 Coordinator::new(now, &committed, self.is_cold_start, ChaCha8Rng::from_rng(&mut self.random))
             });
-            coordinator.advance_coordination(now, unix_seconds, &self.members, &mut self.consensus, effects);
+            coordinator.advance_coordination(
+                now,
+                unix_seconds,
+                &self.members,
+                &self.answers,
+                &mut self.consensus,
+                effects,
+            );
         }
         let outbox = &mut self.consensus.outbox;
         if self.published_version.replace(committed.version) != Some(committed.version) {
@@ -239,6 +263,7 @@ impl ControlNode {
             self.published_view = None;
         }
         self.fetcher.send_fetch(now, &committed, base, &self.members, outbox);
+        self.answers.send_ages(now, &committed, outbox);
         self.reporter.advance_reporting(now, &committed, &self.members, outbox);
     }
 
@@ -252,8 +277,8 @@ impl ControlNode {
         Version { index: 0, ..self.consensus.get_committed().version }.get_log_rank()
     }
 
-    /// Returns this node's declared budget if it can hold the offered part of a plan.
-    fn check_offer(&self, memory_bytes: u64, disk_bytes: u64) -> Result<u64, String> {
+    /// Returns this node's declared budget if it can hold its part of a plan.
+    fn check_budgets(&self, memory_bytes: u64, disk_bytes: u64) -> Result<u64, String> {
         let facts = &self.members.get(&self.id).ok_or("it has not declared a budget")?.facts;
         let describe_excess = |bytes, resource, budget_bytes| {
             Err(format!("{} exceeds its {resource} budget of {}", format_size(bytes), format_size(budget_bytes)))

@@ -116,7 +116,7 @@ impl ChainStatus {
     }
 }
 
-/// The planner's findings about the pool as a whole.
+/// The planner's results about the pool as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// Why the requested workload cannot be fully placed; empty if it is.
@@ -199,6 +199,8 @@ define_state! {
     summary: () => Summary,
     keys: KeyId => KeyRecord,
     cache_generation: () => u64,
+    /// Pairs of live nodes that cannot exchange the model's traffic.
+    failed_paths: () => Vec<(NodeId, NodeId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -227,6 +229,10 @@ impl State {
         };
         let secret = self.header.rotated_secret.unwrap_or(secret);
         Admission { admitted: select_nodes(false), revoked: select_nodes(true), secret }
+    }
+
+    pub fn list_failed_paths(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.failed_paths.get_row(&()).into_iter().flat_map(|paths| paths.iter().copied())
     }
 
     pub fn remove_chain(&mut self, id: &ChainId) {

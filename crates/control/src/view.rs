@@ -42,6 +42,8 @@ pub struct ControlView {
     pub nodes: BTreeMap<NodeId, Arc<NodeRecord>>,
     /// Shards of `workload` that this node should copy to its disk in the background.
     pub backup_shards: ShardSet,
+    /// Pairs of live nodes that cannot exchange the model's traffic.
+    pub failed_paths: Vec<(NodeId, NodeId)>,
     /// The most recent plans, oldest first.
     pub plans: Vec<Arc<PlanRecord>>,
     pub access: AccessView,
@@ -60,8 +62,10 @@ pub struct ChainView {
     pub chain: Arc<Chain>,
     pub phase: ChainPhase,
     /// The leader has seen a stage or a hop fail. The stages keep running, since the chain may relink.
-    /// A pending chain is broken while a shard has no source.
+    /// A pending chain is broken while it cannot load, such as when a shard has no source.
     pub is_broken: bool,
+    /// The chain is broken and its repair is committed, so its streams must stop waiting.
+    pub is_replaced: bool,
     /// The hop after each stage, where it was measured before the commit. The last one returns to the first stage.
     pub hops: Vec<Option<LinkEstimate>>,
 }
@@ -130,7 +134,9 @@ pub(crate) fn build_view(
     let chains = state.list_chains().map(|(id, chain, status)| {
         let has_absent_stage = !list_absent(&mut chain.stages.iter().map(|stage| stage.node)).is_empty();
         let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage };
-        ChainView { id, chain: chain.clone(), phase: status.phase, is_broken, hops: status.hops.clone() }
+        let is_replaced = status.is_broken
+            && status.successors.iter().any(|id| state.statuses.get_row(id).is_some_and(|other| other.is_repair));
+        ChainView { id, chain: chain.clone(), phase: status.phase, is_broken, is_replaced, hops: status.hops.clone() }
     });
     let requested_workload = state.workloads.get_row(&WorkloadRole::Requested).cloned();
     let summary = state.summary.get_row(&()).cloned().unwrap_or_default();
@@ -148,6 +154,7 @@ pub(crate) fn build_view(
         indispensable_nodes: summary.indispensable_nodes.clone(),
         nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
         backup_shards: state.backups.get_row(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
+        failed_paths: state.list_failed_paths().collect(),
         plans: state.plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
         access: state.into(),
         ..ControlView::default()

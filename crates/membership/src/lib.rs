@@ -121,6 +121,11 @@ impl Membership {
         self.prober.measure_hop(from, to).await
     }
 
+    /// Checks that bulk data passes in both directions on a connection from `from` to `to`. Checks may run concurrently.
+    pub async fn check_path(&self, from: NodeId, to: NodeId) -> Result<(), HopError> {
+        self.prober.check_path(from, to).await
+    }
+
     /// Tests TCP, UDP and multicast in both directions. Fails if this node cannot connect to `peer`.
     pub async fn test_reachability(&self, peer: NodeId) -> io::Result<Reachability> {
         self.prober.test_reachability(peer).await

@@ -7,14 +7,14 @@ use crate::{
     datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
     executor::{BatchLimits, Executor, StageResources},
     heartbeat::{SILENCE_TIMEOUT, read_within},
-    link::{FrameSender, OutboundLink, StageAddress},
+    link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
     request_server::serve_request,
     scheduler::SchedulerConfig,
     stage::{StageChannels, StageCommand, StageDriver, StageStatus},
     statistics::Statistics,
 };
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{Chain, ChainPhase, ModelProfile, NodeId, PipelineCounters, WINDOW_BATCH_COUNT};
+use layerpool_types::{Chain, ChainPhase, HopFault, ModelProfile, NodeId, PipelineCounters, WINDOW_BATCH_COUNT};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -50,6 +50,7 @@ pub struct RunningStage {
     executor_id: ExecutorId,
     commands: mpsc::UnboundedSender<StageCommand>,
     status: watch::Receiver<StageStatus>,
+    hop_fault: watch::Receiver<Option<HopFault>>,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
 
@@ -145,6 +146,7 @@ impl StageHost {
         self.compute.send_command(Command::Add(executor_id, Box::new(executor)));
         let previous_node = chain.stages[(stage_index + stage_count - 1) % stage_count].node;
         self.stages.lock().insert(address, Registration { previous_node, commands: command_sender.clone() });
+        let (fault, hop_fault) = watch::channel(None);
         let link = OutboundLink {
             transport: self.transport.clone(),
             compute: self.compute.clone(),
@@ -152,6 +154,7 @@ impl StageHost {
             address: next_address,
             queues,
             events: event_sender,
+            fault,
         };
         let driver = StageDriver {
             chain,
@@ -169,7 +172,7 @@ impl StageHost {
         let channels = StageChannels { commands, outbound_events, violations };
         let tasks = [tokio::spawn(link.maintain_connection()), tokio::spawn(driver.run_protocol(channels))];
         let _tasks = tasks.map(AbortOnDropHandle::new);
-        RunningStage { host: self.clone(), address, executor_id, commands: command_sender, status, _tasks }
+        RunningStage { host: self.clone(), address, executor_id, commands: command_sender, status, hop_fault, _tasks }
     }
 
     pub(crate) fn allocate_id(&self) -> u64 {
@@ -186,7 +189,7 @@ impl StageHost {
     }
 
     async fn accept_link(&self, mut connection: Connection) -> io::Result<()> {
-        let address: StageAddress = read_within(&mut connection, SILENCE_TIMEOUT).await?;
+        let LinkRequest { address, .. } = read_within(&mut connection, SILENCE_TIMEOUT).await?;
         if self.compute.is_stalled() {
             return Ok(());
         }
@@ -205,6 +208,11 @@ impl RunningStage {
 
     pub fn watch_status(&self) -> watch::Receiver<StageStatus> {
         self.status.clone()
+    }
+
+    /// The fault of the hop to the next stage.
+    pub fn watch_hop_fault(&self) -> watch::Receiver<Option<HopFault>> {
+        self.hop_fault.clone()
     }
 }
 

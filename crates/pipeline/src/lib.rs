@@ -15,6 +15,7 @@ mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod heartbeat;
+mod hop_health;
 mod host;
 mod link;
 mod prefix_cache;

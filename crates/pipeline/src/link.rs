@@ -6,17 +6,26 @@ use crate::{
     datagram_relay::RelaySender,
     frame::Frame,
     heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
+    hop_health::{DeliverySample, HopHealth, PADDING_BYTES},
 };
-use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{ChainId, NodeId};
+use layerpool_transport::{ConnectError, Connection, Service, Transport, write_message};
+use layerpool_types::{ChainId, HopFault, NodeId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use std::{borrow::Cow, convert::Infallible, io, time::Duration};
+use std::{
+    borrow::Cow,
+    convert::Infallible,
+    io,
+    sync::atomic::{AtomicU64, Ordering},
+    time::{Duration, Instant},
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{sleep, timeout},
 };
+use tokio_util::io::{InspectReader, InspectWriter};
 
 /// A decode frame waits for at most one fragment of a prompt frame, plus what the socket has already taken.
 const FRAGMENT_BYTES: usize = 16_000;
@@ -24,7 +33,16 @@ const FRAGMENT_BYTES: usize = 16_000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+const STALL_MESSAGE: &str = "the compute thread has stalled";
+
 /// Opens a link. The answer is a `bool`: whether the node runs that stage.
+#[derive(Serialize, Deserialize)]
+pub struct LinkRequest {
+    pub address: StageAddress,
+    /// Makes the request fail on a path that drops large packets.
+    padding: Vec<u8>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StageAddress {
     pub chain: ChainId,
@@ -34,7 +52,10 @@ pub struct StageAddress {
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a message exists only while it is encoded or decoded")]
 pub enum LinkMessage<'a> {
-    Heartbeat,
+    /// From the receiver, with the bytes that it has read from this connection.
+    Acknowledgement { received_bytes: u64 },
+    /// From an idle sender, with padding.
+    Heartbeat(Cow<'a, Bytes>),
     /// Activations of the next bulk frame.
     Fragment(Cow<'a, Bytes>),
     /// A frame with the activations that no fragment has carried.
@@ -77,9 +98,6 @@ impl FrameSender {
 }
 
 pub enum OutboundEvent {
-    /// The node answered, whether or not it runs the stage yet.
-    Reachable,
-    Unreachable,
     /// An established link ended.
     Lost(io::Error),
 }
@@ -92,36 +110,61 @@ pub struct OutboundLink {
     pub address: StageAddress,
     pub queues: FrameQueues,
     pub events: mpsc::UnboundedSender<OutboundEvent>,
+    pub fault: watch::Sender<Option<HopFault>>,
+}
+
+/// Publishes the fault of `health` after each update.
+struct HopMonitor {
+    health: Mutex<HopHealth>,
+    fault: watch::Sender<Option<HopFault>>,
+}
+
+impl HopMonitor {
+    fn update_health(&self, update: impl FnOnce(&mut HopHealth)) {
+        let mut health = self.health.lock();
+        update(&mut health);
+        let fault = health.get_fault(Instant::now());
+        self.fault.send_if_modified(|current| std::mem::replace(current, fault) != fault);
+    }
 }
 
 impl OutboundLink {
     /// Connects, sends frames and reconnects, until dropped.
     pub async fn maintain_connection(mut self) {
         let mut retry_delay = MIN_RETRY_DELAY;
+        let monitor = HopMonitor { health: Mutex::default(), fault: self.fault.clone() };
         loop {
             while self.queues.interactive.try_recv().or_else(|_| self.queues.bulk.try_recv()).is_ok() {}
-            let answer = limit_time(SILENCE_TIMEOUT, self.open_connection()).await;
-            _ = self.events.send(if answer.is_ok() { OutboundEvent::Reachable } else { OutboundEvent::Unreachable });
-            if let Ok(Some(connection)) = answer {
-                let Err(error) = self.send_frames(connection).await;
-                if error.kind() == io::ErrorKind::TimedOut {
-                    _ = self.events.send(OutboundEvent::Unreachable);
+            match timeout(SILENCE_TIMEOUT, self.open_connection()).await.unwrap_or(Err(HopFault::Silent)) {
+                Ok(Some(connection)) => {
+                    let Err(error) = self.send_frames(connection, &monitor).await;
+                    monitor.update_health(|health| health.record_break(Instant::now()));
+                    _ = self.events.send(OutboundEvent::Lost(error));
+                    retry_delay = MIN_RETRY_DELAY;
                 }
-                _ = self.events.send(OutboundEvent::Lost(error));
-                retry_delay = MIN_RETRY_DELAY;
+                // The next stage is not running, which explains the last break.
+                Ok(None) => monitor.update_health(|health| *health = HopHealth::default()),
+                Err(fault) => monitor.update_health(|health| health.set_connection_fault(Some(fault))),
             }
             sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
         }
     }
 
-    async fn open_connection(&self) -> io::Result<Option<Connection>> {
-        request_link(self.transport.connect_to_node(self.node, Service::ChainLink).await?, self.address).await
+    async fn open_connection(&self) -> Result<Option<Connection>, HopFault> {
+        match self.transport.connect_to_node(self.node, Service::ChainLink).await {
+            Ok(connection) => request_link(connection, self.address).await.map_err(|_| HopFault::Silent),
+            Err(ConnectError::Io { error, .. }) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                Err(HopFault::Closed)
+            }
+            Err(_) => Err(HopFault::Silent),
+        }
     }
 
     /// Moves to a better path when one appears, between two frames, so that no stream fails.
-    async fn send_frames(&mut self, mut connection: Connection) -> io::Result<Infallible> {
+    async fn send_frames(&mut self, mut connection: Connection, monitor: &HopMonitor) -> io::Result<Infallible> {
         loop {
+            monitor.update_health(|health| health.set_connection_fault(None));
             let (better_path, address) = (self.transport.connect_better_path(&connection), self.address);
             let replacement = async {
                 match request_link(better_path.await, address).await {
@@ -129,10 +172,11 @@ impl OutboundLink {
                     _ => std::future::pending().await,
                 }
             };
-            let (mut reader, mut writer) = tokio::io::split(connection);
+            let ((mut reader, writer), sent_bytes) = (tokio::io::split(connection), AtomicU64::new(0));
+            let mut writer = InspectWriter::new(writer, |bytes| count_bytes(&sent_bytes, bytes));
             connection = tokio::select! {
-                result = read_frames(&mut reader, 0, |_| {}) => return Err(result.err().unwrap_or(io::ErrorKind::InvalidData.into())),
-                result = write_frames(&mut writer, &mut self.queues, &self.compute, replacement) => result?,
+                Err(error) = read_acknowledgements(&mut reader, &sent_bytes, monitor) => return Err(error),
+                result = write_frames(&mut writer, &mut self.queues, &self.compute, monitor, replacement) => result?,
             };
             limit_time(SILENCE_TIMEOUT, write_message(&mut writer, &LinkMessage::Handover)).await?;
             // Closing before the receiver does could reset the connection, and discard its last frames.
@@ -143,9 +187,39 @@ impl OutboundLink {
     }
 }
 
+fn count_bytes(counter: &AtomicU64, bytes: &[u8]) {
+    counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+}
+
+async fn read_acknowledgements(
+    reader: &mut (impl AsyncRead + Unpin),
+    sent_bytes: &AtomicU64,
+    monitor: &HopMonitor,
+) -> io::Result<Infallible> {
+    while let LinkMessage::Acknowledgement { received_bytes } = read_within(reader, SILENCE_TIMEOUT).await? {
+        let sample =
+            DeliverySample { time: Instant::now(), sent_bytes: sent_bytes.load(Ordering::Relaxed), received_bytes };
+        monitor.update_health(|health| health.record_delivery(sample));
+    }
+    Err(io::ErrorKind::InvalidData.into())
+}
+
+async fn write_acknowledgements(
+    writer: &mut (impl AsyncWrite + Unpin),
+    received_bytes: &AtomicU64,
+    compute: &ComputeThread,
+) -> io::Result<Infallible> {
+    while !compute.is_stalled() {
+        sleep(HEARTBEAT_INTERVAL).await;
+        let received_bytes = received_bytes.load(Ordering::Relaxed);
+        write_message(writer, &LinkMessage::Acknowledgement { received_bytes }).await?;
+    }
+    Err(io::Error::other(STALL_MESSAGE))
+}
+
 async fn request_link(mut connection: Connection, address: StageAddress) -> io::Result<Option<Connection>> {
     connection.limit_unsent_bytes(FRAGMENT_BYTES as u32)?;
-    write_message(&mut connection, &address).await?;
+    write_message(&mut connection, &LinkRequest { address, padding: vec![0; PADDING_BYTES] }).await?;
     Ok(read_within::<bool>(&mut connection, SILENCE_TIMEOUT).await?.then_some(connection))
 }
 
@@ -158,9 +232,9 @@ pub async fn run_inbound_link(
     mut handle_frame: impl FnMut(Frame),
 ) -> io::Result<Infallible> {
     write_message(&mut connection, &true).await?;
-    let mut empty_queues = FrameQueues { interactive: mpsc::unbounded_channel().1, bulk: mpsc::unbounded_channel().1 };
     loop {
-        let (mut reader, mut writer) = tokio::io::split(connection);
+        let ((reader, mut writer), received_bytes) = (tokio::io::split(connection), AtomicU64::new(0));
+        let mut reader = InspectReader::new(reader, |bytes| count_bytes(&received_bytes, bytes));
         let mut replacement = None;
         let accept_replacements = async {
             while let Some(mut connection) = replacements.recv().await {
@@ -172,7 +246,8 @@ pub async fn run_inbound_link(
         };
         tokio::select! {
             result = read_frames(&mut reader, max_activation_bytes, &mut handle_frame) => result?,
-            result = write_frames(&mut writer, &mut empty_queues, compute, accept_replacements) => match result? {},
+            Err(error) = write_acknowledgements(&mut writer, &received_bytes, compute) => return Err(error),
+            never = accept_replacements => match never {},
         }
         connection = replacement.ok_or_else(|| io::Error::other("a handover has no replacement connection"))?;
     }
@@ -187,7 +262,7 @@ pub async fn read_frames(
     let mut bulk_activations = Vec::new();
     loop {
         match read_within(reader, SILENCE_TIMEOUT).await? {
-            LinkMessage::Heartbeat => {}
+            LinkMessage::Heartbeat(_) | LinkMessage::Acknowledgement { .. } => {}
             LinkMessage::Handover => return Ok(()),
             LinkMessage::Fragment(bytes) => decode_activations(&mut bulk_activations, &bytes, max_activation_bytes)?,
             LinkMessage::Frame(frame, bytes) => {
@@ -221,6 +296,7 @@ async fn write_frames<T>(
     writer: &mut (impl AsyncWrite + Unpin),
     queues: &mut FrameQueues,
     compute: &ComputeThread,
+    monitor: &HopMonitor,
     stop: impl Future<Output = T>,
 ) -> io::Result<T> {
     let mut stop = std::pin::pin!(stop);
@@ -239,7 +315,10 @@ async fn write_frames<T>(
             result = timeout(HEARTBEAT_INTERVAL, next_frame) => result,
         };
         let Ok(frame) = next_frame else {
-            write_message(writer, &LinkMessage::Heartbeat).await?;
+            let padding = vec![0; monitor.health.lock().take_padding_bytes().max(1)];
+            for chunk in padding.chunks(PADDING_BYTES) {
+                write_message(writer, &LinkMessage::Heartbeat(Cow::Borrowed(Bytes::new(chunk)))).await?;
+            }
             continue;
         };
         let fragments = if frame.is_bulk() { encode_activations(frame.get_activations()) } else { Bytes::new(&[]) };
@@ -251,7 +330,7 @@ async fn write_frames<T>(
         }
         write_frame(writer, &frame).await?;
     }
-    Err(io::Error::other("the compute thread has stalled"))
+    Err(io::Error::other(STALL_MESSAGE))
 }
 
 pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {

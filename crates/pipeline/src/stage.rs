@@ -25,8 +25,6 @@ use tokio_util::task::AbortOnDropHandle;
 pub struct StageStatus {
     /// At the first stage: the whole ring shares an incarnation. Elsewhere: this stage has one.
     pub is_linked: bool,
-    /// The next stage's node does not answer.
-    pub is_next_unreachable: bool,
     /// At the first stage: the chain is draining, and its last request has ended.
     pub is_drained: bool,
     pub running_count: usize,
@@ -73,7 +71,6 @@ struct InboundLink {
 impl StageDriver {
     pub async fn run_protocol(mut self, mut channels: StageChannels) {
         let mut inbound: Option<InboundLink> = None;
-        let mut is_next_unreachable = false;
         let mut audit_timer = tokio::time::interval(AUDIT_INTERVAL);
         audit_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -103,8 +100,6 @@ impl StageDriver {
                     }
                 },
                 Some(event) = channels.outbound_events.recv() => match event {
-                    OutboundEvent::Reachable => is_next_unreachable = false,
-                    OutboundEvent::Unreachable => is_next_unreachable = true,
                     OutboundEvent::Lost(error) => {
                         self.break_chain(format!("the link out of stage {} failed: {error}", self.address.stage_index));
                     }
@@ -128,7 +123,7 @@ impl StageDriver {
                     self.compute.send_command(Command::Submit(self.executor_id, submission));
                 });
             }
-            self.publish_status(is_next_unreachable);
+            self.publish_status();
         }
     }
 
@@ -207,11 +202,10 @@ impl StageDriver {
         }
     }
 
-    fn publish_status(&self, is_next_unreachable: bool) {
+    fn publish_status(&self) {
         let scheduler = self.coordinator.as_ref().and_then(Coordinator::get_scheduler);
         let status = StageStatus {
             is_linked: if self.coordinator.is_some() { scheduler.is_some() } else { self.fence.is_some() },
-            is_next_unreachable,
             is_drained: self.coordinator.as_ref().is_some_and(Coordinator::is_drained),
             oldest_start_time: scheduler.and_then(|scheduler| scheduler.find_oldest_start_time()),
             running_count: scheduler.map_or(0, |scheduler| scheduler.count_running()),

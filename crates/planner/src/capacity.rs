@@ -46,8 +46,8 @@ impl<'a, 'b> Capacity<'a, 'b> {
     pub fn list_range_ends(&self, host: &Host) -> Vec<usize> {
         let layer_count = self.context.layer_count;
         let disk_sums = (host.disk_bytes < self.model_disk_bytes).then(|| {
-            let is_assigned = |key| self.context.is_assigned(host.id, key);
-            compute_prefix_sums((0..layer_count).map(|layer| self.context.sum_layer_disk_bytes(layer, is_assigned)))
+            let is_pinned = |key| self.context.is_pinned(host.id, key);
+            compute_prefix_sums((0..layer_count).map(|layer| self.context.sum_layer_disk_bytes(layer, is_pinned)))
         });
         let can_extend = |start: usize, end: usize| {
             end < layer_count

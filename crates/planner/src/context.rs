@@ -5,7 +5,6 @@ use crate::{
     cost::{CostModel, Traffic},
     get_shard_disk_bytes, get_usable_bytes,
     links::Links,
-    list_weight_shards,
 };
 use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Stage};
 use std::{
@@ -39,14 +38,14 @@ pub(crate) struct Context<'a> {
     contested_nodes: BTreeSet<NodeId>,
 }
 
-/// An offer of one node to hold one stage.
+/// The resources with which one node can hold one stage.
 #[derive(Clone)]
 pub(crate) struct Host<'a> {
     pub id: NodeId,
     pub node: &'a PoolNode,
     pub speed: ComputeSpeed,
     pub memory_bytes: u64,
-    /// For shards other than those assigned to the node now.
+    /// For shards that are not pinned on the node.
     pub disk_bytes: u64,
     /// `None` allows every layer.
     pub allowed_layers: Option<Vec<bool>>,
@@ -105,7 +104,7 @@ impl<'a> Context<'a> {
         self.links.estimate_hop(hop).filter(|_| penalty < self.penalty_limit).map(|link| (link, penalty))
     }
 
-    /// The offers of all nodes that can take layers and that `is_included`.
+    /// The hosts of all nodes that can take layers and that `is_included`.
     pub fn list_hosts(&self, is_included: impl Fn(NodeId) -> bool) -> Vec<Host<'a>> {
         self.pool.nodes.keys().filter(|&&id| is_included(id)).filter_map(|&id| self.build_host(id)).collect()
     }
@@ -131,18 +130,6 @@ impl<'a> Context<'a> {
             current_layers: None,
             penalty,
         })
-    }
-
-    /// The disk budget that the metadata and the node's assigned shards leave. A node that has the whole model,
-    /// usually as the user's file, needs none.
-    pub fn get_free_disk_bytes(&self, id: NodeId) -> u64 {
-        let (node, profile) = (&self.pool.nodes[&id], &self.workload.profile);
-        if list_weight_shards(profile).all(|key| node.shards.contains(&key)) {
-            return u64::MAX;
-        }
-        let assigned = self.assigned_shards.get(&id).into_iter().flatten();
-        let used_bytes: u64 = assigned.map(|&key| get_shard_disk_bytes(profile, key)).sum();
-        node.disk_budget_bytes.saturating_sub(used_bytes + profile.metadata_bytes)
     }
 
     /// Whether two current chains name the node. That happens when a repair is aborted after another chain has taken a

@@ -3,6 +3,7 @@
 use crate::{Hop, Workload};
 use layerpool_types::{Chain, NodeId, ShardKey, Stage, format_size};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A chain that has no epoch yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,8 @@ pub struct Change {
     /// Shard bytes that the added chains' nodes do not have on disk.
     pub transfer_bytes: u64,
     pub transfer_seconds: f64,
+    /// The disk budget that each node which adds shards needs for them and those that it keeps meanwhile.
+    pub required_disk_bytes: BTreeMap<NodeId, u64>,
     /// Hops of the added chains that were never measured. Measure them and decide again before committing.
     pub unmeasured_hops: Vec<Hop>,
     pub reason: String,

@@ -41,6 +41,7 @@ impl Pool {
                 availability: Availability::Available,
                 budget_bytes: machine.budget_bytes,
                 disk_budget_bytes: machine.disk_bytes.unwrap_or(u64::MAX),
+                other_model_disk_bytes: 0,
                 speed: Some(machine.speed),
                 uplink: Some(uplink),
                 downlink: Some(downlink),

@@ -5,6 +5,7 @@ use crate::{
     capacity::Capacity,
     context::{Context, Host},
     penalty::{IMPROVEMENT_PENALTY_LIMIT, RESTORATION_PENALTY_LIMIT},
+    sum_assigned_bytes,
 };
 use layerpool_types::{Availability, NodeId, Stage, format_bit_rate, format_size};
 use std::collections::BTreeMap;
@@ -53,7 +54,7 @@ impl PoolNode {
 fn describe_stages(node: &PoolNode, stages: &[&Stage]) -> String {
     let ranges: Vec<String> =
         stages.iter().map(|stage| format!("{}-{}", stage.first_layer, stage.get_layers().end - 1)).collect();
-    let byte_count = stages.iter().map(|stage| stage.memory.get_total_bytes()).sum();
+    let byte_count = sum_assigned_bytes(stages.iter().copied(), stages[0].node);
     format!(
         "holds layers {} in {} of its {}",
         ranges.join(" and "),

@@ -1,6 +1,6 @@
 //! A placement that the user dictates.
 
-use crate::{ChainLayout, ForcedStage, PlacementError, context::Context, get_shard_disk_bytes, get_usable_bytes};
+use crate::{ChainLayout, ForcedStage, PlacementError, context::Context, get_usable_bytes, sum_assigned_bytes};
 use layerpool_types::{NodeId, format_size};
 
 /// Resolves the node names of `forced` and checks the chain against the budgets.
@@ -33,14 +33,9 @@ fn resolve_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayo
 fn check_budgets(context: &Context, layout: ChainLayout) -> Result<ChainLayout, String> {
     for id in layout.stages.iter().map(|stage| stage.node) {
         let node = &context.pool.nodes[&id];
-        let stages = || layout.stages.iter().filter(|stage| stage.node == id);
-        let shards = stages().flat_map(|stage| stage.list_shards(context.layer_count as u32));
-        let new_shards = shards.filter(|&key| !context.is_assigned(id, key));
-        let disk_bytes = new_shards.map(|key| get_shard_disk_bytes(&context.workload.profile, key)).sum();
-        let memory_bytes = stages().map(|stage| stage.memory.get_total_bytes()).sum();
         let limits = [
-            ("memory", memory_bytes, get_usable_bytes(node.budget_bytes)),
-            ("disk", disk_bytes, context.get_free_disk_bytes(id)),
+            ("memory", sum_assigned_bytes(&layout.stages, id), get_usable_bytes(node.budget_bytes)),
+            ("disk", context.sum_added_disk_bytes(&layout.stages, id), context.get_free_disk_bytes(id)),
         ];
         if let Some((resource, needed, usable)) = limits.into_iter().find(|(_, needed, usable)| needed > usable) {
             let (needed, usable) = (format_size(needed), format_size(usable));

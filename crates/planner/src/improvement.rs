@@ -1,4 +1,4 @@
-//! Voluntary replans. A faster plan goes on trial, and is proposed only if its worst prediction during the trial
+//! Voluntary replans. A faster plan becomes a candidate, and is proposed only if its worst prediction over `EVALUATION_MS`
 //! beats the best prediction of the current plan by a margin. `journal/replan-policy.md` compares other rules.
 
 use crate::{
@@ -15,11 +15,11 @@ use layerpool_types::{ChainId, ChainPhase, NodeId, Stage};
 use std::collections::BTreeSet;
 
 /// Longer than two of the one-minute swings of shaky Wi-Fi, and short enough to react within five minutes.
-const TRIAL_MS: u64 = 150_000;
+const EVALUATION_MS: u64 = 150_000;
 const SEARCH_INTERVAL_MS: u64 = 30_000;
 const SAMPLE_INTERVAL_MS: u64 = 2_000;
-/// The age at which a hop on trial, and a hop of the current plan, is measured again.
-const TRIAL_HOP_AGE_MS: u64 = 10_000;
+/// The age at which a hop of the candidate, and a hop of the current plan, is measured again.
+const CANDIDATE_HOP_AGE_MS: u64 = 10_000;
 const CURRENT_HOP_AGE_MS: u64 = 45_000;
 /// With more chains than this, probes would exceed an idle node's traffic budget. A hop is then measured again only
 /// when an access link's estimate has fallen far below it.
@@ -30,7 +30,7 @@ const HOP_LIFETIME_MS: u64 = 600_000;
 const MIN_GAIN: f64 = 1.2;
 /// A node that the current plan's search could not consider is no measurement noise, so a smaller gain suffices.
 const MIN_NEW_NODE_GAIN: f64 = 1.08;
-/// A chain that is still loading serves nobody, and is replaced without a trial if a new node gains this much.
+/// A chain that is still loading serves nobody, and is replaced without an evaluation if a new node gains this much.
 const MIN_PENDING_GAIN: f64 = 2.0;
 /// So is one with this much loading left, if a faster plan needs under half as long.
 const MIN_ABANDONED_SECONDS: f64 = 120.0;
@@ -46,11 +46,11 @@ pub(crate) struct ImprovementSearch {
     next_search_ms: u64,
     search_count: usize,
     trigger: SearchTrigger,
-    trial: Option<Trial>,
+    candidate: Option<Candidate>,
 }
 
 #[derive(Clone, Debug)]
-struct Trial {
+struct Candidate {
     replaced: Vec<usize>,
     added: Vec<ChainLayout>,
     started_ms: u64,
@@ -63,8 +63,8 @@ struct Trial {
 }
 
 impl ImprovementSearch {
-    pub fn cancel_trial(&mut self) {
-        self.trial = None;
+    pub fn discard_candidate(&mut self) {
+        self.candidate = None;
     }
 
     /// Requires intact chains that have all slots.
@@ -76,10 +76,11 @@ impl ImprovementSearch {
             let next_search_ms = now_ms + SAMPLE_INTERVAL_MS;
             *self = Self { chain_ids, known_nodes, next_search_ms, search_count: self.search_count, ..Self::default() };
         }
-        if now_ms >= self.next_sample_ms || self.trial.as_ref().is_some_and(|trial| trial.is_passed) {
+        if now_ms >= self.next_sample_ms || self.candidate.as_ref().is_some_and(|candidate| candidate.is_passed) {
             self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
-            if self.trial.take_if(|trial| !trial.record_sample(&build_context(), now_ms, inputs)).is_some() {
-                self.next_search_ms = self.next_search_ms.min(now_ms + TRIAL_HOP_AGE_MS);
+            if self.candidate.take_if(|candidate| !candidate.record_sample(&build_context(), now_ms, inputs)).is_some()
+            {
+                self.next_search_ms = self.next_search_ms.min(now_ms + CANDIDATE_HOP_AGE_MS);
             }
         }
         if now_ms >= self.next_search_ms {
@@ -97,13 +98,13 @@ impl ImprovementSearch {
         let contradicted = current_hops.filter(|&hop| inputs.pool.is_hop_contradicted(hop));
         stale_hops.extend(contradicted.filter(|&hop| is_stale(inputs.pool, hop, now_ms, CONTRADICTED_HOP_AGE_MS)));
         let mut changes = Vec::new();
-        if let Some(trial) = &self.trial {
-            if trial.replaced.len() == 1 {
-                let compared = [list_layouts(inputs, &trial.replaced), trial.added.clone()].concat();
-                let max_age_ms = if is_small { TRIAL_HOP_AGE_MS } else { TRIAL_MS };
+        if let Some(candidate) = &self.candidate {
+            if candidate.replaced.len() == 1 {
+                let compared = [list_layouts(inputs, &candidate.replaced), candidate.added.clone()].concat();
+                let max_age_ms = if is_small { CANDIDATE_HOP_AGE_MS } else { EVALUATION_MS };
                 stale_hops.extend(list_stale_hops(inputs.pool, &compared, now_ms, max_age_ms));
             }
-            changes.extend(trial.is_passed.then(|| trial.build_proposal(inputs).into_change(&build_context())));
+            changes.extend(candidate.is_passed.then(|| candidate.build_proposal(inputs).into_change(&build_context())));
         }
         stale_hops.extend(inputs.pool.list_exploratory_hops());
         stale_hops.sort();
@@ -113,11 +114,11 @@ impl ImprovementSearch {
 
     fn search_layouts(&mut self, context: &Context, now_ms: u64, inputs: Inputs) {
         let considered_nodes = list_measured_nodes(context);
-        let replaced = match &self.trial {
-            // Only a node that arrived during the trial can displace it. Machines that are switched on one after
+        let replaced = match &self.candidate {
+            // Only a node that arrived during the evaluation can displace it. Machines that are switched on one after
             // another thus cause one replan after the last, not one each.
-            Some(trial) if considered_nodes.is_subset(&trial.considered_nodes) => return,
-            Some(trial) => trial.replaced.clone(),
+            Some(candidate) if considered_nodes.is_subset(&candidate.considered_nodes) => return,
+            Some(candidate) => candidate.replaced.clone(),
             None if self.search_count.is_multiple_of(WHOLE_PLAN_SEARCH_RATIO) => (0..inputs.chains.len()).collect(),
             None if self.search_count % 2 == 1 => vec![find_slowest_chain(context, inputs)],
             None => vec![self.search_count / 2 % inputs.chains.len()],
@@ -128,7 +129,7 @@ impl ImprovementSearch {
             1 => 1,
             chain_count => WHOLE_PLAN_SEARCH_RATIO.max(2 * chain_count),
         };
-        if self.trial.is_none() && !self.trigger.poll_search(context, now_ms, &all_layouts, round_search_count) {
+        if self.candidate.is_none() && !self.trigger.poll_search(context, now_ms, &all_layouts, round_search_count) {
             return;
         }
         let current = list_layouts(inputs, &replaced);
@@ -145,10 +146,10 @@ impl ImprovementSearch {
         }
         let (current_throughput, added_throughput) =
             (value_current_chains(context, &current), context.sum_throughput(&added));
-        if let Some(trial) = &mut self.trial
-            && added_throughput < context.sum_throughput(&trial.added) * MIN_NEW_NODE_GAIN.sqrt()
+        if let Some(candidate) = &mut self.candidate
+            && added_throughput < context.sum_throughput(&candidate.added) * MIN_NEW_NODE_GAIN.sqrt()
         {
-            trial.considered_nodes = considered_nodes;
+            candidate.considered_nodes = considered_nodes;
             return;
         }
         let has_new_node = list_nodes(&added).any(|id| !self.known_nodes.contains(&id) && !used.contains(&id));
@@ -167,10 +168,10 @@ impl ImprovementSearch {
         if added_throughput < current_throughput * min_gain {
             return;
         }
-        // A gain is searched for again even if it gets no trial now, or fails it.
+        // A gain is searched for again even if it is not evaluated now, or fails its evaluation.
         self.trigger = SearchTrigger::default();
         if has_new_node || loads_sooner || !is_pending {
-            self.trial = Some(Trial {
+            self.candidate = Some(Candidate {
                 replaced,
                 added,
                 started_ms: now_ms,
@@ -184,8 +185,8 @@ impl ImprovementSearch {
     }
 }
 
-impl Trial {
-    /// Returns false if the trial has failed.
+impl Candidate {
+    /// Returns false if the candidate has failed its evaluation.
     fn record_sample(&mut self, context: &Context, now_ms: u64, inputs: Inputs) -> bool {
         let can_hold = |stage: &Stage| {
             context.build_host(stage.node).is_some_and(|host| host.memory_bytes >= stage.memory.get_total_bytes())
@@ -193,7 +194,7 @@ impl Trial {
         let current_throughput = value_current_chains(context, &list_layouts(inputs, &self.replaced));
         self.best_current_throughput = self.best_current_throughput.max(current_throughput);
         self.worst_added_throughput = self.worst_added_throughput.min(context.sum_throughput(&self.added));
-        self.is_passed |= now_ms.saturating_sub(self.started_ms) >= TRIAL_MS;
+        self.is_passed |= now_ms.saturating_sub(self.started_ms) >= EVALUATION_MS;
         self.added.iter().flat_map(|layout| &layout.stages).all(can_hold)
             && self.worst_added_throughput > self.best_current_throughput * self.min_gain
     }

@@ -1,7 +1,7 @@
 //! What the planner is given: the workload, the pool of nodes and the committed chains.
 
 use layerpool_types::{
-    Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeId, ShardSet,
+    Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeFacts, NodeId, ShardSet,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -33,6 +33,8 @@ pub struct PoolNode {
     pub availability: Availability,
     pub budget_bytes: u64,
     pub disk_budget_bytes: u64,
+    /// The part of the disk budget that another model's chains pin, until this workload's chains have replaced them.
+    pub other_model_disk_bytes: u64,
     /// A node without a measured speed gets no layers.
     pub speed: Option<ComputeSpeed>,
     /// The access link away from the node. `None` selects a pessimistic prior.
@@ -41,6 +43,30 @@ pub struct PoolNode {
     pub downlink: Option<LinkEstimate>,
     /// The shards of the workload's model that the node can serve.
     pub shards: ShardSet,
+}
+
+impl PoolNode {
+    /// The planner's view of a member that declares `facts`, for the model whose manifest hash is `model`.
+    pub fn from_facts(
+        facts: &NodeFacts,
+        model: ContentHash,
+        is_present: bool,
+        (uplink, downlink): (Option<LinkEstimate>, Option<LinkEstimate>),
+    ) -> Self {
+        let holdings = facts.holdings.iter().filter(|(hash, _)| *hash == model);
+        Self {
+            name: facts.name.clone(),
+            is_present,
+            availability: facts.availability,
+            budget_bytes: facts.budget_bytes,
+            disk_budget_bytes: facts.disk_budget_bytes,
+            other_model_disk_bytes: 0,
+            speed: facts.compute_available_speed(),
+            uplink,
+            downlink,
+            shards: holdings.flat_map(|(_, keys)| keys).copied().collect(),
+        }
+    }
 }
 
 /// The latest direct measurement of one direction between two nodes.
@@ -59,6 +85,16 @@ pub type Hop = (NodeId, NodeId);
 pub struct Pool {
     pub nodes: BTreeMap<NodeId, PoolNode>,
     pub hops: BTreeMap<Hop, HopMeasurement>,
+}
+
+impl Pool {
+    /// A pool of measured nodes, with the known errors of their measurements corrected.
+    pub fn from_measurements(nodes: BTreeMap<NodeId, PoolNode>, hops: BTreeMap<Hop, HopMeasurement>) -> Self {
+        let mut pool = Self { nodes, hops };
+        pool.correct_access_links();
+        pool.average_similar_speeds();
+        pool
+    }
 }
 
 /// A committed chain that is pending or active.

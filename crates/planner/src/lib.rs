@@ -11,6 +11,7 @@ mod context;
 mod cost;
 mod cuts;
 mod decision;
+mod disk;
 mod dry_run;
 #[cfg(test)]
 mod exhaustive;
@@ -34,6 +35,7 @@ pub use backup::assign_backups;
 pub use context::list_hops;
 pub use cost::predict_tokens_per_second;
 pub use decision::*;
+pub use disk::sum_shard_disk_bytes;
 pub use dry_run::*;
 pub use explain::explain_nodes;
 pub use inputs::*;

@@ -2,7 +2,7 @@
 
 use layerpool_types::{
     Chain, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS, ShardKey, ShardProfile, ShardSet,
-    StageMemory, WINDOW_BATCH_COUNT, get_transfer_buffer_bytes,
+    Stage, StageMemory, WINDOW_BATCH_COUNT, get_transfer_buffer_bytes,
 };
 use std::ops::Range;
 
@@ -50,6 +50,16 @@ pub fn compute_stage_overhead_bytes(profile: &ModelProfile) -> u64 {
     let transfer_bytes =
         (MAX_UPLOAD_COUNT + MAX_DOWNLOAD_COUNT) as u64 * get_transfer_buffer_bytes(largest_layer_bytes);
     profile.scratch_bytes + 2 * u64::from(WINDOW_BATCH_COUNT) * batch_bytes + transfer_bytes
+}
+
+/// The memory that `stages`, which hold different layers or belong to different models, assign to `node`.
+pub fn sum_assigned_bytes<'a>(stages: impl IntoIterator<Item = &'a Stage>, node: NodeId) -> u64 {
+    stages.into_iter().filter(|stage| stage.node == node).map(|stage| stage.memory.get_total_bytes()).sum()
+}
+
+/// Whether the part of `node` in `stages` exceeds what `budget_bytes` allows.
+pub fn is_over_budget(stages: &[Stage], node: NodeId, budget_bytes: u64) -> bool {
+    sum_assigned_bytes(stages, node) > get_usable_bytes(budget_bytes)
 }
 
 /// The memory of `node` while it runs all of `chains`. Chains of the model that `profile` describes, which must be

@@ -4,15 +4,14 @@ use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, PlacementError, PolicyState, PoolNode,
     context::{Context, Host, list_nodes},
     forced::build_forced_layout,
-    get_usable_bytes,
     improvement::ImprovementSearch,
-    list_hops,
+    is_over_budget, list_hops,
     repair::{RepairGoal, repair_chain},
     replicas::{refine_replicas, search_plan},
     restoration::propose_restoration,
     shortfall::{check_sources, find_shortfall},
 };
-use layerpool_types::{Availability, ChainId, ChainPhase, ContentHash, NodeId, Stage};
+use layerpool_types::{Availability, ChainId, ContentHash, NodeId, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     slice::from_ref,
@@ -33,7 +32,7 @@ const RESTORATION_WAIT_FRACTION: f64 = 0.25;
 /// A first plan that loads for longer than this, or uses a slow node, waits for the exploratory hops too.
 const MIN_EXPLORED_TRANSFER_SECONDS: f64 = 60.0;
 
-/// The leader's working state: caches and the improvement on trial. A new leader starts with a new one.
+/// The leader's working state: caches and the candidate improvement. A new leader starts with a new one.
 #[derive(Clone, Debug, Default)]
 pub struct Planner {
     cache: Option<Cache>,
@@ -55,7 +54,7 @@ pub(crate) struct Proposal {
 #[derive(Clone, Debug)]
 struct Cache {
     key: CacheKey,
-    offers: BTreeMap<NodeId, Offer>,
+    fingerprints: BTreeMap<NodeId, NodeFingerprint>,
     /// The time of the search, or the last time at which a proposed hop was unmeasured.
     renewed_ms: u64,
     /// With the throughput that was predicted for each added chain.
@@ -66,7 +65,7 @@ struct Cache {
 /// The model, sessions and context; and each chain with its health.
 type CacheKey = ((ContentHash, u32, u32), Vec<(ChainId, Health)>);
 /// A node's memory and disk budgets, its availability, and the magnitudes of its link's and its memory's rates.
-type Offer = (u64, u64, Availability, [Option<u32>; 2]);
+type NodeFingerprint = (u64, u64, Availability, [Option<u32>; 2]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
@@ -85,15 +84,14 @@ impl Planner {
         let is_complete = is_intact && !is_outdated(inputs) && sum_slots(chains.iter()) == workload.session_count;
         if is_complete && workload.forced_placement.is_none() {
             (self.cache, self.incomplete_since_ms) = (None, None);
-            let is_loading = chains.iter().any(|current| current.phase == ChainPhase::Pending);
-            return match is_loading.then(|| check_sources(&Context::new(state, now_ms, inputs))) {
-                Some(Err(error)) => Decision { error: Some(error), ..Decision::default() },
-                _ => self.improvement.decide_improvement(state, now_ms, inputs),
+            return match check_sources(inputs) {
+                Err(error) => Decision { error: Some(error), ..Decision::default() },
+                Ok(()) => self.improvement.decide_improvement(state, now_ms, inputs),
             };
         }
-        self.improvement.cancel_trial();
+        self.improvement.discard_candidate();
         let context = Context::new(state, now_ms, inputs);
-        let result = check_sources(&context).and_then(|()| match &workload.forced_placement {
+        let result = check_sources(inputs).and_then(|()| match &workload.forced_placement {
             Some(forced) => Ok((propose_forced(inputs, build_forced_layout(&context, forced)?, is_complete), None)),
             None => Ok(self.propose_cached(&context, state, now_ms, inputs, &healths)),
         });
@@ -124,8 +122,9 @@ impl Planner {
             chain_ids.zip(healths.iter().copied()).collect(),
         );
         let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers());
-        let offers: BTreeMap<NodeId, Offer> = usable.map(|(&id, node)| (id, build_offer(node))).collect();
-        let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &offers));
+        let fingerprints: BTreeMap<NodeId, NodeFingerprint> =
+            usable.map(|(&id, node)| (id, build_fingerprint(node))).collect();
+        let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &fingerprints));
         let cache = cache.and_then(|cache| cache.confirm_speeds(context, inputs)).unwrap_or_else(|| {
             let result = propose_changes(context, state, now_ms, inputs, healths);
             let (error, proposals) = (result.as_ref().err().cloned(), result.unwrap_or_default());
@@ -135,7 +134,7 @@ impl Planner {
             };
             Cache {
                 key,
-                offers,
+                fingerprints,
                 renewed_ms: now_ms,
                 proposals: proposals.into_iter().map(attach_throughputs).collect(),
                 error,
@@ -154,10 +153,10 @@ impl Planner {
 }
 
 impl Cache {
-    fn is_current(&self, now_ms: u64, offers: &BTreeMap<NodeId, Offer>) -> bool {
-        let has_changed = |id: &NodeId| self.offers.get(id) != offers.get(id);
-        let changed_count = offers.keys().chain(self.offers.keys()).filter(|id| has_changed(id)).count();
-        changed_count * CHANGED_NODE_RATIO <= offers.len()
+    fn is_current(&self, now_ms: u64, fingerprints: &BTreeMap<NodeId, NodeFingerprint>) -> bool {
+        let has_changed = |id: &NodeId| self.fingerprints.get(id) != fingerprints.get(id);
+        let changed_count = fingerprints.keys().chain(self.fingerprints.keys()).filter(|id| has_changed(id)).count();
+        changed_count * CHANGED_NODE_RATIO <= fingerprints.len()
             && now_ms.saturating_sub(self.renewed_ms) < CACHE_LIFETIME_MS
             && !self.list_layouts().flat_map(|layout| &layout.stages).any(|stage| has_changed(&stage.node))
     }
@@ -215,6 +214,7 @@ impl Proposal {
             replaced,
             transfer_bytes: context.sum_missing_bytes(&added),
             transfer_seconds,
+            required_disk_bytes: context.compute_required_disk_bytes(&added),
             unmeasured_hops,
             added,
             reason,
@@ -222,7 +222,7 @@ impl Proposal {
     }
 }
 
-fn build_offer(node: &PoolNode) -> Offer {
+fn build_fingerprint(node: &PoolNode) -> NodeFingerprint {
     let link_magnitude = node.uplink.and_then(|link| link.bits_per_second.checked_ilog(8));
     let read_magnitude = node.speed.and_then(|speed| speed.read_bytes_per_second.checked_ilog2());
     (node.budget_bytes, node.disk_budget_bytes, node.availability, [link_magnitude, read_magnitude])
@@ -235,17 +235,11 @@ fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
         Some(node) => match node.availability {
             Availability::Paused | Availability::MemoryPressure => Health::Broken,
             Availability::Draining => Health::Draining,
-            _ if is_over_budget(stages, stage.node, node) => Health::Draining,
+            _ if is_over_budget(stages, stage.node, node.budget_bytes) => Health::Draining,
             Availability::Available | Availability::OnBattery => Health::Intact,
         },
     };
     stages.iter().map(get_stage_health).fold(if current.is_broken { Health::Broken } else { Health::Intact }, Ord::max)
-}
-
-/// Whether the owner has lowered the node's budget below its part of `stages`.
-fn is_over_budget(stages: &[Stage], id: NodeId, node: &PoolNode) -> bool {
-    let assigned = stages.iter().filter(|stage| stage.node == id).map(|stage| stage.memory.get_total_bytes());
-    assigned.sum::<u64>() > get_usable_bytes(node.budget_bytes)
 }
 
 /// Whether the chains are missing or were made for another workload.
@@ -326,7 +320,7 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
     let is_draining = get_health(inputs, &inputs.chains[index]) == Health::Draining;
     let goal = if is_draining { RepairGoal::KeepSlots } else { RepairGoal::EndOutage };
     let repaired = repair_chain(context, &layout, spares, goal)?;
-    let mut reason = describe_damage(context, &layout);
+    let mut reason = describe_repair_cause(context, &layout);
     if repaired.slot_count < layout.slot_count {
         reason += &format!("; continuing with {} of {} slots", repaired.slot_count, layout.slot_count);
     }
@@ -334,10 +328,10 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
     Some(Proposal { kind, replaced: vec![index], added: vec![repaired], reason })
 }
 
-fn describe_damage(context: &Context, layout: &ChainLayout) -> String {
+fn describe_repair_cause(context: &Context, layout: &ChainLayout) -> String {
     let describe_node = |id: NodeId| match context.pool.nodes.get(&id) {
         None => Some(format!("{id:?} left the cluster")),
-        Some(node) if node.is_present && is_over_budget(&layout.stages, id, node) => {
+        Some(node) if node.is_present && is_over_budget(&layout.stages, id, node.budget_bytes) => {
             Some(format!("{} lowered its budget", node.name))
         }
         Some(node) => Some(format!("{} {}", node.name, node.describe_unavailability()?)),

@@ -58,7 +58,7 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
     let (broken, mut remaining): (Vec<_>, Vec<_>) =
         layouts.into_iter().partition(|layout| layout.stages.iter().any(|stage| stage.node == node));
     let spares = context.list_hosts(|id| !used.contains(&id));
-    let repairable = broken.first().filter(|_| check_sources(&context).is_ok());
+    let repairable = broken.first().filter(|_| check_sources(Inputs { pool: &pool, ..inputs }).is_ok());
     let repaired =
         Vec::from_iter(repairable.and_then(|layout| repair_chain(&context, layout, &spares, RepairGoal::EndOutage)));
     remaining.extend(repaired.iter().cloned());
@@ -86,7 +86,7 @@ pub(crate) fn repair_chain<'a>(
     spares: &[Host<'a>],
     goal: RepairGoal,
 ) -> Option<ChainLayout> {
-    let damage = Damage::new(context, broken);
+    let broken_chain = BrokenChain::new(context, broken);
     let former_throughput = context.sum_throughput(from_ref(broken));
     let is_sufficient = |repair: &Repair| {
         repair.is_small
@@ -98,14 +98,14 @@ pub(crate) fn repair_chain<'a>(
     let (mut best, mut larger_layouts): (Option<Repair>, Vec<ChainLayout>) = (None, Vec::new());
     for slot_count in list_slot_counts(broken.slot_count) {
         let capacity = Capacity::new(context, slot_count);
-        let filling = build_filling_hosts(&capacity, &damage.kept, &damage.is_lost, spares);
-        let shifting = build_shifting_hosts(context, &damage.kept, spares);
+        let filling = build_filling_hosts(&capacity, &broken_chain.kept, &broken_chain.is_lost, spares);
+        let shifting = build_shifting_hosts(context, &broken_chain.kept, spares);
         // Confined to the shards on disk, the search decides exactly whether a repair without a transfer exists.
         let attempts = [(&filling, true), (&filling, false), (&shifting, true), (&shifting, false)];
         let mut repairs = Vec::new();
         for (hosts, is_confined) in attempts {
             let hosts = if is_confined { confine_to_disk(context, hosts) } else { hosts.clone() };
-            match damage.search_repair(&capacity, hosts) {
+            match broken_chain.search_repair(&capacity, hosts) {
                 Some(repair) if is_sufficient(&repair) => return Some(repair.layout),
                 repair => repairs.extend(repair),
             }
@@ -159,7 +159,7 @@ impl Repair {
     }
 }
 
-struct Damage<'a> {
+struct BrokenChain<'a> {
     slot_count: u32,
     /// The stages whose nodes can still hold layers.
     kept: Vec<&'a Stage>,
@@ -168,7 +168,7 @@ struct Damage<'a> {
     lost_bytes: f64,
 }
 
-impl<'a> Damage<'a> {
+impl<'a> BrokenChain<'a> {
     fn new(context: &Context, broken: &'a ChainLayout) -> Self {
         let (kept, lost): (Vec<&Stage>, Vec<&Stage>) = broken
             .stages

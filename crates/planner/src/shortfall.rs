@@ -1,7 +1,7 @@
 //! Why a workload cannot be placed.
 
 use crate::{
-    PlacementError,
+    Inputs, PlacementError,
     capacity::Capacity,
     compute_stage_overhead_bytes,
     context::{Context, Host},
@@ -12,9 +12,9 @@ use layerpool_types::{Availability, NodeId};
 use std::cmp::Reverse;
 
 /// Checks that a present node has each shard.
-pub(crate) fn check_sources(context: &Context) -> Result<(), PlacementError> {
-    let nodes = &context.pool.nodes;
-    let mut shards = list_weight_shards(&context.workload.profile);
+pub(crate) fn check_sources(inputs: Inputs) -> Result<(), PlacementError> {
+    let nodes = &inputs.pool.nodes;
+    let mut shards = list_weight_shards(&inputs.workload.profile);
     match shards.find(|key| !nodes.values().any(|node| node.is_present && node.shards.contains(key))) {
         Some(shard) => {
             let holders = nodes.iter().filter(|(_, node)| node.shards.contains(&shard));

@@ -4,7 +4,9 @@ use crate::{
     Priority, ShardExchange, StoreError,
     exchange::{ConnectionCache, RETRY_INTERVAL},
     partial::{PartialShard, Reservation, ReservationOutcome},
-    protocol::{IO_TIMEOUT, MAX_REJECTED_COUNT, Request, Response, get_confirmation_timeout, run_blocking},
+    protocol::{
+        IO_TIMEOUT, MAX_REJECTED_COUNT, Request, Response, get_confirmation_timeout, get_redirect_timeout, run_blocking,
+    },
     store::Shard,
 };
 use layerpool_transport::Connection;
@@ -30,8 +32,6 @@ const BACKGROUND_RATE_FRACTION: f64 = 0.2;
 /// A redirect is refused if its target is this many times slower and would add `MIN_REFUSED_DELAY_SECONDS`.
 const SLOW_TARGET_RATIO: u64 = 4;
 const MIN_REFUSED_DELAY_SECONDS: f64 = 2.0;
-/// A redirect's target that stays busy for this long is given up.
-const MAX_BUSY_DURATION: Duration = Duration::from_secs(60);
 /// A link can collapse long before its estimate follows. A peer is left for another holder if it delivers less than
 /// its estimate divided by this ratio for `RATE_WINDOW`, and as much time would be needed again.
 const SLOW_TRANSFER_RATIO: f64 = 8.0 * MAX_DOWNLOAD_COUNT as f64;
@@ -56,13 +56,14 @@ pub(crate) struct Downloader {
 /// The state of the search for a peer that sends one shard.
 #[derive(Default)]
 struct Route {
-    /// A redirect's target, and when the redirect arrived.
+    /// A redirect's target, and when it is given up if it stays busy.
     target: Option<(NodeId, Instant)>,
     /// The nodes that redirected since the last holder was selected.
     visited: Vec<NodeId>,
     rejected: Vec<NodeId>,
     /// The furthest offset that progress was reported for.
     reported_bytes: u64,
+    has_started: bool,
 }
 
 impl Route {
@@ -100,6 +101,12 @@ impl Downloader {
                 sleep(RETRY_INTERVAL).await;
                 continue;
             }
+            let has_holder = || exchange.select_holder(shard.model.hash, shard.get_key(), &[]).is_some();
+            // The first attempt may find the partial file complete. Without a holder, no later one opens it again.
+            if std::mem::replace(&mut route.has_started, true) && route.target.is_none() && !has_holder() {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            }
             let permit = exchange.download_permits.acquire().await.expect("the semaphore is never closed");
             received = match Reservation::reserve_space(&exchange.store, shard) {
                 ReservationOutcome::Reserved(reservation) => {
@@ -133,9 +140,10 @@ impl Downloader {
             if self.must_yield() {
                 return Ok(None);
             }
-            let target = route.target.take().filter(|(_, redirected_at)| {
-                self.priority == Priority::Foreground || redirected_at.elapsed() < MAX_BUSY_DURATION
-            });
+            let target = route
+                .target
+                .take()
+                .filter(|(_, deadline)| self.priority == Priority::Foreground || Instant::now() < *deadline);
             if target.is_none() {
                 route.visited.clear();
             }
@@ -158,14 +166,12 @@ impl Downloader {
                 }
                 Ok((Response::Redirect(targets), connection)) => {
                     self.connections.keep_connection(connection);
-                    self.follow_redirect(peer, targets, partial.get_missing_bytes(), route);
+                    self.follow_redirect(shard, peer, targets, partial.get_missing_bytes(), route);
                 }
                 Ok((Response::Busy, connection)) => {
                     self.connections.keep_connection(connection);
                     match target {
-                        Some((_, redirected_at)) if redirected_at.elapsed() > MAX_BUSY_DURATION => {
-                            route.reject_peer(peer)
-                        }
+                        Some((_, deadline)) if Instant::now() > deadline => route.reject_peer(peer),
                         _ => route.target = target,
                     }
                     sleep(RETRY_INTERVAL).await;
@@ -187,7 +193,14 @@ impl Downloader {
     }
 
     /// Selects a usable target. Without one, the next request tells a holder about the rejected ones.
-    fn follow_redirect(&self, peer: NodeId, targets: Vec<NodeId>, missing_bytes: u64, route: &mut Route) {
+    fn follow_redirect(
+        &self,
+        shard: &Shard,
+        peer: NodeId,
+        targets: Vec<NodeId>,
+        missing_bytes: u64,
+        route: &mut Route,
+    ) {
         let peer_rate = self.exchange.peers.estimate_download_rate(peer).unwrap_or(0);
         let is_too_slow = |rate: u64| {
             rate < peer_rate / SLOW_TARGET_RATIO && missing_bytes as f64 * 8.0 > MIN_REFUSED_DELAY_SECONDS * rate as f64
@@ -198,7 +211,10 @@ impl Downloader {
                 && self.exchange.peers.estimate_download_rate(*target).is_some_and(|rate| !is_too_slow(rate))
         };
         match targets.iter().copied().filter(is_usable).choose(&mut rand::rng()) {
-            Some(target) => route.target = Some((target, Instant::now())),
+            Some(target) => {
+                let timeout = get_redirect_timeout(shard.get_manifest().byte_count, peer_rate);
+                route.target = Some((target, Instant::now() + timeout));
+            }
             None => targets.into_iter().for_each(|target| route.reject_peer(target)),
         }
     }

@@ -7,6 +7,8 @@ use std::{io, path::PathBuf};
 pub enum StoreError {
     #[error("the disk budget (--disk) is {} short", format_size(*missing_bytes))]
     DiskBudget { missing_bytes: u64 },
+    #[error("the disk of {} is full: free at least {} there", directory.display(), format_size(*missing_bytes))]
+    DiskFull { directory: PathBuf, missing_bytes: u64 },
     /// Fetching the shard helps, unless the model has no such shard.
     #[error("shard {key:?} of model {model:?} is not on this node")]
     Missing { model: ContentHash, key: ShardKey },

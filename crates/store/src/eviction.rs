@@ -9,7 +9,7 @@ use crate::{
     store::{FileState, Index, Shard},
 };
 use layerpool_types::ContentHash;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// The holders that are asked for a confirmation of one shard.
 const MAX_CONFIRMATION_COUNT: usize = 3;
@@ -18,15 +18,11 @@ impl ShardExchange {
     /// Removes one file that is neither pinned nor `requested`: of a former model if there is one, else a backup.
     pub(crate) async fn evict_shard(
         &self,
-        requested: &[Shard],
+        requested: &Arc<[Shard]>,
         connections: &mut ConnectionCache,
         missing_bytes: u64,
     ) -> Result<(), StoreError> {
-        let remove_unneeded = |index: &mut Index| {
-            let unneeded = find_unneeded_file(index, requested);
-            unneeded.inspect(|&hash| self.store.remove_file(index, hash)).is_some()
-        };
-        if self.store.update_index(remove_unneeded) {
+        if self.remove_selected_file(requested, find_unneeded_file).await? {
             return Ok(());
         }
         let backups = list_backups(&self.store.lock_index(), requested);
@@ -40,23 +36,36 @@ impl ShardExchange {
                 self.peers.list_holders(shard.model.hash, shard.get_key()).into_iter().take(MAX_CONFIRMATION_COUNT)
             {
                 if self.confirm_copy(&shard, peer, connections).await {
-                    self.store.update_index(|index| {
-                        if index.has_file(shard.get_hash())
-                            && !list_protected(index, requested).contains(&shard.get_hash())
-                        {
-                            self.store.remove_file(index, shard.get_hash());
-                        }
-                    });
+                    let hash = shard.get_hash();
+                    let select_backup = move |index: &Index, requested: &[Shard]| {
+                        (index.has_file(hash) && !list_protected(index, requested).contains(&hash)).then_some(hash)
+                    };
+                    self.remove_selected_file(requested, select_backup).await?;
                     return Ok(());
                 }
             }
         }
         if !is_contended {
-            return Err(StoreError::DiskBudget { missing_bytes });
+            return Err(self.store.build_budget_error(missing_bytes));
         }
         // Another download of this node is evicting, which may free enough for both.
         tokio::time::sleep(crate::exchange::RETRY_INTERVAL).await;
         Ok(())
+    }
+
+    /// Removes the file that `select_file` names, on a blocking thread, and returns whether it named one.
+    async fn remove_selected_file(
+        &self,
+        requested: &Arc<[Shard]>,
+        select_file: impl FnOnce(&Index, &[Shard]) -> Option<ContentHash> + Send + 'static,
+    ) -> std::io::Result<bool> {
+        let (store, requested) = (self.store.clone(), requested.clone());
+        crate::protocol::run_blocking(move || {
+            store
+                .update_index(|index| select_file(index, &requested).map(|hash| store.remove_file(index, hash)))
+                .is_some()
+        })
+        .await
     }
 }
 

@@ -73,6 +73,21 @@ impl ShardExchange {
         priority: Priority,
         progress: impl Fn(u64, u64) + Send + Sync,
     ) -> Result<(), StoreError> {
+        loop {
+            let Err(error) = self.attempt_fetch(model, keys, priority, &progress).await else { return Ok(()) };
+            let store = self.store.clone();
+            // Under the lower budget of a full disk, the cache and backup copies make room.
+            run_blocking(move || if store.handle_write_error(&error) { Ok(()) } else { Err(error) }).await??;
+        }
+    }
+
+    async fn attempt_fetch(
+        &self,
+        model: ContentHash,
+        keys: &ShardSet,
+        priority: Priority,
+        progress: impl Fn(u64, u64),
+    ) -> Result<(), StoreError> {
         let mut first_connections = ConnectionCache::default();
         let model = self.fetch_model(model, &mut first_connections).await?;
         let find_shard = |&key| model.find_shard(key).ok_or(StoreError::Missing { model: model.hash, key });

@@ -4,6 +4,7 @@
 //! [`ShardExchange`] moves shards between stores. Whoever consumes bytes verifies them against the manifest, so a
 //! sender needs no trust and a corrupt disk costs only a new download.
 
+mod budget;
 mod download;
 mod error;
 mod eviction;
@@ -14,6 +15,7 @@ mod store;
 mod upload;
 mod verify;
 
+pub use budget::{DiskBudget, DiskCache};
 pub use error::StoreError;
 pub use exchange::{PeerDirectory, Priority, ShardExchange};
 pub use store::Store;

@@ -16,6 +16,7 @@ use std::{
 pub(crate) struct Reservation {
     store: Store,
     shard: Shard,
+    verified_bytes: u64,
 }
 
 pub(crate) enum ReservationOutcome {
@@ -30,18 +31,18 @@ pub(crate) enum ReservationOutcome {
 impl Reservation {
     pub fn reserve_space(store: &Store, shard: &Shard) -> ReservationOutcome {
         let mut index = store.lock_index();
-        let counted_bytes = match index.files.get(&shard.get_hash()) {
+        let (counted_bytes, verified_bytes) = match index.files.get(&shard.get_hash()) {
             Some(file) if file.state != FileState::Partial => return ReservationOutcome::Taken,
-            file => file.map_or(0, |file| file.byte_count),
+            file => file.map_or((0, 0), |file| (file.byte_count, file.verified_bytes)),
         };
         let byte_count = shard.get_manifest().byte_count;
         let missing_bytes =
-            (index.sum_used_bytes() - counted_bytes + byte_count).saturating_sub(index.disk_budget_bytes);
+            (index.sum_used_bytes() - counted_bytes + byte_count).saturating_sub(index.budget.get_effective_bytes());
         if missing_bytes > 0 {
             return ReservationOutcome::OverBudget { missing_bytes };
         }
-        index.files.insert(shard.get_hash(), ShardFile { byte_count, state: FileState::Writing });
-        ReservationOutcome::Reserved(Self { store: store.clone(), shard: shard.clone() })
+        index.files.insert(shard.get_hash(), ShardFile { byte_count, state: FileState::Writing, verified_bytes });
+        ReservationOutcome::Reserved(Self { store: store.clone(), shard: shard.clone(), verified_bytes })
     }
 }
 
@@ -50,7 +51,7 @@ impl Drop for Reservation {
         if let Some(file) = self.store.lock_index().files.get_mut(&self.shard.get_hash())
             && file.state == FileState::Writing
         {
-            file.state = FileState::Partial;
+            (file.state, file.verified_bytes) = (FileState::Partial, self.verified_bytes);
         }
     }
 }
@@ -67,11 +68,16 @@ pub(crate) struct PartialShard {
 impl PartialShard {
     /// Continues after what an earlier download wrote, up to its first bad chunk.
     pub fn open_reservation(reservation: Reservation) -> Result<Self, StoreError> {
+        reservation.store.update_cache_budget();
         let shard = &reservation.shard;
         let path = reservation.store.get_path(shard.get_hash(), FileState::Partial);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let mut file = file.map_err(StoreError::for_path(&path))?;
         let (mut verifier, mut buffer) = (ChunkVerifier::default(), vec![0; shard.model.buffer_bytes]);
+        if file.metadata().is_ok_and(|metadata| metadata.len() >= reservation.verified_bytes) {
+            file.seek(SeekFrom::Start(reservation.verified_bytes)).map_err(StoreError::for_path(&path))?;
+            verifier = ChunkVerifier::resume_after(reservation.verified_bytes);
+        }
         while let Ok(byte_count @ 1..) = file.read(&mut buffer)
             && verifier.verify_bytes(shard.get_manifest(), &buffer[..byte_count]).is_ok()
         {}
@@ -94,6 +100,7 @@ impl PartialShard {
         let bytes = &self.buffer[..byte_count];
         self.file.write_all(bytes).map_err(StoreError::for_path(&self.path))?;
         let result = self.verifier.verify_bytes(self.reservation.shard.get_manifest(), bytes);
+        self.reservation.verified_bytes = self.verifier.get_verified_bytes();
         if result.is_err() {
             self.truncate_file()?;
         }
@@ -103,7 +110,7 @@ impl PartialShard {
     /// Requires that no byte is missing.
     pub fn finish_download(self) -> Result<(), StoreError> {
         drop(self.buffer);
-        let Reservation { store, shard } = &self.reservation;
+        let Reservation { store, shard, .. } = &self.reservation;
         let final_path = store.get_path(shard.get_hash(), FileState::Complete);
         let publish_file = || {
             self.file.sync_data()?;
@@ -113,12 +120,14 @@ impl PartialShard {
             Ok(())
         };
         publish_file().map_err(StoreError::for_path(&self.path))?;
-        let file = ShardFile { byte_count: shard.get_manifest().byte_count, state: FileState::Complete };
+        let file =
+            ShardFile { byte_count: shard.get_manifest().byte_count, state: FileState::Complete, verified_bytes: 0 };
         store.update_index(|index| index.files.insert(shard.get_hash(), file));
         Ok(())
     }
 
     fn truncate_file(&mut self) -> Result<(), StoreError> {
+        self.reservation.verified_bytes = self.verifier.get_verified_bytes();
         let offset = self.get_offset();
         let result = self.file.set_len(offset).and_then(|()| self.file.seek(SeekFrom::Start(offset)));
         result.map(drop).map_err(StoreError::for_path(&self.path))

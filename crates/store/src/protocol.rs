@@ -2,7 +2,7 @@
 
 use crate::Priority;
 use layerpool_transport::{Connection, read_message, write_message};
-use layerpool_types::{ContentHash, Manifest, NodeId, ShardKey};
+use layerpool_types::{ContentHash, MAX_UPLOAD_COUNT, Manifest, NodeId, ShardKey};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc, time::Duration};
 
@@ -61,7 +61,25 @@ pub(crate) fn get_confirmation_timeout(shard_bytes: u64) -> Duration {
     IO_TIMEOUT + Duration::from_secs(shard_bytes / 50_000_000)
 }
 
+/// How long the target of a redirect may need for its own download, from a sender of `sender_bits_per_second` whose
+/// uploads are all in use.
+pub(crate) fn get_redirect_timeout(shard_bytes: u64, sender_bits_per_second: u64) -> Duration {
+    let upload_bytes_per_second = (sender_bits_per_second / 8 / MAX_UPLOAD_COUNT as u64).max(1);
+    Duration::from_secs(60 + shard_bytes / upload_bytes_per_second)
+}
+
 /// Runs blocking file operations off the runtime's threads.
 pub(crate) async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
     Ok(tokio::task::spawn_blocking(operation).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn redirect_outlasts_eight_concurrent_uploads_of_a_large_layer() {
+        let seconds = [4_400_000, 4_400_000_000].map(|bytes| get_redirect_timeout(bytes, 1_000_000_000).as_secs());
+        assert_eq!(seconds, [60, 60 + 281]);
+    }
 }

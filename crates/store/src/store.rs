@@ -1,6 +1,6 @@
 //! The index of what this node has: `manifests/HASH`, `shards/HASH`, `shards/HASH.part`, and sources.
 
-use crate::{StoreError, verify::ShardReader};
+use crate::{DiskBudget, DiskCache, StoreError, verify::ShardReader};
 use layerpool_transport::{read_state_file, write_state_file};
 use layerpool_types::{
     ContentHash, Manifest, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
@@ -24,10 +24,11 @@ const PARTIAL_EXTENSION: &str = "part";
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(pub(crate) Arc<Shared>);
 
-struct Shared {
-    directory: PathBuf,
+pub(crate) struct Shared {
+    pub directory: PathBuf,
+    pub cache: Mutex<Option<Arc<dyn DiskCache>>>,
     index: Mutex<Index>,
     holdings: watch::Sender<Vec<(ContentHash, ShardSet)>>,
     received_bytes: AtomicU64,
@@ -35,7 +36,7 @@ struct Shared {
 
 #[derive(Default)]
 pub(crate) struct Index {
-    pub disk_budget_bytes: u64,
+    pub budget: DiskBudget,
     pub models: BTreeMap<ContentHash, Arc<Model>>,
     /// For each model, its source and the shards that the source has not failed to deliver.
     sources: BTreeMap<ContentHash, (Arc<dyn ShardSource>, ShardSet)>,
@@ -50,6 +51,8 @@ pub(crate) struct ShardFile {
     /// What the file counts against the disk budget: its final size once it is being written.
     pub byte_count: u64,
     pub state: FileState,
+    /// The beginning of a partial file that this process has verified, which a resumed download need not hash again.
+    pub verified_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,7 +86,8 @@ pub(crate) enum ShardData {
 impl Store {
     /// Indexes the manifests and shards in `directory`, without reading shard contents.
     pub fn open_directory(directory: &Path, disk_budget_bytes: u64) -> Result<Self, StoreError> {
-        let mut index = Index { disk_budget_bytes, ..Index::default() };
+        let budget = DiskBudget { configured_bytes: disk_budget_bytes, capacity_bytes: None };
+        let mut index = Index { budget, ..Index::default() };
         for (hash, path, _) in list_files(&directory.join(MANIFEST_DIRECTORY))? {
             match read_state_file(&path).map(|manifest| manifest.map(|manifest| Model::new(Arc::new(manifest)))) {
                 Ok(Some(model)) if model.hash == hash => drop(index.models.insert(hash, Arc::new(model))),
@@ -92,21 +96,25 @@ impl Store {
         }
         for (hash, path, byte_count) in list_files(&directory.join(SHARD_DIRECTORY))? {
             let state = if path.extension().is_some() { FileState::Partial } else { FileState::Complete };
-            index.files.insert(hash, ShardFile { byte_count, state });
+            index.files.insert(hash, ShardFile { byte_count, state, verified_bytes: 0 });
         }
         let holdings = watch::Sender::new(index.list_holdings());
-        let shared = Shared { directory: directory.into(), index: index.into(), holdings, received_bytes: 0.into() };
+        let shared = Shared {
+            directory: directory.into(),
+            cache: None.into(),
+            index: index.into(),
+            holdings,
+            received_bytes: 0.into(),
+        };
         Ok(Self(Arc::new(shared)))
     }
 
-    /// The bytes that count against the disk budget.
-    pub fn get_used_bytes(&self) -> u64 {
-        self.lock_index().sum_used_bytes()
-    }
-
-    /// Takes effect at the next download.
-    pub fn set_disk_budget(&self, disk_budget_bytes: u64) {
-        self.lock_index().disk_budget_bytes = disk_budget_bytes;
+    /// The models whose source has delivered every shard that was read from it.
+    pub fn list_source_models(&self) -> Vec<ContentHash> {
+        let index = self.lock_index();
+        let intact =
+            index.sources.iter().filter(|(hash, (_, keys))| keys.len() == index.models[hash].manifest.shards.len());
+        intact.map(|(&hash, _)| hash).collect()
     }
 
     /// Serves all shards of `manifest` from `source`, without copying them.
@@ -197,22 +205,31 @@ impl Store {
             ShardData::File(_) if index.has_file(shard.get_hash()) => self.remove_file(index, shard.get_hash()),
             ShardData::Source(_, key) if is_corrupt => {
                 index.sources.entry(shard.model.hash).and_modify(|(_, keys)| keys.retain(|other| other != key));
+                None
             }
-            _ => {}
+            _ => None,
         });
     }
 
-    pub(crate) fn remove_file(&self, index: &mut Index, hash: ContentHash) {
-        if let Some(file) = index.files.remove(&hash)
-            && let Err(error) = fs::remove_file(self.get_path(hash, file.state))
+    /// Returns the file's last handle. Dropping that frees the blocks, which takes a second or more for a large shard,
+    /// so the caller releases the index first.
+    pub(crate) fn remove_file(&self, index: &mut Index, hash: ContentHash) -> Option<File> {
+        let path = self.get_path(hash, index.files.remove(&hash)?.state);
+        let handle = File::open(&path).ok();
+        if let Err(error) = fs::remove_file(path)
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!("cannot remove shard {hash}: {error}");
         }
+        handle
+    }
+
+    pub(crate) fn get_shard_directory(&self) -> PathBuf {
+        self.0.directory.join(SHARD_DIRECTORY)
     }
 
     pub(crate) fn get_path(&self, hash: ContentHash, state: FileState) -> PathBuf {
-        let path = self.0.directory.join(SHARD_DIRECTORY).join(hash.to_string());
+        let path = self.get_shard_directory().join(hash.to_string());
         if state == FileState::Complete { path } else { path.with_extension(PARTIAL_EXTENSION) }
     }
 
@@ -307,7 +324,7 @@ impl ShardData {
 }
 
 /// Creates `directory` and lists the hash, path and size of each file that is named by a hash.
-fn list_files(directory: &Path) -> Result<Vec<(ContentHash, PathBuf, u64)>, StoreError> {
+pub(crate) fn list_files(directory: &Path) -> Result<Vec<(ContentHash, PathBuf, u64)>, StoreError> {
     let list_entries = || {
         fs::create_dir_all(directory)?;
         let mut files = Vec::new();

@@ -24,7 +24,8 @@ const SOURCE_FANOUT: usize = 2;
 const CACHE_FANOUT: usize = 4;
 /// How long a request waits for a free upload or for the shard's own download.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
-/// By then gossip has announced a recipient's copy, and requesters choose among all holders by themselves.
+/// Counts from the last byte sent. By then gossip has announced the recipient's copy, and requesters choose among all
+/// holders by themselves.
 const RECIPIENT_LIFETIME: Duration = Duration::from_secs(300);
 /// Further connections wait in the transport's queue.
 const MAX_CONNECTION_COUNT: usize = 512;
@@ -136,6 +137,13 @@ impl Uploader {
         None
     }
 
+    fn renew_recipient(&self, shard: &Shard, peer: NodeId) {
+        let mut recipients = self.recipients.lock();
+        for (_, time) in recipients.get_mut(&shard.get_hash()).into_iter().flatten().filter(|(node, _)| *node == peer) {
+            *time = Instant::now();
+        }
+    }
+
     async fn send_bytes(&self, connection: &mut Connection, shard: &Shard, mut offset: u64) -> io::Result<()> {
         let mut data = self.store.open_data(shard).map_err(io::Error::other)?;
         timeout(IO_TIMEOUT, write_message(connection, &Response::Bytes)).await??;
@@ -144,9 +152,17 @@ impl Uploader {
             buffer.truncate((end - offset).min(buffer.len() as u64) as usize);
             let result;
             (result, data, buffer) = run_blocking(move || (data.read_at(offset, &mut buffer), data, buffer)).await?;
-            result.inspect_err(|error| self.store.handle_read_error(shard, &data, error))?;
+            if let Err(error) = result {
+                // Closing a file that has been removed frees its blocks.
+                let (store, shard) = (self.store.clone(), shard.clone());
+                return run_blocking(move || {
+                    Err(error).inspect_err(|error| store.handle_read_error(&shard, &data, error))
+                })
+                .await?;
+            }
             timeout(IO_TIMEOUT, connection.write_all(&buffer)).await??;
             offset += buffer.len() as u64;
+            self.renew_recipient(shard, connection.get_peer());
         }
         timeout(IO_TIMEOUT, connection.flush()).await?
     }

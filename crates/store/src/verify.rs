@@ -12,6 +12,15 @@ pub(crate) struct ChunkVerifier {
 }
 
 impl ChunkVerifier {
+    /// Continues after `verified_bytes`, which is the end of a chunk.
+    pub fn resume_after(verified_bytes: u64) -> Self {
+        Self { verified_bytes, ..Self::default() }
+    }
+
+    pub fn get_verified_bytes(&self) -> u64 {
+        self.verified_bytes
+    }
+
     pub fn get_offset(&self) -> u64 {
         self.verified_bytes + self.hasher.count()
     }

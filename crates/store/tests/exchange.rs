@@ -1,7 +1,7 @@
 //! Stores that exchange shards over loopback connections.
 
 use futures::future::join_all;
-use layerpool_store::{PeerDirectory, Priority, ShardExchange, Store, StoreError};
+use layerpool_store::{DiskCache, PeerDirectory, Priority, ShardExchange, Store, StoreError};
 use layerpool_transport::{Service, Transport, testing::create_loopback_cluster};
 use layerpool_types::{ContentHash, Manifest, NodeId, ShardKey, ShardManifest, ShardSet, ShardSource};
 use parking_lot::Mutex;
@@ -182,21 +182,77 @@ async fn fetched_shards_survive_a_restart_and_the_source_is_not_copied() {
     assert!(matches!(nodes[1].fetch_layers(&model, &[9]).await, Err(StoreError::Missing { .. })));
 }
 
-#[tokio::test]
-async fn an_interrupted_download_resumes_after_its_last_good_chunk() {
-    let model = TestModel::generate_random(2, 1);
-    let mut nodes = start_nodes(2, &model).await;
+/// Leaves the first four chunks of layer 0 in a partial file of `node`, and returns its path.
+async fn interrupt_download(node: &Node, model: &TestModel) -> PathBuf {
     *model.readable_bytes.lock() = 4 * CHUNK_BYTES as u64;
-    let partial_path = nodes[1].get_layer_path(&model, 0).with_extension("part");
+    let partial_path = node.get_layer_path(model, 0).with_extension("part");
     let wait_for_bytes = async {
         while fs::metadata(&partial_path).map_or(0, |metadata| metadata.len()) < 4 * CHUNK_BYTES as u64 {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
     tokio::select! {
-        _ = nodes[1].fetch_layers(&model, &[0]) => panic!("the source cannot deliver the whole shard"),
-        () = wait_for_bytes => {}
+        _ = node.fetch_layers(model, &[0]) => panic!("the source cannot deliver the whole shard"),
+        () = wait_for_bytes => partial_path,
     }
+}
+
+#[tokio::test]
+async fn a_partial_file_is_hashed_once_however_long_no_holder_is_present() {
+    let model = TestModel::generate_random(2, 1);
+    let nodes = start_nodes(2, &model).await;
+    let partial_path = interrupt_download(&nodes[1], &model).await;
+    nodes[1].announced.lock().clear();
+    // A second pass over the verified chunks would find this, and download them again.
+    let mut bytes = fs::read(&partial_path).unwrap();
+    bytes[0] ^= 1;
+    fs::write(&partial_path, bytes).unwrap();
+    let restore_holder = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        *model.readable_bytes.lock() = u64::MAX;
+        nodes[0].announce_shards();
+    };
+    tokio::join!(nodes[1].fetch_layers(&model, &[0]), restore_holder).0.unwrap();
+    assert_eq!(nodes[1].store.get_received_bytes(), LAYER_BYTES);
+    assert_eq!(nodes[1].read_layer(&model, 0).unwrap_err().kind(), io::ErrorKind::InvalidData);
+}
+
+/// Records each budget together with the bytes of the shard files at that moment.
+struct RecordingCache {
+    shard_directory: PathBuf,
+    records: Mutex<Vec<(u64, u64)>>,
+}
+
+impl DiskCache for RecordingCache {
+    fn get_used_bytes(&self) -> u64 {
+        0
+    }
+
+    fn set_budget(&self, budget_bytes: u64) {
+        let files = fs::read_dir(&self.shard_directory).unwrap().flatten();
+        self.records.lock().push((budget_bytes, files.map(|file| file.metadata().unwrap().len()).sum()));
+    }
+}
+
+#[tokio::test]
+async fn the_cache_shrinks_before_a_shard_is_written() {
+    let model = TestModel::generate_random(2, 2);
+    let nodes = start_nodes(2, &model).await;
+    let shard_directory = nodes[1].directory.path().join("shards");
+    let cache = Arc::new(RecordingCache { shard_directory, records: Mutex::default() });
+    nodes[1].store.set_disk_budget(2 * LAYER_BYTES);
+    nodes[1].store.attach_cache(cache.clone());
+    for layer in 0..2 {
+        nodes[1].fetch_layers(&model, &[layer]).await.unwrap();
+    }
+    assert_eq!(*cache.records.lock(), [(2 * LAYER_BYTES, 0), (LAYER_BYTES, 0), (0, LAYER_BYTES)]);
+}
+
+#[tokio::test]
+async fn an_interrupted_download_resumes_after_its_last_good_chunk() {
+    let model = TestModel::generate_random(2, 1);
+    let mut nodes = start_nodes(2, &model).await;
+    let partial_path = interrupt_download(&nodes[1], &model).await;
     let mut bytes = fs::read(&partial_path).unwrap();
     bytes[3 * CHUNK_BYTES] ^= 1;
     fs::write(&partial_path, bytes).unwrap();

@@ -21,6 +21,17 @@ pub struct NodeFacts {
     pub gateway_port: Option<u16>,
     /// Keys that were revoked on this node, until the voters have committed that.
     pub revoked_keys: Vec<KeyId>,
+    pub storage: StorageFacts,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageFacts {
+    /// The models that this node reads whole from the user's file or a hub, which takes none of its disk budget.
+    pub source_models: Vec<ContentHash>,
+    /// Why the source that this node was given does not supply the cluster's model.
+    pub source_problem: Option<String>,
+    /// Why `disk_budget_bytes` is below `--disk`.
+    pub disk_problem: Option<String>,
 }
 
 impl ComputeSpeed {

@@ -22,8 +22,8 @@ pub enum ChainReport {
     Loaded {
         /// Heartbeats travel around the whole chain.
         is_linked: bool,
-        /// The next stage's node, while this node cannot reach it.
-        unreachable_node: Option<NodeId>,
+        /// The next stage's node, while the hop to it does not work.
+        hop_fault: Option<(NodeId, HopFault)>,
         /// Only the first stage's value counts. It is `false` only once that stage has seen the chain drain and is idle.
         has_requests: bool,
     },
@@ -31,4 +31,17 @@ pub enum ChainReport {
     Refused {
         reason: String,
     },
+}
+
+/// A path below this rate counts as failed. TCP on Wi-Fi with 2% loss and a round trip of 80 ms reaches twice as much.
+pub const MIN_PATH_BITS_PER_SECOND: u64 = 400_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HopFault {
+    /// The next machine refuses connections, so its process has exited.
+    Closed,
+    /// A message that needs full-size packets gets no answer.
+    Silent,
+    /// The link opens, but carries less than `MIN_PATH_BITS_PER_SECOND` or keeps breaking.
+    Degraded,
 }

@@ -10,6 +10,8 @@ use std::{
 
 /// After granting a pre-vote, a voter leaves the candidate this long to collect votes.
 const CAMPAIGN_DEFERRAL: Duration = Duration::from_millis(100);
+/// The wait for votes doubles with each term that elected nobody, at most this many times.
+const MAX_BACKOFF_EXPONENT: u64 = 4;
 
 pub(super) struct Campaign {
     term: u64,
@@ -22,6 +24,9 @@ pub(super) struct Campaign {
 impl Consensus {
     pub(super) fn start_pre_vote(&mut self, now: Duration) {
         self.become_follower(now);
+        if !self.can_sync_promptly(now) {
+            return;
+        }
         let term = self.durable.term + 1;
         self.role = Role::Candidate(Campaign { term, markers: BTreeMap::new(), votes: None });
         let accepted = self.durable.accepted.clone();
@@ -43,7 +48,7 @@ impl Consensus {
     ) {
         let is_current = accepted.get_log_rank() >= self.durable.accepted.version.get_log_rank();
         let is_granted = if is_pre_vote {
-            is_current && term > self.durable.term && !self.has_recent_leader(now)
+            is_current && term > self.durable.term && !self.has_recent_leader(now) && self.can_sync_promptly(now)
         } else {
             self.observe_term(now, term);
             is_current && term == self.durable.term && self.durable.voted_for.is_none_or(|node| node == candidate)
@@ -53,6 +58,7 @@ impl Consensus {
         if is_granted && !is_pre_vote {
             self.durable.voted_for = Some(candidate);
             self.become_follower(now);
+            self.extend_election_deadline(now);
             self.send_after_write(candidate, reply);
         } else {
             if is_granted && candidate != self.id {
@@ -73,6 +79,7 @@ impl Consensus {
                 if voters.has_quorum(|voter| campaign.markers.contains_key(voter)) {
                     campaign.votes = Some(BTreeSet::new());
                     self.request_votes(term);
+                    self.extend_election_deadline(now);
                 }
             }
             Some(votes) if !is_pre_vote && campaign.markers.get(&voter) == Some(&marker) => {
@@ -93,6 +100,13 @@ impl Consensus {
             (self.role, self.election_deadline) = (Role::Follower, now);
         }
         self.election_deadline = self.election_deadline.max(now + CAMPAIGN_DEFERRAL);
+    }
+
+    /// A vote takes two writes in sequence, which slow disks do not complete within one election timeout.
+    fn extend_election_deadline(&mut self, now: Duration) {
+        let failed_term_count = self.durable.term.saturating_sub(self.durable.accepted.version.term + 1);
+        let factor = 1 << failed_term_count.min(MAX_BACKOFF_EXPONENT);
+        self.election_deadline = now + self.election_deadline.saturating_sub(now) * factor;
     }
 
     fn request_votes(&mut self, term: u64) {

@@ -34,6 +34,10 @@ const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const ELECTION_TIMEOUT: std::ops::Range<Duration> = Duration::from_millis(600)..Duration::from_millis(1000);
 /// A leader that has not heard from a quorum for this long steps down.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(2500);
+/// So does one whose entry has not reached a quorum for this long, although its heartbeats do.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node whose write has been in progress for this long could not sync a vote in time.
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(250);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A recovery skips this many epochs, since the absent voters may have committed plans that no live node saw.
 const RECOVERY_EPOCH_GAP: u64 = 1000;
@@ -100,6 +104,7 @@ enum Role {
 
 /// The write in progress, and the messages that depend on it.
 struct PendingWrite {
+    start_time: Duration,
     accepted: Version,
     messages: Vec<(NodeId, ConsensusMessage)>,
 }
@@ -121,6 +126,7 @@ pub struct Consensus {
     /// When the unwritten changes to `durable` are next offered to `poll_write`.
     write_due: Option<Duration>,
     pending_write: Option<PendingWrite>,
+    has_write_failed: bool,
     /// Messages that wait for the write after `pending_write`.
     deferred_messages: Vec<(NodeId, ConsensusMessage)>,
     pub outbox: Outbox,
@@ -150,6 +156,7 @@ impl Consensus {
             synced: durable.accepted.version,
             write_due: None,
             pending_write: None,
+            has_write_failed: false,
             deferred_messages: Vec::new(),
             outbox: Outbox::default(),
             durable,
@@ -268,13 +275,14 @@ impl Consensus {
         }
         self.write_due = None;
         let messages = std::mem::take(&mut self.deferred_messages);
-        self.pending_write = Some(PendingWrite { accepted: self.durable.accepted.version, messages });
+        self.pending_write = Some(PendingWrite { start_time: now, accepted: self.durable.accepted.version, messages });
         Some(self.durable.clone())
     }
 
     /// A node whose writes fail keeps learning committed states, but neither votes nor acknowledges.
     pub fn handle_write_result(&mut self, now: Duration, is_synced: bool) {
         let Some(write) = self.pending_write.take() else { return };
+        self.has_write_failed = !is_synced;
         if !is_synced {
             self.deferred_messages.clear();
             self.write_due = Some(now + WRITE_RETRY_INTERVAL);
@@ -299,6 +307,12 @@ impl Consensus {
         [&self.durable.accepted, &self.durable.committed]
             .iter()
             .any(|entry| entry.header.voters.contains_node(&self.id))
+    }
+
+    /// A candidate counts only the votes of the first quorum of pre-votes, so a node that cannot sync must not be in it.
+    fn can_sync_promptly(&self, now: Duration) -> bool {
+        !self.has_write_failed
+            && self.pending_write.as_ref().is_none_or(|write| now < write.start_time + SLOW_WRITE_DURATION)
     }
 
     fn observe_term(&mut self, now: Duration, term: u64) {

@@ -1,7 +1,8 @@
 //! Heartbeats, replication of the one uncommitted entry, and commitment.
 
 use super::{
-    Consensus, ConsensusMessage, DurableState, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, QUORUM_TIMEOUT, Role,
+    Consensus, ConsensusMessage, DELIVERY_TIMEOUT, DurableState, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL,
+    QUORUM_TIMEOUT, Role,
 };
 use crate::state::{Delta, State, Version};
 use layerpool_transport::compute_next_tick;
@@ -30,6 +31,8 @@ struct Follower {
     /// The round and the entry of the newest acknowledgement.
     acknowledged: Option<(u64, Version)>,
     reply_time: Option<Duration>,
+    /// When the follower was last known to have received the newest entry.
+    delivery_time: Option<Duration>,
     /// When the follower was last known to have synced the committed state.
     current_time: Option<Duration>,
     resend_due: Duration,
@@ -104,13 +107,18 @@ impl Consensus {
 
     pub(super) fn advance_leadership(&mut self, now: Duration) {
         let Role::Leader(leadership) = &self.role else { return };
-        let timeout = QUORUM_TIMEOUT * self.durable.committed.get_timeout_factor();
-        let is_responsive = |voter: &NodeId| {
-            let reply_time = leadership.followers.get(voter).and_then(|follower| follower.reply_time);
-            *voter == self.id || now < reply_time.unwrap_or(leadership.start_time) + timeout
+        let factor = self.durable.committed.get_timeout_factor();
+        let has_recent_quorum = |get_time: fn(&Follower) -> Option<Duration>, timeout: Duration| {
+            self.durable.accepted.header.voters.has_quorum(|voter| {
+                let time = leadership.followers.get(voter).and_then(get_time);
+                *voter == self.id || now < time.unwrap_or(leadership.start_time) + timeout * factor
+            })
         };
-        if !self.durable.accepted.header.voters.has_quorum(is_responsive) {
+        if !has_recent_quorum(|follower| follower.reply_time, QUORUM_TIMEOUT) {
             self.become_follower(now);
+        } else if !has_recent_quorum(|follower| follower.delivery_time, DELIVERY_TIMEOUT) {
+            // This node's log outranks the others, so it would win an election that it joined.
+            self.become_follower(now + DELIVERY_TIMEOUT * factor);
         } else if now >= leadership.get_heartbeat_due(&self.durable) {
             self.broadcast_append(now, None);
         }
@@ -198,6 +206,9 @@ impl Consensus {
         follower.acknowledged = follower.acknowledged.max(Some((reply.round, reply.synced)));
         if reply.synced >= self.durable.committed.version {
             follower.current_time = Some(now);
+        }
+        if reply.accepted == self.durable.accepted.version {
+            follower.delivery_time = Some(now);
         }
         let needs_entry = reply.accepted != self.durable.accepted.version && now >= follower.resend_due;
         if follower.marker.replace(reply.marker) != Some(reply.marker) {

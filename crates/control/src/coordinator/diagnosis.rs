@@ -3,9 +3,11 @@
 use super::{
     Step,
     health::{Health, MAX_REPORT_AGE},
+    paths::Paths,
 };
-use layerpool_planner::{Hop, get_usable_bytes};
-use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, MAX_DOWNLOAD_COUNT, NodeId};
+use crate::answers::RunningAnswers;
+use layerpool_planner::{Hop, is_over_budget, list_hops};
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, HopFault, MAX_DOWNLOAD_COUNT, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -13,31 +15,40 @@ use std::{
 
 /// The accepted age of a report from a node that its predecessor cannot reach, and from its chain's other nodes.
 const UNREACHABLE_REPORT_AGE: Duration = Duration::from_millis(200);
-const TROUBLED_REPORT_AGE: Duration = Duration::from_millis(1500);
+const INTERRUPTED_REPORT_AGE: Duration = Duration::from_millis(1500);
 /// A node of a pending chain may be slow to answer, because a shard transfer fills its link.
 const PENDING_PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A hop between two loaded, responsive nodes has failed once it is down for this long.
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while the second node fetches or loads, since a shard transfer fills its link.
+const LOADING_HOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A chain that is not serving has stalled once no stage's report changes for at least this long.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// A hard disk's rate while it reads several files at once.
 const SLOW_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
 /// A node that refused or stalled for a reason that its declared budgets do not show gets no layers for this long.
 const REFUSAL_EXCLUSION: Duration = Duration::from_secs(30);
+const STALL_REASON: &str = "it made no progress in loading its layers";
 
 #[derive(Default)]
 pub(super) struct Diagnosis {
     /// Every stage is loaded, and heartbeats travel around the chain.
     pub is_linked: bool,
     /// Some stage has shown that the chain cannot serve. With missing reports, neither this nor `is_linked` holds.
-    pub is_troubled: bool,
+    pub is_interrupted: bool,
     /// Since when the chain has not been linked.
-    pub trouble_time: Option<Duration>,
+    pub interruption_time: Option<Duration>,
     /// Nodes that do not answer, and may return.
     pub silent_nodes: Vec<NodeId>,
-    /// A node has refused, stalled, lowered its budget or been removed, so waiting does not help.
-    pub is_refused: bool,
+    /// A stage's process has exited, as opposed to being suspended or cut off.
+    pub has_exited_stage: bool,
+    /// The age of the oldest running answer at `interruption_time`.
+    pub answer_age: Option<Duration>,
+    /// The reason for each node that has refused, stalled, lowered its budget or been removed. Waiting does not help.
+    pub refusals: BTreeMap<NodeId, String>,
     pub failed_hops: Vec<Hop>,
+    /// When the first of `failed_hops` was reported down.
+    pub hop_fault_time: Option<Duration>,
     /// Every stage has its shards on disk.
     pub is_fetched: bool,
     /// Nodes whose memory an older chain still holds.
@@ -45,10 +56,11 @@ pub(super) struct Diagnosis {
     pub has_requests: bool,
     /// When this leader first saw the chain in its present phase.
     pub phase_time: Duration,
+    has_been_linked: bool,
     phase: Option<ChainPhase>,
     reports: BTreeMap<NodeId, ChainReport>,
     progress_time: Duration,
-    hop_trouble_times: BTreeMap<Hop, Duration>,
+    hop_fault_times: BTreeMap<Hop, Duration>,
 }
 
 #[derive(Default)]
@@ -60,13 +72,23 @@ impl Diagnoses {
         self.0.get(id)
     }
 
-    pub fn update_chains(&mut self, step: &mut Step, health: &mut Health) {
+    pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths, answers: &RunningAnswers) {
         let state = step.draft.clone();
-        self.0.retain(|id, _| state.chains.get_row(id).is_some());
+        let is_committed = |id: &ChainId| state.chains.get_row(id).is_some();
+        let ended = self.0.iter().filter(|(id, _)| !is_committed(id)).map(|(_, diagnosis)| diagnosis);
+        for diagnosis in ended.filter(|diagnosis| diagnosis.phase == Some(ChainPhase::Pending)) {
+            for (node, reason) in diagnosis.list_faulty_nodes(step) {
+                health.record_failed_plan(step.now, node, reason);
+            }
+        }
+        self.0.retain(|id, _| is_committed(id));
         for (id, chain, status) in state.list_chains() {
             let diagnosis = self.0.entry(id).or_default();
             if diagnosis.phase.replace(status.phase) != Some(status.phase) {
                 (diagnosis.phase_time, diagnosis.progress_time) = (step.now, step.now);
+                if status.phase == ChainPhase::Active {
+                    chain.stages.iter().for_each(|stage| health.record_activation(stage.node));
+                }
             }
             let nodes: BTreeSet<NodeId> = chain.stages.iter().map(|stage| stage.node).collect();
             let find_report = |node: &NodeId| Some((*node, health.get_report(step.now, node)?.get(&id)?.clone()));
@@ -74,8 +96,19 @@ impl Diagnoses {
             if diagnosis.reports != reports {
                 (diagnosis.reports, diagnosis.progress_time) = (reports, step.now);
             }
-            diagnosis.evaluate_reports(step, health, chain, &nodes);
-            diagnosis.check_progress(step, health, chain, &nodes);
+            let mut hop_faults = diagnosis.list_hop_faults(&nodes);
+            // The links of a chain that has loaded are better evidence than checks of their paths.
+            if status.phase == ChainPhase::Pending && !nodes.iter().all(|node| diagnosis.is_loaded(node)) {
+                let failed = list_hops(&chain.stages).filter(|hop| paths.has_failed_repeatedly(*hop));
+                hop_faults.extend(failed.map(|hop| (hop, HopFault::Degraded)));
+            }
+            diagnosis.evaluate_reports(step, health, chain, &nodes, &hop_faults);
+            diagnosis.update_failed_hops(step, &hop_faults);
+            let find_refusal = |node: &NodeId| Some((*node, diagnosis.check_refusal(step, health, id, chain, *node)?));
+            diagnosis.refusals = nodes.iter().filter_map(find_refusal).collect();
+            diagnosis.check_progress(step, health, id, chain, &nodes);
+            diagnosis.answer_age =
+                diagnosis.interruption_time.and_then(|time| answers.find_age(&chain.stages.first()?.node, &id, time));
         }
     }
 }
@@ -90,7 +123,25 @@ fn compute_stall_timeout(chain: &Chain) -> Duration {
 impl Diagnosis {
     /// Whether the chain needs other nodes or another order, as opposed to time for loading.
     pub fn is_faulty(&self) -> bool {
-        self.is_refused || !self.silent_nodes.is_empty() || !self.failed_hops.is_empty()
+        !self.refusals.is_empty() || !self.silent_nodes.is_empty() || !self.failed_hops.is_empty()
+    }
+
+    /// The nodes that make the chain faulty, each with the reason.
+    fn list_faulty_nodes(&self, step: &Step) -> BTreeMap<NodeId, String> {
+        let silent = self.silent_nodes.iter().map(|node| (*node, "it stopped answering".to_owned()));
+        let ends = self.failed_hops.iter().flat_map(|&(from, to)| [(from, to), (to, from)]);
+        let ends = ends.map(|(node, peer)| (node, format!("its path to {} failed", step.draft.get_node_name(&peer))));
+        silent.chain(ends).chain(self.refusals.clone()).collect()
+    }
+
+    fn list_hop_faults(&self, nodes: &BTreeSet<NodeId>) -> BTreeMap<Hop, HopFault> {
+        let select_fault = |(node, report): (&NodeId, &ChainReport)| match *report {
+            ChainReport::Loaded { hop_fault: Some((next, fault)), .. } if nodes.contains(&next) => {
+                Some(((*node, next), fault))
+            }
+            _ => None,
+        };
+        self.reports.iter().filter_map(select_fault).collect()
     }
 
     fn is_loaded(&self, node: &NodeId) -> bool {
@@ -101,75 +152,100 @@ impl Diagnosis {
         self.reports.get(node) == Some(&ChainReport::WaitingForMemory)
     }
 
-    fn evaluate_reports(&mut self, step: &mut Step, health: &mut Health, chain: &Chain, nodes: &BTreeSet<NodeId>) {
+    fn evaluate_reports(
+        &mut self,
+        step: &mut Step,
+        health: &mut Health,
+        chain: &Chain,
+        nodes: &BTreeSet<NodeId>,
+        hop_faults: &BTreeMap<Hop, HopFault>,
+    ) {
         let now = step.now;
-        let select_hop = |(node, report): (&NodeId, &ChainReport)| match report {
-            ChainReport::Loaded { unreachable_node: Some(next), .. } if nodes.contains(next) => Some((*node, *next)),
-            _ => None,
-        };
-        let down_hops: Vec<Hop> = self.reports.iter().filter_map(select_hop).collect();
         let is_linked = |report: &ChainReport| matches!(report, ChainReport::Loaded { is_linked: true, .. });
         let first_report = chain.stages.first().and_then(|stage| self.reports.get(&stage.node));
         self.silent_nodes = nodes.iter().filter(|node| health.is_silent(now, node)).copied().collect();
-        // A stage that only the leader cannot reach is no trouble while the others see heartbeats pass through it.
-        self.is_troubled = !down_hops.is_empty()
+        // A stage that only the leader cannot reach interrupts nothing while the others see heartbeats pass through it.
+        self.is_interrupted = !hop_faults.is_empty()
             || first_report.is_some_and(|report| !is_linked(report))
             || nodes.iter().any(|node| health.get_report(now, node).is_some() && !self.is_loaded(node))
             || nodes.iter().any(|node| step.draft.is_removed(node))
             || !self.silent_nodes.is_empty() && !self.reports.values().any(is_linked);
-        self.is_linked = !self.is_troubled && first_report.is_some();
+        self.is_linked = !self.is_interrupted && first_report.is_some();
+        self.has_been_linked |= self.is_linked;
         if self.phase == Some(ChainPhase::Pending) {
             self.silent_nodes.retain(|node| health.has_missed_pings(now, node, PENDING_PING_TIMEOUT));
-        } else if !self.is_troubled {
+        } else if !self.is_interrupted {
             self.silent_nodes.clear();
         }
-        self.trouble_time = (!self.is_linked).then(|| self.trouble_time.unwrap_or(now));
+        self.interruption_time = (!self.is_linked).then(|| self.interruption_time.unwrap_or(now));
         self.has_requests = !matches!(first_report, Some(ChainReport::Loaded { has_requests: false, .. }));
         self.waiting_nodes = nodes.iter().filter(|node| self.is_waiting(node)).copied().collect();
         let is_loading = |node: &NodeId| matches!(self.reports.get(node), Some(ChainReport::Loading { .. }));
         self.is_fetched = nodes.iter().all(|node| self.is_waiting(node) || is_loading(node) || self.is_loaded(node));
-        self.is_refused = nodes.iter().filter(|node| self.check_refusal(step, health, chain, **node)).count() > 0;
+        self.has_exited_stage = hop_faults.values().any(|fault| *fault == HopFault::Closed);
 
         let is_active = self.phase == Some(ChainPhase::Active);
         for node in nodes {
-            let is_unreachable = down_hops.iter().any(|(_, next)| next == node);
-            let max_age = match (is_unreachable, is_active && self.is_troubled) {
+            let is_unreachable = hop_faults.keys().any(|(_, next)| next == node);
+            let max_age = match (is_unreachable, is_active && self.is_interrupted) {
                 // A stage that is known to be fetching or loading is expected to be unreachable.
                 (true, _) if self.is_loaded(node) => UNREACHABLE_REPORT_AGE,
-                (true, _) | (_, true) => TROUBLED_REPORT_AGE,
+                (true, _) | (_, true) => INTERRUPTED_REPORT_AGE,
                 _ => MAX_REPORT_AGE,
             };
             health.request_report(step, *node, max_age);
         }
-        self.update_failed_hops(step, down_hops);
     }
 
-    /// Returns whether `node` has given up its part. A node whose declarations do not explain why is excluded.
-    fn check_refusal(&self, step: &Step, health: &mut Health, chain: &Chain, node: NodeId) -> bool {
+    /// Returns why `node` has given up its part, if it has. A node whose declarations do not explain why is excluded.
+    fn check_refusal(
+        &self,
+        step: &Step,
+        health: &mut Health,
+        id: ChainId,
+        chain: &Chain,
+        node: NodeId,
+    ) -> Option<String> {
         let facts = step.members.get(&node).map(|member| &member.facts);
-        let stages = chain.stages.iter().filter(|stage| stage.node == node);
-        let assigned_bytes: u64 = stages.map(|stage| stage.memory.get_total_bytes()).sum();
-        let is_over_budget = facts.is_some_and(|facts| assigned_bytes > get_usable_bytes(facts.budget_bytes));
-        let is_paused = facts
-            .is_some_and(|facts| matches!(facts.availability, Availability::Paused | Availability::MemoryPressure));
-        let has_refused = matches!(self.reports.get(&node), Some(ChainReport::Refused { .. }));
-        if has_refused && !is_over_budget && !is_paused {
-            health.exclude_node(step, node, REFUSAL_EXCLUSION);
-        } else if self.is_linked {
-            health.readmit_node(&node);
+        let declared_reason = facts.and_then(|facts| match facts.availability {
+            Availability::Paused | Availability::MemoryPressure => Some("it gave up its memory"),
+            _ => is_over_budget(&chain.stages, node, facts.budget_bytes).then_some("it lowered its memory budget"),
+        });
+        if let Some(ChainReport::Refused { reason }) = self.reports.get(&node) {
+            if declared_reason.is_none() && facts.is_none_or(|facts| facts.storage.disk_problem.is_none()) {
+                health.exclude_node(step, node, REFUSAL_EXCLUSION, Some(id), reason.clone());
+            }
+            return Some(reason.clone());
         }
-        let is_stalled = self.is_troubled
+        if self.is_linked {
+            health.readmit_node(node, id);
+        }
+        let is_stalled = self.is_interrupted
             && step.now >= self.progress_time + compute_stall_timeout(chain)
             && health.is_excluded(&node);
-        has_refused || is_over_budget || is_paused || is_stalled || step.draft.is_removed(&node)
+        let removal = step.draft.is_removed(&node).then_some("it was removed");
+        declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).map(str::to_owned)
     }
 
-    fn update_failed_hops(&mut self, step: &mut Step, down_hops: Vec<Hop>) {
-        let get_trouble_time = |hop| (hop, self.hop_trouble_times.get(&hop).copied().unwrap_or(step.now));
-        let between_loaded_nodes = down_hops.into_iter().filter(|(_, next)| self.is_loaded(next));
-        self.hop_trouble_times = between_loaded_nodes.map(get_trouble_time).collect();
-        let timed_out = self.hop_trouble_times.iter().filter(|(_, time)| step.now >= **time + HOP_TIMEOUT);
-        let failed_hops: Vec<Hop> = timed_out.map(|(hop, _)| *hop).collect();
+    fn update_failed_hops(&mut self, step: &mut Step, hop_faults: &BTreeMap<Hop, HopFault>) {
+        let previous_times = std::mem::take(&mut self.hop_fault_times);
+        let mut failed_hops = Vec::new();
+        for (&hop, fault) in hop_faults {
+            let timeout = match (fault, self.reports.get(&hop.1)) {
+                (HopFault::Degraded, _) => Duration::ZERO,
+                (_, Some(ChainReport::Loaded { .. })) => HOP_TIMEOUT,
+                (_, Some(_)) => LOADING_HOP_TIMEOUT * step.draft.get_timeout_factor(),
+                // The node is at fault, not the hop.
+                (_, None) => continue,
+            };
+            // A new leader does not repeat the wait for a hop that its predecessor has found failed.
+            let is_known = step.draft.list_failed_paths().any(|path| path == hop || path == (hop.1, hop.0));
+            let first_time = if is_known && !self.has_been_linked { Duration::ZERO } else { step.now };
+            let fault_time = previous_times.get(&hop).copied().unwrap_or(first_time);
+            self.hop_fault_times.insert(hop, fault_time);
+            failed_hops.extend((step.now >= fault_time + timeout).then_some(hop));
+        }
+        self.hop_fault_time = failed_hops.iter().map(|hop| self.hop_fault_times[hop]).min();
         for hop in failed_hops.iter().filter(|hop| !self.failed_hops.contains(hop)) {
             step.update_policy(|policy, clock_ms| policy.record_hop_failure(*hop, clock_ms));
         }
@@ -177,7 +253,14 @@ impl Diagnosis {
     }
 
     /// Blames a stall on the nodes that are still fetching or loading, or else on the first stage.
-    fn check_progress(&mut self, step: &mut Step, health: &mut Health, chain: &Chain, nodes: &BTreeSet<NodeId>) {
+    fn check_progress(
+        &mut self,
+        step: &mut Step,
+        health: &mut Health,
+        id: ChainId,
+        chain: &Chain,
+        nodes: &BTreeSet<NodeId>,
+    ) {
         let is_draining = self.is_fetched && !self.waiting_nodes.is_empty();
         if self.is_linked || is_draining || !self.silent_nodes.is_empty() {
             self.progress_time = step.now;
@@ -186,7 +269,7 @@ impl Diagnosis {
                 nodes.iter().filter(|node| !self.is_loaded(node) && !self.is_waiting(node)).collect();
             stalled.extend(chain.stages.first().map(|stage| &stage.node).filter(|_| stalled.is_empty()));
             for node in stalled {
-                health.exclude_node(step, *node, REFUSAL_EXCLUSION);
+                health.exclude_node(step, *node, REFUSAL_EXCLUSION, Some(id), STALL_REASON.into());
                 step.update_policy(|policy, clock_ms| policy.record_node_failure(*node, clock_ms));
             }
         }

@@ -1,10 +1,10 @@
 //! Which nodes the leader can count on: their reports, pings, refusals and failures.
 //!
-//! Gossip takes seconds to declare a death. When a chain reports trouble, the leader pings its nodes itself.
+//! Gossip takes seconds to declare a death. When a chain is interrupted, the leader pings its nodes itself.
 
 use super::Step;
 use crate::{members::is_alive, message::Message, reporter::REPORT_INTERVAL};
-use layerpool_types::{Availability, NodeFacts, NodeId, WorkerReport};
+use layerpool_types::{Availability, ChainId, NodeFacts, NodeId, WorkerReport};
 use std::{collections::BTreeMap, time::Duration};
 
 /// A node that leaves pings unanswered for this long is silent.
@@ -13,6 +13,9 @@ const PING_INTERVAL: Duration = Duration::from_millis(80);
 const SILENT_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that works reports more often than this.
 pub(super) const MAX_REPORT_AGE: Duration = REPORT_INTERVAL.saturating_mul(2);
+
+/// Bounds the delay of a plan that names a node on which earlier plans have failed.
+const MAX_BACKOFF: Duration = Duration::from_secs(255);
 
 struct Contact {
     start_id: u64,
@@ -36,11 +39,29 @@ impl Ping {
 /// The declarations under which a node refused. The refusal no longer applies once they change.
 type Declaration = (Availability, u64, u64);
 
+struct Exclusion {
+    end_time: Duration,
+    declaration: Declaration,
+    /// The chain whose recovery ends the exclusion.
+    chain: Option<ChainId>,
+    reason: String,
+}
+
+/// Consecutive plans that failed on one node before they activated.
+pub(super) struct Backoff {
+    pub failure_count: u32,
+    pub delay: Duration,
+    /// Of the last failure.
+    pub reason: String,
+    failure_time: Duration,
+}
+
 #[derive(Default)]
 struct NodeHealth {
     contact: Option<Contact>,
     ping: Option<Ping>,
-    exclusion: Option<(Duration, Declaration)>,
+    exclusion: Option<Exclusion>,
+    backoff: Option<Backoff>,
     /// The start id under which gossip reported the node alive at the previous step.
     live_start_id: Option<u64>,
     availability: Availability,
@@ -94,7 +115,7 @@ impl Health {
             }
             (node.live_start_id, node.availability) = (live_start_id, availability);
             let declaration = get_declaration(&member.facts);
-            node.exclusion.take_if(|(end_time, refused)| step.now >= *end_time || *refused != declaration);
+            node.exclusion.take_if(|exclusion| step.now >= exclusion.end_time || exclusion.declaration != declaration);
         }
         for (id, node) in &mut self.nodes {
             let Some(ping) = node.ping.as_mut().filter(|ping| step.now >= ping.retry_due) else { continue };
@@ -122,15 +143,46 @@ impl Health {
         }
     }
 
-    /// Gives `id` no layers for `duration`, or until it declares other budgets.
-    pub fn exclude_node(&mut self, step: &Step, id: NodeId, duration: Duration) {
+    /// Gives `id` no layers for `duration`, or until it declares other budgets or `chain` links.
+    pub fn exclude_node(
+        &mut self,
+        step: &Step,
+        id: NodeId,
+        duration: Duration,
+        chain: Option<ChainId>,
+        reason: String,
+    ) {
         if let Some(member) = step.members.get(&id) {
-            self.nodes.entry(id).or_default().exclusion = Some((step.now + duration, get_declaration(&member.facts)));
+            let (end_time, declaration) = (step.now + duration, get_declaration(&member.facts));
+            self.nodes.entry(id).or_default().exclusion = Some(Exclusion { end_time, declaration, chain, reason });
         }
     }
 
-    pub fn readmit_node(&mut self, id: &NodeId) {
-        self.nodes.entry(*id).or_default().exclusion = None;
+    pub fn readmit_node(&mut self, id: NodeId, linked_chain: ChainId) {
+        self.nodes.entry(id).or_default().exclusion.take_if(|exclusion| exclusion.chain == Some(linked_chain));
+    }
+
+    /// The reason for each excluded node.
+    pub fn list_exclusions(&self) -> BTreeMap<NodeId, String> {
+        self.nodes.iter().filter_map(|(id, node)| Some((*id, node.exclusion.as_ref()?.reason.clone()))).collect()
+    }
+
+    /// The first failure delays nothing, and each further one doubles the delay.
+    pub fn record_failed_plan(&mut self, now: Duration, id: NodeId, reason: String) {
+        let backoff = &mut self.nodes.entry(id).or_default().backoff;
+        let (failure_count, delay) = backoff.as_ref().map_or((1, Duration::ZERO), |backoff| {
+            (backoff.failure_count + 1, MAX_BACKOFF.min(2 * backoff.delay + Duration::from_secs(1)))
+        });
+        *backoff = Some(Backoff { failure_count, delay, reason, failure_time: now });
+    }
+
+    pub fn record_activation(&mut self, id: NodeId) {
+        self.nodes.entry(id).or_default().backoff = None;
+    }
+
+    /// Present while no plan may name `id`.
+    pub fn find_backoff(&self, now: Duration, id: &NodeId) -> Option<&Backoff> {
+        self.nodes.get(id)?.backoff.as_ref().filter(|backoff| now < backoff.failure_time + backoff.delay)
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {

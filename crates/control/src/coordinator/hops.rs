@@ -1,15 +1,12 @@
 //! Direct measurements between the nodes of proposed and committed chains.
 
-use super::{Step, diagnosis::Diagnoses};
-use layerpool_membership::HopError;
+use super::{Step, paths::Paths};
 use layerpool_planner::{Hop, HopMeasurement};
 use layerpool_types::{Chain, LinkEstimate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One more measurement runs at a time for each this many members. A small cluster may share one Wi-Fi channel.
 const MEMBERS_PER_MEASUREMENT: usize = 40;
-/// A hop that failed is tried again after this long; its penalty remains.
-const FAILURE_LIFETIME_MS: u64 = 30_000;
 /// Measurements of hops that no chain uses any more are dropped after this long.
 const MEASUREMENT_LIFETIME_MS: u64 = 3_600_000;
 
@@ -28,13 +25,13 @@ pub fn list_hops(chain: &Chain) -> impl Iterator<Item = Hop> {
 }
 
 impl Hops {
-    /// Returns whether this result completes the queue.
-    pub fn handle_result(&mut self, clock_ms: u64, hop: Hop, result: Result<LinkEstimate, HopError>) -> bool {
+    /// Returns whether this result completes the queue. `link` is `None` if the hop was not measured.
+    pub fn handle_result(&mut self, clock_ms: u64, hop: Hop, link: Option<LinkEstimate>) -> bool {
         let was_running = self.running.remove(&hop);
-        if matches!(result, Err(HopError::NotMeasured(_))) {
+        if link.is_none() {
             return false;
         }
-        self.measurements.insert(hop, HopMeasurement { link: result.ok(), measured_at_ms: clock_ms });
+        self.measurements.insert(hop, HopMeasurement { link, measured_at_ms: clock_ms });
         was_running && self.running.is_empty() && self.queue.is_empty()
     }
 
@@ -43,25 +40,13 @@ impl Hops {
         list_hops(chain).map(|hop| self.measurements.get(&hop)?.link).collect()
     }
 
-    /// The measurements for the planner, corrected by what the committed chains show.
-    pub fn collect_measurements(&mut self, step: &Step, diagnoses: &Diagnoses) -> BTreeMap<Hop, HopMeasurement> {
-        self.measurements.retain(|_, measurement| {
-            let lifetime_ms = if measurement.link.is_some() { MEASUREMENT_LIFETIME_MS } else { FAILURE_LIFETIME_MS };
-            step.clock_ms < measurement.measured_at_ms + lifetime_ms
-        });
-        for (id, chain) in step.draft.chains.iter_rows() {
-            let Some(diagnosis) = diagnoses.get_diagnosis(&id) else { continue };
-            let failure = HopMeasurement { link: None, measured_at_ms: step.clock_ms };
-            // A link needs packets in both directions, so the reversed chain would fail too.
-            let failed_hops = diagnosis.failed_hops.iter().flat_map(|&(from, to)| [(from, to), (to, from)]);
-            self.measurements.extend(failed_hops.map(|hop| (hop, failure)));
-            for hop in list_hops(chain).filter(|_| diagnosis.is_linked) {
-                if self.measurements.get(&hop).is_some_and(|measurement| measurement.link.is_none()) {
-                    self.measurements.remove(&hop);
-                }
-            }
-        }
-        self.measurements.clone()
+    /// The measurements for the planner, overridden by the failures in `paths`.
+    pub fn collect_measurements(&mut self, step: &Step, paths: &Paths) -> BTreeMap<Hop, HopMeasurement> {
+        self.measurements.retain(|_, measurement| step.clock_ms < measurement.measured_at_ms + MEASUREMENT_LIFETIME_MS);
+        let mut measurements = self.measurements.clone();
+        let failure = HopMeasurement { link: None, measured_at_ms: step.clock_ms };
+        measurements.extend(paths.list_failed_hops().map(|hop| (hop, failure)));
+        measurements
     }
 
     /// A node takes part in one measurement at a time, so that measurements do not distort each other.

@@ -2,14 +2,14 @@
 
 use super::lifecycle::is_chain_for;
 use crate::{
-    members::Members,
+    members::{Members, is_alive},
     state::{State, WorkloadRole},
 };
 use layerpool_planner::{
     CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode,
-    Workload, assess_failure, assign_backups, explain_nodes, predict_tokens_per_second,
+    Workload, assess_failure, assign_backups, explain_nodes, sum_shard_disk_bytes,
 };
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeFacts, NodeId, ShardKey, ShardSet, StorageFacts};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -17,10 +17,11 @@ use std::{
 
 /// Each chain member costs one repair search, and in a larger pool no single node is indispensable in practice.
 const MAX_ASSESSED_NODE_COUNT: usize = 32;
+const MAX_LISTED_CAUSE_COUNT: usize = 3;
 
 /// The facts on which a decision rests. A decision is discarded if they have changed by the time it would commit.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Basis {
+pub(super) struct Preconditions {
     /// The requested workload, and then the served one if there is one.
     pub workloads: Vec<Arc<Workload>>,
     /// The target chains, and whether each is faulty.
@@ -32,12 +33,14 @@ pub(super) type Planners = Box<[Planner; 2]>;
 
 pub struct PlanJob {
     pub(super) term: u64,
-    /// `None` asks for a survey instead of a decision.
+    /// `None` asks for a pool report instead of a decision.
     pub(super) planners: Option<Planners>,
-    pub(super) basis: Basis,
+    pub(super) preconditions: Preconditions,
     pub(super) state: State,
     pub(super) members: Arc<Members>,
     pub(super) present_nodes: BTreeSet<NodeId>,
+    /// Why each of these running nodes is not among `present_nodes`.
+    pub(super) exclusions: BTreeMap<NodeId, String>,
     pub(super) hops: BTreeMap<Hop, HopMeasurement>,
     pub(super) clock_ms: u64,
     /// The cluster has just started, so absent and unmeasured nodes are no reason to move copies.
@@ -46,28 +49,26 @@ pub struct PlanJob {
 
 pub struct PlanOutcome {
     pub(super) term: u64,
-    pub(super) findings: Findings,
+    pub(super) result: PlanResult,
 }
 
-pub(super) enum Findings {
+pub(super) enum PlanResult {
     Proposal(Planners, Proposal),
-    Survey(Survey),
+    PoolReport(PoolReport),
 }
 
 pub(super) struct Proposal {
-    pub basis: Basis,
+    pub preconditions: Preconditions,
     /// The workload that `decision` is for.
     pub workload: Arc<Workload>,
     pub decision: Decision,
     /// Why the requested workload is not fully placed, and the memory that it lacks.
     pub problem: String,
     pub shortfall_bytes: u64,
-    /// The predicted speed of a session on the newest chain, or 0 if there is none.
-    pub tokens_per_second: f64,
 }
 
-/// Findings that only status and background copies need.
-pub(super) struct Survey {
+/// Results that only status and background copies need.
+pub(super) struct PoolReport {
     reasons: BTreeMap<NodeId, String>,
     /// `None` while a chain is loading or faulty, since the copies would compete with its transfers.
     /// Also `None` if the key is unchanged, so that noise in link estimates moves no copies.
@@ -79,59 +80,51 @@ impl PlanJob {
     pub fn run_planner(mut self) -> PlanOutcome {
         let policy = self.state.policy.get_row(&()).cloned().unwrap_or_default();
         let chains = self.state.list_chains().filter_map(|(id, chain, status)| {
-            let is_broken = *self.basis.chains.get(&id)?;
+            let is_broken = *self.preconditions.chains.get(&id)?;
             Some(CurrentChain { chain: Chain::clone(chain), phase: status.phase, is_broken })
         });
         let chains: Vec<CurrentChain> = chains.collect();
-        let findings = match self.planners.take() {
+        let result = match self.planners.take() {
             Some(mut planners) => {
                 let proposal = self.build_proposal(&mut planners, &policy, &chains);
-                Findings::Proposal(planners, proposal)
+                PlanResult::Proposal(planners, proposal)
             }
-            None => Findings::Survey(self.build_survey(&policy, &chains)),
+            None => PlanResult::PoolReport(self.build_pool_report(&policy, &chains)),
         };
-        PlanOutcome { term: self.term, findings }
+        PlanOutcome { term: self.term, result }
     }
 
     /// The served workload while `chains` still belong to it, and otherwise the requested one.
     fn get_current_workload(&self, chains: &[CurrentChain]) -> &Arc<Workload> {
-        let requested = &self.basis.workloads[0];
+        let requested = &self.preconditions.workloads[0];
         let is_adopted = chains.iter().any(|current| is_chain_for(&current.chain, requested));
         self.state.workloads.get_row(&WorkloadRole::Served).filter(|_| !is_adopted).unwrap_or(requested)
     }
 
     fn build_proposal(&self, planners: &mut Planners, policy: &PolicyState, chains: &[CurrentChain]) -> Proposal {
         let decide = |planner: &mut Planner, workload: &Workload| {
-            let pool = &self.build_pool(workload);
-            let newest = chains.iter().map(|current| &current.chain).rfind(|chain| is_chain_for(chain, workload));
-            let speed =
-                newest.map_or(0.0, |chain| predict_tokens_per_second(workload, pool, &chain.stages, chain.slot_count));
-            (planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool, chains }), speed)
+            planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool: &self.build_pool(workload), chains })
         };
-        let mut workload = &self.basis.workloads[0];
-        let (mut decision, mut tokens_per_second) = decide(&mut planners[0], workload);
-        let mut problem = decision.error.as_ref().map(|error| self.describe_error(error)).unwrap_or_default();
-        let shortfall_bytes = match decision.error {
-            Some(PlacementError::Memory { missing_bytes, .. }) => missing_bytes,
-            _ => 0,
-        };
+        let mut workload = &self.preconditions.workloads[0];
+        let mut decision = decide(&mut planners[0], workload);
+        let (mut problem, shortfall_bytes) =
+            decision.error.as_ref().map(|error| self.describe_error(error)).unwrap_or_default();
         let current_workload = self.get_current_workload(chains);
         if decision.changes.is_empty() && current_workload != workload {
             problem = format!("the change to {} waits, because {problem}", workload.profile.name);
             workload = current_workload;
-            (decision, tokens_per_second) = decide(&mut planners[1], workload);
+            decision = decide(&mut planners[1], workload);
         }
         Proposal {
-            basis: self.basis.clone(),
+            preconditions: self.preconditions.clone(),
             workload: workload.clone(),
             decision,
             problem,
             shortfall_bytes,
-            tokens_per_second,
         }
     }
 
-    fn build_survey(&self, policy: &PolicyState, chains: &[CurrentChain]) -> Survey {
+    fn build_pool_report(&self, policy: &PolicyState, chains: &[CurrentChain]) -> PoolReport {
         let workload = self.get_current_workload(chains);
         let inputs = Inputs { workload, pool: &self.build_pool(workload), chains };
         let is_stable = chains.iter().all(|current| current.phase == ChainPhase::Active && !current.is_broken)
@@ -148,13 +141,13 @@ impl PlanJob {
                 )
             })
             .collect();
-        let backup_key = ContentHash::hash_value(&(&self.basis.chains, declarations));
+        let backup_key = ContentHash::hash_value(&(&self.preconditions.chains, declarations));
         let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);
         let is_outdated = old_key.is_none_or(|key| key != backup_key && !self.is_starting);
         let is_assessed = is_stable && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
         let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
         let nodes: BTreeSet<NodeId> = stages.map(|stage| stage.node).collect();
-        Survey {
+        PoolReport {
             reasons: explain_nodes(policy, self.clock_ms, inputs),
             backups: (is_stable && is_outdated).then(|| (backup_key, assign_backups(inputs))),
             indispensable_nodes: nodes
@@ -167,42 +160,95 @@ impl PlanJob {
     fn build_pool(&self, workload: &Workload) -> Pool {
         let records = self.state.nodes.iter_rows().filter(|(_, record)| !record.is_removed);
         let nodes = records.map(|(id, record)| {
-            let member = self.members.get(&id);
-            let facts = member.map(|member| &member.facts);
-            let holdings = facts.into_iter().flat_map(|facts| &facts.holdings);
-            let shards = holdings.filter(|(model, _)| *model == workload.model).flat_map(|(_, shards)| shards);
-            let node = PoolNode {
-                name: record.name.clone(),
-                is_present: self.present_nodes.contains(&id),
-                availability: facts.map(|facts| facts.availability).unwrap_or_default(),
-                budget_bytes: facts.map_or(record.budget_bytes, |facts| facts.budget_bytes),
-                disk_budget_bytes: facts.map_or(record.budget_bytes, |facts| facts.disk_budget_bytes),
-                speed: facts.and_then(|facts| facts.compute_available_speed()),
-                uplink: member.and_then(|member| member.link.uplink),
-                downlink: member.and_then(|member| member.link.downlink),
-                shards: shards.copied().collect(),
+            let is_present = self.present_nodes.contains(&id);
+            let convert_facts = |facts, links| PoolNode::from_facts(facts, workload.model, is_present, links);
+            let Some(member) = self.members.get(&id) else {
+                let (name, budget_bytes) = (record.name.clone(), record.budget_bytes);
+                let facts = NodeFacts { name, budget_bytes, disk_budget_bytes: budget_bytes, ..NodeFacts::default() };
+                return (id, convert_facts(&facts, (None, None)));
             };
-            (id, node)
+            (id, convert_facts(&member.facts, (member.link.uplink, member.link.downlink)))
         });
-        let mut pool = Pool { nodes: nodes.collect(), hops: self.hops.clone() };
-        pool.correct_access_links();
-        pool.average_similar_speeds();
+        let mut pool = Pool::from_measurements(nodes.collect(), self.hops.clone());
+        for other in self.preconditions.workloads.iter().filter(|other| other.model != workload.model) {
+            self.charge_pinned_shards(&mut pool, other);
+        }
         pool
     }
 
-    fn describe_error(&self, error: &PlacementError) -> String {
-        match (error, error.get_helpful_nodes()) {
-            (PlacementError::RepeatedFailures { nodes }, _) => {
-                format!("{error}: {}", self.state.join_node_names(nodes))
+    /// Counts the shards that the chains of `other` keep on each node's disk.
+    fn charge_pinned_shards(&self, pool: &mut Pool, other: &Workload) {
+        let mut pinned = BTreeMap::<NodeId, ShardSet>::new();
+        for (_, chain) in self.state.chains.iter_rows().filter(|(_, chain)| chain.model == other.model) {
+            for stage in &chain.stages {
+                pinned.entry(stage.node).or_default().extend(stage.list_shards(chain.get_layer_count()));
             }
-            (_, []) => error.to_string(),
-            (_, nodes) => format!("{error}: switch on or resume {}", self.state.join_node_names(nodes)),
         }
+        let is_source =
+            |id| self.members.get(id).is_some_and(|member| member.facts.storage.source_models.contains(&other.model));
+        for (id, node) in pool.nodes.iter_mut().filter(|(id, _)| !is_source(*id)) {
+            let keys = pinned.remove(id).into_iter().flatten().chain([ShardKey::Metadata]);
+            node.other_model_disk_bytes += sum_shard_disk_bytes(&other.profile, keys);
+        }
+    }
+
+    /// Returns the cause and remedy of `error`, and the memory that the pool lacks if that is the cause.
+    fn describe_error(&self, error: &PlacementError) -> (String, u64) {
+        let helpful_nodes = error.get_helpful_nodes();
+        let format_causes = |causes: &mut dyn Iterator<Item = (&NodeId, &String)>, predicate: &str| {
+            let format_cause = |(id, cause)| format!("{} {predicate}: {cause}", self.state.get_node_name(id));
+            Some(Vec::from_iter(causes.take(MAX_LISTED_CAUSE_COUNT).map(format_cause)).join("; "))
+                .filter(|text| !text.is_empty())
+        };
+        let format_storage_problems = |select_problem: fn(&StorageFacts) -> &Option<String>, predicate| {
+            let members = self.members.iter().filter(|(id, _)| is_alive(&self.members, id));
+            let mut causes =
+                members.filter_map(|(id, member)| Some((id, select_problem(&member.facts.storage).as_ref()?)));
+            format_causes(&mut causes, predicate)
+        };
+        let storage_cause = match error {
+            PlacementError::NoSource { .. } => {
+                format_storage_problems(|storage| &storage.source_problem, "has lost its source")
+            }
+            PlacementError::Disk { .. } | PlacementError::Forced(_) => {
+                format_storage_problems(|storage| &storage.disk_problem, "has no room")
+            }
+            _ => None,
+        };
+        if let Some(cause) = storage_cause {
+            return (format!("{error}, and {cause}"), 0);
+        }
+        let mut exclusions = self.exclusions.iter().filter(|(id, _)| helpful_nodes.contains(id));
+        if let Some(cause) = format_causes(&mut exclusions, "is needed and cannot take layers") {
+            return (cause, 0);
+        }
+        let workloads = &self.preconditions.workloads;
+        let text = match error {
+            PlacementError::RepeatedFailures { nodes } => format!("{error}: {}", self.state.join_node_names(nodes)),
+            PlacementError::Unreachable => {
+                let nodes =
+                    BTreeSet::from_iter(self.state.list_failed_paths().flat_map(|(first, second)| [first, second]));
+                match nodes.is_empty() {
+                    true => error.to_string(),
+                    false => format!("{error}, among {}: run `layerpool doctor`", self.state.join_node_names(&nodes)),
+                }
+            }
+            PlacementError::Disk { .. } if workloads.iter().any(|other| other.model != workloads[0].model) => format!(
+                "{error} while they hold the old model too: raise --disk, or run `layerpool model set synthetic:micro` \
+                 first, which releases the old model"
+            ),
+            _ if !helpful_nodes.is_empty() => {
+                format!("{error}: switch on or resume {}", self.state.join_node_names(helpful_nodes))
+            }
+            PlacementError::Disk { .. } => format!("{error}: raise --disk"),
+            _ => error.to_string(),
+        };
+        (text, if let PlacementError::Memory { missing_bytes, .. } = error { *missing_bytes } else { 0 })
     }
 }
 
-impl Survey {
-    pub fn record_findings(self, state: &mut State) {
+impl PoolReport {
+    pub fn apply_to_state(self, state: &mut State) {
         state.update_summary(|summary| summary.indispensable_nodes = self.indispensable_nodes);
         for (node, reason) in self.reasons {
             if state.is_admitted(&node) {

@@ -3,22 +3,26 @@
 use super::{
     Step,
     diagnosis::{Diagnoses, Diagnosis},
+    grace::compute_answer_deadline,
     hops::Hops,
 };
 use crate::{
     PlanRecord,
     state::{ChainStatus, State, WorkloadRole},
 };
-use layerpool_planner::{ChainLayout, Workload};
+use layerpool_planner::{ChainLayout, PlacementError, Workload};
 use layerpool_types::{Chain, ChainId, ChainPhase, NodeId};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-/// A drain lasts until the new chain would have produced this many tokens in each slot, within the bounds below.
-const DRAIN_TOKEN_COUNT: f64 = 1000.0;
-const MIN_DRAIN_SECONDS: f64 = 300.0;
-const MAX_DRAIN_SECONDS: f64 = 3600.0;
-/// Where the new chain waits for the old one's memory, new requests wait too, and fail after 15 minutes.
-const MAX_BLOCKING_DRAIN_SECONDS: f64 = 600.0;
+/// A drain ends with its last request, or after this long.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
+/// Where the new chain waits for the old one's memory, new requests wait too. On a 420 GB model, a prompt of 32,768
+/// tokens and its answer take up to this long.
+const BLOCKING_DRAIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 const PLAN_HISTORY_LENGTH: usize = 64;
 const RECORDED_CHAIN_COUNT: usize = 8;
 
@@ -26,6 +30,7 @@ const RECORDED_CHAIN_COUNT: usize = 8;
 pub(super) struct Replacement {
     pub replaced: Vec<ChainId>,
     pub added: Vec<ChainLayout>,
+    pub required_disk_bytes: Arc<BTreeMap<NodeId, u64>>,
     pub reason: String,
 }
 
@@ -108,12 +113,13 @@ fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
     }
 }
 
-/// `tokens_per_second` is that of a session on the newest chain, or 0 if unknown. The draining chain's own speed would
-/// hold new requests back longest where they gain the most from its end.
-fn compute_drain_timeout(tokens_per_second: f64, is_memory_needed: bool) -> Duration {
-    let seconds = if tokens_per_second > 0.0 { DRAIN_TOKEN_COUNT / tokens_per_second } else { 0.0 };
-    let max_seconds = if is_memory_needed { MAX_BLOCKING_DRAIN_SECONDS } else { MAX_DRAIN_SECONDS };
-    Duration::from_secs_f64(seconds.clamp(MIN_DRAIN_SECONDS, max_seconds))
+/// Whether a draining chain has no request left that could still complete.
+fn is_drain_complete(now: Duration, diagnosis: &Diagnosis) -> bool {
+    let is_awaited = match diagnosis.is_faulty() {
+        true => compute_answer_deadline(diagnosis).is_some_and(|deadline| now < deadline),
+        false => diagnosis.answer_age.is_some(),
+    };
+    !diagnosis.has_requests || diagnosis.is_interrupted && !is_awaited
 }
 
 /// The nodes on which a pending chain needs nothing more than an older chain's memory.
@@ -124,7 +130,7 @@ fn list_waiting_nodes(state: &State, diagnoses: &Diagnoses) -> BTreeSet<NodeId> 
 }
 
 /// Streams that are still open when a drain times out end with an error.
-pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses, tokens_per_second: f64) {
+pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
     let (now, state) = (step.now, &mut step.draft);
     let previous = state.clone();
     let list_phase = |phase| {
@@ -133,14 +139,14 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses, tokens_per_
     };
     for (id, _, diagnosis) in list_phase(ChainPhase::Active) {
         state.statuses.update_row(id, |status| {
-            status.is_broken = diagnosis.is_troubled || status.is_broken && !diagnosis.is_linked;
+            status.is_broken = diagnosis.is_interrupted || status.is_broken && !diagnosis.is_linked;
         });
     }
     let waiting_nodes = list_waiting_nodes(&previous, diagnoses);
     for (id, chain, diagnosis) in list_phase(ChainPhase::Draining) {
         let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
-        let drain_timeout = compute_drain_timeout(tokens_per_second, is_memory_needed);
-        if !diagnosis.has_requests || diagnosis.is_troubled || now >= diagnosis.phase_time + drain_timeout {
+        let drain_timeout = if is_memory_needed { BLOCKING_DRAIN_TIMEOUT } else { DRAIN_TIMEOUT };
+        if is_drain_complete(now, diagnosis) || now >= diagnosis.phase_time + drain_timeout {
             state.remove_chain(&id);
         }
     }
@@ -160,11 +166,16 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses, tokens_per_
     retire_superseded_chains(state, diagnoses);
 }
 
-/// While a shard has no source, a pending chain that is still fetching counts as broken, so that no request waits for it.
-pub(super) fn mark_unloadable_chains(state: &mut State, diagnoses: &Diagnoses, lacks_source: bool) {
+/// A pending chain counts as broken, so that no request or command waits for it, while it is fetching and a shard has no
+/// source, or it is faulty and the planner's `error` prevents its repair.
+pub(super) fn mark_unloadable_chains(state: &mut State, diagnoses: &Diagnoses, error: Option<&PlacementError>) {
+    let lacks_source = matches!(error, Some(PlacementError::NoSource { .. }));
+    let is_unloadable =
+        |diagnosis: &Diagnosis| lacks_source && !diagnosis.is_fetched || error.is_some() && diagnosis.is_faulty();
     for (id, _) in state.statuses.clone().iter_rows().filter(|(_, status)| status.phase == ChainPhase::Pending) {
-        let is_fetching = diagnoses.get_diagnosis(&id).is_some_and(|diagnosis| !diagnosis.is_fetched);
-        state.statuses.update_row(id, |status| status.is_broken = lacks_source && is_fetching);
+        state
+            .statuses
+            .update_row(id, |status| status.is_broken = diagnoses.get_diagnosis(&id).is_some_and(is_unloadable));
     }
 }
 
@@ -256,7 +267,12 @@ mod tests {
             memory: StageMemory::default(),
         };
         let added = vec![ChainLayout { slot_count: 1, stages: nodes.into_iter().zip(0..).map(build_stage).collect() }];
-        let replacement = Replacement { replaced: replaced.to_vec(), added, reason: String::new() };
+        let replacement = Replacement {
+            replaced: replaced.to_vec(),
+            added,
+            required_disk_bytes: Arc::default(),
+            reason: String::new(),
+        };
         commit_plan(step, &build_workload(0), vec![replacement], &Hops::default());
         step.draft.chains.iter_rows().next_back().unwrap().0
     }

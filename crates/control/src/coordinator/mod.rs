@@ -2,12 +2,14 @@
 //!
 //! Everything here is rebuilt by each new leader. What must survive a change of leader is in the replicated state.
 
+mod budget_check;
 mod diagnosis;
+mod grace;
 mod health;
 mod hops;
 mod job;
 mod lifecycle;
-mod offer;
+mod paths;
 mod planning;
 mod voters;
 
@@ -18,6 +20,7 @@ pub use job::{PlanJob, PlanOutcome};
 use crate::{
     NodeRecord,
     access::AccessChange,
+    answers::RunningAnswers,
     commands::hash_requested_workload,
     consensus::Consensus,
     members::{Members, is_alive},
@@ -105,7 +108,7 @@ impl Coordinator {
             health: Health::default(),
             diagnoses: Diagnoses::default(),
             voter_selector: VoterSelector::default(),
-            planning: Planning::new(now, committed.version.term, is_cold_start),
+            planning: Planning::new(now, committed, is_cold_start),
         }
     }
 
@@ -126,7 +129,7 @@ impl Coordinator {
                     return;
                 }
             }
-            Message::OfferReply { offer_id, result } => self.planning.handle_offer_reply(from, offer_id, result),
+            Message::BudgetCheckReply { check_id, result } => self.planning.handle_budget_reply(from, check_id, result),
             Message::Command(Command::SetWorkload { workload, replaced })
                 if replaced == hash_requested_workload(consensus.get_accepted()) =>
             {
@@ -148,7 +151,12 @@ impl Coordinator {
     }
 
     pub fn handle_hop_result(&mut self, now: Duration, hop: Hop, result: Result<LinkEstimate, HopError>) {
-        self.planning.handle_hop_result(self.get_clock_ms(now), hop, result);
+        self.planning.handle_hop_result(now, self.get_clock_ms(now), hop, result);
+        self.request_step();
+    }
+
+    pub fn handle_path_check(&mut self, hop: Hop, result: Result<(), HopError>) {
+        self.planning.paths.handle_check_result(hop, result);
         self.request_step();
     }
 
@@ -157,6 +165,7 @@ impl Coordinator {
         now: Duration,
         unix_seconds: u64,
         members: &Arc<Members>,
+        answers: &RunningAnswers,
         consensus: &mut Consensus,
         effects: &mut Effects,
     ) {
@@ -178,8 +187,8 @@ impl Coordinator {
         let keeps_leader = self.planning.is_preparing_change();
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, |node| self.removals.contains_key(node));
         self.health.update_nodes(&mut step);
-        self.diagnoses.update_chains(&mut step, &mut self.health);
-        lifecycle::advance_chains(&mut step, &self.diagnoses, self.planning.get_predicted_speed());
+        self.diagnoses.update_chains(&mut step, &mut self.health, &self.planning.paths, answers);
+        lifecycle::advance_chains(&mut step, &self.diagnoses);
         self.planning.advance_planning(&mut step, &mut self.health, &self.diagnoses, effects);
 
         let mut draft = step.draft;

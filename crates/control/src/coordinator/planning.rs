@@ -2,28 +2,31 @@
 
 use super::{
     Step,
+    budget_check::BudgetCheck,
     diagnosis::{Diagnoses, Diagnosis},
+    grace::compute_repair_time,
     health::Health,
     hops::Hops,
-    job::{Basis, Findings, PlanJob, PlanOutcome, Planners, Proposal, Survey},
+    job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Preconditions, Proposal},
     lifecycle::{Replacement, list_target_chains, mark_unloadable_chains},
-    offer::Offer,
+    paths::Paths,
 };
-use crate::{members::is_reachable, node::Effects};
+use crate::{members::is_reachable, node::Effects, state::State};
 use layerpool_membership::HopError;
-use layerpool_planner::{Change, ChangeKind, Hop, PlacementError};
+use layerpool_planner::{Change, ChangeKind, Hop};
 use layerpool_transport::compute_next_tick;
 use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 /// The planner runs at this interval even if nothing but link estimates and holdings has changed.
 const DECISION_INTERVAL: Duration = Duration::from_secs(1);
-/// A survey can change every node's record. It follows a change of the situation after the shorter interval.
-const MIN_SURVEY_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+/// A pool report can change every node's record. It follows a change of `PlanningInputs` after the shorter interval.
+const MIN_POOL_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_POOL_REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// Any change but a repair waits until no node has arrived for this long, so machines that start together give one plan.
 const SETTLE_PERIOD: Duration = Duration::from_secs(2);
 /// It waits this much longer for a new node's measurements.
@@ -33,18 +36,14 @@ const NODES_PER_STRAGGLER: usize = 20;
 /// Arrivals delay a change by at most the first of these, and unmeasured hops by at most the second.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
 const HOP_MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(6);
-/// A costly repair, which transfers shards or loses slots, first waits for the lost node: for a tenth of its transfer
-/// time, within these bounds.
-const MIN_GRACE_SECONDS: f64 = 10.0;
-const MAX_GRACE_SECONDS: f64 = 60.0;
 /// After a cold start, a costly repair and any other wait this long for a node that has not yet appeared.
 const COLD_GRACE_PERIOD: Duration = Duration::from_secs(120);
 const COLD_TAKEOVER_PERIOD: Duration = Duration::from_secs(20);
 
-/// What the planner's findings depend on, apart from link estimates and holdings.
+/// What the planner's results depend on, apart from link estimates and holdings.
 #[derive(Default, PartialEq)]
-struct Situation {
-    basis: Basis,
+struct PlanningInputs {
+    preconditions: Preconditions,
     is_loading: bool,
     present_nodes: BTreeMap<NodeId, Declaration>,
 }
@@ -63,14 +62,14 @@ pub(super) struct Planning {
     /// `None` while a job has them.
     planners: Option<Planners>,
     proposal: Option<Proposal>,
-    survey: Option<Survey>,
-    offer: Option<(Offer, Basis)>,
-    offer_count: u64,
-    situation: Situation,
+    pool_report: Option<PoolReport>,
+    budget_check: Option<(BudgetCheck, Preconditions)>,
+    budget_check_count: u64,
+    inputs: PlanningInputs,
     decision_due: Duration,
-    /// When the last survey was recorded; `None` while one runs.
-    survey_time: Option<Duration>,
-    is_survey_outdated: bool,
+    /// When the last pool report was recorded; `None` while one runs.
+    pool_report_time: Option<Duration>,
+    is_pool_report_outdated: bool,
     /// When a node last arrived or finished its measurements.
     arrival_time: Duration,
     /// Arrivals since then, which are too few to count.
@@ -79,31 +78,30 @@ pub(super) struct Planning {
     settle_time: Option<Duration>,
     measurement_time: Option<Duration>,
     hops: Hops,
-    /// The last `Proposal::tokens_per_second` that was known.
-    tokens_per_second: f64,
+    pub paths: Paths,
 }
 
 impl Planning {
-    pub fn new(now: Duration, term: u64, is_cold_start: bool) -> Self {
+    pub fn new(now: Duration, committed: &State, is_cold_start: bool) -> Self {
         Self {
-            term,
+            term: committed.version.term,
             start_time: now,
             is_cold_start,
             planners: Some(Planners::default()),
             proposal: None,
-            survey: None,
-            offer: None,
-            offer_count: 0,
-            situation: Situation::default(),
+            pool_report: None,
+            budget_check: None,
+            budget_check_count: 0,
+            inputs: PlanningInputs::default(),
             decision_due: now,
-            survey_time: Some(now),
-            is_survey_outdated: true,
+            pool_report_time: Some(now),
+            is_pool_report_outdated: true,
             arrival_time: now,
             arrival_count: 0,
             settle_time: None,
             measurement_time: None,
             hops: Hops::default(),
-            tokens_per_second: 0.0,
+            paths: Paths::from_state(now, committed),
         }
     }
 
@@ -112,29 +110,25 @@ impl Planning {
         self.settle_time.is_some()
     }
 
-    pub fn get_predicted_speed(&self) -> f64 {
-        self.tokens_per_second
-    }
-
     pub fn is_busy(&self) -> bool {
-        self.offer.is_some()
+        self.budget_check.is_some()
     }
 
-    pub fn handle_offer_reply(&mut self, from: NodeId, offer_id: u64, result: Result<u64, String>) {
-        if let Some((offer, _)) = &mut self.offer {
-            offer.handle_reply(from, offer_id, result);
+    pub fn handle_budget_reply(&mut self, from: NodeId, check_id: u64, result: Result<u64, String>) {
+        if let Some((budget_check, _)) = &mut self.budget_check {
+            budget_check.handle_reply(from, check_id, result);
         }
     }
 
     /// Returns whether the next step is urgent.
     pub fn handle_outcome(&mut self, outcome: PlanOutcome) -> bool {
-        match outcome.findings {
+        match outcome.result {
             _ if outcome.term != self.term => false,
-            Findings::Survey(survey) => {
-                self.survey = Some(survey);
+            PlanResult::PoolReport(pool_report) => {
+                self.pool_report = Some(pool_report);
                 true
             }
-            Findings::Proposal(planners, proposal) => {
+            PlanResult::Proposal(planners, proposal) => {
                 let is_urgent = !proposal.decision.changes.is_empty() || self.decision_due == Duration::ZERO;
                 (self.planners, self.proposal) = (Some(planners), Some(proposal));
                 is_urgent
@@ -142,8 +136,17 @@ impl Planning {
         }
     }
 
-    pub fn handle_hop_result(&mut self, clock_ms: u64, hop: Hop, result: Result<LinkEstimate, HopError>) {
-        if self.hops.handle_result(clock_ms, hop, result) {
+    pub fn handle_hop_result(
+        &mut self,
+        now: Duration,
+        clock_ms: u64,
+        hop: Hop,
+        result: Result<LinkEstimate, HopError>,
+    ) {
+        if matches!(result, Err(HopError::Blocked(_))) {
+            self.paths.record_failure(now, hop);
+        }
+        if self.hops.handle_result(clock_ms, hop, result.ok()) {
             self.decision_due = Duration::ZERO;
         }
     }
@@ -155,37 +158,42 @@ impl Planning {
         diagnoses: &Diagnoses,
         effects: &mut Effects,
     ) {
-        self.update_situation(step, health, diagnoses);
-        if let Some(survey) = self.survey.take() {
-            survey.record_findings(&mut step.draft);
-            self.survey_time = Some(step.now);
+        self.paths.update_paths(step, health, diagnoses, &mut effects.path_checks);
+        self.update_inputs(step, health, diagnoses);
+        if let Some(pool_report) = self.pool_report.take() {
+            pool_report.apply_to_state(&mut step.draft);
+            self.pool_report_time = Some(step.now);
         }
-        if let Some(proposal) = self.proposal.take().filter(|proposal| proposal.basis == self.situation.basis) {
+        if let Some(proposal) =
+            self.proposal.take().filter(|proposal| proposal.preconditions == self.inputs.preconditions)
+        {
             self.review_proposal(step, health, diagnoses, proposal);
         }
-        if let Some((mut offer, basis)) = self.offer.take().filter(|(_, basis)| *basis == self.situation.basis) {
-            if offer.collect_replies(step) {
-                offer.commit_accepted(step, health, &self.hops);
+        if let Some((mut budget_check, preconditions)) =
+            self.budget_check.take().filter(|(_, preconditions)| *preconditions == self.inputs.preconditions)
+        {
+            if budget_check.collect_replies(step) {
+                budget_check.commit_accepted(step, health, &self.hops);
                 self.decision_due = Duration::ZERO;
             } else {
-                self.offer = Some((offer, basis));
+                self.budget_check = Some((budget_check, preconditions));
             }
-        } else if !self.situation.basis.workloads.is_empty() {
-            self.start_jobs(step, diagnoses, &mut effects.plan_jobs);
+        } else if !self.inputs.preconditions.workloads.is_empty() {
+            self.start_jobs(step, health, &mut effects.plan_jobs);
         }
         self.hops.start_measurements(step.members.len(), &mut effects.hops);
     }
 
-    fn update_situation(&mut self, step: &Step, health: &Health, diagnoses: &Diagnoses) {
+    fn update_inputs(&mut self, step: &Step, health: &Health, diagnoses: &Diagnoses) {
         let state = &step.draft;
-        let mut situation = Situation::default();
-        situation.basis.workloads.extend(state.workloads.iter_rows().map(|(_, workload)| workload.clone()));
+        let mut inputs = PlanningInputs::default();
+        inputs.preconditions.workloads.extend(state.workloads.iter_rows().map(|(_, workload)| workload.clone()));
         // The planner takes a chain with an absent node for broken, so the nodes of a working chain are present.
         let mut working_nodes = BTreeSet::new();
         for (id, chain, status) in list_target_chains(state) {
             let is_faulty = diagnoses.get_diagnosis(&id).is_some_and(Diagnosis::is_faulty);
-            situation.basis.chains.insert(id, is_faulty);
-            situation.is_loading |= status.phase == ChainPhase::Pending;
+            inputs.preconditions.chains.insert(id, is_faulty);
+            inputs.is_loading |= status.phase == ChainPhase::Pending;
             working_nodes.extend(chain.stages.iter().map(|stage| stage.node).filter(|_| !is_faulty));
         }
         let is_usable =
@@ -201,31 +209,34 @@ impl Planning {
                 is_measured: member.facts.speed.is_some() && (member.link.uplink.is_some() || step.members.len() == 1),
             });
             let declaration = declaration.unwrap_or_default();
-            if self.situation.present_nodes.get(&id).is_none_or(|known| declaration.is_measured && !known.is_measured) {
+            if self.inputs.present_nodes.get(&id).is_none_or(|known| declaration.is_measured && !known.is_measured) {
                 self.arrival_count += 1;
             }
-            situation.present_nodes.insert(id, declaration);
+            inputs.present_nodes.insert(id, declaration);
         }
-        if self.arrival_count > situation.present_nodes.len() / NODES_PER_STRAGGLER {
+        if self.arrival_count > inputs.present_nodes.len() / NODES_PER_STRAGGLER {
             (self.arrival_time, self.arrival_count) = (step.now, 0);
         }
-        if situation != self.situation {
-            if situation.basis != self.situation.basis || situation.basis.chains.values().any(|is_faulty| *is_faulty) {
+        if inputs != self.inputs {
+            if inputs.preconditions != self.inputs.preconditions
+                || inputs.preconditions.chains.values().any(|is_faulty| *is_faulty)
+            {
                 self.decision_due = Duration::ZERO;
             }
-            (self.situation, self.is_survey_outdated) = (situation, true);
+            (self.inputs, self.is_pool_report_outdated) = (inputs, true);
         }
     }
 
-    fn start_jobs(&mut self, step: &Step, diagnoses: &Diagnoses, jobs: &mut Vec<PlanJob>) {
+    fn start_jobs(&mut self, step: &Step, health: &Health, jobs: &mut Vec<PlanJob>) {
         let mut build_job = |planners| PlanJob {
             term: self.term,
             planners,
-            basis: self.situation.basis.clone(),
+            preconditions: self.inputs.preconditions.clone(),
             state: step.draft.clone(),
             members: step.members.clone(),
-            present_nodes: self.situation.present_nodes.keys().copied().collect(),
-            hops: self.hops.collect_measurements(step, diagnoses),
+            present_nodes: self.inputs.present_nodes.keys().copied().collect(),
+            exclusions: health.list_exclusions(),
+            hops: self.hops.collect_measurements(step, &self.paths),
             clock_ms: step.clock_ms,
             is_starting: self.is_cold_start && step.now < self.start_time + COLD_GRACE_PERIOD,
         };
@@ -233,22 +244,19 @@ impl Planning {
             self.decision_due = compute_next_tick(step.now, DECISION_INTERVAL);
             jobs.push(build_job(Some(planners)));
         }
-        let survey_interval = if self.is_survey_outdated { MIN_SURVEY_INTERVAL } else { MAX_SURVEY_INTERVAL };
-        if self.survey_time.take_if(|time| step.now >= *time + survey_interval).is_some() {
-            self.is_survey_outdated = false;
+        let pool_report_interval =
+            if self.is_pool_report_outdated { MIN_POOL_REPORT_INTERVAL } else { MAX_POOL_REPORT_INTERVAL };
+        if self.pool_report_time.take_if(|time| step.now >= *time + pool_report_interval).is_some() {
+            self.is_pool_report_outdated = false;
             jobs.push(build_job(None));
         }
     }
 
-    /// Offers the changes that need not wait any longer.
+    /// Starts the budget check of the changes that need not wait any longer.
     fn review_proposal(&mut self, step: &mut Step, health: &Health, diagnoses: &Diagnoses, proposal: Proposal) {
-        let Proposal { basis, workload, decision, problem, shortfall_bytes, tokens_per_second } = proposal;
-        if tokens_per_second > 0.0 {
-            self.tokens_per_second = tokens_per_second;
-        }
-        let chain_ids: Vec<ChainId> = basis.chains.keys().copied().collect();
-        let lacks_source = matches!(decision.error, Some(PlacementError::NoSource { .. }));
-        mark_unloadable_chains(&mut step.draft, diagnoses, lacks_source);
+        let Proposal { preconditions, workload, decision, mut problem, shortfall_bytes } = proposal;
+        let chain_ids: Vec<ChainId> = preconditions.chains.keys().copied().collect();
+        mark_unloadable_chains(&mut step.draft, diagnoses, decision.error.as_ref());
         let is_optional = |change: &Change| change.kind != ChangeKind::Repair;
         let is_settled = self.check_settled(step.now, decision.changes.iter().any(is_optional));
         let needs_hops = |change: &Change| is_settled && is_optional(change) && !change.unmeasured_hops.is_empty();
@@ -271,10 +279,16 @@ impl Planning {
             if change.kind == ChangeKind::Restoration && statuses.any(|status| status.phase == ChainPhase::Pending) {
                 continue;
             }
+            let nodes = Vec::from_iter(change.added.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node));
             if grace_end.is_some_and(|end_time| step.now < end_time) {
+                self.decision_due = grace_end.into_iter().fold(self.decision_due, Duration::min);
                 awaited_nodes.extend(replaced_diagnoses.flat_map(|chain| &chain.silent_nodes));
                 self.hops.queue.extend(change.unmeasured_hops);
-            } else if needs_hops(&change) && !may_skip_hops {
+            } else if let Some(text) = nodes.iter().find_map(|node| describe_backoff(step, health, node)) {
+                problem = text;
+            } else if needs_hops(&change) && !may_skip_hops
+                || nodes.iter().any(|node| self.paths.is_suspect(step.now, *node))
+            {
                 self.hops.queue.extend(change.unmeasured_hops);
             } else if is_settled || !is_optional(&change) {
                 replacements.extend(split_change(replaced, change));
@@ -285,14 +299,17 @@ impl Planning {
             summary.awaited_nodes = awaited_nodes.into_iter().copied().collect();
         });
         if !replacements.is_empty() {
-            self.offer_count += 1;
-            self.offer = Some((Offer::new(step, self.term << 32 | self.offer_count, workload, replacements), basis));
+            self.budget_check_count += 1;
+            self.budget_check = Some((
+                BudgetCheck::new(step, self.term << 32 | self.budget_check_count, workload, replacements),
+                preconditions,
+            ));
         }
     }
 
     fn check_settled(&mut self, now: Duration, has_optional_change: bool) -> bool {
         self.settle_time = has_optional_change.then(|| self.settle_time.unwrap_or(now));
-        let nodes = &self.situation.present_nodes;
+        let nodes = &self.inputs.present_nodes;
         let is_measured = nodes.values().filter(|node| !node.is_measured).count() <= nodes.len() / NODES_PER_STRAGGLER;
         now >= self.arrival_time + SETTLE_PERIOD + if is_measured { Duration::ZERO } else { MEASUREMENT_PERIOD }
             || self.settle_time.is_some_and(|time| now >= time + SETTLE_TIMEOUT)
@@ -306,23 +323,34 @@ impl Planning {
         change: &Change,
         loses_slots: bool,
     ) -> Option<Duration> {
-        let trouble_time = diagnosis.trouble_time.filter(|_| diagnosis.is_faulty() && !diagnosis.is_refused)?;
+        diagnosis.interruption_time.filter(|_| diagnosis.is_faulty() && diagnosis.refusals.is_empty())?;
         let is_costly = change.transfer_bytes > 0 || loses_slots;
-        let seconds = (change.transfer_seconds / 10.0).clamp(MIN_GRACE_SECONDS, MAX_GRACE_SECONDS);
-        let grace_end = is_costly.then(|| trouble_time + Duration::try_from_secs_f64(seconds).unwrap_or_default());
+        let grace_end = compute_repair_time(diagnosis, is_costly.then_some(change.transfer_seconds));
         let is_cold = self.is_cold_start && diagnosis.silent_nodes.iter().any(|node| !health.has_reported(node));
         let cold_period = if is_costly { COLD_GRACE_PERIOD } else { COLD_TAKEOVER_PERIOD };
         grace_end.max(is_cold.then_some(self.start_time + cold_period))
     }
 }
 
-/// Chains that replace nothing are offered separately, so that one refusal does not hold back the others.
-fn split_change(replaced: Vec<ChainId>, Change { added, reason, .. }: Change) -> Vec<Replacement> {
-    if !replaced.is_empty() {
-        return vec![Replacement { replaced, added, reason }];
-    }
-    added
-        .into_iter()
-        .map(|layout| Replacement { replaced: Vec::new(), added: vec![layout], reason: reason.clone() })
-        .collect()
+fn describe_backoff(step: &Step, health: &Health, node: &NodeId) -> Option<String> {
+    let (backoff, name) = (health.find_backoff(step.now, node)?, step.draft.get_node_name(node));
+    Some(format!(
+        "{} plans in a row failed on {name}, so the next one waits {} s: {}",
+        backoff.failure_count,
+        backoff.delay.as_secs(),
+        backoff.reason
+    ))
+}
+
+/// Chains that replace nothing are checked separately, so that one refusal does not hold back the others.
+fn split_change(replaced: Vec<ChainId>, Change { added, required_disk_bytes, reason, .. }: Change) -> Vec<Replacement> {
+    let groups = if replaced.is_empty() { added.into_iter().map(|layout| vec![layout]).collect() } else { vec![added] };
+    let required_disk_bytes = Arc::new(required_disk_bytes);
+    let build_replacement = |added| Replacement {
+        replaced: replaced.clone(),
+        added,
+        required_disk_bytes: required_disk_bytes.clone(),
+        reason: reason.clone(),
+    };
+    groups.into_iter().map(build_replacement).collect()
 }

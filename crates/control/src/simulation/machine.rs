@@ -69,6 +69,7 @@ pub enum Input {
     Gossip(NodeId, swim::Message),
     Write(DurableState),
     Plan(PlanOutcome),
+    PathCheck(Hop, Result<(), HopError>),
     Hop(Hop, Result<LinkEstimate, HopError>),
 }
 
@@ -95,6 +96,10 @@ pub struct Machine {
     /// Every control state that was synced, oldest first.
     pub disks: Vec<DurableState>,
     pub is_disk_full: bool,
+    /// Added to each write of the control state.
+    pub write_delay: Duration,
+    /// Only messages that fit one datagram reach or leave the machine.
+    pub drops_large_packets: bool,
     pub shards: BTreeMap<ContentHash, ShardSet>,
     pub process: Option<Process>,
 }
@@ -121,6 +126,8 @@ impl Machine {
             link,
             disks: Vec::new(),
             is_disk_full: false,
+            write_delay: Duration::ZERO,
+            drops_large_packets: false,
             shards: BTreeMap::new(),
             process: None,
         }

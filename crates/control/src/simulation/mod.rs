@@ -6,7 +6,11 @@
 mod checker;
 #[cfg(test)]
 mod faults;
+#[cfg(test)]
+mod lasting_faults;
 mod machine;
+#[cfg(test)]
+mod running_answers;
 #[cfg(test)]
 mod scenarios;
 pub mod seeds;

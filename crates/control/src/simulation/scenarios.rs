@@ -12,11 +12,11 @@ use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
 use std::{collections::BTreeSet, time::Duration};
 
 /// Five machines of which any three hold the model.
-const WIRED_FLEET: [(u32, LinkEstimate); 5] = [(4, WIRED_LINK); 5];
+pub(super) const WIRED_FLEET: [(u32, LinkEstimate); 5] = [(4, WIRED_LINK); 5];
 
 impl World {
     /// A cluster that serves, has its final voters and has finished its background copies.
-    fn start_serving(seed: u64, fleet: &[(u32, LinkEstimate)], has_backups: bool) -> Self {
+    pub(super) fn start_serving(seed: u64, fleet: &[(u32, LinkEstimate)], has_backups: bool) -> Self {
         let mut world = World::new(seed, fleet, None);
         world.has_backups = has_backups;
         world.wait_until(10, World::has_recovered);
@@ -25,7 +25,7 @@ impl World {
     }
 
     #[track_caller]
-    fn wait_until(&mut self, timeout_seconds: u64, condition: impl Fn(&World) -> bool) -> Duration {
+    pub(super) fn wait_until(&mut self, timeout_seconds: u64, condition: impl Fn(&World) -> bool) -> Duration {
         let elapsed = self.run_until(Duration::from_secs(timeout_seconds), condition).unwrap();
         let explanations: BTreeSet<&str> = self.list_views().map(|view| view.explanation.as_str()).collect();
         assert!(elapsed.is_some(), "timed out after {timeout_seconds} s: {explanations:?}");
@@ -33,61 +33,61 @@ impl World {
     }
 
     #[track_caller]
-    fn assert_throughout(&mut self, seconds: u64, condition: impl Fn(&World) -> bool) {
+    pub(super) fn assert_throughout(&mut self, seconds: u64, condition: impl Fn(&World) -> bool) {
         assert_eq!(self.run_until(Duration::from_secs(seconds), |world| !condition(world)), Ok(None));
     }
 
-    fn run_seconds(&mut self, seconds: u64) {
+    pub(super) fn run_seconds(&mut self, seconds: u64) {
         self.run_for(Duration::from_secs(seconds)).unwrap();
     }
 
-    fn is_fully_serving(&self) -> bool {
+    pub(super) fn is_fully_serving(&self) -> bool {
         self.count_serving_slots() == SESSION_COUNT
     }
 
-    fn get_epoch(&self) -> u64 {
+    pub(super) fn get_epoch(&self) -> u64 {
         self.checker.newest.header.epoch
     }
 
-    fn list_chain_ids(&self) -> Vec<ChainId> {
+    pub(super) fn list_chain_ids(&self) -> Vec<ChainId> {
         self.checker.newest.chains.iter_rows().map(|(id, _)| id).collect()
     }
 
-    fn list_stage_machines(&self) -> Vec<usize> {
+    pub(super) fn list_stage_machines(&self) -> Vec<usize> {
         let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
         stages.map(|stage| get_machine_index(stage.node)).collect()
     }
 
-    fn list_voter_machines(&self) -> BTreeSet<usize> {
+    pub(super) fn list_voter_machines(&self) -> BTreeSet<usize> {
         self.checker.newest.header.voters.iter_nodes().map(get_machine_index).collect()
     }
 
     /// A stage's machine other than the one with the model files.
-    fn find_target(&self) -> usize {
+    pub(super) fn find_target(&self) -> usize {
         self.list_stage_machines().into_iter().find(|index| *index != 0).unwrap()
     }
 
-    fn kill_processes(&mut self, indexes: impl IntoIterator<Item = usize>) {
+    pub(super) fn kill_processes(&mut self, indexes: impl IntoIterator<Item = usize>) {
         indexes.into_iter().for_each(|index| self.machines[index].process = None);
     }
 
-    fn set_availability(&mut self, index: usize, availability: Availability) {
+    pub(super) fn set_availability(&mut self, index: usize, availability: Availability) {
         self.machines[index].availability = availability;
         self.publish_facts(index);
     }
 
-    fn set_cpu_share(&mut self, index: usize, percent: Option<u8>) {
+    pub(super) fn set_cpu_share(&mut self, index: usize, percent: Option<u8>) {
         self.machines[index].cpu_share_percent = percent;
         self.publish_facts(index);
     }
 
-    fn get_penalty(&self, node: NodeId) -> f64 {
+    pub(super) fn get_penalty(&self, node: NodeId) -> f64 {
         let state = &self.checker.newest;
         state.policy.get_row(&()).map_or(0.0, |policy| policy.get_node_penalty(node, state.header.clock_milliseconds))
     }
 
     #[track_caller]
-    fn run_request(&mut self, index: usize, request: Request) -> Result<(), ControlError> {
+    pub(super) fn run_request(&mut self, index: usize, request: Request) -> Result<(), ControlError> {
         self.submit_request(index, request);
         self.wait_until(25, |world| world.last_result.is_some());
         self.last_result.take().unwrap()
@@ -345,26 +345,6 @@ fn drain_moves_layers_without_a_penalty() {
         world.kill_processes([target]);
         world.assert_throughout(20, World::is_fully_serving);
         assert_eq!(world.get_penalty(world.machines[target].id), 0.0);
-    }
-}
-
-#[test]
-fn drain_timeout_is_longer_on_slow_machines_unless_requests_wait() {
-    // After a drain, four machines hold the old and the new chain together, and three do not.
-    for (machine_count, cpu_share_percent, expected_seconds) in
-        [(5, None, 299..305), (5, Some(1), 899..905), (4, Some(1), 599..605)]
-    {
-        let mut world = World::start_serving(13, &WIRED_FLEET[..machine_count], false);
-        world.request_time = Duration::from_secs(900);
-        (0..machine_count).for_each(|index| world.set_cpu_share(index, cpu_share_percent));
-        world.run_seconds(5);
-        world.set_availability(world.find_target(), Availability::Draining);
-        let is_draining = |world: &World| {
-            world.checker.newest.statuses.iter_rows().any(|(_, status)| status.phase == ChainPhase::Draining)
-        };
-        world.wait_until(30, is_draining);
-        let seconds = world.wait_until(1000, |world| !is_draining(world)).as_secs();
-        assert!(expected_seconds.contains(&seconds), "the drain took {seconds} s; expected {expected_seconds:?}");
     }
 }
 

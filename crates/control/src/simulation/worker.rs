@@ -4,7 +4,7 @@ use super::world::World;
 use crate::{ChainView, coordinator::list_hops};
 use layerpool_planner::{compute_node_bytes, get_usable_bytes};
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, NodeId, ShardKey, WorkerReport,
+    Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, HopFault, NodeId, ShardKey, WorkerReport,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -136,6 +136,10 @@ impl World {
         let down_hops: Vec<_> =
             hops.filter(|&(from, to)| !is_loaded(to) || !self.can_nodes_connect(from, to)).collect();
         let own_down_hop = down_hops.iter().find(|(from, _)| *from == id).map(|&(_, next)| (next, !is_loaded(next)));
+        let hop_fault = own_down_hop.and_then(|(next, _)| match self.find_process(next) {
+            None => Some((next, HopFault::Closed)),
+            Some(_) => (!self.can_nodes_connect(id, next)).then_some((next, HopFault::Silent)),
+        });
         let request_time = self.request_time;
         let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
         let task =
@@ -151,7 +155,7 @@ impl World {
         }
         Some(ChainReport::Loaded {
             is_linked: task.linked_time.is_some(),
-            unreachable_node: own_down_hop.map(|(next, _)| next).filter(|_| task.hop_time.is_none()),
+            hop_fault: hop_fault.filter(|_| task.hop_time.is_none()),
             has_requests: task.idle_time.is_none_or(|time| now < time),
         })
     }

@@ -4,10 +4,11 @@ use super::{
     checker::Checker,
     machine::{Input, Machine, Process, WIRED_LINK, build_workload, get_machine_index},
 };
-use crate::{ControlError, commands::Request, node::Effects};
+use crate::{ChainView, ControlError, commands::Request, node::Effects};
 use layerpool_membership::{HopError, swim::Output};
 use layerpool_planner::list_weight_shards;
-use layerpool_types::{LinkEstimate, NodeId, ShardKey};
+use layerpool_transport::MAX_DATAGRAM_PAYLOAD_BYTES;
+use layerpool_types::{ChainPhase, LinkEstimate, NodeId, ShardKey, WorkerReport};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{
@@ -48,6 +49,8 @@ pub struct World {
     pub machines: Vec<Machine>,
     /// Directed pairs of machine indexes.
     pub blocked_pairs: BTreeSet<(usize, usize)>,
+    /// A datagram between two of these machines takes 5 ms longer.
+    pub distant_machines: BTreeSet<usize>,
     /// Added to the links' own: the fraction of datagrams lost, which are also duplicated and delayed by up to a second.
     pub disturbance: f64,
     pub has_backups: bool,
@@ -55,6 +58,8 @@ pub struct World {
     pub ticks_per_shard: u32,
     /// How long the requests of a draining chain continue.
     pub request_time: Duration,
+    /// When the oldest answer of every serving chain started; `None` while none runs.
+    pub answer_start_time: Option<Duration>,
     pub defect: Option<Defect>,
     pub checker: Checker,
     pub transfer_count: usize,
@@ -74,10 +79,12 @@ impl World {
             random,
             now: Duration::ZERO,
             blocked_pairs: BTreeSet::new(),
+            distant_machines: BTreeSet::new(),
             disturbance: 0.0,
             has_backups: true,
             ticks_per_shard: 1,
             request_time: Duration::from_secs(1),
+            answer_start_time: None,
             defect,
             checker: Checker::default(),
             transfer_count: 0,
@@ -144,9 +151,10 @@ impl World {
     }
 
     pub fn can_connect(&self, from: usize, to: usize) -> bool {
-        [(from, to), (to, from)]
-            .iter()
-            .all(|pair| self.machines[pair.0].get_running_process().is_some() && !self.blocked_pairs.contains(pair))
+        (from == to || [from, to].iter().all(|index| !self.machines[*index].drops_large_packets))
+            && [(from, to), (to, from)]
+                .iter()
+                .all(|pair| self.machines[pair.0].get_running_process().is_some() && !self.blocked_pairs.contains(pair))
     }
 
     pub fn can_nodes_connect(&self, from: NodeId, to: NodeId) -> bool {
@@ -198,18 +206,27 @@ impl World {
             }
             let mut report = self.advance_worker(index);
             if self.defect == Some(Defect::EarlyActivation) {
-                let loaded = layerpool_types::ChainReport::Loaded {
-                    is_linked: true,
-                    unreachable_node: None,
-                    has_requests: true,
-                };
+                let loaded =
+                    layerpool_types::ChainReport::Loaded { is_linked: true, hop_fault: None, has_requests: true };
                 report.values_mut().for_each(|state| *state = loaded.clone());
             }
+            self.publish_answer_ages(index, &report);
             if report != self.get_process(index).worker.report {
                 self.get_process(index).worker.report = report.clone();
                 self.call_process(index, |process, now| process.control.set_report(now, report));
             }
         }
+    }
+
+    /// Takes effect at the process's next input.
+    fn publish_answer_ages(&mut self, index: usize, report: &WorkerReport) {
+        let (id, now, start_time) = (self.machines[index].id, self.now, self.answer_start_time);
+        let process = self.get_process(index);
+        let is_served = |chain: &&ChainView| {
+            chain.phase != ChainPhase::Pending && chain.chain.stages[0].node == id && report.contains_key(&chain.id)
+        };
+        let ages = process.view.chains.iter().filter(is_served).filter_map(|chain| Some((chain.id, now - start_time?)));
+        process.control.set_answer_ages(now - process.start_time, ages.collect());
     }
 
     fn handle_input(&mut self, index: usize, input: Input) {
@@ -233,6 +250,7 @@ impl World {
             Input::Control(from, message) => process.control.handle_message(now, from, message),
             Input::Gossip(from, message) => process.swim.handle_message(now, from, SOURCE_ADDRESS, message),
             Input::Write(_) => process.control.handle_write_result(now, is_synced),
+            Input::PathCheck(hop, result) => process.control.handle_path_check(hop, result),
             Input::Plan(outcome) => process.control.handle_plan_outcome(outcome),
             Input::Hop(hop, result) => process.control.handle_hop_result(now, hop, result),
         });
@@ -274,23 +292,28 @@ impl World {
     fn apply_effects(&mut self, index: usize, effects: Effects) {
         let id = self.machines[index].id;
         for (to, message) in effects.messages {
-            self.send_datagram(index, to, || Input::Control(id, message.clone()));
+            let is_limited = [index, get_machine_index(to)].iter().any(|end| self.machines[*end].drops_large_packets);
+            // A real plan has eight times the layers, and longer names.
+            let is_large = || postcard::to_stdvec(&message).unwrap().len() > MAX_DATAGRAM_PAYLOAD_BYTES * 3 / 4;
+            if !(is_limited && is_large()) {
+                self.send_datagram(index, to, || Input::Control(id, message.clone()));
+            }
         }
         if let Some(state) = effects.write {
-            let delay = self.draw_delay(Duration::from_millis(10));
+            let delay = self.draw_delay(Duration::from_millis(10)) + self.machines[index].write_delay;
             self.queue_input(index, delay, Input::Write(state));
         }
         for job in effects.plan_jobs {
             let delay = self.draw_delay(Duration::from_millis(20));
             self.queue_input(index, delay, Input::Plan(job.run_planner()));
         }
-        for (from, to) in effects.hops {
-            let result = match (self.can_nodes_connect(id, from), self.can_nodes_connect(from, to)) {
-                (false, _) => Err(HopError::NotMeasured(String::new())),
-                (true, false) => Err(HopError::Blocked(String::new())),
-                (true, true) => Ok(self.get_link(get_machine_index(from), get_machine_index(to))),
-            };
-            self.queue_input(index, Duration::from_millis(200), Input::Hop((from, to), result));
+        for hop in effects.hops {
+            self.queue_input(index, Duration::from_millis(200), Input::Hop(hop, self.measure_hop(id, hop)));
+        }
+        for hop in effects.path_checks {
+            let result = self.measure_hop(id, hop).map(drop);
+            let delay = Duration::from_millis(if result.is_ok() { 20 } else { 3000 });
+            self.queue_input(index, delay, Input::PathCheck(hop, result));
         }
         if let Some(entry) = effects.committed {
             self.checker.check_committed(&entry);
@@ -304,6 +327,14 @@ impl World {
         }
         for (_, result) in effects.results {
             self.last_result = Some(result);
+        }
+    }
+
+    fn measure_hop(&self, requester: NodeId, (from, to): (NodeId, NodeId)) -> Result<LinkEstimate, HopError> {
+        match (self.can_nodes_connect(requester, from), self.can_nodes_connect(from, to)) {
+            (false, _) => Err(HopError::NotMeasured(String::new())),
+            (true, false) => Err(HopError::Blocked(String::new())),
+            (true, true) => Ok(self.get_link(get_machine_index(from), get_machine_index(to))),
         }
     }
 
@@ -335,6 +366,8 @@ impl World {
         }
         for _ in 0..=u32::from(self.random.random_bool(self.disturbance)) {
             let delay = self.draw_delay(Duration::from_micros(link.round_trip_microseconds.into()));
+            let is_distant = [from, index].iter().all(|end| self.distant_machines.contains(end));
+            let delay = delay + Duration::from_millis(5) * u32::from(is_distant);
             self.queue_event(delay, Event { index, start_id: None, input: build_input() });
         }
     }

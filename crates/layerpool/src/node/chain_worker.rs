@@ -6,19 +6,32 @@ use super::{
     metadata::fetch_metadata,
 };
 use anyhow::Context;
-use futures::{StreamExt, TryStreamExt, future::select_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::select_all};
 use layerpool_control::ChainView;
 use layerpool_engine::{EngineError, LoadedShard, StageModel, load_shard};
-use layerpool_model::ModelHeader;
+use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{RunningStage, StageResources};
 use layerpool_planner::{compute_node_bytes, get_shard_disk_bytes, get_usable_bytes};
 use layerpool_store::Priority;
-use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, ModelProfile, ShardSet, format_size};
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use layerpool_types::{
+    Availability, Chain, ChainId, ChainPhase, ChainReport, MIN_PATH_BITS_PER_SECOND, ModelProfile, ShardSet,
+    format_size,
+};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 use tokio::sync::{oneshot, watch};
 
 /// How long a local failure, such as a full disk, is reported before the next attempt.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A fetch that averages less than `MIN_PATH_BITS_PER_SECOND` for this long has its paths checked.
+const FETCH_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 pub struct ChainWorker {
     node: Arc<Node>,
@@ -29,6 +42,8 @@ pub struct ChainWorker {
     keys: ShardSet,
     /// Shards of an older chain, kept resident until this chain has its own reservation.
     inherited_shards: Vec<Arc<ResidentShard>>,
+    /// The last attempt failed. Its refusal stands during the start of the next, which usually fails in the same way.
+    has_failed: bool,
 }
 
 impl ChainWorker {
@@ -40,7 +55,16 @@ impl ChainWorker {
     ) -> Self {
         let keys = node.list_own_shards(&view.chain);
         let inherited_shards = node.ledger.find_resident_shards(view.chain.model, &keys);
-        Self { node, id: view.id, chain: view.chain.clone(), profile, phases, keys, inherited_shards }
+        Self {
+            node,
+            id: view.id,
+            chain: view.chain.clone(),
+            profile,
+            phases,
+            keys,
+            inherited_shards,
+            has_failed: false,
+        }
     }
 
     /// Runs until dropped, which frees the chain's memory.
@@ -59,7 +83,8 @@ impl ChainWorker {
                 _ = limits.wait_for(|limits| describe_withdrawal(limits.availability).is_some()) => continue,
             };
             tracing::warn!(epoch = self.chain.epoch, "cannot load this node's layers: {error:#}");
-            if !is_corrupt_shard(&error) {
+            self.has_failed = !is_corrupt_shard(&error);
+            if self.has_failed {
                 self.publish_report(ChainReport::Refused { reason: format!("{error:#}") });
                 tokio::time::sleep(RETRY_DELAY).await;
             }
@@ -86,12 +111,8 @@ impl ChainWorker {
     }
 
     async fn load_and_serve(&mut self) -> anyhow::Result<Infallible> {
-        self.publish_report(ChainReport::Fetching { done_bytes: 0, total_bytes: 0 });
-        let metadata = fetch_metadata(&self.node, self.chain.model).await?;
+        let metadata = self.fetch_shards().await?;
         let (header, vocabulary) = (Arc::new(metadata.header), Arc::new(metadata.vocabulary));
-        let report_progress =
-            |done_bytes, total_bytes| self.publish_report(ChainReport::Fetching { done_bytes, total_bytes });
-        self.node.exchange.fetch_shards(self.chain.model, &self.keys, Priority::Foreground, report_progress).await?;
         let reservation = Arc::new(self.reserve_memory().await?);
         self.inherited_shards.clear();
         let shards = self.load_shards(&header, &reservation).await?;
@@ -110,6 +131,48 @@ impl ChainWorker {
         }
         drop((shards, reservation, vocabulary));
         self.serve_stages(&stages).await
+    }
+
+    /// While failed paths block the fetch, it continues and is reported as refused, so that the leader can plan around it.
+    async fn fetch_shards(&self) -> anyhow::Result<ModelMetadata> {
+        let (fetched_bytes, is_blocked) = (AtomicU64::new(0), AtomicBool::new(self.has_failed));
+        let report_progress = |done_bytes, total_bytes| {
+            fetched_bytes.store(done_bytes, Ordering::Relaxed);
+            if !is_blocked.load(Ordering::Relaxed) {
+                self.publish_report(ChainReport::Fetching { done_bytes, total_bytes });
+            }
+        };
+        let fetch = async {
+            report_progress(0, 0);
+            let metadata = fetch_metadata(&self.node, self.chain.model).await?;
+            self.node
+                .exchange
+                .fetch_shards(self.chain.model, &self.keys, Priority::Foreground, report_progress)
+                .await?;
+            Ok(metadata)
+        };
+        let check_paths = async {
+            let mut had_problem = false;
+            loop {
+                let expected_bytes = fetched_bytes.load(Ordering::Relaxed)
+                    + MIN_PATH_BITS_PER_SECOND / 8 * FETCH_CHECK_INTERVAL.as_secs();
+                tokio::time::sleep(FETCH_CHECK_INTERVAL).await;
+                let problem = match fetched_bytes.load(Ordering::Relaxed) < expected_bytes {
+                    true => self.node.find_fetch_problem(self.chain.model, &self.keys).await,
+                    false => None,
+                };
+                // By the second check, gossip has shown whether the holder itself has failed.
+                let is_repeated = std::mem::replace(&mut had_problem, problem.is_some());
+                is_blocked.store(is_repeated && had_problem, Ordering::Relaxed);
+                if let Some(reason) = problem.filter(|_| is_repeated) {
+                    self.publish_report(ChainReport::Refused { reason });
+                }
+            }
+        };
+        tokio::select! {
+            result = fetch => result,
+            result = check_paths => result,
+        }
     }
 
     async fn reserve_memory(&self) -> anyhow::Result<Reservation> {
@@ -167,6 +230,7 @@ impl ChainWorker {
 
     async fn serve_stages(&mut self, stages: &[(usize, RunningStage)]) -> anyhow::Result<Infallible> {
         let mut statuses: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_status()).collect();
+        let mut faults: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_hop_fault()).collect();
         self.phases.mark_changed();
         loop {
             tokio::select! {
@@ -174,17 +238,20 @@ impl ChainWorker {
                     result?;
                     stages.iter().for_each(|(_, stage)| stage.set_phase(*self.phases.borrow()));
                 }
-                (result, ..) = select_all(statuses.iter_mut().map(|status| Box::pin(status.changed()))) => result?,
+                (result, ..) = select_all(statuses.iter_mut().map(|status| status.changed().boxed())) => result?,
+                (result, ..) = select_all(faults.iter_mut().map(|fault| fault.changed().boxed())) => result?,
             }
             let current: Vec<_> =
                 stages.iter().zip(&statuses).map(|((index, _), status)| (*index, *status.borrow())).collect();
+            // The answers that ran when the ring broke are those that wait for it.
+            if let Some((0, status)) = current.first().filter(|(_, status)| status.is_linked) {
+                self.node.control.set_answer_start_time(self.id, status.oldest_start_time);
+            }
             let get_next_node = |index: usize| self.chain.stages[(index + 1) % self.chain.stages.len()].node;
             self.publish_report(ChainReport::Loaded {
                 is_linked: current.iter().all(|(_, status)| status.is_linked),
-                unreachable_node: current
-                    .iter()
-                    .find(|(_, status)| status.is_next_unreachable)
-                    .map(|&(index, _)| get_next_node(index)),
+                hop_fault: (stages.iter().zip(&faults))
+                    .find_map(|((index, _), fault)| Some((get_next_node(*index), (*fault.borrow())?))),
                 has_requests: current.iter().any(|(index, status)| *index == 0 && !status.is_drained),
             });
         }

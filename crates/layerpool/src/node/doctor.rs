@@ -4,7 +4,7 @@ use super::{Node, status::DisplayNames};
 use layerpool_control::ControlView;
 use layerpool_membership::{Member, MemberMap, MemberState, Reachability};
 use layerpool_transport::Incompatibility;
-use layerpool_types::{LinkEstimate, NodeId, format_bit_rate, format_size};
+use layerpool_types::{LinkEstimate, MIN_PATH_BITS_PER_SECOND, NodeId, format_bit_rate, format_size};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -36,6 +36,31 @@ pub(super) fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, na
         .then(|| format!("other programs have left little CPU time on {}, and tokens wait there", format_names(&busy)))
 }
 
+pub(super) fn describe_full_disks(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
+    let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
+    let problems = live_members.filter_map(|(id, member)| Some((id, member.facts.storage.disk_problem.as_ref()?)));
+    problems.take(MAX_LISTED_NAME_COUNT).map(|(id, problem)| format!("on {}, {problem}", names.get_name(id))).collect()
+}
+
+/// One warning for each node with failed paths, starting with the node that has the most.
+fn describe_failed_paths(mut paths: Vec<(NodeId, NodeId)>, names: &DisplayNames) -> Vec<String> {
+    let mut warnings = Vec::new();
+    loop {
+        let ends = || paths.iter().flat_map(|&(first, second)| [first, second]);
+        let Some(node) = ends().max_by_key(|node| ends().filter(|end| end == node).count()) else { return warnings };
+        let own_paths = paths.extract_if(.., |(first, second)| *first == node || *second == node);
+        let peers: Vec<_> =
+            own_paths.map(|(first, second)| names.get_name(if first == node { &second } else { &first })).collect();
+        warnings.push(format!(
+            "the path between {} and {} is blocked, drops large packets or carries under {}; check the MTU, the \
+             cable and Wi-Fi client isolation",
+            names.get_name(&node),
+            format_names(&peers),
+            format_bit_rate(MIN_PATH_BITS_PER_SECOND),
+        ));
+    }
+}
+
 fn is_slow(link: &LinkEstimate) -> bool {
     link.bits_per_second < SLOW_BITS_PER_SECOND
         || link.round_trip_microseconds > SLOW_ROUND_TRIP_MICROSECONDS
@@ -55,11 +80,16 @@ fn describe_link(member: &Member) -> Option<String> {
 
 /// Each failed part of a test, as the start of a sentence that the names of the peers complete.
 fn list_failures(result: &std::io::Result<Reachability>) -> Vec<&'static str> {
-    let Ok(Reachability { can_peer_connect, local_reception: local, peer_reception: peer }) = result else {
+    let Ok(Reachability { can_peer_connect, carries_bulk_data, local_reception: local, peer_reception: peer }) = result
+    else {
         return vec!["Blocked port, or the machine is off: no TCP connection from this machine to"];
     };
     let checks = [
         (*can_peer_connect, "Blocked port, inbound only: no TCP connection to this machine from"),
+        (
+            *carries_bulk_data,
+            "Large packets are lost, or the link is very slow (check the MTU), between this machine and",
+        ),
         (local.has_datagram, "Blocked port: no UDP to this machine from"),
         (peer.has_datagram, "Blocked port: no UDP from this machine to"),
         (local.has_multicast != Some(false), "Blocked multicast: no mDNS to this machine from"),
@@ -85,6 +115,7 @@ impl Node {
                 "inbound connections to {names} are blocked, and outbound ones work; check the firewall there"
             ));
         }
+        warnings.extend(describe_failed_paths(self.get_view().failed_paths.clone(), names));
         warnings.extend(
             self.membership.get_contact_error().map(|error| format!("no other member has been reached: {error}")),
         );
@@ -113,6 +144,8 @@ impl Node {
             self.list_network_warnings(&members, &names).into_iter().map(|warning| format!("Network: {warning}")),
         );
         problems.extend(describe_cpu_shortages(&self.get_view(), &members, &names).map(|text| format!("CPU: {text}")));
+        problems.extend(describe_full_disks(&members, &names).into_iter().map(|text| format!("Disk: {text}")));
+        problems.extend(self.get_view().placement_problem.as_ref().map(|text| format!("Placement: {text}")));
         let slow_members = members.iter().filter(|(_, member)| {
             member.state != MemberState::Dead
                 && [member.link.uplink, member.link.downlink].iter().flatten().any(is_slow)

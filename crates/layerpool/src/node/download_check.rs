@@ -31,8 +31,12 @@ impl Node {
     /// Runs the planner on the live members' budgets, with this node as the model's source.
     pub(super) async fn find_download_shortfall(&self, workload: &Workload) -> Option<DownloadShortfall> {
         let members = self.membership.watch_members().borrow().clone();
+        let convert_member = |member: &Member| {
+            let links = (member.link.uplink, member.link.downlink);
+            PoolNode::from_facts(&member.facts, workload.model, member.state != MemberState::Dead, links)
+        };
         let nodes = members.iter().map(|(&id, member)| (id, convert_member(member))).collect();
-        let mut pool = Pool { nodes, hops: Default::default() };
+        let mut pool = Pool::from_measurements(nodes, Default::default());
         pool.set_source(self.get_id(), workload);
         let workload = Workload { forced_placement: None, ..workload.clone() };
         let name = workload.profile.name.clone();
@@ -50,19 +54,5 @@ impl Node {
             _ => return None,
         };
         Some(DownloadShortfall { explanation: format!("{name} is not downloaded, because {error}"), memory_bytes })
-    }
-}
-
-fn convert_member(member: &Member) -> PoolNode {
-    PoolNode {
-        name: member.facts.name.clone(),
-        is_present: member.state != MemberState::Dead,
-        availability: member.facts.availability,
-        budget_bytes: member.facts.budget_bytes,
-        disk_budget_bytes: member.facts.disk_budget_bytes,
-        speed: member.facts.compute_available_speed(),
-        uplink: member.link.uplink,
-        downlink: member.link.downlink,
-        shards: Default::default(),
     }
 }

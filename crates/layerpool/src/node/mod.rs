@@ -9,6 +9,7 @@ pub mod data_directory;
 pub mod defaults;
 mod doctor;
 mod download_check;
+mod fetch_check;
 mod ledger;
 mod local_copy;
 mod metadata;
@@ -21,6 +22,7 @@ pub mod source;
 mod speed;
 mod speed_history;
 mod status;
+mod storage_facts;
 mod worker;
 
 pub use backend::NodeBackend;
@@ -187,6 +189,7 @@ impl Node {
         tokio::spawn(worker::reconcile_chains(node.clone()));
         tokio::spawn(metadata::follow_served_model(node.clone()));
         tokio::spawn(node.clone().publish_facts());
+        tokio::spawn(node.clone().publish_storage_facts());
         tokio::spawn(node.clone().publish_routes(routing_table));
         tokio::spawn(node.clone().copy_backup_shards());
         if let Some(speed_monitor) = speed_monitor {

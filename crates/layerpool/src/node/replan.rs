@@ -17,6 +17,8 @@ use std::{
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A shortfall or a missing quorum is final once it has lasted this long: longer than a new plan or an election takes.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for the planner's other problems, which may last until gossip has spread a new source.
+const PROBLEM_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the leader waits for arrivals and for hop measurements before it commits a plan.
 const PLAN_TIMEOUT: Duration = Duration::from_secs(40);
 /// Lets the reply to `leave` reach its caller before the process exits.
@@ -119,21 +121,28 @@ impl Node {
     /// Waits until `is_done` for as long as chains are loading or draining. Otherwise fails with the cluster's
     /// explanation, once the leader has had its time to commit a plan.
     async fn wait_for_plan(&self, is_done: impl Fn(&ControlView) -> bool) -> anyhow::Result<()> {
-        let (mut change_time, mut unblocked_time) = (Instant::now(), Instant::now());
+        let [mut change_time, mut unblocked_time, mut problem_free_time] = [Instant::now(); 3];
         loop {
             let view = self.get_view();
             if is_done(&view) {
                 return Ok(());
             }
             let has_quorum = view.missing_voters.is_empty();
-            let is_changing = has_quorum && view.chains.iter().any(|chain| chain.phase != ChainPhase::Active);
+            let is_changing =
+                has_quorum && view.chains.iter().any(|chain| chain.phase != ChainPhase::Active && !chain.is_broken);
             if is_changing {
                 change_time = Instant::now();
             }
             if is_changing || (has_quorum && view.shortfall_bytes == 0) {
                 unblocked_time = Instant::now();
             }
-            if unblocked_time.elapsed() > BLOCKED_TIMEOUT || change_time.elapsed() > PLAN_TIMEOUT {
+            if is_changing || view.placement_problem.is_none() {
+                problem_free_time = Instant::now();
+            }
+            if unblocked_time.elapsed() > BLOCKED_TIMEOUT
+                || problem_free_time.elapsed() > PROBLEM_TIMEOUT
+                || change_time.elapsed() > PLAN_TIMEOUT
+            {
                 bail!("{}", view.explanation);
             }
             tokio::time::sleep(POLL_INTERVAL).await;

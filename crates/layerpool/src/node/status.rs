@@ -1,6 +1,9 @@
 //! Builds `/cluster/status` and `/cluster/plans` from gossip and the committed state.
 
-use super::{Node, doctor::describe_cpu_shortages};
+use super::{
+    Node,
+    doctor::{describe_cpu_shortages, describe_full_disks},
+};
 use layerpool_api as api;
 use layerpool_control::{ChainView, ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
@@ -87,6 +90,7 @@ impl Node {
             pairing_requests: self.membership.list_pairing_requests(),
             warnings: (self.list_network_warnings(&members, &names).into_iter())
                 .chain(describe_cpu_shortages(&view, &members, &names))
+                .chain(describe_full_disks(&members, &names))
                 .collect(),
             local: api::LocalStatus {
                 name: names.get_name(&self.get_id()),

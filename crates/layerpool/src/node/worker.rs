@@ -35,6 +35,7 @@ pub async fn reconcile_chains(node: Arc<Node>) {
                     running.insert(chain.id, entry);
                 }
             }
+            previous.keys().for_each(|id| node.control.set_answer_start_time(*id, None));
             if !previous.is_empty() {
                 node.reports.send_modify(|reports| reports.retain(|id, _| running.contains_key(id)));
             }

@@ -3,6 +3,7 @@
 mod access;
 mod estimate;
 mod meter;
+mod path_check;
 mod reachability;
 mod transfer;
 
@@ -41,7 +42,8 @@ const MAX_MESSAGE_BYTES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum HopError {
-    #[error("the first node of the hop cannot connect to the second: {0}")]
+    /// The nodes cannot connect, or their path does not carry bulk data.
+    #[error("{0}")]
     Blocked(String),
     /// Says nothing about the hop. A retry can help.
     #[error("the hop was not measured: {0}")]
@@ -67,6 +69,10 @@ enum Request {
     Nothing,
     /// Both nodes send datagrams and multicast for a second. Answered with the acceptor's [`Reception`].
     ExchangePackets,
+    /// Answered with a `Result<(), HopError>` for the path between the acceptor and the node.
+    CheckPath(NodeId),
+    /// The acceptor reads the bytes of a path check and sends them back.
+    Echo,
 }
 
 pub(crate) struct Prober {
@@ -140,6 +146,8 @@ impl Prober {
                 write_message(&mut connection, &result.is_ok()).await
             }
             Request::Nothing => Ok(()),
+            Request::CheckPath(to) => write_message(&mut connection, &self.check_own_path(to).await).await,
+            Request::Echo => path_check::serve_echo(connection).await,
             Request::ExchangePackets => {
                 let reception = self.exchange_packets(connection.get_peer()).await;
                 write_message(&mut connection, &reception).await
@@ -197,7 +205,11 @@ impl Prober {
                 Err(error) => Ok(Err(HopError::Blocked(error.to_string()))),
             }
         });
-        let measurement = result.await.map_err(|error| HopError::NotMeasured(error.to_string()))??;
+        let result = result.await;
+        if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::ResourceBusy) {
+            self.check_own_path(to).await?;
+        }
+        let measurement = result.map_err(|error| HopError::NotMeasured(error.to_string()))??;
         Ok(self.build_hop_estimate(to, measurement))
     }
 

@@ -23,6 +23,7 @@ pub struct Reception {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reachability {
     pub can_peer_connect: bool,
+    pub carries_bulk_data: bool,
     pub local_reception: Reception,
     pub peer_reception: Reception,
 }
@@ -30,10 +31,11 @@ pub struct Reachability {
 impl Prober {
     pub async fn test_reachability(&self, peer: NodeId) -> io::Result<Reachability> {
         let mut connection = self.send_request(peer, Request::ExchangePackets).await?;
-        let (local_reception, peer_reception, can_peer_connect) = tokio::join!(
+        let (local_reception, peer_reception, can_peer_connect, path_check) = tokio::join!(
             self.exchange_packets(peer),
             timeout(super::TRANSFER_TIMEOUT, read_message::<Reception>(&mut connection, MAX_MESSAGE_BYTES)),
             self.call_peer(peer, Request::DialBack),
+            self.check_own_path(peer),
         );
         let peer_reception = peer_reception??;
         let mask_multicast = |own: Reception, other: Reception| Reception {
@@ -42,6 +44,7 @@ impl Prober {
         };
         Ok(Reachability {
             can_peer_connect: can_peer_connect?,
+            carries_bulk_data: !matches!(path_check, Err(super::HopError::Blocked(_))),
             local_reception: mask_multicast(local_reception, peer_reception),
             peer_reception: mask_multicast(peer_reception, local_reception),
         })

@@ -35,7 +35,7 @@ impl WifiNoise {
     }
 }
 
-/// A policy without a trial: it adopts the best plan whenever that beat the current one by `min_gain` in
+/// A policy without an evaluation period: it adopts the best plan whenever that beat the current one by `min_gain` in
 /// `required_count` consecutive checks.
 struct SimplePolicy {
     min_gain: f64,

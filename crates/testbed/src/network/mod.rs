@@ -109,6 +109,17 @@ impl Network {
         ))
     }
 
+    /// Silently drops the packets above `max_bytes` to and from a host's first link, until [`Self::heal_partitions`].
+    pub fn drop_large_packets(&self, host_index: usize, max_bytes: usize) -> Result<()> {
+        let port = &self.hosts[host_index].connections[0].port;
+        self.fabric.run_nft(&format!(
+            "add table bridge partitions
+             add chain bridge partitions forward {{ type filter hook forward priority 0; }}
+             add rule bridge partitions forward iifname {port} meta length > {max_bytes} drop
+             add rule bridge partitions forward oifname {port} meta length > {max_bytes} drop"
+        ))
+    }
+
     /// Blocks both directions between the hosts `first_side` and the hosts `second_side`.
     pub fn partition_hosts(&self, first_side: &[usize], second_side: &[usize]) -> Result<()> {
         self.block_traffic(first_side, second_side)?;

@@ -16,7 +16,7 @@ use layerpool_planner::{
     ChainLayout, Hop, HopMeasurement, Pool, PoolNode, Workload, build_node_id, get_node_index, plan_formation,
     scale_fleet,
 };
-use layerpool_types::{Availability, ContentHash, NodeId, ShardSet, Stage};
+use layerpool_types::{ContentHash, NodeFacts, NodeId, Stage};
 use report::{PlanReport, Prediction};
 use std::{collections::BTreeMap, path::PathBuf};
 
@@ -65,7 +65,7 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
         None => {
             let status = options.client.build_client()?.fetch_status().await?;
             let local_index = status.members.iter().position(|member| member.name == status.local.name);
-            let mut pool = build_live_pool(&status);
+            let mut pool = build_live_pool(&status, workload.model);
             serving = predict_serving_chains(&workload, &mut pool, &status);
             (pool, local_index.context("the node is not a member of its cluster yet")?, None)
         }
@@ -86,27 +86,21 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
     }
 }
 
-fn build_live_pool(status: &ClusterStatus) -> Pool {
-    let build_node = |member: &MemberStatus| PoolNode {
-        name: member.name.clone(),
-        is_present: member.state != MemberState::Dead,
-        // A node that keeps only its current layers takes none of a new plan.
-        availability: if member.availability == Default::default() {
-            Availability::Available
-        } else {
-            Availability::Paused
-        },
-        budget_bytes: member.budget_bytes,
-        disk_budget_bytes: member.disk_budget_bytes,
-        speed: member.compute_speed.map(|speed| speed.apply_cpu_share(member.cpu_share_percent)),
-        uplink: member.link,
-        downlink: member.downlink,
-        shards: ShardSet::new(),
+fn build_live_pool(status: &ClusterStatus, model: ContentHash) -> Pool {
+    let build_node = |member: &MemberStatus| {
+        let facts = NodeFacts {
+            name: member.name.clone(),
+            availability: member.availability,
+            budget_bytes: member.budget_bytes,
+            disk_budget_bytes: member.disk_budget_bytes,
+            speed: member.compute_speed,
+            cpu_share_percent: member.cpu_share_percent,
+            ..NodeFacts::default()
+        };
+        PoolNode::from_facts(&facts, model, member.state != MemberState::Dead, (member.link, member.downlink))
     };
     let nodes = status.members.iter().enumerate().map(|(index, member)| (build_node_id(index), build_node(member)));
-    let mut pool = Pool { nodes: nodes.collect(), hops: Default::default() };
-    pool.average_similar_speeds();
-    pool
+    Pool::from_measurements(nodes.collect(), BTreeMap::new())
 }
 
 /// Adds the serving chains' measured hops to `pool`, and predicts their speed if they serve the model of `workload`.

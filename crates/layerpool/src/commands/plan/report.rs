@@ -3,7 +3,7 @@
 use crate::commands::terminal::{format_table, sanitize_line};
 use layerpool_planner::{
     ChainLayout, Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Workload,
-    assess_failure, assign_backups, explain_nodes, get_shard_disk_bytes, predict_tokens_per_second,
+    assess_failure, assign_backups, explain_nodes, get_shard_disk_bytes, predict_tokens_per_second, sum_assigned_bytes,
     sum_model_disk_bytes,
 };
 use layerpool_types::{
@@ -223,7 +223,7 @@ fn describe_nodes(inputs: Inputs) -> Vec<NodeReport> {
         NodeReport {
             name: node.name.clone(),
             budget_bytes: node.budget_bytes,
-            assigned_bytes: own_stages().map(|stage| stage.memory.get_total_bytes()).sum(),
+            assigned_bytes: sum_assigned_bytes(own_stages().copied(), id),
             shard_disk_bytes: own_stages()
                 .flat_map(|stage| stage.list_shards(profile.layers.len() as u32))
                 .map(get_copied_bytes)

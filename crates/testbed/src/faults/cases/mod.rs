@@ -1,9 +1,11 @@
 //! Scripted scenarios. Each has limits of its own, on top of the promises that every history is checked against.
 
 mod clients;
+mod disks;
 mod isolation;
 mod maintenance;
 mod outages;
+mod paths;
 mod soak;
 mod stage_failures;
 
@@ -11,6 +13,7 @@ use super::{FaultKind, Harness, Topology};
 use crate::load::RequestRecord;
 use crate::status::{ChainStatus, ClusterStatus};
 use anyhow::{Context, Result, ensure};
+use paths::PathFault;
 use std::time::Duration;
 
 /// A plan that has lasted this long is taken as settled.
@@ -52,6 +55,20 @@ pub enum Case {
     ClientStalls,
     /// No stream fails through drain, memory, model set, Ctrl-C, leave and remove
     PlannedChanges,
+    /// A repair starts within 30 s when the paths of a stage drop large packets
+    LargePacketLoss,
+    /// The same when that stage is the leader
+    LeaderLargePacketLoss,
+    /// The same when they carry 100 kbit/s
+    SlowPath,
+    /// The same when two adjacent stages cannot reach each other
+    IsolatedPair,
+    /// The same when large packets are dropped during a fetch
+    FetchLargePacketLoss,
+    /// The same when a fetch drops to 100 kbit/s
+    SlowFetch,
+    /// Status names a disk that fills up during a fetch, and no plans loop
+    FullDiskFetch,
     /// Full CPU load with shaky Wi-Fi for --soak-minutes; not run unless named
     Soak,
 }
@@ -65,6 +82,10 @@ impl Case {
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
             Self::ClientDisconnects | Self::ClientStalls => Topology::Pair,
             Self::QuorumLoss => Topology::Spacious,
+            Self::LargePacketLoss | Self::LeaderLargePacketLoss | Self::SlowPath => Topology::Spacious,
+            Self::IsolatedPair => Topology::Wireless,
+            Self::FetchLargePacketLoss | Self::SlowFetch => Topology::Triple,
+            Self::FullDiskFetch => Topology::Pair,
             Self::LaptopsLeave | Self::EveningFailure | Self::Soak => Topology::Studio,
         }
     }
@@ -89,6 +110,15 @@ impl Case {
             Self::ClientDisconnects => clients::disconnect_clients(harness).await,
             Self::ClientStalls => clients::stall_client(harness).await,
             Self::PlannedChanges => maintenance::run_planned_changes(harness).await,
+            Self::LargePacketLoss => paths::degrade_stage_path(harness, PathFault::DroppedLargePackets, false).await,
+            Self::LeaderLargePacketLoss => {
+                paths::degrade_stage_path(harness, PathFault::DroppedLargePackets, true).await
+            }
+            Self::SlowPath => paths::degrade_stage_path(harness, PathFault::LowRate, false).await,
+            Self::IsolatedPair => paths::isolate_adjacent_stages(harness).await,
+            Self::FetchLargePacketLoss => paths::degrade_fetch_path(harness, PathFault::DroppedLargePackets).await,
+            Self::SlowFetch => paths::degrade_fetch_path(harness, PathFault::LowRate).await,
+            Self::FullDiskFetch => disks::fill_disk_during_fetch(harness).await,
             Self::Soak => soak::run_soak(harness, soak_duration).await,
         }
     }

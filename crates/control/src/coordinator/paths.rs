@@ -1,0 +1,156 @@
+//! Pairs of live nodes that cannot exchange the model's traffic. A failure lasts until a check of the path passes.
+//!
+//! One failed path does not show which end is at fault, so the other paths of both ends are checked before a repair.
+
+use super::{Step, diagnosis::Diagnoses, health::Health};
+use crate::{members::is_alive, state::State};
+use layerpool_membership::{HopError, SMALL_CLUSTER_SIZE};
+use layerpool_planner::{Hop, list_hops};
+use layerpool_types::{ChainPhase, NodeId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// Failed paths, and the hops of a pending chain, are checked at this interval.
+const CHECK_INTERVAL: Duration = Duration::from_secs(8);
+const MAX_RUNNING_CHECK_COUNT: usize = 32;
+/// A suspect node's paths to this many peers are checked, at most once in `SUSPICION_INTERVAL`.
+const CHECKED_PEER_COUNT: usize = 15;
+const SUSPICION_INTERVAL: Duration = Duration::from_secs(60);
+/// How long a plan waits for the checks of a suspect node.
+const SUSPICION_TIMEOUT: Duration = Duration::from_secs(4);
+/// A node with this many failed paths gets no layers, since its unchecked paths are likely to fail too.
+const MAX_FAILED_PATH_COUNT: usize = 12;
+const MAX_PUBLISHED_PATH_COUNT: usize = 32;
+
+struct Path {
+    /// The first node connects to the second in a check.
+    hop: Hop,
+    /// Consecutive failures.
+    failure_count: u32,
+    check_due: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Paths {
+    /// The paths that have failed or await a check, by `sort_hop`.
+    paths: BTreeMap<Hop, Path>,
+    running: BTreeSet<Hop>,
+    new_suspects: BTreeSet<NodeId>,
+    suspicion_times: BTreeMap<NodeId, Duration>,
+}
+
+fn sort_hop((from, to): Hop) -> Hop {
+    (from.min(to), from.max(to))
+}
+
+impl Paths {
+    /// Continues with the failed paths that the previous leader has published.
+    pub fn from_state(now: Duration, state: &State) -> Self {
+        let mut paths = Self::default();
+        state.list_failed_paths().for_each(|hop| paths.schedule_check(hop, now).failure_count = 1);
+        paths
+    }
+
+    /// Records a failure that a chain or a measurement has shown.
+    pub fn record_failure(&mut self, now: Duration, hop: Hop) {
+        let path = self.schedule_check(hop, now + CHECK_INTERVAL);
+        if path.failure_count == 0 {
+            (path.hop, path.failure_count) = (hop, 1);
+            self.new_suspects.extend([hop.0, hop.1]);
+        }
+    }
+
+    pub fn handle_check_result(&mut self, hop: Hop, result: Result<(), HopError>) {
+        let key = sort_hop(hop);
+        self.running.remove(&key);
+        match (result, self.paths.get_mut(&key)) {
+            (Err(HopError::Blocked(_)), Some(path)) => path.failure_count += 1,
+            (Err(HopError::NotMeasured(_)), Some(path)) if path.failure_count > 0 => {}
+            _ => _ = self.paths.remove(&key),
+        }
+    }
+
+    /// Both directions of each failed path, since a link needs packets in both.
+    pub fn list_failed_hops(&self) -> impl Iterator<Item = Hop> {
+        let failed = self.paths.iter().filter(|(_, path)| path.failure_count > 0);
+        failed.flat_map(|(&(first, second), _)| [(first, second), (second, first)])
+    }
+
+    /// One check may fail merely because a shard transfer fills the link.
+    pub fn has_failed_repeatedly(&self, hop: Hop) -> bool {
+        self.paths.get(&sort_hop(hop)).is_some_and(|path| path.failure_count > 1)
+    }
+
+    /// Whether a plan that names `node` should wait for checks of its paths.
+    pub fn is_suspect(&self, now: Duration, node: NodeId) -> bool {
+        self.suspicion_times.get(&node).is_some_and(|time| now < *time + SUSPICION_TIMEOUT)
+            && self.running.iter().any(|&(first, second)| first == node || second == node)
+    }
+
+    /// Takes over what the committed chains show, publishes the failed paths, and adds the due checks to `started`.
+    pub fn update_paths(
+        &mut self,
+        step: &mut Step,
+        health: &mut Health,
+        diagnoses: &Diagnoses,
+        started: &mut Vec<Hop>,
+    ) {
+        self.review_chains(step, health, diagnoses);
+        self.paths.retain(|(first, second), _| is_alive(step.members, first) && is_alive(step.members, second));
+        self.schedule_suspect_checks(step, health);
+        for (key, path) in self.paths.iter_mut().filter(|(_, path)| step.now >= path.check_due) {
+            if self.running.len() < MAX_RUNNING_CHECK_COUNT && self.running.insert(*key) {
+                path.check_due = step.now + CHECK_INTERVAL;
+                started.push(path.hop);
+            }
+        }
+        let mut failure_counts = BTreeMap::<NodeId, usize>::new();
+        self.list_failed_hops().for_each(|(node, _)| *failure_counts.entry(node).or_default() += 1);
+        for (node, count) in failure_counts.into_iter().filter(|(_, count)| *count >= MAX_FAILED_PATH_COUNT) {
+            health.exclude_node(step, node, CHECK_INTERVAL, None, format!("its paths to {count} machines have failed"));
+        }
+        let failed_paths = self
+            .paths
+            .values()
+            .filter(|path| path.failure_count > 0)
+            .map(|path| path.hop)
+            .take(MAX_PUBLISHED_PATH_COUNT);
+        step.draft.failed_paths.insert_row((), Vec::from_iter(failed_paths));
+    }
+
+    fn review_chains(&mut self, step: &Step, health: &Health, diagnoses: &Diagnoses) {
+        for (id, chain, status) in step.draft.list_chains() {
+            let Some(diagnosis) = diagnoses.get_diagnosis(&id) else { continue };
+            diagnosis.failed_hops.iter().for_each(|hop| self.record_failure(step.now, *hop));
+            self.new_suspects.extend(diagnosis.failed_hops.iter().flat_map(|&(from, to)| [from, to]));
+            self.new_suspects.extend(diagnosis.refusals.keys().filter(|node| health.is_excluded(node)));
+            for hop in list_hops(&chain.stages) {
+                if diagnosis.is_linked {
+                    self.paths.remove(&sort_hop(hop));
+                } else if status.phase == ChainPhase::Pending && step.members.len() <= SMALL_CLUSTER_SIZE {
+                    // Stages open their links only after a fetch, which can take an hour.
+                    self.schedule_check(hop, step.now + CHECK_INTERVAL);
+                }
+            }
+        }
+    }
+
+    fn schedule_suspect_checks(&mut self, step: &Step, health: &Health) {
+        self.suspicion_times.retain(|_, time| step.now < *time + SUSPICION_INTERVAL);
+        for node in std::mem::take(&mut self.new_suspects) {
+            if *self.suspicion_times.entry(node).or_insert(step.now) == step.now {
+                let is_peer =
+                    |id: &&NodeId| **id != node && is_alive(step.members, id) && !health.is_silent(step.now, id);
+                for peer in step.members.keys().filter(is_peer).take(CHECKED_PEER_COUNT) {
+                    self.schedule_check((*peer, node), step.now);
+                }
+            }
+        }
+    }
+
+    fn schedule_check(&mut self, hop: Hop, check_due: Duration) -> &mut Path {
+        self.paths.entry(sort_hop(hop)).or_insert(Path { hop, failure_count: 0, check_due })
+    }
+}

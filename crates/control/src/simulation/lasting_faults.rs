@@ -1,0 +1,148 @@
+//! Progress while a fault lasts: a faulty minority of voters, failed paths, and a node that refuses every plan.
+
+use super::{
+    machine::{WIRED_LINK, WIRELESS_LINK, build_workload},
+    scenarios::WIRED_FLEET,
+    seeds::assert_seeds_pass,
+    world::World,
+};
+use crate::state::WorkloadRole;
+use rand::seq::SliceRandom;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+enum VoterFault {
+    FullDisk,
+    SlowDisk { write_milliseconds: u64 },
+    DroppedLargePackets,
+    OutboundLoss,
+    Frozen,
+}
+
+const VOTER_FAULTS: [VoterFault; 7] = [
+    VoterFault::FullDisk,
+    VoterFault::SlowDisk { write_milliseconds: 500 },
+    VoterFault::SlowDisk { write_milliseconds: 3000 },
+    VoterFault::SlowDisk { write_milliseconds: 3_600_000 },
+    VoterFault::DroppedLargePackets,
+    VoterFault::OutboundLoss,
+    VoterFault::Frozen,
+];
+
+impl World {
+    fn inject_voter_fault(&mut self, index: usize, fault: VoterFault) {
+        let others = (0..self.machines.len()).filter(|other| *other != index);
+        match fault {
+            VoterFault::FullDisk => self.machines[index].is_disk_full = true,
+            VoterFault::SlowDisk { write_milliseconds } => {
+                self.machines[index].write_delay = Duration::from_millis(write_milliseconds);
+            }
+            VoterFault::DroppedLargePackets => self.machines[index].drops_large_packets = true,
+            VoterFault::OutboundLoss => self.blocked_pairs.extend(others.map(|other| (index, other))),
+            VoterFault::Frozen => self.get_process(index).held_inputs = Some(Vec::new()),
+        }
+    }
+
+    /// Deposes the leader by a total partition, and then requires that a command at `index` commits.
+    fn require_election_and_commit(&mut self, index: usize, timeout_seconds: u64) -> Result<(), String> {
+        let indexes = 0..self.machines.len();
+        let all_pairs = indexes.clone().flat_map(|from| indexes.clone().map(move |to| (from, to))).collect();
+        let blocked_pairs = std::mem::replace(&mut self.blocked_pairs, all_pairs);
+        self.run_for(Duration::from_secs(4))?;
+        self.blocked_pairs = blocked_pairs;
+        let is_committed = |world: &World| {
+            let requested = world.checker.newest.workloads.get_row(&WorkloadRole::Requested);
+            requested.is_some_and(|workload| **workload == build_workload(1))
+        };
+        for _ in 0..timeout_seconds / 5 {
+            self.set_model(index, 1);
+            if self.run_until(Duration::from_secs(5), is_committed)?.is_some() {
+                return Ok(());
+            }
+        }
+        Err(format!("no command committed within {timeout_seconds} s"))
+    }
+}
+
+/// The faulty voters have the fastest links, so their pre-votes arrive first.
+#[test]
+fn commands_commit_while_a_minority_of_voters_is_faulty() {
+    assert_seeds_pass(140, |seed| {
+        let voter_count = if seed / 7 % 2 == 0 { 3 } else { 5 };
+        let mut world = World::start_serving(seed, &vec![(12, WIRED_LINK); voter_count], true);
+        let mut indexes = Vec::from_iter(0..voter_count);
+        indexes.shuffle(&mut world.random);
+        let (faulty, healthy) = indexes.split_at(voter_count / 2);
+        let faults = [seed, seed / 14].map(|number| VOTER_FAULTS[number as usize % VOTER_FAULTS.len()]);
+        faulty.iter().zip(faults).for_each(|(index, fault)| world.inject_voter_fault(*index, fault));
+        world.distant_machines.extend(healthy);
+        world.require_election_and_commit(healthy[0], 15).map_err(|error| format!("{faults:?} on {faulty:?}: {error}"))
+    });
+}
+
+#[test]
+fn commands_commit_while_every_quorum_has_a_slow_disk() {
+    assert_seeds_pass(40, |seed| {
+        let mut world = World::start_serving(seed, &[(12, WIRED_LINK); 3], true);
+        let (write_milliseconds, timeout_seconds) = if seed % 2 == 0 { (500, 15) } else { (2000, 60) };
+        let slow_disk = VoterFault::SlowDisk { write_milliseconds };
+        world.inject_voter_fault(1, slow_disk);
+        match seed / 2 % 2 {
+            0 => world.inject_voter_fault(2, VoterFault::Frozen),
+            _ => [0, 2].into_iter().for_each(|index| world.inject_voter_fault(index, slow_disk)),
+        }
+        world.require_election_and_commit(0, timeout_seconds)
+    });
+}
+
+#[test]
+fn stage_that_drops_large_packets_is_replaced_by_one_plan_within_thirty_seconds() {
+    assert_seeds_pass(30, |seed| {
+        let fleet = [&WIRED_FLEET[..], &[(3, WIRED_LINK); 14]][seed as usize % 2];
+        let mut world = World::start_serving(seed, fleet, true);
+        (0..fleet.len()).for_each(|index| world.install_model_files(index));
+        world.answer_start_time = Some(Duration::ZERO);
+        world.run_seconds(2);
+        let target = world.list_stage_machines()[seed as usize % 3];
+        world.machines[target].drops_large_packets = true;
+        world.wait_until(30, |world| world.get_epoch() == 2);
+        world.wait_until(5, World::is_fully_serving);
+        world.assert_throughout(200, |world| world.get_epoch() == 2);
+        let list_failed_paths = |world: &World| Vec::from_iter(world.checker.newest.list_failed_paths());
+        let (paths, id) = (list_failed_paths(&world), world.machines[target].id);
+        assert!(!paths.is_empty() && paths.iter().all(|path| path.0 == id || path.1 == id), "seed {seed}");
+        world.machines[target].drops_large_packets = false;
+        world.wait_until(15, |world| list_failed_paths(world).is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn chain_alternates_between_wired_machines_and_isolated_wireless_clients() {
+    assert_seeds_pass(20, |seed| {
+        let mut world =
+            World::start_serving(seed, &[vec![(3, WIRED_LINK); 2], vec![(3, WIRELESS_LINK); 5]].concat(), true);
+        world
+            .blocked_pairs
+            .extend((2..7).flat_map(|from| (2..7).map(move |to| (from, to))).filter(|(from, to)| from != to));
+        world.wait_until(40, World::is_fully_serving);
+        world.assert_throughout(120, |world| world.get_epoch() <= 3);
+        Ok(())
+    });
+}
+
+#[test]
+fn plans_back_off_while_a_serving_node_refuses_the_next_model() {
+    let mut world = World::start_serving(1, &[(6, WIRED_LINK); 2], true);
+    world.machines[1].is_disk_full = true;
+    world.set_model(0, 1);
+    world.assert_throughout(600, World::is_fully_serving);
+    assert!(world.get_epoch() <= 12, "{} plans committed in 600 s", world.get_epoch());
+    let explanation = &world.get_process(0).view.explanation;
+    assert!(
+        explanation.contains("in a row failed on node-1") && explanation.ends_with("the disk is full"),
+        "{explanation}"
+    );
+    world.machines[1].is_disk_full = false;
+    world.wait_until(270, World::has_recovered);
+}

@@ -1,0 +1,119 @@
+//! Whether a chain with running answers is awaited or replaced, and how long it may drain.
+
+use super::{machine::get_machine_index, scenarios::WIRED_FLEET, seeds::assert_seeds_pass, world::World};
+use layerpool_types::{Availability, ChainPhase};
+use std::time::Duration;
+
+impl World {
+    /// A cluster whose spares have every layer, and whose oldest answer is `answer_seconds` old.
+    fn start_answering(seed: u64, answer_seconds: u64) -> Self {
+        let mut world = World::start_serving(seed, &WIRED_FLEET, true);
+        (0..WIRED_FLEET.len()).for_each(|index| world.install_model_files(index));
+        world.run_seconds(2);
+        world.answer_start_time = Some(world.now);
+        world.run_seconds(answer_seconds);
+        world
+    }
+
+    fn has_draining_chain(&self) -> bool {
+        self.checker.newest.statuses.iter_rows().any(|(_, status)| status.phase == ChainPhase::Draining)
+    }
+}
+
+#[test]
+fn stage_that_is_frozen_cut_off_or_down_for_thirty_seconds_keeps_its_plan() {
+    assert_seeds_pass(54, |seed| {
+        let fault_index = seed / 3 % 3;
+        let mut world = World::start_answering(seed, if fault_index == 2 { 90 } else { 2 });
+        let (chain_ids, target) = (world.list_chain_ids(), world.list_stage_machines()[seed as usize % 3]);
+        let others = (0..WIRED_FLEET.len()).filter(|index| *index != target);
+        match fault_index {
+            0 => world.get_process(target).held_inputs = Some(Vec::new()),
+            1 => world.blocked_pairs.extend(others.flat_map(|other| [(target, other), (other, target)])),
+            _ => world.kill_processes([target]),
+        }
+        world.run_seconds(30);
+        world.blocked_pairs.clear();
+        if fault_index == 2 {
+            world.start_process(target)
+        } else {
+            world.resume_process(target)
+        }
+        world.run_seconds(40);
+        assert_eq!((world.list_chain_ids(), world.get_epoch()), (chain_ids, 1), "seed {seed}");
+        assert!(world.has_recovered(), "seed {seed}");
+        Ok(())
+    });
+}
+
+#[test]
+fn new_leader_knows_the_answers_of_a_first_stage_that_was_the_leader() {
+    let is_leader_first = |world: &World| {
+        world.list_stage_machines()[0] == get_machine_index(world.checker.newest.header.leader.unwrap())
+    };
+    let mut world = (0..50).map(|seed| World::start_answering(seed, 2)).find(is_leader_first).unwrap();
+    world.get_process(world.list_stage_machines()[0]).held_inputs = Some(Vec::new());
+    let seconds = world.wait_until(45, |world| world.get_epoch() == 2).as_secs();
+    assert!((35..40).contains(&seconds), "the repair committed after {seconds} s");
+}
+
+#[test]
+fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
+    for (answer_seconds, expected_seconds) in [(2, 1..3), (40, 20..23), (600, 60..63)] {
+        let mut world = World::start_answering(1, answer_seconds);
+        world.kill_processes([world.find_target()]);
+        let seconds = world.wait_until(90, |world| world.get_epoch() == 2).as_secs();
+        assert!(expected_seconds.contains(&seconds), "waited {seconds} s, expected {expected_seconds:?}");
+    }
+}
+
+#[test]
+fn every_node_learns_within_a_second_that_a_chain_is_replaced() {
+    let mut world = World::start_serving(2, &WIRED_FLEET, false);
+    let (old_id, target) = (world.list_chain_ids()[0], world.find_target());
+    let count_waiting_nodes = |world: &World| {
+        world
+            .list_views()
+            .flat_map(|view| &view.chains)
+            .filter(|chain| chain.id == old_id && !chain.is_replaced)
+            .count()
+    };
+    world.ticks_per_shard = 100;
+    world.kill_processes([target]);
+    world.assert_throughout(9, |world| count_waiting_nodes(world) == 4);
+    world.wait_until(5, |world| world.get_epoch() == 2);
+    world.wait_until(1, |world| count_waiting_nodes(world) == 0);
+    assert!(world.list_chain_ids().contains(&old_id));
+}
+
+#[test]
+fn drain_lets_a_request_of_25_minutes_complete_and_is_bounded() {
+    // After a drain, five machines hold the old and the new chain together, and four do not.
+    for (machine_count, request_seconds, expected_seconds) in
+        [(4, 1500, 1500), (4, 2400, 1800), (5, 2400, 2400), (5, 9000, 7200)]
+    {
+        let mut world = World::start_serving(13, &WIRED_FLEET[..machine_count], false);
+        world.request_time = Duration::from_secs(request_seconds);
+        (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
+        world.run_seconds(5);
+        world.set_availability(world.find_target(), Availability::Draining);
+        world.wait_until(30, World::has_draining_chain);
+        let seconds = world.wait_until(8000, |world| !world.has_draining_chain()).as_secs();
+        assert!(seconds.abs_diff(expected_seconds) < 5, "the drain took {seconds} s, expected {expected_seconds}");
+    }
+}
+
+#[test]
+fn draining_chain_outlasts_a_short_freeze_only() {
+    let mut world = World::start_answering(13, 2);
+    let target = world.find_target();
+    world.request_time = Duration::from_secs(1500);
+    world.set_availability(target, Availability::Draining);
+    world.wait_until(30, World::has_draining_chain);
+    world.get_process(target).held_inputs = Some(Vec::new());
+    world.assert_throughout(30, World::has_draining_chain);
+    world.resume_process(target);
+    world.assert_throughout(30, World::has_draining_chain);
+    world.get_process(target).held_inputs = Some(Vec::new());
+    world.wait_until(70, |world| !world.has_draining_chain());
+}

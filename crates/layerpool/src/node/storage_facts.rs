@@ -1,0 +1,59 @@
+//! Tells the cluster about a full disk and about a model file that no longer supplies the model.
+
+use super::Node;
+use layerpool_model::ModelSource;
+use layerpool_types::{ContentHash, StorageFacts, format_size};
+use std::{sync::Arc, time::Duration};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The free space of a full disk changes constantly, and each declaration reaches every member.
+const CAPACITY_SIGNIFICANT_BITS: u32 = 7;
+
+fn round_capacity(byte_count: u64) -> u64 {
+    let shift = (u64::BITS - byte_count.leading_zeros()).saturating_sub(CAPACITY_SIGNIFICANT_BITS);
+    byte_count >> shift << shift
+}
+
+impl Node {
+    pub(super) async fn publish_storage_facts(self: Arc<Self>) {
+        let mut published = None;
+        loop {
+            if self.store.get_disk_budget().capacity_bytes.is_some() {
+                let store = self.store.clone();
+                _ = tokio::task::spawn_blocking(move || store.measure_capacity()).await;
+            }
+            let (budget, source_models) = (self.store.get_disk_budget(), self.store.list_source_models());
+            let capacity_bytes = budget.capacity_bytes.map(round_capacity);
+            let disk_problem = capacity_bytes.map(|byte_count| {
+                let (directory, size) = (self.data_directory.get_path().display(), format_size(byte_count));
+                format!("the disk of {directory} filled up and holds only {size} of shards; free space there")
+            });
+            let source_problem = self.find_source_problem(&source_models).await;
+            let storage = StorageFacts { source_models, source_problem, disk_problem };
+            let current = (capacity_bytes.unwrap_or(budget.configured_bytes), storage);
+            if published.replace(current.clone()).as_ref() != Some(&current) {
+                self.membership.update_facts(|facts| (facts.disk_budget_bytes, facts.storage) = current);
+            }
+            self.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// The leader shows this only while a shard has no source.
+    async fn find_source_problem(&self, source_models: &[ContentHash]) -> Option<String> {
+        let view = self.get_view();
+        let is_opening = self.source_deadline.borrow().is_some() || self.source_progress.lock().is_some();
+        let model = view.requested_workload.as_ref()?.model;
+        if view.placement_problem.is_none() || is_opening || source_models.contains(&model) {
+            return None;
+        }
+        let source = self.data_directory.get_settings().model?.source;
+        let cause = match source.parse().ok()? {
+            ModelSource::Path(path) => match tokio::fs::metadata(path).await {
+                Ok(_) => format!("{source} has changed or is unreadable"),
+                Err(error) => format!("cannot open {source}: {error}"),
+            },
+            _ => format!("{source} does not supply the model"),
+        };
+        Some(format!("{cause}; restore it and restart the node, or run `layerpool model set SOURCE`"))
+    }
+}

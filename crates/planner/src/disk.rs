@@ -1,0 +1,52 @@
+//! Disk accounting. The planner places by these figures, and a node checks the same ones against its budget.
+
+use crate::{
+    ChainLayout,
+    context::{Context, list_nodes},
+    get_shard_disk_bytes, list_weight_shards,
+};
+use layerpool_types::{ModelProfile, NodeId, ShardKey, Stage};
+use std::collections::BTreeMap;
+
+pub fn sum_shard_disk_bytes(profile: &ModelProfile, keys: impl IntoIterator<Item = ShardKey>) -> u64 {
+    keys.into_iter().map(|key| get_shard_disk_bytes(profile, key)).sum()
+}
+
+impl Context<'_> {
+    /// Whether the node has the shard and cannot evict it during a change of plan.
+    pub fn is_pinned(&self, id: NodeId, key: ShardKey) -> bool {
+        self.is_assigned(id, key) && self.pool.nodes[&id].shards.contains(&key)
+    }
+
+    /// The disk budget that is left for shards that are not pinned.
+    pub fn get_free_disk_bytes(&self, id: NodeId) -> u64 {
+        self.sum_pinned_bytes(id).map_or(u64::MAX, |bytes| self.pool.nodes[&id].disk_budget_bytes.saturating_sub(bytes))
+    }
+
+    /// The size of the node's shards in `stages` that are not pinned.
+    pub fn sum_added_disk_bytes(&self, stages: &[Stage], id: NodeId) -> u64 {
+        let stages = stages.iter().filter(|stage| stage.node == id);
+        let keys = stages.flat_map(|stage| stage.list_shards(self.layer_count as u32));
+        sum_shard_disk_bytes(&self.workload.profile, keys.filter(|&key| !self.is_pinned(id, key)))
+    }
+
+    /// The disk budget that each node needs for the change to `layouts`, leaving out those that add no shard.
+    pub fn compute_required_disk_bytes(&self, layouts: &[ChainLayout]) -> BTreeMap<NodeId, u64> {
+        let compute_entry = |layout: &ChainLayout, id| {
+            let added_bytes = Some(self.sum_added_disk_bytes(&layout.stages, id)).filter(|&bytes| bytes > 0)?;
+            Some((id, self.sum_pinned_bytes(id)? + added_bytes))
+        };
+        let list_entries =
+            |layout| list_nodes(std::slice::from_ref(layout)).filter_map(move |id| compute_entry(layout, id));
+        layouts.iter().flat_map(list_entries).collect()
+    }
+
+    /// `None` for a node that has the whole model, usually as the user's file, and so needs no disk budget.
+    fn sum_pinned_bytes(&self, id: NodeId) -> Option<u64> {
+        let (node, profile) = (&self.pool.nodes[&id], &self.workload.profile);
+        let pinned = node.shards.iter().copied().filter(|&key| self.is_assigned(id, key));
+        list_weight_shards(profile)
+            .any(|key| !node.shards.contains(&key))
+            .then(|| node.other_model_disk_bytes + profile.metadata_bytes + sum_shard_disk_bytes(profile, pinned))
+    }
+}

@@ -1,0 +1,90 @@
+//! The disk budget: what `--disk` and the free space allow, and what shards leave of it to a cache.
+
+use crate::{Store, StoreError};
+use std::{io, path::Path, sync::Arc};
+
+/// Recomputable data on the same disk, which gets the part of the budget that shards leave.
+pub trait DiskCache: Send + Sync {
+    fn get_used_bytes(&self) -> u64;
+    /// Blocks until at most `budget_bytes` are in use.
+    fn set_budget(&self, budget_bytes: u64);
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskBudget {
+    /// The value of `--disk`.
+    pub configured_bytes: u64,
+    /// What the disk has room for. Present from a write that found it full until `configured_bytes` fit again.
+    pub capacity_bytes: Option<u64>,
+}
+
+impl DiskBudget {
+    pub fn get_effective_bytes(&self) -> u64 {
+        self.capacity_bytes.unwrap_or(self.configured_bytes)
+    }
+}
+
+impl Store {
+    pub fn get_directory(&self) -> &Path {
+        &self.0.directory
+    }
+
+    /// The bytes that count against the disk budget.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.lock_index().sum_used_bytes()
+    }
+
+    pub fn get_disk_budget(&self) -> DiskBudget {
+        self.lock_index().budget
+    }
+
+    /// Takes effect at the next download.
+    pub fn set_disk_budget(&self, disk_budget_bytes: u64) {
+        self.lock_index().budget.configured_bytes = disk_budget_bytes;
+    }
+
+    /// Blocks.
+    pub fn attach_cache(&self, cache: Arc<dyn DiskCache>) {
+        *self.0.cache.lock() = Some(cache);
+        self.update_cache_budget();
+    }
+
+    /// Measures the room on a disk that has been full. Blocks.
+    pub fn measure_capacity(&self) {
+        // Not every reserved byte has been written.
+        let files = crate::store::list_files(&self.get_shard_directory()).into_iter().flatten();
+        let shard_bytes: u64 = files.map(|(_, _, byte_count)| byte_count).sum();
+        let cache_bytes = self.0.cache.lock().as_ref().map_or(0, |cache| cache.get_used_bytes());
+        let Ok(free_bytes) = fs4::available_space(self.get_directory()) else { return };
+        let mut index = self.lock_index();
+        index.budget.capacity_bytes =
+            Some(shard_bytes + cache_bytes + free_bytes).filter(|&bytes| bytes < index.budget.configured_bytes);
+        drop(index);
+        self.update_cache_budget();
+    }
+
+    /// Lowers the budget if `error` shows a full disk, and returns whether it fell. Blocks.
+    pub(crate) fn handle_write_error(&self, error: &StoreError) -> bool {
+        let previous_bytes = self.get_disk_budget().get_effective_bytes();
+        if let StoreError::File { error, .. } | StoreError::Io(error) = error
+            && error.kind() == io::ErrorKind::StorageFull
+        {
+            self.measure_capacity();
+        }
+        self.get_disk_budget().get_effective_bytes() < previous_bytes
+    }
+
+    /// Blocks. The lock orders concurrent calls, so that the newest figure is applied last.
+    pub(crate) fn update_cache_budget(&self) {
+        if let Some(cache) = &*self.0.cache.lock() {
+            cache.set_budget(self.get_disk_budget().get_effective_bytes().saturating_sub(self.get_used_bytes()));
+        }
+    }
+
+    pub(crate) fn build_budget_error(&self, missing_bytes: u64) -> StoreError {
+        match self.get_disk_budget().capacity_bytes {
+            Some(_) => StoreError::DiskFull { directory: self.get_directory().into(), missing_bytes },
+            None => StoreError::DiskBudget { missing_bytes },
+        }
+    }
+}
