@@ -146,6 +146,12 @@ fn narrow_moe_keeps_its_scale_and_routes_uniformly() {
 }
 
 #[test]
+fn q4_k_m_keeps_its_scale_and_routes_uniformly() {
+    let spec = "moe,layers=8,quant=Q4_K_M".parse::<layerpool_model::PresetVariant>().unwrap().get_spec();
+    check_scale_and_routing(&SyntheticSpec { hidden_size: 256, head_count: 4, ..spec }, 32);
+}
+
+#[test]
 #[ignore = "needs 5 GB of memory and several minutes"]
 fn moe_preset_keeps_its_scale_and_routes_uniformly() {
     check_scale_and_routing(&Preset::Moe.get_spec(), 256);
@@ -158,4 +164,18 @@ fn file_that_exceeds_the_free_space_is_refused_before_it_is_written() {
     let error = spec_of_280_terabytes.write_file(&directory.path().join("model.gguf"), &|_| {}).unwrap_err();
     assert!(error.to_string().contains("TB, and"), "{error}");
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn model_matches_only_its_own_manifest() {
+    let spec = SyntheticSpec::build_small("qwen3moe");
+    let manifest = spec.open_model().unwrap().compute_manifest(&|_| {}).unwrap();
+    for (other, expected) in [
+        (spec.clone(), true),
+        (SyntheticSpec { seed: 1, ..spec.clone() }, false),
+        (SyntheticSpec { name: spec.name.to_uppercase(), ..spec.clone() }, false),
+        (SyntheticSpec { layer_count: 3, ..spec }, false),
+    ] {
+        assert_eq!(other.open_model().unwrap().matches_manifest(&manifest).unwrap(), expected, "{other:?}");
+    }
 }

@@ -273,3 +273,18 @@ fn create_partial_file(path: &Path, byte_count: u64) -> io::Result<(File, TempPa
     }
     Ok(partial_file)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A cached manifest of other bytes would make every shard look corrupt.
+    #[test]
+    fn bytes_change_only_with_the_generator_version() {
+        let files = ["moe,layers=1,experts=4", "moe,layers=1,experts=4,quant=Q4_K_M"].map(|text| {
+            text.parse::<PresetVariant>().unwrap().get_spec().build_file().unwrap().read_all(text, u64::MAX).unwrap()
+        });
+        let hash = ContentHash::hash_bytes(&files.concat()).to_string();
+        assert_eq!((GENERATOR_VERSION, &hash[..16]), (1, "2b6431ce93b64651"));
+    }
+}
