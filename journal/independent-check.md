@@ -189,3 +189,15 @@ The diff of the tests and fault checks since 8f6a4f3 loosens no limit and change
 time three rounds, and only after the wired backups. A failure to sample memory while waiting for a recovery is now retried, and no longer fatal.
 
 Not run: the soak, a real model, the stall timeout, drain timeouts above 5 minutes, and more than 14 nodes.
+
+## A second reading of two tests that changed after a failure
+
+Neither was as strict as before.
+
+- **`busy-owner`** kept its limits, but its loops moved out of the node's session, where the new chain had needed 442 s of the 300
+  allowed. That harsher workload is real: a job from the node's own shell has it, and so does any system that compares priorities
+  across sessions. It is back, as the case `busy-session`.
+- **`testbed scale`** became stricter about false deaths, since it reads every node's log in every phase, and it was right not to blame
+  one phase for the previous one's deaths. But a returned node that stayed listed as dead used to fail the next phase if it was sampled, and the
+  new wait allowed that for 240 s, where 1,000 nodes need 10. The limit is now 20 s from the return. Logs of nodes that a phase
+  has touched remain exempt until that phase ends, as their status was before.

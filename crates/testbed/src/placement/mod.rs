@@ -46,6 +46,8 @@ pub enum PlacementCase {
     CollapsedLink,
     /// The owner of a chain member keeps its cores busy
     BusyOwner,
+    /// The same from the node's own session, which leaves its threads about 1% of the cores
+    BusySession,
     /// A much better machine joins
     BetterMachine,
     /// The best machine is down one minute in five
@@ -80,7 +82,8 @@ impl PlacementCase {
             Self::Pressure => memory::check_memory_pressure(options).await,
             Self::Noise => replans::check_noise(options).await,
             Self::CollapsedLink => replans::check_collapsed_link(options).await,
-            Self::BusyOwner => replans::check_busy_owner(options).await,
+            Self::BusyOwner => replans::check_busy_owner(options, "setsid").await,
+            Self::BusySession => replans::check_busy_owner(options, "env").await,
             Self::BetterMachine => replans::check_better_machine(options).await,
             Self::Unreliable => replans::check_unreliable_machine(options, &replans::WITH_BETTER_MACHINE, 2).await,
             Self::UnreliableNeeded => {

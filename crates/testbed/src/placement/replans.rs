@@ -100,13 +100,13 @@ pub async fn check_collapsed_link(options: &PlacementOptions) -> Result<()> {
     .await
 }
 
-/// The owner's programs run in sessions of their own, as applications do.
-pub async fn check_busy_owner(options: &PlacementOptions) -> Result<()> {
+/// `launcher` starts the owner's programs: `setsid` in sessions of their own, and `env` in the node's session.
+pub async fn check_busy_owner(options: &PlacementOptions, launcher: &str) -> Result<()> {
     let (cluster, chain) = options.start_groups(&WITH_SLOWER_SPARE).await?;
     let mut programs = Vec::new();
     expect_one_replan(options, cluster, chain, |cluster| {
         for _ in 0..cluster.testbed.fleet.machines[1].core_count {
-            let mut command = cluster.testbed.create_command(1, "setsid");
+            let mut command = cluster.testbed.create_command(1, launcher);
             command.args(["sh", "-c", "ulimit -t 900; while :; do :; done"]);
             programs.push(cluster.testbed.spawn_process(&mut command, "owner")?);
         }

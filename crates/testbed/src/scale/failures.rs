@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 const CUT_TIME: Duration = Duration::from_secs(30);
 const CHURN_TIME: Duration = Duration::from_secs(60);
+/// How long after its return a node may still be listed as dead.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Applies faults to a cluster and watches it through nodes that no fault has touched.
 struct FailureRun<'a> {
@@ -50,7 +52,7 @@ pub async fn run_failure_phase(
     let seconds = run.wait_for_recovery().await?.1;
     let records = load.drain_requests().await;
     let poll_seconds = return_time.elapsed().as_secs_f64();
-    let stale_count = run.wait_for_agreement().await?;
+    let stale_count = run.wait_for_agreement(return_time).await?;
     println!(
         "  {stale_count} nodes listed a dead member {poll_seconds:.1} s after the return, and none after {:.1} s",
         return_time.elapsed().as_secs_f64()
@@ -108,16 +110,21 @@ impl FailureRun<'_> {
 
     /// Waits until no node lists a dead member, so that the next phase does not inherit a death of this one. Returns
     /// how many nodes listed one when they were first asked.
-    async fn wait_for_agreement(&mut self) -> Result<usize> {
-        let (deadline, mut endpoints) = (Instant::now() + TIMEOUT, self.cluster.list_endpoints());
+    async fn wait_for_agreement(&mut self, return_time: Instant) -> Result<usize> {
+        let mut endpoints = self.cluster.list_endpoints();
         let mut first_count = None;
         loop {
+            let elapsed = return_time.elapsed();
             let has_dead = |status: ClusterStatus| status.members.iter().any(|member| member.state == "dead");
             let mut results = map_statuses(endpoints.clone(), has_dead).await?.into_iter();
             endpoints.retain(|_| results.next() == Some(true));
             let stale_count = *first_count.get_or_insert(endpoints.len());
             let Some(endpoint) = endpoints.first() else { return Ok(stale_count) };
-            ensure!(Instant::now() < deadline, "{} still lists a dead member after {TIMEOUT:?}", endpoint.name);
+            ensure!(
+                elapsed < AGREEMENT_TIMEOUT,
+                "{} lists a dead member {elapsed:.1?} after the return",
+                endpoint.name
+            );
             self.observe_cluster().await?;
         }
     }
