@@ -57,6 +57,7 @@ the day; `docs/` has the current ones.
 - [Gossip and discovery](gossip.md)
 - [Link probing](link-probing.md)
 - [1,000 nodes, and what would break at 10,000](scale.md)
+- [Runs from 14 to 10,000 nodes](scale-runs.md)
 
 ## Users
 
@@ -68,6 +69,7 @@ the day; `docs/` has the current ones.
 ## Testing
 
 - [The testbed: cleanup, shaping and traffic](testbed.md)
-- [A fair comparison with llama.cpp](benchmark.md)
+- [A fair benchmark, against llama.cpp and at real size](benchmark.md)
+- [Workloads on scaled-down models](scaled-workloads.md)
 - [Checking the promises on real processes](fault-checks.md)
 - [The time of CI](continuous-integration.md)

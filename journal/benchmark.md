@@ -1,4 +1,4 @@
-# A fair comparison with llama.cpp
+# A fair benchmark, against llama.cpp and at real size
 
 ## Problem
 
@@ -89,3 +89,37 @@ benchmarks of the engine and the kernels each had their own loops, and now share
 On the Zen 3 VM, the bound for one session of `moe` is now 119 to 163 tokens/s (it was 110 to 137), and the share 35 to 48% (it was 43 to 66%). `dense`, which had never been
 measured there, reached only 38 to 41%. Its stages read about 27 GB/s, where the loop's best samples read 45 to 57 on two cores and 71 to 76 on four. Several streams in the
 kernels are the next thing to try on that CPU, but explain at most a quarter (`kernels-matrix.md`).
+
+## Real size
+
+A `moe` token reads 4 MB of a layer and a real one 418 MB, and the first script's prompts averaged 600 tokens. Tuning on them said nothing about
+long prompts or long contexts.
+
+### The traffic
+
+At 3 tokens/s, four minutes hold about twelve requests. These options were reasoned about, and only the last was built:
+
+| Option | Verdict |
+| --- | --- |
+| Measure for a fixed time | A server that delays a document finishes more short turns instead, and scores higher |
+| Equal shares of tokens, as above | One document outlasts another user's whole share. Its competitors would then only decode |
+| Count only the time with six in flight | It drops the slowest requests' ends, where starvation shows |
+| **One queue of turns for all users, which continues untimed** | The mix is fixed and every timed request meets the whole mix. By Little's law the figure is the throughput of that mix, divided by six |
+
+Conversations start with histories of 1,000 to 24,000 tokens in equal ratios. Evenly spaced ages would cost twice the prefill. A run of twelve
+requests has about 12,000 new prompt tokens, so it cannot hold a document of 24,000, and its p95 is its maximum. Pages on disk outlive a restart, so
+a repeated seed could skip its prefill unnoticed; such a run fails.
+
+### Starting 420 GB
+
+- Generating Q8_0 blocks took 0.38 s of CPU time for `tiny`. I guessed that the conversion of each scale to 16 bits was the cost; a table of scales alone gave 0.37 s.
+  Writing whole words into blocks of a fixed size gave 0.086 s, which is 4.9 GB/s, with the same bytes. Q4_K and Q6_K blocks are drawn field by field.
+- A joining machine with `--model` hashed the whole model, and then replaced the cluster's sessions and placement with its own defaults. It now
+  takes the cluster's manifest if its metadata and one chunk of each tensor match. Every chunk is still verified as it loads.
+- Generating shards on any node that sees a synthetic model was rejected: tests of shard transfer would then transfer nothing.
+
+### Checking
+
+Generating from streamed layers would load the whole model for each token. With the answer known, each layer is loaded once for all positions, and the
+check costs a prefill. Sorted sequences share one KV cache, each overwriting what follows its common prefix, so a conversation is computed once.
+Machines divide the work by conversation. Dividing by layer would balance better, but needs the network that is under test.

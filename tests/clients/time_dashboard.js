@@ -1,4 +1,4 @@
-// Times the dashboard of the node at OPENAI_BASE_URL in Chromium. `testbed up` sets that variable; see docs/scale.md.
+// Times the dashboard of the node at OPENAI_BASE_URL in Chromium. `testbed up` sets that variable; see journal/scale-runs.md.
 
 import { execFileSync } from "node:child_process";
 import { chromium } from "playwright-core";
