@@ -14,20 +14,33 @@ const PIECE_BYTES: u64 = 256 << 10;
 /// Receives the consecutive pieces of a range.
 pub type PieceVisitor<'a> = &'a mut dyn FnMut(&[u8]) -> io::Result<()>;
 
-/// The caller of either method has checked the range.
+/// Bytes of the file that `Extent::with_file_index` numbered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileRange {
+    pub file_index: usize,
+    pub start: u64,
+    pub end: u64,
+}
+
+/// The caller of each method has checked the range.
 pub trait ReadAt: Send + Sync {
     /// Fills `buffer` from `offset`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Like `read_at`, for a reader that is expected to continue up to `_end`.
+    fn read_with_readahead(&self, offset: u64, buffer: &mut [u8], _end: u64) -> io::Result<()> {
+        self.read_at(offset, buffer)
+    }
+
+    /// See `Extent::locate_range`.
+    fn locate_range(&self, _range: Range<u64>) -> Option<FileRange> {
+        None
+    }
+
     /// Streams `range` through a buffer whose size does not depend on the range.
     fn visit_range(&self, range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
-        read_in_pieces(self, range, visit)
+        for_each_piece(range, |offset, piece| self.read_at(offset, piece).and_then(|()| visit(piece)))
     }
-}
-
-/// `ReadAt::visit_range` through calls of `read_at`.
-pub fn read_in_pieces(source: &(impl ReadAt + ?Sized), range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
-    for_each_piece(range, |offset, piece| source.read_at(offset, piece).and_then(|()| visit(piece)))
 }
 
 /// Calls `process_piece` with the offset of each piece of `range`, and a buffer of that piece's length.
@@ -46,13 +59,26 @@ pub fn for_each_piece<E>(
 #[derive(Clone)]
 pub struct Extent {
     source: Arc<dyn ReadAt>,
+    /// Set if `source` is a file whose ranges can be located.
+    file_index: Option<usize>,
     offset: u64,
     length: u64,
 }
 
 impl Extent {
     pub fn new(source: impl ReadAt + 'static, length: u64) -> Self {
-        Self { source: Arc::new(source), offset: 0, length }
+        Self { source: Arc::new(source), file_index: None, offset: 0, length }
+    }
+
+    pub fn with_file_index(self, file_index: usize) -> Self {
+        Self { file_index: Some(file_index), ..self }
+    }
+
+    /// Where `range` is stored, if it is one contiguous range of a file with an index.
+    pub fn locate_range(&self, range: Range<u64>) -> Option<FileRange> {
+        let (start, end) = (self.offset + range.start, self.offset + range.end);
+        let own_range = self.file_index.map(|file_index| FileRange { file_index, start, end });
+        own_range.or_else(|| self.source.locate_range(start..end))
     }
 
     pub fn from_bytes(bytes: Vec<u8>) -> Self {
@@ -84,8 +110,7 @@ impl Extent {
 
     /// `None` if the range exceeds this extent.
     pub fn slice_range(&self, offset: u64, length: u64) -> Option<Self> {
-        let source = self.source.clone();
-        self.contains_range(offset, length).then(|| Self { source, offset: self.offset + offset, length })
+        self.contains_range(offset, length).then(|| Self { offset: self.offset + offset, length, ..self.clone() })
     }
 
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -172,7 +197,7 @@ impl ReadAt for Concatenation {
     fn read_at(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         for (part, range) in self.list_overlaps(offset..offset + buffer.len() as u64) {
             let (head, tail) = buffer.split_at_mut((range.end - range.start) as usize);
-            part.read_at(range.start, head)?;
+            part.source.read_with_readahead(part.offset + range.start, head, part.offset + part.length)?;
             buffer = tail;
         }
         Ok(())
@@ -180,6 +205,15 @@ impl ReadAt for Concatenation {
 
     fn visit_range(&self, range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
         self.list_overlaps(range).try_for_each(|(part, range)| part.visit_range(range, visit))
+    }
+
+    fn locate_range(&self, range: Range<u64>) -> Option<FileRange> {
+        let mut ranges = self.list_overlaps(range).map(|(part, range)| part.locate_range(range));
+        let first = ranges.next()??;
+        ranges.try_fold(first, |joined, next| {
+            let next = next.filter(|next| (next.file_index, next.start) == (joined.file_index, joined.end))?;
+            Some(FileRange { end: next.end, ..joined })
+        })
     }
 }
 

@@ -3,14 +3,18 @@
 use crate::assembly::assemble_model;
 use crate::bytes::{Extent, open_file};
 use crate::error::{invalid, require};
+use crate::hub::hugging_face::{find_repository_name, find_snapshot};
 use crate::{ModelError, ModelFile, Result, gguf, safetensors};
 use layerpool_types::ContentHash;
+use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 /// The choice of llama.cpp and Ollama when a repository has several quantizations and none is named.
 const DEFAULT_QUANTIZATION: &str = "Q4_K_M";
+/// Precedes the label of Unsloth's dynamic quantizations, which are published beside the ordinary ones.
+const DYNAMIC_PREFIX: &str = "UD-";
 
 /// Opens a file by its relative path.
 pub type FileOpener<'a> = &'a mut dyn FnMut(&str) -> Result<Extent>;
@@ -23,6 +27,7 @@ pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
         "the file or directory does not exist: {}; a model on a hub is named hf:OWNER/REPO",
         path.display()
     );
+    let path = find_snapshot(&path, "main").unwrap_or(path);
     let is_directory = path.metadata().map_err(ModelError::attach_path(&path))?.is_dir();
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let directory = path.parent().filter(|_| !is_directory).unwrap_or(&path);
@@ -33,50 +38,98 @@ pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
         Ok(extent)
     };
     let model = if is_directory {
-        let entries = path.read_dir().map_err(ModelError::attach_path(&path))?;
-        let file_names = entries.filter_map(|entry| entry.ok()?.file_name().into_string().ok()).collect();
-        read_model(&name, &file_names, None, &mut opener)?
+        let file_set = FileSet {
+            name: find_repository_name(&path).unwrap_or(name.into()),
+            source_prefix: path.join("").display().to_string(),
+            file_names: list_model_directory(&path).map_err(ModelError::attach_path(&path))?,
+        };
+        file_set.read_model(None, &mut opener)?
     } else {
         assemble_model(gguf::read_model(&name, &mut opener)?)?
     };
     Ok((model, ContentHash::hash_value(&versions)))
 }
 
-/// Opens the GGUF file for `quantization`; without one, the safetensors model or else the default GGUF file.
-pub fn read_model(
-    name: &str,
-    file_names: &BTreeSet<String>,
-    quantization: Option<&str>,
-    opener: FileOpener,
-) -> Result<ModelFile> {
-    assemble_model(if quantization.is_none() && safetensors::contains_model(file_names) {
-        safetensors::read_model(name, file_names, opener)?
-    } else {
-        gguf::read_model(select_gguf_file(name, file_names, quantization)?, opener)?
-    })
+/// The entries of `directory` and of its direct subdirectories, with `/` as the separator.
+pub fn list_file_names(directory: &Path) -> std::io::Result<BTreeSet<String>> {
+    let mut names = list_entries(directory)?;
+    for name in names.clone() {
+        names.extend(list_entries(&directory.join(&name)).into_iter().flatten().map(|entry| format!("{name}/{entry}")));
+    }
+    Ok(names)
 }
 
-fn select_gguf_file<'a>(name: &str, file_names: &'a BTreeSet<String>, quantization: Option<&str>) -> Result<&'a str> {
-    let is_model = |file_name: &&str| {
-        let lowercase = file_name.to_lowercase();
-        let is_first_split = gguf::get_split_name(file_name, 1).is_none_or(|first| first == *file_name);
-        lowercase.ends_with(".gguf")
-            && is_first_split
-            && !lowercase.contains("mmproj")
-            && !lowercase.contains("imatrix.")
-    };
-    let models: Vec<&str> = file_names.iter().map(String::as_str).filter(is_model).collect();
-    let label = quantization.unwrap_or(DEFAULT_QUANTIZATION);
-    let matching: Vec<&str> = models.iter().copied().filter(|file_name| contains_label(file_name, label)).collect();
-    match (&models[..], &matching[..]) {
-        (_, [file_name]) => Ok(file_name),
-        ([file_name], _) if quantization.is_none() => Ok(file_name),
-        ([], _) if quantization.is_none() => {
-            Err(invalid!("{name} has neither a GGUF file nor config.json with safetensors weights"))
-        }
-        (_, []) => Err(invalid!("{name} has no GGUF file for the quantization {label}; its GGUF files are {models:?}")),
-        _ => Err(invalid!("{name} has several GGUF files for the quantization {label}; name one of {matching:?}")),
+fn list_entries(directory: &Path) -> std::io::Result<BTreeSet<String>> {
+    Ok(directory.read_dir()?.filter_map(|entry| entry.ok()?.file_name().into_string().ok()).collect())
+}
+
+/// Subdirectories, in which repositories keep each large quantization, count only if `directory` itself has no model.
+fn list_model_directory(directory: &Path) -> std::io::Result<BTreeSet<String>> {
+    let names = list_entries(directory)?;
+    let has_model = safetensors::contains_model(&names) || names.iter().any(|name| is_gguf_model(name));
+    if has_model { Ok(names) } else { list_file_names(directory) }
+}
+
+pub struct FileSet {
+    /// The name of a model whose files contain none.
+    pub name: String,
+    /// This followed by a file name is the model source that selects that file.
+    pub source_prefix: String,
+    pub file_names: BTreeSet<String>,
+}
+
+impl FileSet {
+    /// Opens the GGUF file for `quantization`; without one, the safetensors model or else the default GGUF file.
+    pub fn read_model(&self, quantization: Option<&str>, opener: FileOpener) -> Result<ModelFile> {
+        assemble_model(if quantization.is_none() && safetensors::contains_model(&self.file_names) {
+            safetensors::read_model(&self.name, &self.file_names, opener)?
+        } else {
+            gguf::read_model(self.select_gguf_file(quantization)?, opener)?
+        })
     }
+
+    fn select_gguf_file(&self, quantization: Option<&str>) -> Result<&str> {
+        let (name, label) = (&self.name, quantization.unwrap_or(DEFAULT_QUANTIZATION));
+        if let Some(file_name) = self.file_names.get(label).filter(|name| name.to_lowercase().ends_with(".gguf")) {
+            return Ok(file_name);
+        }
+        let models: Vec<&str> = self.file_names.iter().map(String::as_str).filter(|name| is_gguf_model(name)).collect();
+        let (dynamic, ordinary): (Vec<&str>, Vec<&str>) = models
+            .iter()
+            .filter(|file_name| contains_label(file_name, label))
+            .partition(|file_name| contains_label(file_name, &format!("{DYNAMIC_PREFIX}{label}")));
+        let matching = if ordinary.is_empty() { dynamic } else { ordinary };
+        let suggest_sources = |file_names: &[&str]| {
+            let sources = file_names.iter().map(|file_name| format!("\"{}{file_name}\"", self.source_prefix));
+            format!("name one of {}", Vec::from_iter(sources).join(", "))
+        };
+        match (&models[..], &matching[..]) {
+            (_, [file_name]) => Ok(file_name),
+            ([file_name], _) if quantization.is_none() => Ok(file_name),
+            ([], _) if quantization.is_none() => {
+                Err(invalid!("{name} has neither a GGUF file nor config.json with safetensors weights"))
+            }
+            ([], _) => Err(invalid!("{name} has no GGUF file; name it without :{label}")),
+            (_, []) => {
+                Err(invalid!("{name} has no GGUF file for the quantization {label}; {}", suggest_sources(&models)))
+            }
+            _ => Err(invalid!(
+                "{name} has several GGUF files for the quantization {label}; {}",
+                suggest_sources(&matching)
+            )),
+        }
+    }
+}
+
+/// Whether `file_name` is a whole GGUF model or its first split. Hidden files are not: on some file systems macOS stores
+/// the attributes of `x.gguf` in `._x.gguf`.
+fn is_gguf_model(file_name: &str) -> bool {
+    let lowercase = file_name.to_lowercase();
+    lowercase.ends_with(".gguf")
+        && gguf::get_split_name(file_name, 1).is_none_or(|first| first == file_name)
+        && !file_name.split('/').any(|part| part.starts_with('.'))
+        && !lowercase.contains("mmproj")
+        && !lowercase.contains("imatrix.")
 }
 
 /// Whether `label` is a whole part of `file_name`, so that `F16` does not select `BF16`, nor `Q4_K` `Q4_K_M`.
@@ -113,6 +166,25 @@ pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> Result<()> {
     write().map_err(ModelError::attach_path(path))
 }
 
+/// Writes `value` with its hash, so that `read_checked_value` detects damage.
+pub fn write_checked_value(path: &Path, value: &impl Serialize) -> Result<()> {
+    let bytes = postcard::to_stdvec(&(ContentHash::hash_value(value), value)).expect("plain data always serializes");
+    write_file_atomically(path, &bytes)
+}
+
+/// `None` if the file is missing or damaged.
+pub fn read_checked_value<T: Serialize + DeserializeOwned>(path: &Path) -> Option<T> {
+    let (hash, value): (ContentHash, T) = postcard::from_bytes(&std::fs::read(path).ok()?).ok()?;
+    (hash == ContentHash::hash_value(&value)).then_some(value)
+}
+
+/// Excludes other processes until the result is dropped. The lock is a separate file, so `path` may be replaced.
+pub fn lock_path(path: &Path) -> std::io::Result<std::fs::File> {
+    create_parent_directory(path)?;
+    let file = std::fs::File::create(path.with_added_extension("lock"))?;
+    file.lock().map(|()| file)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -129,9 +201,13 @@ mod tests {
             "b-Q6_K.gguf",
         ];
         let splits = ["Q8_0/m-Q8_0-00001-of-00002.gguf", "Q8_0/m-Q8_0-00002-of-00002.gguf"];
-        let file_names = names.into_iter().chain(splits).map(String::from).collect();
-        let select =
-            |quantization| select_gguf_file("repository", &file_names, quantization).map_err(|error| error.to_string());
+        let variants = ["._m-Q4_K_M.gguf", "m-UD-Q4_K_M.gguf", "UD-Q8_0/m-UD-Q8_0.gguf", "m-UD-IQ1_S.gguf"];
+        let file_names = names.into_iter().chain(splits).chain(variants).map(String::from).collect();
+        let file_set = FileSet { name: "a/b".into(), source_prefix: "hf:a/b:".into(), file_names };
+        let select = |quantization| file_set.select_gguf_file(quantization).map_err(|error| error.to_string());
+        assert_eq!(select(Some("Q4_K_M")), Ok("m-Q4_K_M.gguf"));
+        assert_eq!(select(Some("ud-q4_k_m")), Ok("m-UD-Q4_K_M.gguf"));
+        assert_eq!(select(Some("IQ1_S")), Ok("m-UD-IQ1_S.gguf"));
         assert_eq!(select(None), Ok("m-Q4_K_M.gguf"));
         assert_eq!(select(Some("F16")), Ok("m.f16.gguf"));
         assert_eq!(select(Some("q4_k")), Ok("m-Q4_K.gguf"));

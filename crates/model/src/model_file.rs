@@ -1,8 +1,8 @@
 //! An opened model.
 
-use crate::bytes::Extent;
+use crate::bytes::{Extent, FileRange};
 use crate::file_set::read_local_model;
-use crate::manifest::{compute_manifest, hash_chunk, read_or_compute_manifest};
+use crate::manifest::{KnownHashes, compute_manifest, hash_chunk, locate_chunks, read_or_compute_manifest};
 use crate::progress::map_in_parallel;
 use crate::{ModelHeader, ModelMetadata, ProgressCallback, Result, TensorInfo};
 use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest, ShardSource};
@@ -15,12 +15,13 @@ pub struct ModelFile {
     metadata: ModelMetadata,
     shards: BTreeMap<ShardKey, Extent>,
     manifest_path: Option<PathBuf>,
-    is_remote: bool,
+    /// Set for a model that is read from a hub, which is hashed as it is opened.
+    remote_manifest: Option<Manifest>,
 }
 
 impl ModelFile {
     pub(crate) fn new(metadata: ModelMetadata, shards: BTreeMap<ShardKey, Extent>) -> Self {
-        Self { metadata, shards, manifest_path: None, is_remote: false }
+        Self { metadata, shards, manifest_path: None, remote_manifest: None }
     }
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.
@@ -34,13 +35,18 @@ impl ModelFile {
         Self { manifest_path: Some(cache_directory.join("manifests").join(cache_key.to_string())), ..self }
     }
 
-    pub(crate) fn mark_remote(self) -> Self {
-        Self { is_remote: true, ..self }
+    pub(crate) fn locate_chunks(&self) -> BTreeSet<FileRange> {
+        locate_chunks(&self.shards)
+    }
+
+    /// Marks the model as read from a hub, and hashes the chunks that `known_hashes` lacks.
+    pub(crate) fn into_remote(self, known_hashes: &KnownHashes, progress: ProgressCallback) -> Result<Self> {
+        Ok(Self { remote_manifest: Some(self.complete_manifest(known_hashes, progress)?), ..self })
     }
 
     /// Whether reading a shard sends requests to a hub, because the model is not downloaded.
     pub fn is_remote(&self) -> bool {
-        self.is_remote
+        self.remote_manifest.is_some()
     }
 
     pub fn get_metadata(&self) -> &ModelMetadata {
@@ -58,12 +64,16 @@ impl ModelFile {
 
     /// Hashes every shard in parallel, unless the result for these files is cached.
     pub fn compute_manifest(&self, progress: ProgressCallback) -> Result<Manifest> {
-        let compute = || compute_manifest(&self.shards, progress);
+        self.remote_manifest.clone().map_or_else(|| self.complete_manifest(&KnownHashes::new(), progress), Ok)
+    }
+
+    fn complete_manifest(&self, known_hashes: &KnownHashes, progress: ProgressCallback) -> Result<Manifest> {
+        let compute = || compute_manifest(&self.shards, known_hashes, progress);
         let mut manifest =
             self.manifest_path.as_ref().map_or_else(compute, |path| read_or_compute_manifest(path, compute))?;
         // The cache key omits the metadata's extension, so that a new field does not rehash the weights.
         let metadata_shard = [(ShardKey::Metadata, self.shards[&ShardKey::Metadata].clone())].into();
-        manifest.shards.splice(..1, compute_manifest(&metadata_shard, &|_| {})?.shards);
+        manifest.shards.splice(..1, compute_manifest(&metadata_shard, known_hashes, &|_| {})?.shards);
         Ok(manifest)
     }
 

@@ -1,8 +1,8 @@
 //! Progress reports and the parallel loop that produces them.
 
 use crate::{ModelError, Result};
+use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::sync::Mutex;
 
 /// Bounds the buffers of a parallel pass, and the connections that it opens to a hub.
 const MAX_THREAD_COUNT: usize = 8;
@@ -12,6 +12,10 @@ pub enum Activity {
     Downloading,
     Synthesizing,
     Hashing,
+    /// Comparing files that are on disk already with the hub's checksums.
+    Verifying,
+    /// The hub is unavailable or limits the request rate.
+    WaitingForHub,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,9 +40,15 @@ impl<'a> ProgressCounter<'a> {
     }
 
     pub fn add_bytes(&self, byte_count: u64) {
-        let mut progress = self.progress.lock().expect("the progress callback does not panic");
-        progress.done_bytes += byte_count;
+        let mut progress = self.progress.lock();
+        progress.done_bytes = progress.total_bytes.min(progress.done_bytes + byte_count);
         (self.callback)(*progress);
+    }
+
+    /// The next `add_bytes` reports the counter's own activity again.
+    pub fn report_hub_wait(&self) {
+        let progress = self.progress.lock();
+        (self.callback)(Progress { activity: Activity::WaitingForHub, ..*progress });
     }
 }
 

@@ -2,11 +2,15 @@
 
 use crate::error::{invalid, require};
 use crate::file_set::read_local_model;
-use crate::hub::Repository;
+use crate::hub::{Repository, hugging_face};
 use crate::{ModelError, ModelFile, ModelHeader, PresetVariant, ProgressCallback, Result};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{env, fmt};
+
+/// For commands that a user waits for.
+const DEFAULT_HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A GGUF file, a safetensors directory, `hf:OWNER/REPO[@REVISION][:QUANT]` or `synthetic:PRESET`.
 /// `Display` round-trips.
@@ -36,12 +40,13 @@ fn parse_hub_source(text: &str) -> Option<ModelSource> {
     let (text, quantization) = text.split_once(':').map_or((text, None), |(head, tail)| (head, Some(tail)));
     let (repository, revision) = text.split_once('@').map_or((text, None), |(head, tail)| (head, Some(tail)));
     let (owner, name) = repository.split_once('/')?;
-    // These become parts of URLs and of paths in the cache.
+    // Names become parts of URLs and of paths in the cache. `quantization` is only compared with file names.
     let is_name = |part: &str| {
         part.starts_with(|first: char| first.is_ascii_alphanumeric())
             && part.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character))
     };
-    [owner, name].into_iter().chain(revision).chain(quantization).all(is_name).then(|| ModelSource::Hub {
+    let is_valid = [owner, name].into_iter().chain(revision).all(is_name) && quantization != Some("");
+    is_valid.then(|| ModelSource::Hub {
         repository: repository.to_owned(),
         revision: revision.map(String::from),
         quantization: quantization.map(String::from),
@@ -70,36 +75,52 @@ pub struct ModelCache {
     pub download_limit_bytes: u64,
     pub hub_endpoint: String,
     pub hub_token: Option<String>,
+    /// How long requests are retried while the hub is unavailable and sends no byte.
+    pub hub_outage_timeout: Duration,
+    /// The cache of Hugging Face's own tools. Its files are used in place.
+    pub hugging_face_directory: Option<PathBuf>,
 }
 
 impl ModelCache {
-    /// No download limit. Reads `HF_ENDPOINT` and `HF_TOKEN`.
+    /// No download limit. The hub's settings are those of Hugging Face's own tools.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         let read_variable =
-            |name| env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty());
+            |name: &str| env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty());
         Self {
             directory: directory.into(),
             download_limit_bytes: u64::MAX,
             hub_endpoint: read_variable("HF_ENDPOINT").unwrap_or_else(|| "https://huggingface.co".to_owned()),
-            hub_token: read_variable("HF_TOKEN"),
+            hub_token: hugging_face::find_token(&read_variable),
+            hub_outage_timeout: DEFAULT_HUB_OUTAGE_TIMEOUT,
+            hugging_face_directory: hugging_face::find_cache_directory(&read_variable),
         }
     }
 }
 
 /// Reads no weights. Blocks: do not call it on an async thread.
 pub fn read_header(source: &ModelSource, cache: &ModelCache) -> Result<ModelHeader> {
-    let model = open_model(source, &ModelCache { download_limit_bytes: 0, ..cache.clone() }, &|_| {})?;
-    Ok(model.get_header().clone())
+    Ok(inspect_model(source, cache)?.0)
 }
 
-/// Downloads the model if necessary, after validating its header. Blocks: do not call it on an async thread.
+/// Like `read_header`, and also returns whether files of the model are only on a hub. A hub model's header is not
+/// verified, so it serves for estimates only.
+pub fn inspect_model(source: &ModelSource, cache: &ModelCache) -> Result<(ModelHeader, bool)> {
+    match source {
+        ModelSource::Hub { repository, revision, quantization } => {
+            Repository::pin_revision(cache, repository, revision.as_deref())?.inspect_model(quantization.as_deref())
+        }
+        _ => Ok((open_model(source, cache, &|_| {})?.get_header().clone(), false)),
+    }
+}
+
+/// A hub model is verified, and downloaded if it fits. Blocks: do not call it on an async thread.
 pub fn open_model(source: &ModelSource, cache: &ModelCache, progress: ProgressCallback) -> Result<ModelFile> {
     let (model, version) = match source {
         ModelSource::Synthetic(variant) => (variant.get_spec().open_model()?, variant.get_spec().compute_version()),
         ModelSource::Path(path) => read_local_model(path)?,
         ModelSource::Hub { repository, revision, quantization } => {
-            let repository = Repository::pin_revision(cache, repository, revision.as_deref().unwrap_or("main"))?;
-            repository.open_model(quantization.as_deref(), cache.download_limit_bytes, progress)?
+            let repository = Repository::pin_revision(cache, repository, revision.as_deref())?;
+            return repository.open_model(quantization.as_deref(), progress);
         }
     };
     Ok(model.with_manifest_cache(&cache.directory, version))

@@ -46,7 +46,7 @@ impl IdleSleepBlock {
         use std::process::{Command, Stdio};
         let (program, arguments): (_, &[_]) = match cfg!(target_os = "macos") {
             true => ("caffeinate", &["-i"]),
-            false => ("systemd-inhibit", &["--what=idle", "--who=layerpool", "--why=Serving layers of a model"]),
+            false => ("systemd-inhibit", &["--what=idle", "--who=layerpool", "--why=Downloading or serving a model"]),
         };
         // Both programs hold the block while their command runs, and `cat` runs until this process closes the pipe.
         // In a process group of their own, they outlast the Ctrl-C that starts a drain.
@@ -81,7 +81,9 @@ impl IdleSleepBlock {
         let context = REASON_CONTEXT {
             Version: 0,
             Flags: POWER_REQUEST_CONTEXT_SIMPLE_STRING,
-            Reason: REASON_CONTEXT_0 { SimpleReasonString: windows_sys::w!("Serving layers of a model").cast_mut() },
+            Reason: REASON_CONTEXT_0 {
+                SimpleReasonString: windows_sys::w!("Downloading or serving a model").cast_mut(),
+            },
         };
         // SAFETY: `context` and its static string are only read, and the result is an owned or an invalid handle.
         let handle = unsafe { HandleOrInvalid::from_raw_handle(PowerCreateRequest(&context)) };

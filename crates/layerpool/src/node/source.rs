@@ -9,30 +9,33 @@ use anyhow::{Context, bail, ensure};
 use layerpool_api::Progress;
 use layerpool_control::ControlError;
 use layerpool_engine::build_profile;
-use layerpool_model::{Activity, ModelCache, ModelHeader, ModelSource, open_model, read_header};
+use layerpool_model::{Activity, ModelCache, ModelHeader, ModelSource, inspect_model, open_model};
 use layerpool_planner::Workload;
+use layerpool_platform::IdleSleepBlock;
 use layerpool_types::ContentHash;
 use std::{sync::Arc, time::Duration};
 
 /// How long after its start a node waits for its own source, before it fetches that source's shards from peers.
 pub(super) const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A download takes hours and is left unattended, so it outlasts a night without a connection.
+const HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 impl ModelRequest {
     /// Reads the model's header alone, and checks that the engine can run it as requested. Blocks.
     pub fn read_header_workload(&self) -> anyhow::Result<Workload> {
-        let header = read_header(&self.source.parse()?, &ModelCache::new(resolve_cache_directory()?))?;
-        self.build_workload(&header)
+        Ok(self.inspect_source()?.0)
     }
 
-    /// Like `read_header_workload`, for a model that will be served. Also returns whether its weights are still on a hub.
+    /// Like `read_header_workload`, and also returns whether the model's weights are still on a hub.
     pub fn inspect_source(&self) -> anyhow::Result<(Workload, bool)> {
-        let cache = ModelCache { download_limit_bytes: 0, ..ModelCache::new(resolve_cache_directory()?) };
-        let model = open_model(&self.source.parse()?, &cache, &|_| {})?;
-        let (workload, is_remote) = (self.build_workload(model.get_header())?, model.is_remote());
-        drop(model);
+        self.inspect_through_cache(&ModelCache::new(resolve_cache_directory()?))
+    }
+
+    fn inspect_through_cache(&self, cache: &ModelCache) -> anyhow::Result<(Workload, bool)> {
+        let (header, is_remote) = inspect_model(&self.source.parse()?, cache)?;
         layerpool_platform::release_free_heap();
-        Ok((workload, is_remote))
+        Ok((self.build_workload(&header)?, is_remote))
     }
 
     /// The model hash is zero, since the weights have not been read.
@@ -56,9 +59,13 @@ impl ModelRequest {
         })
     }
 
-    async fn read_workload(self) -> anyhow::Result<(Workload, bool)> {
-        tokio::task::spawn_blocking(move || self.inspect_source()).await?
+    async fn read_workload(self, cache: ModelCache) -> anyhow::Result<(Workload, bool)> {
+        tokio::task::spawn_blocking(move || self.inspect_through_cache(&cache)).await?
     }
+}
+
+fn build_unattended_cache() -> anyhow::Result<ModelCache> {
+    Ok(ModelCache { hub_outage_timeout: HUB_OUTAGE_TIMEOUT, ..ModelCache::new(resolve_cache_directory()?) })
 }
 
 /// The text under which `source` is found again from any working directory.
@@ -74,6 +81,8 @@ pub fn convert_progress(progress: layerpool_model::Progress) -> Progress {
         Activity::Downloading => "downloading",
         Activity::Synthesizing => "synthesizing",
         Activity::Hashing => "hashing",
+        Activity::Verifying => "verifying",
+        Activity::WaitingForHub => "waiting for the hub",
     };
     Progress { activity: activity.to_owned(), done_bytes: progress.done_bytes, total_bytes: progress.total_bytes }
 }
@@ -81,7 +90,7 @@ pub fn convert_progress(progress: layerpool_model::Progress) -> Progress {
 impl Node {
     /// Opens a source for a change of model. A hub model that the pool cannot hold is refused before its download.
     pub async fn open_source(self: &Arc<Self>, request: ModelRequest) -> anyhow::Result<Workload> {
-        let (workload, is_remote) = request.clone().read_workload().await?;
+        let (workload, is_remote) = request.clone().read_workload(ModelCache::new(resolve_cache_directory()?)).await?;
         if is_remote && let Some(shortfall) = self.find_download_shortfall(&workload).await {
             bail!("{}", shortfall.explanation);
         }
@@ -91,8 +100,12 @@ impl Node {
     /// Opens a source at start-up. The download of a hub model waits until enough machines have joined, unless the
     /// cluster has a model already and the request is not new.
     async fn reopen_source(self: &Arc<Self>, request: &ModelRequest, is_new: bool) -> anyhow::Result<Workload> {
-        let (workload, is_remote) = request.clone().read_workload().await?;
+        let (workload, is_remote) = request.clone().read_workload(build_unattended_cache()?).await?;
         if is_remote && (is_new || !self.check_for_model().await?) {
+            if !self.check_for_model().await? {
+                // `layerpool up` alone, as the service runs it, then resumes an interrupted download.
+                self.data_directory.update_settings(|settings| settings.model = Some(request.clone()))?;
+            }
             self.wait_for_capacity(&workload).await;
         }
         if !is_remote && let Some(model) = self.serve_local_copy(request, is_new).await? {
@@ -119,7 +132,10 @@ impl Node {
         let open_blocking = move || {
             let report_progress = |progress| *node.source_progress.lock() = Some(convert_progress(progress));
             let download_limit_bytes = node.disk_budget_bytes.saturating_sub(node.store.get_used_bytes());
-            let cache = ModelCache { download_limit_bytes, ..ModelCache::new(resolve_cache_directory()?) };
+            let cache = ModelCache { download_limit_bytes, ..build_unattended_cache()? };
+            let _sleep_block = matches!(source, ModelSource::Hub { .. }).then(|| {
+                IdleSleepBlock::acquire_block().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
+            });
             let model = open_model(&source, &cache, &report_progress)?;
             if model.is_remote() {
                 tracing::info!("{source} does not fit this machine's disk, so its shards are read from the hub");

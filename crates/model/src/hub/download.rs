@@ -1,60 +1,99 @@
-//! Resumable, verified download of one file.
+//! Local copies of a hub's files: resumable downloads, and the verification of files that are present already.
 
-use super::ListedFile;
-use crate::bytes::{Extent, ReadAt};
-use crate::file_set::{create_parent_directory, get_partial_path};
+use super::HubFile;
+use super::checksum::Verifier;
+use super::hugging_face::find_blob_checksum;
+use crate::bytes::{ReadAt, for_each_piece, open_file};
+use crate::file_set::{get_partial_path, lock_path, write_file_atomically};
 use crate::progress::ProgressCounter;
 use crate::{ModelError, Result};
-use ring::digest::{Context, SHA256};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-/// The size of one request. Each has its own retries.
-const REQUEST_BYTES: u64 = 16 << 20;
+impl HubFile {
+    /// The paths at which a file of the listed size exists.
+    pub fn list_copies(&self) -> impl Iterator<Item = &Path> {
+        let paths = std::iter::once(&self.download_path).chain(&self.hugging_face_path).map(PathBuf::as_path);
+        paths.filter(|path| path.metadata().is_ok_and(|metadata| metadata.len() == self.listed.size))
+    }
 
-/// Appends to `PATH.partial`, and renames that once it is complete, synced and equal to the listed checksum.
-pub(super) fn download_file(
-    remote: &Extent,
-    listed: &ListedFile,
-    path: &Path,
-    counter: &ProgressCounter,
-) -> Result<()> {
-    let partial_path = get_partial_path(path);
-    let download = || {
-        create_parent_directory(path)?;
-        // Several processes may share a cache. The lock file is separate because the partial file is renamed.
-        let lock_file = File::create(path.with_added_extension("lock"))?;
-        lock_file.lock()?;
-        if path.metadata().is_ok_and(|metadata| metadata.len() == listed.size) {
-            counter.add_bytes(listed.size);
+    /// A copy that has been verified, and not modified since.
+    pub fn find_verified_copy(&self) -> Option<&Path> {
+        let verified_version = fs::read_to_string(self.get_state_path("verified")).ok()?;
+        self.list_copies().find(|path| open_file(path).is_ok_and(|(_, version)| version == verified_version))
+    }
+
+    fn record_verified_version(&self, version: &str) -> Result<()> {
+        write_file_atomically(&self.get_state_path("verified"), version.as_bytes())
+    }
+
+    /// Reads the copies until one matches its checksum. Needs no network.
+    pub fn verify_copies(&self, counter: &ProgressCounter) -> Result<()> {
+        for path in self.list_copies() {
+            let verify_copy = || {
+                let (file, version) = open_file(path)?;
+                let checksum = self.listed.find_checksum().or_else(|| find_blob_checksum(path));
+                let mut verifier = Verifier::new(checksum, self.listed.size);
+                let result = file.visit_range(0..self.listed.size, &mut |piece| {
+                    verifier.add_bytes(piece);
+                    counter.add_bytes(piece.len() as u64);
+                    Ok(())
+                });
+                result
+                    .and_then(|()| verifier.verify_checksum())
+                    .map(|()| version)
+                    .map_err(ModelError::attach_path(path))
+            };
+            match verify_copy() {
+                Ok(version) => return self.record_verified_version(&version),
+                Err(error) => tracing::warn!("a cached file is not used: {error}"),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn count_partial_bytes(&self) -> u64 {
+        get_partial_path(&self.download_path).metadata().map_or(0, |metadata| metadata.len())
+    }
+
+    /// Appends to `PATH.partial`, and renames that once it is complete, synced and equal to the hub's checksum.
+    pub fn download_file(&self, counter: &ProgressCounter) -> Result<()> {
+        // Several processes may share a cache.
+        let _lock = lock_path(&self.download_path).map_err(ModelError::attach_path(&self.download_path))?;
+        if self.find_verified_copy().is_some() {
+            counter.add_bytes(self.listed.size);
             return Ok(());
+        }
+        self.complete_partial_file(counter).map_err(ModelError::attach_path(&self.download_path))?;
+        self.record_verified_version(&open_file(&self.download_path)?.1)
+    }
+
+    fn complete_partial_file(&self, counter: &ProgressCounter) -> io::Result<()> {
+        let (partial_path, file_bytes) = (get_partial_path(&self.download_path), self.listed.size);
+        if self.count_partial_bytes() > file_bytes {
+            fs::remove_file(&partial_path)?;
         }
         let mut file = File::options().read(true).append(true).create(true).open(&partial_path)?;
         let stored_bytes = file.metadata()?.len();
-        let mut checksum = Context::new(&SHA256);
+        let mut verifier = self.build_verifier()?;
         let mut count_piece = |piece: &[u8]| {
-            checksum.update(piece);
+            verifier.add_bytes(piece);
             counter.add_bytes(piece.len() as u64);
             Ok(())
         };
-        file.visit_range(0..stored_bytes.min(listed.size), &mut count_piece)?;
-        for offset in (stored_bytes..listed.size).step_by(REQUEST_BYTES as usize) {
-            let range = offset..listed.size.min(offset.saturating_add(REQUEST_BYTES));
-            remote.visit_range(range, &mut |piece| file.write_all(piece).and_then(|()| count_piece(piece)))?;
-        }
+        file.visit_range(0..stored_bytes, &mut count_piece)?;
+        let mut stream = self.remote.open_stream(stored_bytes..file_bytes);
+        for_each_piece(stored_bytes..file_bytes, |_, piece| {
+            stream.fill_buffer(piece, &|| counter.report_hub_wait())?;
+            file.write_all(piece).and_then(|()| count_piece(piece))
+        })?;
         file.sync_all()?;
         drop(file);
-        let actual = hex::encode(checksum.finish());
-        if stored_bytes > listed.size
-            || listed.lfs.as_ref().is_some_and(|lfs| !lfs.sha256.eq_ignore_ascii_case(&actual))
-        {
+        if let Err(error) = verifier.verify_checksum() {
             fs::remove_file(&partial_path)?;
-            return Err(io::Error::other(format!(
-                "the download (SHA-256 {actual}) differs from the hub's file list and was deleted"
-            )));
+            return Err(io::Error::other(format!("the download was deleted, because {error}")));
         }
-        fs::rename(&partial_path, path)
-    };
-    download().map_err(ModelError::attach_path(path))
+        fs::rename(&partial_path, &self.download_path)
+    }
 }

@@ -2,144 +2,228 @@
 //!
 //! The first use of a revision name pins it to a commit, by storing the commit's file list in the cache. Later uses
 //! read that list, so they see the same files and need no network once the files are downloaded.
+//!
+//! An opened model consists of verified bytes only. Each file is a local copy that matched the hub's checksum
+//! (`download`), or was streamed once to check it (`scan`) and is compared with that stream as it is read (`relay`).
 
+mod checksum;
 mod client;
 mod download;
-mod readahead;
+pub mod hugging_face;
+mod listing;
+mod relay;
+mod remote_file;
+mod retry;
+mod scan;
 
-use crate::bytes::{Extent, open_file};
-use crate::file_set::{get_partial_path, read_model, write_file_atomically};
+use crate::bytes::{Extent, FileRange, open_file};
+use crate::file_set::{FileSet, create_parent_directory, write_file_atomically};
+use crate::manifest::KnownHashes;
 use crate::progress::{ProgressCounter, map_in_parallel};
-use crate::{Activity, ModelCache, ModelError, ModelFile, ProgressCallback, Result};
-use client::{HubClient, RemoteFile};
+use crate::{Activity, ModelCache, ModelError, ModelFile, ModelHeader, ProgressCallback, Result};
+use checksum::Verifier;
+use client::HubClient;
 use layerpool_types::ContentHash;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use listing::{ListedFile, parse_listing};
+use relay::{CursorPool, RelayedFile};
+use remote_file::RemoteFile;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-/// The used part of the response of `/api/models/{repository}/revision/{revision}?blobs=true`.
-#[derive(Deserialize, Serialize)]
-struct Listing {
-    #[serde(rename = "sha")]
-    commit: String,
-    #[serde(rename = "siblings")]
-    files: Vec<ListedFile>,
+/// A relay's reads hold an upload slot or a stage's memory, and the store repeats those that fail.
+const RELAY_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A file of the pinned commit.
+struct HubFile {
+    /// Its position in `Repository::files`.
+    index: usize,
+    listed: ListedFile,
+    remote: RemoteFile,
+    download_path: PathBuf,
+    /// Where the cache of Hugging Face's tools would have it.
+    hugging_face_path: Option<PathBuf>,
+    /// The records of its verification have this path and an extension.
+    state_path: PathBuf,
 }
 
-#[derive(Deserialize, Serialize)]
-struct ListedFile {
-    #[serde(rename = "rfilename")]
-    name: String,
-    size: u64,
-    lfs: Option<LargeFile>,
-}
+impl HubFile {
+    fn get_state_path(&self, extension: &str) -> PathBuf {
+        self.state_path.with_added_extension(extension)
+    }
 
-#[derive(Deserialize, Serialize)]
-struct LargeFile {
-    sha256: String,
+    fn build_verifier(&self) -> io::Result<Verifier> {
+        let mut checksum = self.listed.find_checksum();
+        if checksum.is_none() && self.listed.size > 0 {
+            checksum = self.remote.fetch_checksum()?;
+            if checksum.is_none() {
+                tracing::warn!("the hub publishes no checksum for {}, so it cannot be verified", self.listed.name);
+            }
+        }
+        Ok(Verifier::new(checksum, self.listed.size))
+    }
 }
 
 pub struct Repository {
     client: Arc<HubClient>,
     /// `OWNER/REPO`.
     name: String,
-    listing: Listing,
-    /// Holds the downloaded files of the pinned commit.
+    commit: String,
+    files: Vec<HubFile>,
+    /// The parent of the downloads and verification records of all commits.
     directory: PathBuf,
+    cache: ModelCache,
 }
 
 impl Repository {
-    pub fn pin_revision(cache: &ModelCache, name: &str, revision: &str) -> Result<Self> {
-        let client = Arc::new(HubClient::new(&cache.hub_endpoint, cache.hub_token.clone())?);
-        let repository_directory = cache.directory.join("hub").join(name);
-        let listing_path = repository_directory.join(format!("{revision}.json"));
+    pub fn pin_revision(cache: &ModelCache, name: &str, revision: Option<&str>) -> Result<Self> {
+        let (client, revision) = (Arc::new(HubClient::new(cache)?), revision.unwrap_or("main"));
+        let directory = cache.directory.join("hub").join(name);
+        let hugging_face_directory =
+            cache.hugging_face_directory.as_ref().map(|cache| hugging_face::get_repository_directory(cache, name));
+        let listing_path = directory.join(format!("{revision}.json"));
         let listing = match std::fs::read(&listing_path) {
             Ok(bytes) => parse_listing(&listing_path.display().to_string(), &bytes)?,
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
-                let listing = parse_listing(name, &client.fetch_listing(name, revision)?)?;
-                write_file_atomically(
-                    &listing_path,
-                    &serde_json::to_vec(&listing).expect("plain data always serializes"),
-                )?;
-                listing
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(ModelError::attach_path(&listing_path)(error));
             }
-            Err(error) => return Err(ModelError::attach_path(&listing_path)(error)),
+            Err(_) => match client.fetch_listing(name, revision) {
+                Ok(bytes) => {
+                    let listing = parse_listing(name, &bytes)?;
+                    let bytes = serde_json::to_vec(&listing).expect("plain data always serializes");
+                    write_file_atomically(&listing_path, &bytes).map(|()| listing)?
+                }
+                Err(error) => {
+                    let snapshot =
+                        hugging_face_directory.as_ref().and_then(|path| hugging_face::list_snapshot(path, revision));
+                    snapshot.inspect(|_| tracing::warn!("{error}; using the Hugging Face cache alone")).ok_or(error)?
+                }
+            },
         };
-        Ok(Self { client, name: name.to_owned(), directory: repository_directory.join(&listing.commit), listing })
+        let commit = listing.commit;
+        let build_file = |(index, listed): (usize, ListedFile)| HubFile {
+            index,
+            remote: RemoteFile::new(client.clone(), name, &commit, &listed.name),
+            download_path: directory.join(&commit).join(&listed.name),
+            hugging_face_path: hugging_face_directory
+                .as_ref()
+                .map(|directory| hugging_face::get_file_path(directory, &commit, &listed)),
+            state_path: directory.join(format!("{commit}.state")).join(&listed.name),
+            listed,
+        };
+        let files = listing.files.into_iter().enumerate().map(build_file).collect();
+        Ok(Self { client, name: name.to_owned(), commit, files, directory, cache: cache.clone() })
     }
 
-    /// Validates the model through range requests, then downloads it unless the remaining bytes exceed
-    /// `download_limit_bytes` or the free disk space. The hash identifies the model's files.
-    pub fn open_model(
+    /// Returns the header, which is not verified, and whether a file of the model has no local copy.
+    pub fn inspect_model(&self, quantization: Option<&str>) -> Result<(ModelHeader, bool)> {
+        let (model, files) = self.read_unverified_model(quantization)?;
+        Ok((model.get_header().clone(), files.iter().any(|file| file.list_copies().next().is_none())))
+    }
+
+    /// Validates the model's headers, then downloads its missing files. If their remaining bytes exceed the download limit
+    /// or the free disk space, it scans them instead, and the result reads them from the hub.
+    pub fn open_model(&self, quantization: Option<&str>, progress: ProgressCallback) -> Result<ModelFile> {
+        let (model, files) = self.read_unverified_model(quantization)?;
+        let chunks = model.locate_chunks();
+        drop(model);
+        let listed_files: Vec<_> = files.iter().map(|file| &file.listed).collect();
+        let version = ContentHash::hash_value(&(&self.name, &self.commit, listed_files));
+
+        let mut missing_files = files;
+        missing_files.retain(|file| file.find_verified_copy().is_none());
+        let present_files: Vec<_> =
+            missing_files.iter().copied().filter(|file| file.list_copies().count() > 0).collect();
+        let counter = ProgressCounter::new(Activity::Verifying, count_bytes(&present_files), progress);
+        map_in_parallel(&present_files, |file| file.verify_copies(&counter))?;
+        missing_files.retain(|file| file.find_verified_copy().is_none());
+
+        if missing_files.is_empty() || self.can_store_files(&missing_files)? {
+            let counter = ProgressCounter::new(Activity::Downloading, count_bytes(&missing_files), progress);
+            map_in_parallel(&missing_files, |file| file.download_file(&counter))?;
+            let model = self.read_verified_model(quantization, &BTreeMap::new())?;
+            return Ok(model.with_manifest_cache(&self.cache.directory, version));
+        }
+        let (relayed_files, known_hashes) = scan_files(&missing_files, &chunks, progress)?;
+        let model = self.read_verified_model(quantization, &relayed_files)?;
+        let model = model.with_manifest_cache(&self.cache.directory, version).into_remote(&known_hashes, progress)?;
+        self.client.set_outage_timeout(RELAY_OUTAGE_TIMEOUT.min(self.cache.hub_outage_timeout));
+        Ok(model)
+    }
+
+    fn can_store_files(&self, files: &[&HubFile]) -> Result<bool> {
+        let partial_bytes = files.iter().map(|file| file.count_partial_bytes()).sum();
+        let free_bytes = create_parent_directory(&self.directory.join(&self.commit)).and_then(fs4::available_space);
+        let free_bytes = free_bytes.map_err(ModelError::attach_path(&self.directory))?;
+        Ok(count_bytes(files).saturating_sub(partial_bytes) <= self.cache.download_limit_bytes.min(free_bytes))
+    }
+
+    fn read_unverified_model(&self, quantization: Option<&str>) -> Result<(ModelFile, Vec<&HubFile>)> {
+        self.read_model(quantization, |file| match file.find_verified_copy().or(file.list_copies().next()) {
+            Some(path) => Ok(open_file(path)?.0),
+            None => Ok(Extent::new(file.remote.clone(), file.listed.size).with_file_index(file.index)),
+        })
+    }
+
+    fn read_verified_model(
         &self,
         quantization: Option<&str>,
-        download_limit_bytes: u64,
-        progress: ProgressCallback,
-    ) -> Result<(ModelFile, ContentHash)> {
-        let (model, files) = self.read_model(quantization)?;
-        let version = ContentHash::hash_value(&(&self.name, &self.listing.commit, &files));
-        let missing_files: Vec<&ListedFile> = files.iter().copied().filter(|file| !self.is_downloaded(file)).collect();
-        if missing_files.is_empty() {
-            return Ok((model, version));
-        }
-        let get_partial_bytes = |file: &&ListedFile| {
-            get_partial_path(&self.directory.join(&file.name)).metadata().map_or(0, |metadata| metadata.len())
+        relayed_files: &BTreeMap<usize, Extent>,
+    ) -> Result<ModelFile> {
+        let open_verified_file = |file: &HubFile| match (relayed_files.get(&file.index), file.find_verified_copy()) {
+            (Some(extent), _) => Ok(extent.clone()),
+            (None, Some(path)) => Ok(open_file(path)?.0),
+            (None, None) => Err(ModelError::Hub(format!("{} changed while it was verified", self.name))),
         };
-        let remaining_bytes =
-            count_bytes(&missing_files).saturating_sub(missing_files.iter().map(get_partial_bytes).sum());
-        let repository_directory = self.directory.parent().unwrap_or(&self.directory);
-        let free_bytes =
-            fs4::available_space(repository_directory).map_err(ModelError::attach_path(repository_directory))?;
-        if remaining_bytes.max(1) > download_limit_bytes.min(free_bytes) {
-            return Ok((model.mark_remote(), version));
-        }
-        let counter = ProgressCounter::new(Activity::Downloading, count_bytes(&missing_files), progress);
-        map_in_parallel(&missing_files, |file| {
-            download::download_file(&self.open_remote_file(file), file, &self.directory.join(&file.name), &counter)
-        })?;
-        Ok((self.read_model(quantization)?.0, version))
+        Ok(self.read_model(quantization, open_verified_file)?.0)
     }
 
     /// Also returns the files that the model consists of.
-    fn read_model(&self, quantization: Option<&str>) -> Result<(ModelFile, Vec<&ListedFile>)> {
-        let file_names: BTreeSet<String> = self.listing.files.iter().map(|file| file.name.clone()).collect();
-        let (mut used_files, readahead) = (Vec::new(), readahead::Readahead::default());
-        let model = read_model(&self.name, &file_names, quantization, &mut |name| {
-            let file = self.listing.files.iter().find(|file| file.name == name);
+    fn read_model(
+        &self,
+        quantization: Option<&str>,
+        open_hub_file: impl Fn(&HubFile) -> Result<Extent>,
+    ) -> Result<(ModelFile, Vec<&HubFile>)> {
+        let file_names = self.files.iter().map(|file| file.listed.name.clone()).collect();
+        let file_set = FileSet { name: self.name.clone(), source_prefix: format!("hf:{}:", self.name), file_names };
+        let mut used_files = BTreeMap::new();
+        let model = file_set.read_model(quantization, &mut |name| {
+            let file = self.files.iter().find(|file| file.listed.name == name);
             let file = file.ok_or_else(|| ModelError::Hub(format!("{} has no file {name}", self.name)))?;
-            used_files.push(file);
-            Ok(if self.is_downloaded(file) {
-                open_file(&self.directory.join(name))?.0
-            } else {
-                readahead.wrap_file(used_files.len(), self.open_remote_file(file))
-            })
+            used_files.insert(file.index, file);
+            open_hub_file(file)
         })?;
-        Ok((model, used_files))
-    }
-
-    fn is_downloaded(&self, file: &ListedFile) -> bool {
-        self.directory.join(&file.name).metadata().is_ok_and(|metadata| metadata.len() == file.size)
-    }
-
-    fn open_remote_file(&self, file: &ListedFile) -> Extent {
-        Extent::new(RemoteFile::new(self.client.clone(), &self.name, &self.listing.commit, &file.name), file.size)
+        Ok((model, used_files.into_values().collect()))
     }
 }
 
-fn count_bytes(files: &[&ListedFile]) -> u64 {
-    files.iter().fold(0, |sum, file| sum.saturating_add(file.size))
+/// Verifies `files` on the hub. Returns a reader for each by its index, and the hashes of `chunks`.
+fn scan_files(
+    files: &[&HubFile],
+    chunks: &BTreeSet<FileRange>,
+    progress: ProgressCallback,
+) -> Result<(BTreeMap<usize, Extent>, KnownHashes)> {
+    let counter = ProgressCounter::new(Activity::Hashing, count_bytes(files), progress);
+    let scans = map_in_parallel(files, |file| {
+        let own_chunks = chunks.iter().filter(|chunk| chunk.file_index == file.index);
+        let ranges: Vec<_> = own_chunks.map(|chunk| chunk.start..chunk.end).collect();
+        file.scan_file(&ranges, &counter).map_err(ModelError::attach_path(&file.listed.name))
+    })?;
+    let (mut extents, mut known_hashes, cursors) = (BTreeMap::new(), KnownHashes::new(), CursorPool::default());
+    for (&&HubFile { index: file_index, ref listed, ref remote, .. }, (hashes, chunk_hashes)) in files.iter().zip(scans)
+    {
+        let (name, length) = (listed.name.clone(), listed.size);
+        let file = RelayedFile { file_index, name, length, remote: remote.clone(), hashes, cursors: cursors.clone() };
+        extents.insert(file_index, Extent::new(file, length).with_file_index(file_index));
+        for (range, hash) in chunk_hashes {
+            known_hashes.insert(FileRange { file_index, start: range.start, end: range.end }, hash);
+        }
+    }
+    Ok((extents, known_hashes))
 }
 
-/// The commit and the file names become paths, so those that could leave the cache directory are excluded.
-fn parse_listing(origin: &str, bytes: &[u8]) -> Result<Listing> {
-    let describe_error = |cause: String| ModelError::Hub(format!("the file list of {origin} is malformed: {cause}"));
-    let mut listing: Listing = serde_json::from_slice(bytes).map_err(|error| describe_error(error.to_string()))?;
-    if listing.commit.is_empty() || !listing.commit.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-        return Err(describe_error(format!("{:?} is not a commit hash", listing.commit)));
-    }
-    listing.files.retain(|file| {
-        file.name.split('/').all(|part| !["", ".", ".."].contains(&part) && !part.contains(['\\', ':']))
-    });
-    Ok(listing)
+fn count_bytes(files: &[&HubFile]) -> u64 {
+    files.iter().fold(0, |sum, file| sum.saturating_add(file.listed.size))
 }

@@ -5,51 +5,52 @@ use layerpool_types::{ShardKey, ShardSource};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-const FIRST_SPLIT: &str = "Q8_0/m-Q8_0-00001-of-00002.gguf";
+pub const FIRST_SPLIT: &str = "Q8_0/m-Q8_0-00001-of-00002.gguf";
 /// The first request for a GGUF header.
-const HEADER_BYTES: usize = 1 << 20;
+pub const HEADER_BYTES: usize = 1 << 20;
 
-struct Fixture {
-    hub: MockHub,
-    cache: ModelCache,
-    files: Files,
-    directory: tempfile::TempDir,
+pub struct Fixture {
+    pub hub: MockHub,
+    pub cache: ModelCache,
+    pub files: Files,
+    pub directory: tempfile::TempDir,
 }
 
-fn build_spec(seed: u64) -> SyntheticSpec {
+pub fn build_spec(seed: u64) -> SyntheticSpec {
     SyntheticSpec { seed, feed_forward_size: 4096, has_rope_scaling: false, ..SyntheticSpec::build_small("llama") }
 }
 
 impl Fixture {
-    fn start_hub(files: Files) -> Self {
+    pub fn start_hub(files: Files) -> Self {
         let (hub, directory) = (MockHub::serve_files(files.clone()), tempfile::tempdir().unwrap());
         let cache = ModelCache {
             hub_endpoint: hub.endpoint.clone(),
             hub_token: Some(TOKEN.to_owned()),
+            hugging_face_directory: Some(directory.path().join("huggingface")),
             ..ModelCache::new(directory.path())
         };
         Self { hub, cache, files, directory }
     }
 
-    fn start_with_splits() -> Self {
+    pub fn start_with_splits() -> Self {
         Self::start_hub(write_splits(&build_spec(0), "Q8_0/m-Q8_0", 2))
     }
 
-    fn open_model(&self, source: &str) -> Result<ModelFile> {
+    pub fn open_model(&self, source: &str) -> Result<ModelFile> {
         open_model(&source.parse().unwrap(), &self.cache, &|_| {})
     }
 
-    fn get_cached_path(&self, name: &str) -> PathBuf {
+    pub fn get_cached_path(&self, name: &str) -> PathBuf {
         self.directory.path().join("hub/owner/model/aa").join(name)
     }
 
-    fn count_file_bytes(&self) -> usize {
+    pub fn count_file_bytes(&self) -> usize {
         self.files.values().map(Vec::len).sum()
     }
 }
 
 #[track_caller]
-fn assert_weights(model: Result<ModelFile>, seed: u64) {
+pub fn assert_weights(model: Result<ModelFile>, seed: u64) {
     assert!(compute_manifest(&model.unwrap()) == compute_manifest(&build_spec(seed).open_model().unwrap()));
 }
 
@@ -108,9 +109,9 @@ fn body_that_ends_early_is_continued_where_it_ended() {
 #[test]
 fn corrupt_download_is_deleted() {
     let fixture = Fixture::start_with_splits();
-    fixture.hub.lock_state().corrupts_weights = true;
+    fixture.hub.lock_state().corrupt_byte = Some((FIRST_SPLIT.to_owned(), 2_000_000));
     assert_error(fixture.open_model("hf:owner/model"), "differs from the hub's file list");
-    fixture.hub.lock_state().corrupts_weights = false;
+    fixture.hub.lock_state().corrupt_byte = None;
     assert_weights(fixture.open_model("hf:owner/model"), 0);
 }
 
@@ -132,6 +133,7 @@ fn small_interleaved_reads_share_requests() {
     let mut fixture = Fixture::start_with_splits();
     fixture.cache.download_limit_bytes = 0;
     let models = [fixture.open_model("hf:owner/model").unwrap(), build_spec(0).open_model().unwrap()];
+    fixture.hub.lock_state().range_count = 0;
     let offsets = (0..1_500_000).step_by(5000);
     for (offset, layer) in offsets.flat_map(|offset| (0..4).map(move |layer| (offset, layer))) {
         let [actual, expected] = models.each_ref().map(|model| {
@@ -151,7 +153,7 @@ fn refusals_precede_the_download() {
     properties.set_value("general.architecture", "mamba".to_owned());
     let mut fixture = Fixture::start_hub([("m-F16.gguf".to_owned(), write_gguf(&properties, &tensors))].into());
     assert_error(fixture.open_model("hf:owner/model"), "unsupported architecture \"mamba\"");
-    assert_error(fixture.open_model("hf:owner/model:Q5_K_M"), "its GGUF files are [\"m-F16.gguf\"]");
+    assert_error(fixture.open_model("hf:owner/model:Q5_K_M"), "name one of \"hf:owner/model:m-F16.gguf\"");
     assert_error(fixture.open_model("hf:owner/other"), "HTTP 404");
     fixture.cache.hub_token = None;
     assert_error(fixture.open_model("hf:owner/model"), "set HF_TOKEN");

@@ -2,8 +2,10 @@
 
 use super::Files;
 use serde_json::json;
+use sha2::Digest;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
+use std::time::Instant;
 use tiny_http::{Header, Request, Response, Server};
 
 pub const TOKEN: &str = "test-token";
@@ -16,7 +18,17 @@ pub struct HubState {
     pub failures: Vec<u16>,
     /// Signed URLs that were issued with another signature are refused.
     pub signature: u32,
-    pub corrupts_weights: bool,
+    /// A signed URL is valid only for the range, if any, of the request that it was issued for.
+    pub binds_signature_to_range: bool,
+    /// The name of a file, and the offset of a byte whose lowest bit is inverted in responses.
+    pub corrupt_byte: Option<(String, usize)>,
+    /// Like some mirrors, the hub then publishes checksums only as entity tags.
+    pub omits_listed_checksums: bool,
+    /// Until this time the hub answers 429 with a `RateLimit` header.
+    pub rate_limit_end: Option<Instant>,
+    pub rate_limited_count: usize,
+    /// The storage server answers 503 while `served_bytes` is at least this.
+    pub outage_start_bytes: Option<usize>,
     /// Bodies end early, after this many bytes.
     pub max_body_bytes: Option<usize>,
     pub served_bytes: usize,
@@ -52,7 +64,8 @@ impl MockHub {
         let thread = std::thread::spawn(move || {
             for request in listener.incoming_requests() {
                 let reply = answer(&mut state.lock().unwrap(), &request);
-                request.respond(reply).unwrap();
+                // A client may leave a body unread while it sends other requests, or disconnect.
+                std::thread::spawn(move || request.respond(reply));
             }
         });
         self.servers.push((server, thread));
@@ -77,17 +90,48 @@ fn build_empty_reply(status: u16) -> Reply {
     Response::from_data([]).with_status_code(status)
 }
 
+fn build_header(name: &str, value: &str) -> Header {
+    Header::from_bytes(name, value).unwrap()
+}
+
+fn is_large_file(name: &str) -> bool {
+    name.ends_with(".gguf") || name.ends_with(".safetensors")
+}
+
+pub fn compute_checksum(name: &str, bytes: &[u8]) -> String {
+    match is_large_file(name) {
+        true => hex::encode(sha2::Sha256::digest(bytes)),
+        false => hex::encode(sha1::Sha1::digest([format!("blob {}\0", bytes.len()).as_bytes(), bytes].concat())),
+    }
+}
+
+impl HubState {
+    fn get_content(&self, commit: &str, encoded_name: &str) -> &[u8] {
+        &self.commits.iter().find(|entry| entry.0 == commit).unwrap().1[&encoded_name.replace("%20", " ")]
+    }
+}
+
 fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint: &str) -> Reply {
     if let Some(status) = state.failures.pop() {
         return build_empty_reply(status);
+    }
+    if let Some(remaining) = state.rate_limit_end.and_then(|end| end.checked_duration_since(Instant::now())) {
+        state.rate_limited_count += 1;
+        let quota = format!("\"resolvers\";r=0;t={}", remaining.as_secs());
+        return build_empty_reply(429).with_header(build_header("RateLimit", &quota));
     }
     if find_header(request, "Authorization") != Some(&format!("Bearer {TOKEN}")) {
         return build_empty_reply(401);
     }
     if let Some(path) = request.url().strip_prefix("/owner/model/resolve/") {
         state.redirect_count += 1;
-        let location = format!("{storage_endpoint}/{}/{path}", state.signature);
-        return build_empty_reply(302).with_header(Header::from_bytes("Location", location).unwrap());
+        let range = find_header(request, "Range").filter(|_| state.binds_signature_to_range).unwrap_or("any");
+        let (commit, name) = path.split_once('/').unwrap();
+        let checksum = compute_checksum(name, state.get_content(commit, name));
+        return build_empty_reply(302)
+            .with_header(build_header("Location", &format!("{storage_endpoint}/{}/{path}?{range}", state.signature)))
+            .with_header(build_header("X-Repo-Commit", commit))
+            .with_header(build_header("X-Linked-ETag", &format!("\"{checksum}\"")));
     }
     let revision = request
         .url()
@@ -98,7 +142,14 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
     else {
         return build_empty_reply(404);
     };
-    let describe_file = |(name, bytes): (&String, &Vec<u8>)| json!({"rfilename": name, "size": bytes.len(), "lfs": {"sha256": hex::encode(ring::digest::digest(&ring::digest::SHA256, bytes))}});
+    let describe_file = |(name, bytes): (&String, &Vec<u8>)| {
+        let (size, checksum) = (bytes.len(), compute_checksum(name, bytes));
+        match is_large_file(name) {
+            _ if state.omits_listed_checksums => json!({"rfilename": name, "size": size}),
+            true => json!({"rfilename": name, "size": size, "blobId": "0".repeat(40), "lfs": {"sha256": checksum}}),
+            false => json!({"rfilename": name, "size": size, "blobId": checksum}),
+        }
+    };
     Response::from_data(json!({"sha": commit, "siblings": Vec::from_iter(files.iter().map(describe_file))}).to_string())
 }
 
@@ -107,13 +158,24 @@ fn answer_storage_request(state: &mut HubState, request: &Request) -> Reply {
     let Some(path) = request.url().strip_prefix(&format!("/{}/", state.signature)) else {
         return build_empty_reply(403);
     };
+    let (path, signed_range) = path.split_once('?').unwrap();
+    let range = find_header(request, "Range").unwrap();
+    if !["any", range].contains(&signed_range) {
+        return build_empty_reply(403);
+    }
+    if state.outage_start_bytes.is_some_and(|byte_count| state.served_bytes >= byte_count) {
+        return build_empty_reply(503);
+    }
     let (commit, name) = path.split_once('/').unwrap();
-    let content = &state.commits.iter().find(|entry| entry.0 == commit).unwrap().1[name];
-    let range = find_header(request, "Range").unwrap().strip_prefix("bytes=").unwrap();
-    let (first, last) = range.split_once('-').unwrap();
-    let mut body = content[first.parse().unwrap()..=last.parse().unwrap()].to_vec();
-    let content_range = Header::from_bytes("Content-Range", format!("bytes {range}/{}", content.len())).unwrap();
-    *body.last_mut().unwrap() ^= u8::from(state.corrupts_weights);
+    let (content, range) = (state.get_content(commit, name), range.strip_prefix("bytes=").unwrap());
+    let [first, last] = <[_; 2]>::from(range.split_once('-').unwrap()).map(|text| text.parse::<usize>().unwrap());
+    let mut body = content[first..=last].to_vec();
+    let content_range = build_header("Content-Range", &format!("bytes {range}/{}", content.len()));
+    if let Some((_, offset)) = state.corrupt_byte.as_ref().filter(|(other, _)| other == name)
+        && (first..=last).contains(offset)
+    {
+        body[offset - first] ^= 1;
+    }
     body.truncate(state.max_body_bytes.unwrap_or(usize::MAX));
     state.range_count += 1;
     state.served_bytes += body.len();

@@ -3,6 +3,8 @@
 mod architectures;
 mod gguf;
 mod hub;
+mod hub_faults;
+mod local_files;
 mod mock_hub;
 mod safetensors;
 mod tokenizer;
@@ -39,7 +41,9 @@ fn open_files(files: &Files) -> Result<ModelFile> {
         Some(bytes) => Ok(crate::bytes::Extent::from_bytes(bytes.clone())),
         None => Err(crate::ModelError::attach_path(name)(std::io::ErrorKind::NotFound.into())),
     };
-    crate::file_set::read_model("model", &files.keys().cloned().collect(), None, &mut opener)
+    let file_names = files.keys().cloned().collect();
+    crate::file_set::FileSet { name: "model".into(), source_prefix: String::new(), file_names }
+        .read_model(None, &mut opener)
 }
 
 fn compute_manifest(model: &ModelFile) -> Manifest {

@@ -1,0 +1,53 @@
+//! The file list of a commit.
+
+use super::checksum::Checksum;
+use crate::{ModelError, Result};
+use serde::{Deserialize, Serialize};
+
+/// The used part of the response of `/api/models/{repository}/revision/{revision}?blobs=true`.
+#[derive(Deserialize, Serialize)]
+pub struct Listing {
+    #[serde(rename = "sha")]
+    pub commit: String,
+    #[serde(rename = "siblings")]
+    pub files: Vec<ListedFile>,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListedFile {
+    #[serde(rename = "rfilename")]
+    pub name: String,
+    pub size: u64,
+    pub lfs: Option<LargeFile>,
+    /// For a large file, this is the id of its pointer file and not of its content.
+    #[serde(rename = "blobId")]
+    pub blob_id: Option<String>,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct LargeFile {
+    sha256: String,
+}
+
+impl ListedFile {
+    pub fn find_checksum(&self) -> Option<Checksum> {
+        Checksum::parse_hex(self.lfs.as_ref().map(|lfs| &lfs.sha256).or(self.blob_id.as_ref())?)
+    }
+}
+
+pub fn is_commit_hash(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+/// The commit and the file names become paths, so those that could leave the cache directory are excluded.
+pub fn parse_listing(origin: &str, bytes: &[u8]) -> Result<Listing> {
+    let describe_error = |cause: String| ModelError::Hub(format!("the file list of {origin} is malformed: {cause}"));
+    let mut listing: Listing = serde_json::from_slice(bytes).map_err(|error| describe_error(error.to_string()))?;
+    if !is_commit_hash(&listing.commit) {
+        return Err(describe_error(format!("{:?} is not a commit hash", listing.commit)));
+    }
+    listing.files.retain(|file| {
+        file.name.split('/').all(|part| !["", ".", ".."].contains(&part) && !part.contains(['\\', ':']))
+    });
+    Ok(listing)
+}

@@ -1,0 +1,118 @@
+//! Range requests for one file of a pinned commit. Nothing here verifies the bytes.
+
+use super::checksum::Checksum;
+use super::client::{HubClient, Redirects};
+use super::retry::{Failure, FailureKind, retry_request};
+use crate::bytes::ReadAt;
+use parking_lot::Mutex;
+use reqwest::Url;
+use reqwest::blocking::Response;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub struct RemoteFile {
+    client: Arc<HubClient>,
+    url: Url,
+    /// The hub's last redirect. Using it directly saves a round trip and the hub's request quota.
+    signed_url: Arc<Mutex<Option<Url>>>,
+}
+
+impl RemoteFile {
+    pub fn new(client: Arc<HubClient>, repository: &str, commit: &str, name: &str) -> Self {
+        let url = client.build_url(&format!("{repository}/resolve/{commit}/{name}"));
+        Self { client, url, signed_url: Arc::default() }
+    }
+
+    /// The request is sent by the first read.
+    pub fn open_stream(&self, range: Range<u64>) -> RangeStream {
+        RangeStream { file: self.clone(), range, response: None }
+    }
+
+    /// The checksum in the file's entity tag, for a mirror whose file list has none. The file is not empty.
+    pub fn fetch_checksum(&self) -> io::Result<Option<Checksum>> {
+        let request = || self.client.request_file(&self.url, Some("0-0"), Redirects::WithinHub);
+        let response = self.retry_request(&|| {}, request)?;
+        let tag = find_header(&response, "x-linked-etag").or(find_header(&response, "etag"));
+        // The entity tag of a server that does not implement the hub's protocol is opaque.
+        let tag = tag.filter(|_| find_header(&response, "x-repo-commit").is_some());
+        Ok(tag.and_then(|tag| Checksum::parse_hex(tag.trim_start_matches("W/").trim_matches('"'))))
+    }
+
+    fn retry_request<T>(&self, report_wait: &dyn Fn(), attempt: impl FnMut() -> Result<T, Failure>) -> io::Result<T> {
+        retry_request(self.client.get_outage_timeout(), report_wait, attempt)
+            .map_err(|message| io::Error::other(format!("{}: {message}", self.url)))
+    }
+
+    /// `range` is not empty.
+    fn request_range(&self, range: &Range<u64>) -> Result<Response, Failure> {
+        let (offset, range) = (range.start, format!("{}-{}", range.start, range.end - 1));
+        let request = |url: &Url| self.client.request_file(url, Some(&range), Redirects::All);
+        let signed_url = self.signed_url.lock().clone();
+        let result = match signed_url.as_ref().map(request) {
+            None => request(&self.url),
+            // The signature has expired, or covers only the range of the request that it was issued for.
+            Some(Err(Failure { kind: FailureKind::Refusal, .. })) => self.resolve_url().and_then(|url| request(&url)),
+            Some(result) => result,
+        };
+        *self.signed_url.lock() = result.as_ref().ok().map(Response::url).filter(|url| **url != self.url).cloned();
+        let response = result?;
+        let content_range = find_header(&response, "content-range");
+        let is_expected = content_range.map_or(offset == 0, |value| value.starts_with(&format!("bytes {range}/")));
+        if !(is_expected && response.status().is_success()) {
+            let message = format!("the range {range} got HTTP {} with {content_range:?}", response.status());
+            return Err(Failure { message, kind: FailureKind::Refusal });
+        }
+        Ok(response)
+    }
+
+    /// Returns a signed URL that is valid for every range, by asking without one.
+    fn resolve_url(&self) -> Result<Url, Failure> {
+        let response = self.client.request_file(&self.url, None, Redirects::WithinHub)?;
+        let location = response.url().join(find_header(&response, "location").unwrap_or(""));
+        location.map_err(|error| Failure::from_error(error, FailureKind::Refusal))
+    }
+}
+
+fn find_header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
+impl ReadAt for RemoteFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.open_stream(offset..offset + buffer.len() as u64).fill_buffer(buffer, &|| {})
+    }
+}
+
+/// Reads a range with one request. After a failure it requests the remainder, and any byte resets the outage timeout.
+pub struct RangeStream {
+    file: RemoteFile,
+    /// The bytes that have not been read.
+    range: Range<u64>,
+    response: Option<Response>,
+}
+
+impl RangeStream {
+    pub fn get_remaining_range(&self) -> &Range<u64> {
+        &self.range
+    }
+
+    /// `buffer` does not exceed the remaining range.
+    pub fn fill_buffer(&mut self, mut buffer: &mut [u8], report_wait: &dyn Fn()) -> io::Result<()> {
+        while !buffer.is_empty() {
+            let (response, byte_count) = self.file.retry_request(report_wait, || {
+                let mut response = self.response.take().map_or_else(|| self.file.request_range(&self.range), Ok)?;
+                match response.read(buffer) {
+                    Ok(0) => Err(Failure { message: "the response ended early".to_owned(), kind: FailureKind::OUTAGE }),
+                    Ok(byte_count) => Ok((response, byte_count)),
+                    Err(error) => Err(Failure::from_error(error, FailureKind::OUTAGE)),
+                }
+            })?;
+            self.range.start += byte_count as u64;
+            self.response = Some(response).filter(|_| !self.range.is_empty());
+            buffer = &mut buffer[byte_count..];
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,161 @@
+//! Corruption, outages and rate limits of a hub, for downloads and for relays.
+
+use super::hub::{FIRST_SPLIT, Fixture, HEADER_BYTES, assert_weights, build_spec};
+use super::*;
+use crate::{Activity, Progress, open_model};
+use layerpool_types::ShardKey;
+use std::time::{Duration, Instant};
+
+const SOURCE: &str = "hf:owner/model";
+/// The limits that select a download and a relay.
+const DOWNLOAD_LIMITS: [u64; 2] = [u64::MAX, 0];
+
+fn start_fixture(download_limit_bytes: u64) -> Fixture {
+    let mut fixture = Fixture::start_with_splits();
+    fixture.cache.download_limit_bytes = download_limit_bytes;
+    fixture
+}
+
+/// Every file gets a corruption that still parses: one bit of a weight, a digit or a letter.
+#[test]
+fn corruption_of_any_file_is_refused() {
+    let mut directory = super::safetensors::build_directory();
+    directory.insert("chat_template.jinja".to_owned(), b"{{ messages }}".to_vec());
+    directory.entry("generation_config.json".to_owned()).or_insert(br#"{"use_cache": true}"#.to_vec());
+    for (_, bytes) in directory.iter_mut().filter(|(name, _)| name.ends_with(".json")) {
+        bytes.truncate(bytes.iter().rposition(|&byte| byte == b'}').unwrap());
+        bytes.extend(br#", "unused": 1000}"#);
+    }
+    for files in &[directory, write_splits(&build_spec(0), "m", 2)] {
+        std::thread::scope(|scope| {
+            for (name, limit) in files.keys().flat_map(|name| DOWNLOAD_LIMITS.map(|limit| (name, limit))) {
+                scope.spawn(move || assert_corruption_is_refused(files, name, limit, false));
+                scope.spawn(move || assert_corruption_is_refused(files, name, limit, true));
+            }
+        });
+    }
+}
+
+fn assert_corruption_is_refused(files: &Files, name: &str, download_limit_bytes: u64, omits_listed_checksums: bool) {
+    let mut fixture = Fixture::start_hub(files.clone());
+    fixture.cache.download_limit_bytes = download_limit_bytes;
+    fixture.hub.lock_state().omits_listed_checksums = omits_listed_checksums;
+    fixture.hub.lock_state().corrupt_byte = Some((name.to_owned(), files[name].len() - 4));
+    let message = fixture.open_model(SOURCE).err().expect(name).to_string();
+    assert!(message.contains(name) && message.contains("differs from the hub's file list"), "{message}");
+    fixture.hub.lock_state().corrupt_byte = None;
+    fixture.open_model(SOURCE).unwrap();
+}
+
+#[test]
+fn relay_refuses_bytes_that_change_after_the_scan() {
+    let fixture = start_fixture(0);
+    let model = fixture.open_model(SOURCE).unwrap();
+    fixture.hub.lock_state().corrupt_byte = Some((FIRST_SPLIT.to_owned(), 2_000_000));
+    let read_shard = |&key: &ShardKey| model.open_shard(key).read_to_end(&mut Vec::new()).err();
+    let error = model.get_header().shards.keys().find_map(read_shard).unwrap();
+    assert!(error.to_string().contains("differ from the verified file"), "{error}");
+
+    let token_offset = fixture.files[FIRST_SPLIT].windows(6).position(|bytes| bytes == b"im_end").unwrap();
+    fixture.hub.lock_state().corrupt_byte = Some((FIRST_SPLIT.to_owned(), token_offset));
+    assert_error(fixture.open_model(SOURCE), "differ from the verified file");
+    fixture.hub.lock_state().corrupt_byte = None;
+    exercise_model(&model);
+}
+
+#[test]
+fn relay_verifies_and_hashes_in_one_pass_and_only_once() {
+    let fixture = start_fixture(0);
+    // Each split's header is read before its verification and after it.
+    let header_bytes = 4 * HEADER_BYTES;
+    assert_weights(fixture.open_model(SOURCE), 0);
+    let served_bytes = std::mem::take(&mut fixture.hub.lock_state().served_bytes);
+    assert!(served_bytes - header_bytes < fixture.count_file_bytes() * 11 / 10, "{served_bytes}");
+    assert_weights(fixture.open_model(SOURCE), 0);
+    assert_eq!(fixture.hub.lock_state().served_bytes, header_bytes);
+}
+
+#[test]
+fn interrupted_scan_resumes_at_its_checkpoints() {
+    let (properties, tensors) = build_spec(0).build_content().unwrap();
+    let mut fixture = Fixture::start_hub([("m.gguf".to_owned(), write_gguf(&properties, &tensors))].into());
+    (fixture.cache.download_limit_bytes, fixture.cache.hub_outage_timeout) = (0, Duration::from_millis(500));
+    fixture.hub.lock_state().max_body_bytes = Some(5 << 20);
+    fixture.hub.lock_state().outage_start_bytes = Some(5 << 20);
+    assert_error(fixture.open_model(SOURCE), "m.gguf");
+    fixture.hub.lock_state().outage_start_bytes = None;
+    fixture.hub.lock_state().served_bytes = 0;
+    assert_weights(fixture.open_model(SOURCE), 0);
+    let served_bytes = fixture.hub.lock_state().served_bytes - 2 * HEADER_BYTES;
+    assert!(served_bytes < fixture.count_file_bytes() - (3 << 20), "{served_bytes}");
+}
+
+#[test]
+fn damaged_cache_files_are_replaced() {
+    let get_state_name = |extension| format!("aa.state/{FIRST_SPLIT}.{extension}");
+    for (download_limit_bytes, name) in
+        [(0, get_state_name("blocks")), (0, get_state_name("checkpoint")), (u64::MAX, format!("aa/{FIRST_SPLIT}"))]
+    {
+        let fixture = start_fixture(download_limit_bytes);
+        fixture.open_model(SOURCE).unwrap();
+        let path = fixture.directory.path().join("hub/owner/model").join(name);
+        let mut bytes = std::fs::read(&path).unwrap();
+        let offset = bytes.len() / 2;
+        bytes[offset] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        // The file system's clock may not have advanced since the download.
+        std::fs::File::options().write(true).open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        let model = fixture.open_model(SOURCE).unwrap();
+        exercise_model(&model);
+        assert_weights(Ok(model), 0);
+    }
+}
+
+#[test]
+fn outage_is_reported_and_the_transfer_continues_where_it_ended() {
+    for download_limit_bytes in DOWNLOAD_LIMITS {
+        let [undisturbed, fixture] = [download_limit_bytes; 2].map(start_fixture);
+        undisturbed.open_model(SOURCE).unwrap();
+        fixture.hub.lock_state().max_body_bytes = Some(1_234_567);
+        fixture.hub.lock_state().outage_start_bytes = Some(3 * HEADER_BYTES);
+        let end_outage = |progress: Progress| {
+            if progress.activity == Activity::WaitingForHub {
+                fixture.hub.lock_state().outage_start_bytes = None;
+            }
+        };
+        assert_weights(open_model(&SOURCE.parse().unwrap(), &fixture.cache, &end_outage), 0);
+        assert_eq!(fixture.hub.lock_state().outage_start_bytes, None);
+        assert!(fixture.hub.lock_state().served_bytes < undisturbed.hub.lock_state().served_bytes + 100_000);
+    }
+}
+
+#[test]
+fn rate_limit_is_awaited_without_further_requests() {
+    let fixture = start_fixture(u64::MAX);
+    fixture.hub.lock_state().rate_limit_end = Some(Instant::now() + Duration::from_millis(2900));
+    assert_weights(fixture.open_model(SOURCE), 0);
+    assert_eq!(fixture.hub.lock_state().rate_limited_count, 1);
+}
+
+#[test]
+fn sporadic_refusal_is_retried() {
+    let fixture = start_fixture(0);
+    fixture.hub.lock_state().failures = vec![403];
+    let model = fixture.open_model(SOURCE).unwrap();
+    fixture.hub.lock_state().signature += 1;
+    fixture.hub.lock_state().failures = vec![403];
+    exercise_model(&model);
+    assert!(fixture.hub.lock_state().failures.is_empty());
+}
+
+#[test]
+fn url_that_is_bound_to_a_range_costs_one_more_resolve_for_each_file() {
+    for download_limit_bytes in DOWNLOAD_LIMITS {
+        let fixture = start_fixture(download_limit_bytes);
+        fixture.hub.lock_state().binds_signature_to_range = true;
+        let model = fixture.open_model(SOURCE).unwrap();
+        exercise_model(&model);
+        assert_weights(Ok(model), 0);
+        assert_eq!(fixture.hub.lock_state().redirect_count, 2 * fixture.files.len());
+    }
+}
