@@ -27,7 +27,13 @@ impl MemoryDomain {
 /// The machine, then the control groups that limit this process.
 pub(crate) fn read_memory_domains(system: &mut sysinfo::System) -> Vec<MemoryDomain> {
     system.refresh_memory_specifics(sysinfo::MemoryRefreshKind::nothing().with_ram());
-    let host = MemoryDomain { total_bytes: system.total_memory(), available_bytes: system.available_memory() };
+    let available_bytes = match cfg!(target_os = "macos") {
+        // `available_memory` includes the active pages of running programs there. `used_memory` is Activity Monitor's
+        // figure: anonymous, wired and compressed pages.
+        true => system.total_memory().saturating_sub(system.used_memory()),
+        false => system.available_memory(),
+    };
+    let host = MemoryDomain { total_bytes: system.total_memory(), available_bytes };
     [host].into_iter().chain(read_cgroup_domains(Path::new("/"), host.total_bytes)).collect()
 }
 
