@@ -84,7 +84,7 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
         if throttle.is_limiting() {
             pool.set_spin_duration(DEFAULT_SPIN_DURATION);
         }
-        throttle.pause_for_owner();
+        let is_pausing = throttle.pause_for_owner();
         let is_idle = !executors.values().any(|executor| executor.has_work());
         let mut first_command = None;
         if is_idle {
@@ -113,6 +113,10 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
                 }
                 Command::Run(task) => task(&mut pool),
             }
+        }
+        if is_pausing {
+            *step_started_at.lock() = None;
+            continue;
         }
         for executor in executors.values_mut() {
             *step_started_at.lock() = Some(Instant::now());

@@ -14,11 +14,11 @@ pub struct CpuShareSampler {
 
 /// Sums over the cores on which this thread may run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct CoreTicks {
-    core_count: usize,
+pub(crate) struct CoreTicks {
+    pub core_count: usize,
     /// User time at normal priority or above, which excludes the compute threads of every node.
-    owner_ticks: u64,
-    total_ticks: u64,
+    pub owner_ticks: u64,
+    pub total_ticks: u64,
 }
 
 impl CpuShareSampler {
@@ -33,7 +33,7 @@ impl CpuShareSampler {
     }
 }
 
-fn compute_cpu_share(earlier: CoreTicks, later: CoreTicks, thread_count: usize) -> Option<f64> {
+pub(crate) fn compute_cpu_share(earlier: CoreTicks, later: CoreTicks, thread_count: usize) -> Option<f64> {
     let total_ticks = later.total_ticks.checked_sub(earlier.total_ticks).filter(|&ticks| ticks > 0)?;
     let owner_share = later.owner_ticks.saturating_sub(earlier.owner_ticks) as f64 / total_ticks as f64;
     let cpu_share = TAKEN_FRACTION * (1.0 - owner_share) * later.core_count as f64 / thread_count as f64;
