@@ -153,8 +153,8 @@ impl FromStr for Fleet {
 struct FleetBuilder {
     segments: Vec<Segment>,
     machines: Vec<Machine>,
-    /// The segment indices that each group name and each single name stands for.
-    segment_ranges: HashMap<String, Range<usize>>,
+    /// The segment indices that each group name and each single name stands for, by lowercase name and then by name.
+    segment_ranges: HashMap<String, HashMap<String, Range<usize>>>,
     machine_names: HashSet<String>,
 }
 
@@ -186,7 +186,7 @@ impl FleetBuilder {
     }
 
     fn name_segments(&mut self, name: &str, indices: Range<usize>) -> Result<(), String> {
-        match self.segment_ranges.insert(name.to_owned(), indices) {
+        match self.segment_ranges.entry(name.to_lowercase()).or_default().insert(name.to_owned(), indices) {
             Some(_) => Err(format!("name {name:?} is used twice")),
             None => Ok(()),
         }
@@ -217,9 +217,15 @@ impl FleetBuilder {
         Ok(())
     }
 
+    /// Letter case matters only between names that differ in nothing else.
+    fn find_segments(&self, name: &str) -> Option<&Range<usize>> {
+        let spellings = self.segment_ranges.get(&name.to_lowercase())?;
+        spellings.get(name).or(spellings.values().next().filter(|_| spellings.len() == 1))
+    }
+
     /// When `entry.to` names a group of segments, members are spread over it in round-robin order.
     fn resolve_link(&self, entry: &LinkEntry, member_index: usize) -> Result<Link, String> {
-        let targets = (self.segment_ranges.get(&entry.to))
+        let targets = (self.find_segments(&entry.to))
             .ok_or_else(|| format!("to = {:?} names no switch or Wi-Fi cell declared earlier", entry.to))?;
         if let Some(min_rate) = entry.min_rate {
             check_range("min_rate in bit/s", min_rate.0, 1..=entry.rate.0)?;

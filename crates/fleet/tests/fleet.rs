@@ -41,6 +41,12 @@ fn byte_order_mark_and_crlf_are_ignored() {
 }
 
 #[test]
+fn other_spellings_of_rates_and_names_give_the_same_fleet() {
+    let text = TWO_FLOORS.replace("Gbit/s", "Gbps").replace("Mbit/s", "Mb/s").replace("to = \"floor", "to = \"Floor");
+    assert_eq!(text.parse::<Fleet>().unwrap(), TWO_FLOORS.parse().unwrap());
+}
+
+#[test]
 fn path_includes_only_the_uplinks_that_it_crosses() {
     let fleet: Fleet = TWO_FLOORS.parse().unwrap();
     let (same_floor, other_floor) = (fleet.estimate_path(0, 2), fleet.estimate_path(0, 1));

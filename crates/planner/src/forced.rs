@@ -3,7 +3,8 @@
 use crate::{ChainLayout, ForcedStage, PlacementError, context::Context, get_usable_bytes, sum_assigned_bytes};
 use layerpool_types::{NodeId, format_size};
 
-/// Resolves the node names of `forced` and checks the chain against the budgets.
+/// Resolves the node names of `forced` and checks the chain against the budgets. Letter case matters only between nodes
+/// whose names differ in nothing else.
 pub(crate) fn build_forced_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayout, PlacementError> {
     resolve_layout(context, forced).and_then(|layout| check_budgets(context, layout)).map_err(PlacementError::Forced)
 }
@@ -18,7 +19,9 @@ fn resolve_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayo
     }
     let (mut ranges, mut layer) = (Vec::new(), 0);
     for ForcedStage { node: name, layer_count } in forced {
-        let named = context.pool.nodes.iter().filter(|(_, node)| node.name == *name && node.can_hold_layers());
+        let has_exact_match = context.pool.nodes.values().any(|node| node.name == *name);
+        let is_match = |other: &str| other == name || (!has_exact_match && other.to_lowercase() == name.to_lowercase());
+        let named = context.pool.nodes.iter().filter(|(_, node)| is_match(&node.name) && node.can_hold_layers());
         match named.map(|(&id, _)| id).collect::<Vec<NodeId>>()[..] {
             _ if *layer_count == 0 => return Err(format!("the stage on {name:?} has no layer")),
             [] => return Err(format!("no node named {name:?} is available")),

@@ -10,7 +10,7 @@ const MIN_UNITLESS_BUDGET_BYTES: u64 = 1_000_000;
 pub enum QuantityError {
     #[error("invalid size {0:?}: expected a number of bytes with an optional unit, such as 48G, 1.5 GB or 48GiB")]
     InvalidSize(String),
-    #[error("invalid rate {0:?}: expected a number with a unit of bits, such as 100 Mbit/s or 2.5gbit")]
+    #[error("invalid rate {0:?}: expected a number with a unit of bits, such as 100 Mbit/s or 1 Gbps")]
     InvalidRate(String),
     #[error("{0:?} is larger than the maximum of {max}", max = u64::MAX)]
     TooLarge(String),
@@ -37,10 +37,14 @@ pub fn parse_budget(text: &str) -> Result<u64, QuantityError> {
     Ok(byte_count)
 }
 
-/// Parses a rate in bits per second, such as `100 Mbit/s` or `2.5gbit`.
+/// Parses a rate in bits per second, such as `100 Mbit/s`, `2.5gbit`, `1 Gbps` or `10 Gb/s`.
 pub fn parse_bit_rate(text: &str) -> Result<u64, QuantityError> {
     let normalized = text.trim().to_ascii_lowercase();
-    let value = (normalized.strip_suffix("/s").unwrap_or(&normalized).strip_suffix("bit"))
+    let quantity =
+        ["/s", "/sec", "ps"].iter().find_map(|suffix| normalized.strip_suffix(suffix)).unwrap_or(&normalized);
+    // `MB/s` and `GBps` mean bytes to some people and bits to others.
+    let value = (["bit", "bits", "b"].iter().find_map(|unit| quantity.strip_suffix(unit)))
+        .filter(|_| quantity.contains("bit") || !text.contains('B'))
         .and_then(parse_prefixed_number)
         .ok_or_else(|| QuantityError::InvalidRate(text.to_owned()))?;
     value.try_into().map_err(|_| QuantityError::TooLarge(text.to_owned()))
@@ -127,7 +131,12 @@ mod tests {
     fn rates_require_a_unit_of_bits() {
         assert_eq!(parse_bit_rate("100 Mbit/s"), Ok(100_000_000));
         assert_eq!(parse_bit_rate("2.5gbit"), Ok(2_500_000_000));
-        assert!(parse_bit_rate("100 MB/s").is_err());
+        for text in ["1 Gbps", "1gbps", "1 Gb/s", "1 Gb", "1000 Mbps", "1 Gbits/sec", "1 GBit/s", "1\u{a0}Gbps\r\n"] {
+            assert_eq!(parse_bit_rate(text), Ok(1_000_000_000), "{text:?}");
+        }
+        for text in ["100 MB/s", "1 GBps", "1 GB", "1 G", "1000"] {
+            assert_eq!(parse_bit_rate(text), Err(QuantityError::InvalidRate(text.to_owned())));
+        }
     }
 
     #[test]
@@ -147,7 +156,9 @@ mod tests {
 
         #[test]
         fn arbitrary_text_never_panics(text in "[0-9. ]{0,50}[kMGTPibBt/sé ]{0,6}|.*") {
-            prop_assert!(parse_size(&text).is_err() || parse_bit_rate(&text).is_err());
+            if let (Ok(size), Ok(rate)) = (parse_size(&text), parse_bit_rate(&text)) {
+                prop_assert_eq!(size, rate);
+            }
         }
     }
 }

@@ -179,7 +179,7 @@ fn a_forced_placement_is_followed_within_the_budgets() {
     assert!(force_placement(&[("node-0", 48), ("other", 48)]).0.contains("no node named \"other\""));
     assert!(force_placement(&[("node-0", 40), ("node-1", 16), ("node-0", 40)]).0.contains("of memory"));
     assert_eq!(
-        force_placement(&[("node-1", 24), ("node-0", 48), ("node-1", 24)]),
+        force_placement(&[("node-1", 24), ("Node-0", 48), ("node-1", 24)]),
         (String::new(), "node-1 node-0 node-1".to_owned())
     );
 }
