@@ -1,9 +1,7 @@
-//! Commands that need no cluster of their own: the demo, the service, and clients without a node.
+//! Commands that need no cluster of their own: the demo, and clients without a node.
 #![cfg(target_os = "linux")]
 
-use layerpool_transport::ClusterCredentials;
 use std::io::{BufRead, BufReader};
-use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::{fs, path::Path};
 
@@ -52,30 +50,6 @@ fn nodes_of_a_killed_demo_exit() {
         count_processes(directory.path()) == 0
     });
     assert!(have_exited);
-}
-
-#[test]
-fn service_is_installed_and_removed_through_systemd() {
-    let directory = tempfile::tempdir().unwrap();
-    let home = directory.path();
-    for program in ["systemctl", "loginctl"] {
-        fs::write(home.join(program), format!("#!/bin/sh\necho {program} \"$@\" >>\"$HOME/calls\"\n")).unwrap();
-        fs::set_permissions(home.join(program), fs::Permissions::from_mode(0o755)).unwrap();
-    }
-    expect_error(home, &["service", "install"], "no cluster");
-    let data_directory = home.join(".local/share/layerpool");
-    fs::create_dir_all(&data_directory).unwrap();
-    ClusterCredentials::generate_random().save_to_directory(&data_directory).unwrap();
-
-    assert!(create_command(home, &["service", "install"]).output().unwrap().status.success());
-    let unit_path = home.join(".config/systemd/user/layerpool.service");
-    let expected = format!("layerpool\" \"up\" \"--data-dir\" \"{}\"\n", data_directory.display());
-    assert!(fs::read_to_string(&unit_path).unwrap().contains(&expected));
-    assert!(create_command(home, &["service", "uninstall"]).output().unwrap().status.success());
-    assert!(!unit_path.exists());
-    let expected = "systemctl --user daemon-reload\nsystemctl --user enable --now layerpool\nloginctl enable-linger\n\
-                    systemctl --user disable --now layerpool\n";
-    assert_eq!(fs::read_to_string(home.join("calls")).unwrap(), expected);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Running a node from boot, as the current user: a systemd user unit, a launchd daemon or a Windows scheduled task.
 //!
-//! A node restarts after a failure and stays down after a clean exit, as after `layerpool leave`.
+//! The command stays down after a clean exit. The definitions hold no secret, since other users can read them.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -9,13 +9,18 @@ use std::process::Command;
 const SERVICE_NAME: &str = "layerpool";
 const LAUNCHD_PATH: &str = "/Library/LaunchDaemons/layerpool.plist";
 
-/// Installs and starts a service that runs `command`: a program's absolute path, then its arguments.
+/// Installs and starts a service that runs `command`: a program's absolute path, then its arguments. A service
+/// that is installed already is replaced and restarted.
 pub fn install_service(command: &[&str]) -> io::Result<()> {
     if let Some(word) = command.iter().find(|word| word.contains(char::is_control)) {
         return Err(io::Error::other(format!("{word:?} contains a control character")));
     }
     if cfg!(target_os = "macos") {
         let file = write_temporary_file(format_launchd_plist(command, &read_variable("USER")?).as_bytes())?;
+        if Path::new(LAUNCHD_PATH).exists() {
+            // This fails if the daemon is not loaded.
+            _ = run_program(&["sudo", "launchctl", "bootout", "system", LAUNCHD_PATH]);
+        }
         run_program(&["sudo", "install", "-m", "644", &file.to_string_lossy(), LAUNCHD_PATH])?;
         run_program(&["sudo", "launchctl", "bootstrap", "system", LAUNCHD_PATH])
     } else if cfg!(windows) {
@@ -23,13 +28,15 @@ pub fn install_service(command: &[&str]) -> io::Result<()> {
         let definition = format!("\u{feff}{}", format_scheduled_task(command, &user));
         let file = write_temporary_file(&definition.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>())?;
         run_program(&["schtasks", "/Create", "/F", "/TN", SERVICE_NAME, "/XML", &file.to_string_lossy()])?;
+        run_program(&["schtasks", "/End", "/TN", SERVICE_NAME]).ok();
         run_program(&["schtasks", "/Run", "/TN", SERVICE_NAME])
     } else {
         let path = get_unit_path()?;
         std::fs::create_dir_all(path.parent().unwrap_or(Path::new("/")))?;
         std::fs::write(path, format_systemd_unit(command))?;
         run_program(&["systemctl", "--user", "daemon-reload"])?;
-        run_program(&["systemctl", "--user", "enable", "--now", SERVICE_NAME])?;
+        run_program(&["systemctl", "--user", "enable", SERVICE_NAME])?;
+        run_program(&["systemctl", "--user", "restart", SERVICE_NAME])?;
         // Without lingering, a user's units run only between login and logout.
         run_program(&["loginctl", "enable-linger"])
     }
