@@ -1,0 +1,82 @@
+//! The files of a store, by name and by time of last use. Performs no I/O.
+
+use crate::{file::FileId, key::PageName};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::SystemTime,
+};
+
+#[derive(Clone, Copy)]
+pub(crate) struct FileEntry {
+    pub byte_count: u64,
+    pub used_at: SystemTime,
+    /// The index's `revision` at the latest change that other nodes should copy.
+    pub revision: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    files: BTreeMap<FileId, FileEntry>,
+    eviction_order: BTreeSet<(SystemTime, FileId)>,
+    used_bytes: u64,
+    revision: u64,
+}
+
+impl Index {
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn count_files(&self) -> usize {
+        self.files.len()
+    }
+
+    pub fn insert_file(&mut self, id: FileId, byte_count: u64, used_at: SystemTime) {
+        self.revision += 1;
+        self.insert_entry(id, FileEntry { byte_count, used_at, revision: self.revision });
+    }
+
+    /// Returns whether `used_at` is later than the file's last use. Only a use that `is_local` is announced, so that
+    /// two nodes that copy from each other do not keep a page alive.
+    pub fn touch_file(&mut self, id: FileId, used_at: SystemTime, is_local: bool) -> bool {
+        let Some(entry) = self.files.get(&id).copied().filter(|entry| entry.used_at < used_at) else { return false };
+        if is_local {
+            self.insert_file(id, entry.byte_count, used_at);
+        } else {
+            self.insert_entry(id, FileEntry { used_at, ..entry });
+        }
+        true
+    }
+
+    pub fn remove_file(&mut self, id: FileId) {
+        if let Some(entry) = self.files.remove(&id) {
+            self.eviction_order.remove(&(entry.used_at, id));
+            self.used_bytes -= entry.byte_count;
+        }
+    }
+
+    /// Least recently used first.
+    pub fn list_by_use(&self) -> impl DoubleEndedIterator<Item = (FileId, FileEntry)> {
+        self.eviction_order.iter().map(|&(_, id)| (id, self.files[&id]))
+    }
+
+    pub fn list_page_files(&self, name: PageName) -> impl Iterator<Item = FileId> {
+        self.files.range(FileId::new(name, 0..0)..).map(|(&id, _)| id).take_while(move |id| id.name == name)
+    }
+
+    /// Of the files with `layer`, the one with the most layers.
+    pub fn find_file(&self, name: PageName, layer: u32) -> Option<FileId> {
+        self.list_page_files(name).filter(|id| id.get_layers().contains(&layer)).max_by_key(|id| id.get_layers().len())
+    }
+
+    fn insert_entry(&mut self, id: FileId, entry: FileEntry) {
+        self.remove_file(id);
+        self.files.insert(id, entry);
+        self.eviction_order.insert((entry.used_at, id));
+        self.used_bytes += entry.byte_count;
+    }
+}

@@ -1,0 +1,91 @@
+//! The keys and names of pages, and the encryption of one layer of a page.
+
+use layerpool_types::{CacheScope, ContentHash};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// Everything but the tokens that determines a page's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PageFormat {
+    pub model: ContentHash,
+    pub numerics_version: u32,
+}
+
+impl PageFormat {
+    /// The parent of the first page of every conversation in `scope`.
+    pub fn derive_root_key(self, scope: CacheScope) -> PageKey {
+        let hash = ContentHash::hash_value(&("layerpool page root", scope, self.model, self.numerics_version));
+        PageKey { format_tag: self.compute_tag(), chained_hash: hash.0 }
+    }
+
+    /// Lets a node that has no key select the pages of one model.
+    pub(crate) fn compute_tag(self) -> FormatTag {
+        let hash = ContentHash::hash_value(&(self.model, self.numerics_version));
+        std::array::from_fn(|index| hash.0[index])
+    }
+}
+
+pub(crate) type FormatTag = [u8; 4];
+
+/// A hash of the scope, the format and every token up to the end of a page. It is secret, and never stored.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PageKey {
+    format_tag: FormatTag,
+    chained_hash: [u8; 32],
+}
+
+impl fmt::Debug for PageKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("PageKey(..)")
+    }
+}
+
+/// Identifies a page on disk and between nodes, and reveals nothing of its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct PageName {
+    pub format_tag: FormatTag,
+    pub hash: [u8; 16],
+}
+
+impl PageKey {
+    /// The key of the page of `tokens` that follows this page.
+    pub fn derive_child(&self, tokens: &[u32]) -> Self {
+        const { assert!(cfg!(target_endian = "little"), "tokens are hashed in memory order") };
+        Self { chained_hash: blake3::keyed_hash(&self.chained_hash, bytemuck::cast_slice(tokens)).into(), ..*self }
+    }
+
+    pub(crate) fn derive_name(&self) -> PageName {
+        let hash = blake3::derive_key("layerpool page name", &self.chained_hash);
+        PageName { format_tag: self.format_tag, hash: std::array::from_fn(|index| hash[index]) }
+    }
+
+    pub(crate) fn derive_cipher(&self) -> PageCipher {
+        let key = blake3::derive_key("layerpool page encryption", &self.chained_hash);
+        PageCipher(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).expect("the key has 32 bytes")))
+    }
+}
+
+/// The nonce and the authentication tag of one layer. Nonces are random, because the unused positions of a partial
+/// page can differ between two writes under one key.
+pub(crate) type Authenticator = [u8; NONCE_LEN + MAX_TAG_LEN];
+
+pub(crate) struct PageCipher(LessSafeKey);
+
+impl PageCipher {
+    pub fn encrypt_layer(&self, layer: u32, bytes: &mut [u8]) -> Authenticator {
+        let nonce: [u8; NONCE_LEN] = rand::random();
+        let associated_data = Aad::from(layer.to_le_bytes());
+        let tag = self.0.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), associated_data, bytes);
+        let tag = tag.expect("a page is shorter than the limit of AES-GCM");
+        [&nonce, tag.as_ref()].concat().try_into().expect("the tag has MAX_TAG_LEN bytes")
+    }
+
+    /// Returns whether `bytes` were written for this key and `layer`.
+    pub fn decrypt_layer(&self, layer: u32, authenticator: &Authenticator, bytes: &mut [u8]) -> bool {
+        let (nonce, tag) = authenticator.split_first_chunk().expect("an authenticator starts with its nonce");
+        let (nonce, associated_data) = (Nonce::assume_unique_for_key(*nonce), Aad::from(layer.to_le_bytes()));
+        let tag = tag.try_into().expect("the tag has MAX_TAG_LEN bytes");
+        self.0.open_in_place_separate_tag(nonce, associated_data, tag, bytes, 0..).is_ok()
+    }
+}

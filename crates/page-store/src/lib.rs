@@ -1,0 +1,21 @@
+//! Encrypted KV pages on disk, and their transfer between nodes. This crate knows neither plans nor a page's layout.
+//!
+//! [`PageStore`] is the disk. [`PageService`] runs it on low-priority threads, and copies pages between stores. Only
+//! the holder of a [`PageKey`] can decrypt a page, which also verifies it. Every page can be recomputed, so any
+//! failure is a miss and never an error.
+
+mod file;
+mod index;
+mod key;
+mod protocol;
+mod reader;
+mod replication;
+mod server;
+mod service;
+mod store;
+
+pub use key::{PageFormat, PageKey};
+pub use reader::{PageBatch, PageReader};
+pub use replication::{CopyPurpose, PageSources};
+pub use service::{LinkEstimator, PageService};
+pub use store::{EXPIRY_DURATION, PageStore, StoreUsage, WriteStamp};

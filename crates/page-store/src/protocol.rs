@@ -1,0 +1,93 @@
+//! The messages of `Service::Pages`, and their client. Only names and ciphertext travel here, never keys.
+
+use crate::{
+    CopyPurpose,
+    file::FileId,
+    key::{Authenticator, FormatTag, PageName},
+};
+use layerpool_transport::{Connection, read_message, write_message};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{collections::BTreeSet, io, time::Duration};
+use tokio::{io::AsyncReadExt, time::timeout};
+
+/// Above a listing of `MAX_LISTED_FILE_COUNT` files, and above the names of a million tokens.
+pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// The most recently used files of a listing: a million tokens. Older pages move only when a request reads them.
+pub(crate) const MAX_LISTED_FILE_COUNT: usize = 16_384;
+/// A read has at most this many bytes, or else one layer.
+const MAX_READ_BYTES: usize = 1 << 20;
+/// One layer of a page with 128 KV heads of size 256.
+pub(crate) const MAX_LAYER_BYTES: usize = 9 << 20;
+pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Sent with the sender's generation. A node of another generation closes the connection.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered by a `Vec<bool>`: whether any layer of each page is stored.
+    Find(Vec<PageName>),
+    /// Answered by a `Vec<Option<Authenticator>>`, followed by the ciphertext of each layer that has one.
+    Read { name: PageName, layers: Vec<u32>, layer_bytes: usize },
+    /// Answered by a `Listing` of the changes since this connection's previous listing, which the sender has copied.
+    ListChanges { format_tag: FormatTag, layers: BTreeSet<u32>, purpose: CopyPurpose },
+}
+
+/// Most recently used first.
+pub(crate) type Listing = Vec<ListedFile>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ListedFile {
+    pub id: FileId,
+    pub byte_count: u64,
+    /// Since its last use. Clocks of two nodes may differ.
+    pub age: Duration,
+}
+
+pub(crate) fn count_layers_per_read(layer_bytes: usize) -> usize {
+    (MAX_READ_BYTES / layer_bytes).max(1)
+}
+
+/// After an error or a cancelled call, the client must be dropped.
+pub(crate) struct PeerClient {
+    pub connection: Connection,
+    pub generation: u64,
+}
+
+impl PeerClient {
+    pub async fn send_request<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<T> {
+        let exchange_messages = async {
+            write_message(&mut self.connection, &(self.generation, request)).await?;
+            read_message(&mut self.connection, MAX_MESSAGE_BYTES).await
+        };
+        timeout(IO_TIMEOUT, exchange_messages).await?
+    }
+
+    /// Reads at most `count_layers_per_read` `layers` into `page`. Returns those that the peer has.
+    pub async fn read_layers(
+        &mut self,
+        name: PageName,
+        layers: &[u32],
+        page: &mut PageBuffer<'_>,
+    ) -> io::Result<Vec<(u32, Authenticator)>> {
+        let request = Request::Read { name, layers: layers.into(), layer_bytes: page.layer_bytes };
+        let authenticators: Vec<Option<Authenticator>> = self.send_request(&request).await?;
+        let received: Vec<_> =
+            layers.iter().zip(authenticators).filter_map(|(&layer, found)| Some((layer, found?))).collect();
+        for &(layer, _) in &received {
+            timeout(IO_TIMEOUT, self.connection.read_exact(page.get_layer_mut(layer))).await??;
+        }
+        Ok(received)
+    }
+}
+
+/// Consecutive layers of one page.
+pub(crate) struct PageBuffer<'a> {
+    pub bytes: &'a mut [u8],
+    pub first_layer: u32,
+    pub layer_bytes: usize,
+}
+
+impl PageBuffer<'_> {
+    pub fn get_layer_mut(&mut self, layer: u32) -> &mut [u8] {
+        &mut self.bytes[(layer - self.first_layer) as usize * self.layer_bytes..][..self.layer_bytes]
+    }
+}

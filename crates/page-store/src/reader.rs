@@ -1,0 +1,161 @@
+//! Finds and reads the pages of a request: on this node's disk, or else on a node that had the layers before.
+
+use crate::{
+    CopyPurpose, PageKey, PageService, PageStore,
+    protocol::{PageBuffer, PeerClient, Request, count_layers_per_read},
+    replication::{Follower, SourceState},
+    server::find_names,
+};
+use layerpool_types::PAGE_TOKENS;
+use parking_lot::Mutex;
+use std::{cmp::Reverse, io, ops::Range, sync::Arc, time::Duration};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, timeout_at},
+};
+
+const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
+
+/// How long a lookup waits for other nodes in each of its two rounds.
+const FIND_TIMEOUT: Duration = Duration::from_millis(300);
+
+impl PageService {
+    /// The number of leading `tokens` whose pages are stored in at least one layer. They follow the page of `parent`.
+    pub async fn count_stored_tokens(self: &Arc<Self>, parent: PageKey, tokens: &[u32]) -> usize {
+        let mut keys = vec![parent];
+        for page_tokens in tokens.chunks_exact(PAGE_LENGTH) {
+            keys.push(keys[keys.len() - 1].derive_child(page_tokens));
+        }
+        let page_count = self.find_pages(&keys[1..]).await.into_iter().take_while(|&is_stored| is_stored).count();
+        let rest = &tokens[page_count * PAGE_LENGTH..];
+        let partial_keys: Vec<_> = (1..=rest.len().min(PAGE_LENGTH - 1))
+            .map(|length| keys[page_count].derive_child(&rest[..length]))
+            .collect();
+        let partial_index = self.find_pages(&partial_keys).await.into_iter().rposition(|is_stored| is_stored);
+        page_count * PAGE_LENGTH + partial_index.map_or(0, |index| index + 1)
+    }
+
+    async fn find_pages(self: &Arc<Self>, keys: &[PageKey]) -> Vec<bool> {
+        let names: Vec<_> = keys.iter().map(PageKey::derive_name).collect();
+        let mut found = find_names(&self.store, &names);
+        let mut answers = JoinSet::<io::Result<Vec<bool>>>::new();
+        for source in self.list_serving_sources() {
+            if found.contains(&false) && *source.state.lock() == SourceState::Ahead {
+                let (service, request) = (self.clone(), Request::Find(names.clone()));
+                answers.spawn(async move { service.connect_peer(source.node).await?.send_request(&request).await });
+            }
+        }
+        let deadline = Instant::now() + FIND_TIMEOUT;
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.join_next()).await {
+            let answer = answer.into_iter().flatten().flatten();
+            found.iter_mut().zip(answer).for_each(|(is_stored, is_remote)| *is_stored |= is_remote);
+        }
+        found
+    }
+
+    /// Fastest link first.
+    fn list_serving_sources(&self) -> Vec<Arc<Follower>> {
+        let mut sources: Vec<_> = self.followers.lock().iter().map(|(follower, _)| follower.clone()).collect();
+        sources.retain(|source| {
+            source.purpose == CopyPurpose::Serving && *source.state.lock() != SourceState::Unreachable
+        });
+        sources
+            .sort_by_cached_key(|source| Reverse((self.estimate_link)(source.node).map(|link| link.bits_per_second)));
+        sources
+    }
+}
+
+/// Reads one stage's layers of the pages of one request. Batches may be read concurrently.
+pub struct PageReader {
+    service: Arc<PageService>,
+    layers: Range<u32>,
+    layer_bytes: usize,
+    sources: Vec<RemoteSource>,
+}
+
+struct RemoteSource {
+    follower: Arc<Follower>,
+    /// `None` once the node has failed.
+    idle_clients: Mutex<Option<Vec<PeerClient>>>,
+}
+
+#[derive(Default)]
+pub struct PageBatch {
+    /// The verified plaintext of the pages before the first miss.
+    pub bytes: Vec<u8>,
+    /// For each of those pages, whether any layer came from another node.
+    pub is_remote: Vec<bool>,
+}
+
+impl PageReader {
+    pub fn new(service: Arc<PageService>, layers: Range<u32>, layer_bytes: usize) -> Self {
+        let create_source = |follower| RemoteSource { follower, idle_clients: Some(Vec::new()).into() };
+        Self {
+            sources: service.list_serving_sources().into_iter().map(create_source).collect(),
+            service,
+            layers,
+            layer_bytes,
+        }
+    }
+
+    pub async fn read_pages(&self, keys: &[PageKey]) -> PageBatch {
+        let (layers, owned_keys, page_bytes) =
+            (self.layers.clone(), keys.to_vec(), self.layers.len() * self.layer_bytes);
+        let read_local = move |store: &PageStore| {
+            let mut bytes = vec![0; owned_keys.len() * page_bytes];
+            let pages = owned_keys.iter().zip(bytes.chunks_exact_mut(page_bytes));
+            (pages.map(|(key, page)| store.read_page(key, layers.clone(), page)).collect::<Vec<_>>(), bytes)
+        };
+        let (missing_layers, mut bytes) = self.service.run_blocking(read_local).await.unwrap_or_default();
+        let mut is_remote = Vec::new();
+        for ((key, mut missing_layers), bytes) in
+            keys.iter().zip(missing_layers).zip(bytes.chunks_exact_mut(page_bytes))
+        {
+            let mut page = PageBuffer { bytes, first_layer: self.layers.start, layer_bytes: self.layer_bytes };
+            let is_local = missing_layers.is_empty();
+            for source in &self.sources {
+                if self.fetch_layers(source, key, &mut missing_layers, &mut page).await.is_err() {
+                    *source.idle_clients.lock() = None;
+                }
+            }
+            if !missing_layers.is_empty() {
+                break;
+            }
+            is_remote.push(!is_local);
+        }
+        bytes.truncate(is_remote.len() * page_bytes);
+        PageBatch { bytes, is_remote }
+    }
+
+    /// Removes from `missing_layers` those that `source` has intact.
+    async fn fetch_layers(
+        &self,
+        source: &RemoteSource,
+        key: &PageKey,
+        missing_layers: &mut Vec<u32>,
+        page: &mut PageBuffer<'_>,
+    ) -> io::Result<()> {
+        let layers: Vec<_> =
+            missing_layers.iter().copied().filter(|layer| source.follower.layers.contains(layer)).collect();
+        if layers.is_empty() {
+            return Ok(());
+        }
+        let idle_client = source.idle_clients.lock().as_mut().ok_or(io::ErrorKind::HostUnreachable)?.pop();
+        let mut client = match idle_client {
+            Some(client) => client,
+            None => self.service.connect_peer(source.follower.node).await?,
+        };
+        let cipher = key.derive_cipher();
+        for layers in layers.chunks(count_layers_per_read(self.layer_bytes)) {
+            for (layer, authenticator) in client.read_layers(key.derive_name(), layers, page).await? {
+                if cipher.decrypt_layer(layer, &authenticator, page.get_layer_mut(layer)) {
+                    missing_layers.retain(|&other| other != layer);
+                }
+            }
+        }
+        if let Some(idle_clients) = &mut *source.idle_clients.lock() {
+            idle_clients.push(client);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! Copies the pages of this node's layers from other nodes in the background, most recently used first.
+
+use crate::{
+    PageFormat, PageService, WriteStamp,
+    file::{FileId, compute_file_bytes},
+    protocol::{
+        ListedFile, Listing, MAX_LAYER_BYTES, MAX_LISTED_FILE_COUNT, PageBuffer, PeerClient, Request,
+        count_layers_per_read,
+    },
+};
+use layerpool_types::NodeId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::time::{Instant, sleep, sleep_until};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CopyPurpose {
+    /// This node runs the layers, and the source may have pages from before. Requests read from it directly too.
+    Serving,
+    /// The source runs the layers, and this node may have to take them over.
+    Backup,
+}
+
+/// The layers whose pages are copied from each node.
+pub type PageSources = BTreeMap<(NodeId, CopyPurpose), BTreeSet<u32>>;
+
+pub(crate) struct Follower {
+    pub node: NodeId,
+    pub purpose: CopyPurpose,
+    pub layers: BTreeSet<u32>,
+    format: PageFormat,
+    pub state: Mutex<SourceState>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SourceState {
+    /// The source may have pages that this node lacks.
+    Ahead,
+    Copied,
+    Unreachable,
+}
+
+impl PageService {
+    /// Replaces the previous sources. Copies from an unchanged source continue.
+    pub fn set_sources(self: &Arc<Self>, format: PageFormat, mut sources: PageSources) {
+        let mut followers = self.followers.lock();
+        followers.retain(|(follower, _)| {
+            let key = (follower.node, follower.purpose);
+            follower.format == format && sources.get(&key) == Some(&follower.layers) && sources.remove(&key).is_some()
+        });
+        for ((node, purpose), layers) in sources {
+            let follower = Arc::new(Follower { node, purpose, layers, format, state: SourceState::Ahead.into() });
+            followers.push((follower.clone(), self.spawn_task(self.clone().follow_source(follower))));
+        }
+    }
+
+    /// The reachable sources that have pages which this node has not copied.
+    pub fn count_pending_sources(&self) -> usize {
+        self.followers.lock().iter().filter(|(follower, _)| *follower.state.lock() == SourceState::Ahead).count()
+    }
+
+    async fn follow_source(self: Arc<Self>, follower: Arc<Follower>) {
+        loop {
+            let Err(error) = self.copy_changes(&follower).await;
+            tracing::trace!(node = ?follower.node, "cannot copy KV pages: {error}");
+            *follower.state.lock() = SourceState::Unreachable;
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn copy_changes(&self, follower: &Follower) -> io::Result<Infallible> {
+        let mut client = self.connect_peer(follower.node).await?;
+        let Follower { format, layers, purpose, .. } = follower;
+        let request =
+            Request::ListChanges { format_tag: format.compute_tag(), layers: layers.clone(), purpose: *purpose };
+        let mut is_complete = true;
+        loop {
+            let listing: Listing = client.send_request(&request).await?;
+            let listed_at = SystemTime::now();
+            is_complete &= listing.len() < MAX_LISTED_FILE_COUNT;
+            let layers = layers.clone();
+            let find_missing = move |store: &crate::PageStore| {
+                let mut missing_files = Vec::new();
+                for ListedFile { id, byte_count, age } in listing {
+                    let layer_bytes = id.compute_layer_bytes(byte_count).filter(|&bytes| bytes <= MAX_LAYER_BYTES)?;
+                    let (layers, used_at) =
+                        (Vec::from_iter(layers.range(id.get_layers()).copied()), listed_at.checked_sub(age)?);
+                    for run in
+                        store.touch_layers(id.name, &layers, used_at, false).chunk_by(|layer, next| layer + 1 == *next)
+                    {
+                        let id = FileId::new(id.name, run[0]..run[0] + run.len() as u32);
+                        missing_files.push(MissingFile { id, layer_bytes, used_at });
+                    }
+                }
+                Some(missing_files)
+            };
+            for file in self.run_blocking(find_missing).await.flatten().ok_or(io::ErrorKind::InvalidData)? {
+                *follower.state.lock() = SourceState::Ahead;
+                is_complete &= self.copy_file(&mut client, follower, file).await?;
+            }
+            *follower.state.lock() = if is_complete { SourceState::Copied } else { SourceState::Ahead };
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns `false` if the source has the file and this node's disk has no room for it.
+    async fn copy_file(&self, client: &mut PeerClient, follower: &Follower, file: MissingFile) -> io::Result<bool> {
+        let MissingFile { id, layer_bytes, used_at } = file;
+        let _permit = self.copy_permits[follower.purpose as usize].acquire().await;
+        let layers = Vec::from_iter(id.get_layers());
+        // A request or another source may have supplied the page since the listing.
+        if layers.iter().all(|&layer| self.store.lock_index().find_file(id.name, layer).is_some()) {
+            return Ok(true);
+        }
+        let byte_count = compute_file_bytes(layers.len(), layer_bytes);
+        if self.run_blocking(move |store| store.has_room(byte_count, used_at)).await != Some(true) {
+            return Ok(false);
+        }
+        let (mut bytes, mut authenticators) = (vec![0; layers.len() * layer_bytes], Vec::new());
+        let mut page = PageBuffer { bytes: &mut bytes, first_layer: id.first_layer, layer_bytes };
+        for layers in layers.chunks(count_layers_per_read(layer_bytes)) {
+            let paced_until = Instant::now() + self.compute_copy_duration(follower, layers.len() * layer_bytes)?;
+            let received = client.read_layers(id.name, layers, &mut page).await?;
+            if received.len() < layers.len() {
+                return Ok(true);
+            }
+            authenticators.extend(received.into_iter().map(|(_, authenticator)| authenticator));
+            sleep_until(paced_until).await;
+        }
+        let stamp = WriteStamp { generation: client.generation, used_at };
+        Ok(self.run_blocking(move |store| store.write_file(id, &bytes, &authenticators, stamp)).await == Some(true))
+    }
+
+    /// Copies take a share of the link. It is small on Wi-Fi, where all stations share one channel.
+    fn compute_copy_duration(&self, follower: &Follower, byte_count: usize) -> io::Result<Duration> {
+        let link = (self.estimate_link)(follower.node).ok_or(io::ErrorKind::HostUnreachable)?;
+        let share = match (link.is_wired(), follower.purpose) {
+            (true, CopyPurpose::Serving) => 0.5,
+            (true, CopyPurpose::Backup) => 0.2,
+            (false, _) => 0.05,
+        };
+        Ok(Duration::from_secs_f64(8.0 * byte_count as f64 / (share * link.bits_per_second.max(1_000_000) as f64)))
+    }
+}
+
+struct MissingFile {
+    id: FileId,
+    layer_bytes: usize,
+    used_at: SystemTime,
+}

@@ -1,0 +1,130 @@
+//! Answers other nodes' requests for this node's pages.
+
+use crate::{
+    CopyPurpose, PageService, PageStore,
+    key::{FormatTag, PageName},
+    protocol::{
+        IO_TIMEOUT, ListedFile, Listing, MAX_LAYER_BYTES, MAX_LISTED_FILE_COUNT, MAX_MESSAGE_BYTES, Request,
+        count_layers_per_read,
+    },
+};
+use layerpool_transport::{Connection, read_message, write_message};
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{io::AsyncWriteExt, time::timeout};
+
+/// Above the pause of a slow link between two reads.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl PageService {
+    pub(crate) async fn serve_connection(self: Arc<Self>, mut connection: Connection) -> io::Result<Infallible> {
+        let (mut listed_revision, mut copied_revision) = (0, None::<Arc<AtomicU64>>);
+        loop {
+            let (generation, request): (u64, Request) =
+                timeout(IDLE_TIMEOUT, read_message(&mut connection, MAX_MESSAGE_BYTES)).await??;
+            if generation != self.store.get_generation() {
+                return Err(io::Error::other(format!("the peer's cache generation {generation} differs")));
+            }
+            let answer_request = async {
+                match request {
+                    Request::Find(names) => write_message(&mut connection, &find_names(&self.store, &names)).await,
+                    Request::Read { name, layers, layer_bytes } => {
+                        self.send_layers(&mut connection, name, layers, layer_bytes).await
+                    }
+                    Request::ListChanges { format_tag, layers, purpose } => {
+                        if purpose == CopyPurpose::Serving {
+                            copied_revision
+                                .get_or_insert_with(|| self.register_successor())
+                                .store(listed_revision, Relaxed);
+                        }
+                        let listing = list_changes(&self.store, format_tag, &layers, &mut listed_revision);
+                        write_message(&mut connection, &listing).await
+                    }
+                }
+            };
+            timeout(IO_TIMEOUT, answer_request).await??;
+        }
+    }
+
+    /// Waits until the nodes that now serve this node's layers have copied the pages that it has at this call.
+    pub async fn wait_until_copied(&self) {
+        let Some(revision) = self.run_blocking(|store| store.lock_index().get_revision()).await else { return };
+        let is_behind = |copied: Arc<AtomicU64>| copied.load(Relaxed) < revision;
+        while self.successor_revisions.lock().iter().filter_map(|copied| copied.upgrade()).any(is_behind) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    fn register_successor(&self) -> Arc<AtomicU64> {
+        let (revision, mut revisions) = (Arc::default(), self.successor_revisions.lock());
+        revisions.retain(|other| other.strong_count() > 0);
+        revisions.push(Arc::downgrade(&revision));
+        revision
+    }
+
+    async fn send_layers(
+        &self,
+        connection: &mut Connection,
+        name: PageName,
+        layers: Vec<u32>,
+        layer_bytes: usize,
+    ) -> io::Result<()> {
+        let layer_count = layers.len();
+        if !(1..=MAX_LAYER_BYTES).contains(&layer_bytes)
+            || !(1..=count_layers_per_read(layer_bytes)).contains(&layer_count)
+        {
+            return Err(io::Error::other(format!(
+                "a read of {layer_count} layers of {layer_bytes} bytes is out of range"
+            )));
+        }
+        let permit = self.upload_permits.clone().acquire_owned().await;
+        let read_layers = move |store: &PageStore| {
+            let mut bytes = vec![0; layer_count * layer_bytes];
+            (store.read_ciphertext(name, &layers, &mut bytes), bytes, permit)
+        };
+        let (authenticators, bytes, _permit) =
+            self.run_blocking(read_layers).await.ok_or(io::ErrorKind::Interrupted)?;
+        write_message(connection, &authenticators).await?;
+        for (part, authenticator) in bytes.chunks_exact(layer_bytes).zip(authenticators) {
+            if authenticator.is_some() {
+                connection.write_all(part).await?;
+            }
+        }
+        connection.flush().await
+    }
+}
+
+pub(crate) fn find_names(store: &PageStore, names: &[PageName]) -> Vec<bool> {
+    let index = store.lock_index();
+    names.iter().map(|&name| index.list_page_files(name).next().is_some()).collect()
+}
+
+/// Lists the changes after `listed_revision`, and advances that.
+fn list_changes(
+    store: &PageStore,
+    format_tag: FormatTag,
+    layers: &BTreeSet<u32>,
+    listed_revision: &mut u64,
+) -> Listing {
+    let index = store.lock_index();
+    let earlier_revision = std::mem::replace(listed_revision, index.get_revision());
+    let change_count = (index.get_revision() - earlier_revision) as usize;
+    let changes = index.list_by_use().rev().filter(|(_, entry)| entry.revision > earlier_revision).take(change_count);
+    changes
+        .filter(|(id, _)| id.name.format_tag == format_tag && layers.range(id.get_layers()).next().is_some())
+        .take(MAX_LISTED_FILE_COUNT)
+        .map(|(id, entry)| ListedFile {
+            id,
+            byte_count: entry.byte_count,
+            age: entry.used_at.elapsed().unwrap_or_default(),
+        })
+        .collect()
+}

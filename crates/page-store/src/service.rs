@@ -1,0 +1,123 @@
+//! The threads on which pages are encrypted, stored and transferred, at the priority of compute threads.
+
+use crate::{PageStore, protocol::PeerClient, replication::Follower};
+use layerpool_transport::{Service, Transport};
+use layerpool_types::{LinkEstimate, NodeId};
+use parking_lot::Mutex;
+use std::{
+    io,
+    sync::{Arc, Weak, atomic::AtomicU64},
+    time::{Duration, SystemTime},
+};
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::Semaphore,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+const MAX_DISK_THREAD_COUNT: usize = 12;
+/// Reads that are answered at once, each with one buffer.
+const MAX_UPLOAD_COUNT: usize = 4;
+/// A power cut loses the pages of at most this long, plus `SYNC_TIMEOUT`.
+const SYNC_INTERVAL: Duration = Duration::from_secs(4);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The path from a peer to this node, or `None` if the peer is absent.
+pub type LinkEstimator = Box<dyn Fn(NodeId) -> Option<LinkEstimate> + Send + Sync>;
+
+pub struct PageService {
+    pub(crate) store: Arc<PageStore>,
+    transport: Transport,
+    /// The runtime that owns the sockets.
+    network_runtime: Handle,
+    page_runtime: Handle,
+    pub(crate) estimate_link: LinkEstimator,
+    pub(crate) upload_permits: Arc<Semaphore>,
+    /// By `CopyPurpose`. Held during the copy of one file, which bounds both the memory and the total rate of copies.
+    pub(crate) copy_permits: [Semaphore; 2],
+    pub(crate) followers: Mutex<Vec<(Arc<Follower>, AbortOnDropHandle<()>)>>,
+    /// For each connected node that serves layers of this store, the revision of the index that it has copied.
+    pub(crate) successor_revisions: Mutex<Vec<Weak<AtomicU64>>>,
+}
+
+impl PageService {
+    /// Serves `store` to other nodes, and syncs and expires its files, until the current runtime ends.
+    pub fn start_service(
+        store: Arc<PageStore>,
+        transport: Transport,
+        estimate_link: LinkEstimator,
+    ) -> io::Result<Arc<Self>> {
+        let lower_priority = || _ = layerpool_platform::lower_thread_priority();
+        let runtime = Builder::new_current_thread()
+            .enable_time()
+            .thread_name("page-disk")
+            .max_blocking_threads(MAX_DISK_THREAD_COUNT)
+            .on_thread_start(lower_priority)
+            .build()?;
+        let mut connections = transport.listen_for_service(Service::Pages);
+        let service = Arc::new(Self {
+            store,
+            transport,
+            network_runtime: Handle::current(),
+            page_runtime: runtime.handle().clone(),
+            estimate_link,
+            upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)),
+            copy_permits: [Semaphore::new(1), Semaphore::new(1)],
+            followers: Mutex::default(),
+            successor_revisions: Mutex::default(),
+        });
+        runtime.spawn(service.clone().maintain_store());
+        let server = service.clone();
+        let listener = tokio::spawn(async move {
+            while let Some(connection) = connections.recv().await {
+                server.page_runtime.spawn(server.clone().serve_connection(connection));
+            }
+        });
+        std::thread::Builder::new().name("pages".into()).spawn(move || {
+            lower_priority();
+            _ = runtime.block_on(listener);
+        })?;
+        Ok(service)
+    }
+
+    pub fn get_store(&self) -> &Arc<PageStore> {
+        &self.store
+    }
+
+    /// Runs `task` away from the network threads. Dropping the handle cancels it.
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> AbortOnDropHandle<T> {
+        AbortOnDropHandle::new(self.page_runtime.spawn(task))
+    }
+
+    /// Runs `operation` on a disk thread, unless the future is dropped first. Returns `None` at shutdown.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&PageStore) -> T + Send + 'static,
+    ) -> Option<T> {
+        let store = self.store.clone();
+        AbortOnDropHandle::new(self.page_runtime.spawn_blocking(move || operation(&store))).await.ok()
+    }
+
+    pub(crate) async fn connect_peer(&self, node: NodeId) -> io::Result<PeerClient> {
+        (self.estimate_link)(node).ok_or(io::ErrorKind::HostUnreachable)?;
+        let transport = self.transport.clone();
+        let task = self.network_runtime.spawn(async move { transport.connect_to_node(node, Service::Pages).await });
+        let connection = tokio::time::timeout(CONNECT_TIMEOUT, AbortOnDropHandle::new(task)).await???;
+        Ok(PeerClient { connection, generation: self.store.get_generation() })
+    }
+
+    async fn maintain_store(self: Arc<Self>) {
+        loop {
+            self.run_blocking(|store| {
+                store.sync_files(SYNC_TIMEOUT);
+                store.delete_expired(SystemTime::now());
+            })
+            .await;
+            tokio::time::sleep(SYNC_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! The pages on this node's disk: `GENERATION/FILE`, where a file's modification time is its last use.
+
+use crate::{
+    file::{FileId, PageFile, write_page_file},
+    index::Index,
+    key::{Authenticator, PageKey, PageName},
+};
+use parking_lot::{Mutex, MutexGuard};
+use std::{
+    fs::{self, File},
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant, SystemTime},
+};
+
+/// A page that no request has used for this long is deleted.
+pub const EXPIRY_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Bounds the index, which takes about 200 bytes of memory for each file.
+const MAX_FILE_COUNT: usize = 100_000;
+
+/// Every method but `get_usage`, `get_generation` and `set_capacity` may block.
+pub struct PageStore {
+    directory: PathBuf,
+    /// Held while files are created or deleted, and taken before `index`.
+    writer: Mutex<WriterState>,
+    /// Never held during I/O, so that a slow disk delays no lookup.
+    index: Mutex<Index>,
+    generation: AtomicU64,
+    capacity_bytes: AtomicU64,
+    used_bytes: AtomicU64,
+    written_bytes: AtomicU64,
+    damaged_file_count: AtomicU64,
+}
+
+#[derive(Default)]
+struct WriterState {
+    budget_bytes: u64,
+    unsynced_files: Vec<FileId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreUsage {
+    pub used_bytes: u64,
+    /// Since the store was opened, as is `damaged_file_count`.
+    pub written_bytes: u64,
+    pub damaged_file_count: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct WriteStamp {
+    /// The store's generation when the write was requested. A write that a clearing has overtaken is dropped.
+    pub generation: u64,
+    pub used_at: SystemTime,
+}
+
+impl PageStore {
+    /// Indexes `directory` without reading any page. Nothing is written before `set_budget`.
+    pub fn open_directory(directory: &Path) -> Self {
+        let generations = list_entries(directory).filter_map(|entry| entry.file_name().to_str()?.parse::<u64>().ok());
+        let store = Self {
+            directory: directory.into(),
+            writer: Mutex::default(),
+            index: Mutex::default(),
+            generation: generations.max().unwrap_or(0).into(),
+            capacity_bytes: u64::MAX.into(),
+            used_bytes: 0.into(),
+            written_bytes: 0.into(),
+            damaged_file_count: 0.into(),
+        };
+        store.delete_other_generations();
+        for entry in list_entries(&store.get_generation_path()) {
+            let index_entry = || {
+                let (id, metadata) = (FileId::parse_file_name(entry.file_name().to_str()?)?, entry.metadata().ok()?);
+                id.compute_layer_bytes(metadata.len())?;
+                let used_at = metadata.modified().ok()?.min(SystemTime::now());
+                store.update_index(|index| index.insert_file(id, metadata.len(), used_at));
+                Some(())
+            };
+            if index_entry().is_none() {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+        store
+    }
+
+    pub fn get_usage(&self) -> StoreUsage {
+        StoreUsage {
+            used_bytes: self.used_bytes.load(Relaxed),
+            written_bytes: self.written_bytes.load(Relaxed),
+            damaged_file_count: self.damaged_file_count.load(Relaxed),
+        }
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.generation.load(Relaxed)
+    }
+
+    /// Deletes all pages unless they are of `generation`, which counts the cluster's clearings.
+    pub fn set_generation(&self, generation: u64) {
+        let writer = self.writer.lock();
+        if self.get_generation() != generation {
+            self.evict_while(&writer, |_, _| true);
+            self.generation.store(generation, Relaxed);
+            self.delete_other_generations();
+        }
+    }
+
+    /// Returns once the pages occupy at most `budget_bytes`.
+    pub fn set_budget(&self, budget_bytes: u64) {
+        let mut writer = self.writer.lock();
+        writer.budget_bytes = budget_bytes;
+        self.evict_while(&writer, |index, _| index.get_used_bytes() > budget_bytes);
+    }
+
+    /// Sets the size beyond which more pages are of little use. It applies from the next write, so a node that has
+    /// lost its layers keeps their pages for its successor.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.capacity_bytes.store(capacity_bytes, Relaxed);
+    }
+
+    /// Encrypts `bytes`, which has an equal part for each of `layers`, in place and stores it if there is room.
+    pub fn write_page(&self, key: &PageKey, layers: Range<u32>, bytes: &mut [u8], stamp: WriteStamp) {
+        let (cipher, parts) = (key.derive_cipher(), bytes.chunks_exact_mut(bytes.len() / layers.len()));
+        let authenticators: Vec<_> =
+            layers.clone().zip(parts).map(|(layer, part)| cipher.encrypt_layer(layer, part)).collect();
+        self.write_file(FileId::new(key.derive_name(), layers), bytes, &authenticators, stamp);
+    }
+
+    /// Records a use of the page, and returns whether all of `layers` are stored.
+    pub fn touch_page(&self, key: &PageKey, layers: Range<u32>, used_at: SystemTime) -> bool {
+        self.touch_layers(key.derive_name(), &Vec::from_iter(layers), used_at, true).is_empty()
+    }
+
+    /// Decrypts `layers` into equal parts of `bytes`, and returns those that are missing or damaged.
+    pub fn read_page(&self, key: &PageKey, layers: Range<u32>, bytes: &mut [u8]) -> Vec<u32> {
+        let (name, cipher, layers) = (key.derive_name(), key.derive_cipher(), Vec::from_iter(layers));
+        let authenticators = self.read_ciphertext(name, &layers, bytes);
+        let parts = bytes.chunks_exact_mut(bytes.len() / layers.len());
+        let mut missing_layers = Vec::new();
+        for ((layer, authenticator), part) in layers.into_iter().zip(authenticators).zip(parts) {
+            match authenticator {
+                Some(authenticator) if cipher.decrypt_layer(layer, &authenticator, part) => continue,
+                Some(_) => self.find_files(name, &[layer]).into_iter().flatten().for_each(|id| self.discard_file(id)),
+                None => {}
+            }
+            missing_layers.push(layer);
+        }
+        missing_layers
+    }
+
+    /// Deletes the pages that have expired at `now`, and those for which other programs have left no room.
+    pub fn delete_expired(&self, now: SystemTime) {
+        let writer = self.writer.lock();
+        let limit_bytes = self.measure_space_limit();
+        self.evict_while(&writer, |index, used_at| {
+            used_at + EXPIRY_DURATION < now || index.get_used_bytes() > limit_bytes
+        });
+    }
+
+    /// Syncs new files, oldest first, for at most `timeout`. The operating system writes the rest in its own time.
+    pub(crate) fn sync_files(&self, timeout: Duration) {
+        let (ids, start_time) = (std::mem::take(&mut self.writer.lock().unsynced_files), Instant::now());
+        for id in ids.into_iter().take_while(|_| start_time.elapsed() < timeout) {
+            _ = self.open_for_update(id).and_then(|file| file.sync_data());
+        }
+    }
+
+    pub(crate) fn lock_index(&self) -> MutexGuard<'_, Index> {
+        self.index.lock()
+    }
+
+    /// Returns those of `layers` that are not stored.
+    pub(crate) fn touch_layers(&self, name: PageName, layers: &[u32], used_at: SystemTime, is_local: bool) -> Vec<u32> {
+        let files = self.find_files(name, layers);
+        for id in files.chunk_by(PartialEq::eq).filter_map(|run| run[0]) {
+            if self.update_index(|index| index.touch_file(id, used_at, is_local)) {
+                _ = self.open_for_update(id).and_then(|file| file.set_modified(used_at));
+            }
+        }
+        layers.iter().zip(files).filter(|(_, id)| id.is_none()).map(|(&layer, _)| layer).collect()
+    }
+
+    /// Reads `layers` into equal parts of `bytes`. A layer without an authenticator was not read.
+    pub(crate) fn read_ciphertext(
+        &self,
+        name: PageName,
+        layers: &[u32],
+        bytes: &mut [u8],
+    ) -> Vec<Option<Authenticator>> {
+        let (files, layer_bytes) = (self.find_files(name, layers), bytes.len() / layers.len());
+        let mut authenticators = Vec::with_capacity(layers.len());
+        for run in files.chunk_by(PartialEq::eq) {
+            let indexes = authenticators.len()..authenticators.len() + run.len();
+            let mut read_run = |id| {
+                let mut file = PageFile::open_path(&self.get_file_path(id), id, layer_bytes)?;
+                for index in indexes.clone() {
+                    let part = &mut bytes[index * layer_bytes..][..layer_bytes];
+                    authenticators.push(Some(file.read_layer(layers[index], part)?));
+                }
+                io::Result::Ok(())
+            };
+            if let Some(id) = run[0].filter(|&id| read_run(id).is_err()) {
+                self.discard_file(id);
+            }
+            authenticators.resize(indexes.end, None);
+        }
+        authenticators
+    }
+
+    /// Whether a file of `byte_count` fits without evicting any that was used after `used_at`.
+    pub(crate) fn has_room(&self, byte_count: u64, used_at: SystemTime) -> bool {
+        let limit_bytes = self.compute_limit(&self.writer.lock());
+        let index = self.lock_index();
+        let has_older_file = index.list_by_use().next().is_some_and(|(_, entry)| entry.used_at < used_at);
+        byte_count <= limit_bytes && (has_older_file || fits_limit(&index, byte_count, limit_bytes))
+    }
+
+    /// Replaces the page's files within the layers of `id`. Returns whether the file was stored.
+    pub(crate) fn write_file(
+        &self,
+        id: FileId,
+        ciphertext: &[u8],
+        authenticators: &[Authenticator],
+        stamp: WriteStamp,
+    ) -> bool {
+        let mut writer = self.writer.lock();
+        let (byte_count, limit_bytes) =
+            ((ciphertext.len() + size_of_val(authenticators)) as u64, self.compute_limit(&writer));
+        if stamp.generation != self.get_generation() || byte_count > limit_bytes {
+            return false;
+        }
+        let is_replaced = |other: &FileId| id.first_layer <= other.first_layer && other.end_layer <= id.end_layer;
+        let replaced_files: Vec<_> = self.lock_index().list_page_files(id.name).filter(is_replaced).collect();
+        replaced_files.into_iter().for_each(|other| self.delete_file(&writer, other));
+        // After the clock has been set back, files from the future must not block every write.
+        let now = SystemTime::now();
+        self.evict_while(&writer, |index, used_at| {
+            !fits_limit(index, byte_count, limit_bytes) && (used_at < stamp.used_at || used_at > now)
+        });
+        if !fits_limit(&self.lock_index(), byte_count, limit_bytes) {
+            return false;
+        }
+        let result = fs::create_dir_all(self.get_generation_path())
+            .and_then(|()| write_page_file(&self.get_file_path(id), ciphertext, authenticators))
+            .and_then(|file| file.set_modified(stamp.used_at));
+        if let Err(error) = result {
+            tracing::debug!("cannot store a KV page: {error}");
+            self.delete_file(&writer, id);
+            return false;
+        }
+        self.update_index(|index| index.insert_file(id, byte_count, stamp.used_at));
+        self.written_bytes.fetch_add(byte_count, Relaxed);
+        writer.unsynced_files.push(id);
+        true
+    }
+
+    fn compute_limit(&self, writer: &WriterState) -> u64 {
+        writer.budget_bytes.min(self.capacity_bytes.load(Relaxed)).min(self.measure_space_limit())
+    }
+
+    /// Pages never take more than half of the space that would be free without them.
+    fn measure_space_limit(&self) -> u64 {
+        let free_bytes = self.directory.ancestors().find_map(|path| fs4::available_space(path).ok());
+        free_bytes.map_or(u64::MAX, |free_bytes| free_bytes.midpoint(self.used_bytes.load(Relaxed)))
+    }
+
+    /// Deletes the least recently used file as long as `must_evict` holds for its time of use.
+    fn evict_while(&self, writer: &WriterState, must_evict: impl Fn(&Index, SystemTime) -> bool) {
+        let select_file = || {
+            let index = self.lock_index();
+            index.list_by_use().next().filter(|(_, entry)| must_evict(&index, entry.used_at))
+        };
+        while let Some((id, _)) = select_file() {
+            self.delete_file(writer, id);
+        }
+    }
+
+    fn discard_file(&self, id: FileId) {
+        self.damaged_file_count.fetch_add(1, Relaxed);
+        self.delete_file(&self.writer.lock(), id);
+    }
+
+    fn delete_file(&self, _writer: &WriterState, id: FileId) {
+        self.update_index(|index| index.remove_file(id));
+        _ = fs::remove_file(self.get_file_path(id));
+    }
+
+    fn delete_other_generations(&self) {
+        for entry in list_entries(&self.directory).filter(|entry| entry.path() != self.get_generation_path()) {
+            if let Err(error) = fs::remove_dir_all(entry.path()) {
+                tracing::warn!("cannot delete the cleared KV pages in {}: {error}", entry.path().display());
+            }
+        }
+    }
+
+    fn find_files(&self, name: PageName, layers: &[u32]) -> Vec<Option<FileId>> {
+        let index = self.lock_index();
+        layers.iter().map(|&layer| index.find_file(name, layer)).collect()
+    }
+
+    fn update_index<T>(&self, update: impl FnOnce(&mut Index) -> T) -> T {
+        let mut index = self.lock_index();
+        let result = update(&mut index);
+        self.used_bytes.store(index.get_used_bytes(), Relaxed);
+        result
+    }
+
+    fn open_for_update(&self, id: FileId) -> io::Result<File> {
+        File::options().write(true).open(self.get_file_path(id))
+    }
+
+    fn get_generation_path(&self) -> PathBuf {
+        self.directory.join(self.get_generation().to_string())
+    }
+
+    fn get_file_path(&self, id: FileId) -> PathBuf {
+        self.get_generation_path().join(id.format_file_name())
+    }
+}
+
+fn fits_limit(index: &Index, added_bytes: u64, limit_bytes: u64) -> bool {
+    index.get_used_bytes() + added_bytes <= limit_bytes && index.count_files() < MAX_FILE_COUNT
+}
+
+fn list_entries(directory: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(directory).into_iter().flatten().map_while(Result::ok)
+}

@@ -1,0 +1,231 @@
+//! One store on a real directory, and several over loopback connections.
+
+use layerpool_page_store::*;
+use layerpool_transport::{Transport, testing::create_loopback_cluster};
+use layerpool_types::{CacheScope, ContentHash, LinkEstimate};
+use std::{
+    fs,
+    ops::Range,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tempfile::TempDir;
+
+const FORMAT: PageFormat = PageFormat { model: ContentHash([1; 32]), numerics_version: 2 };
+const SCOPE: CacheScope = CacheScope([3; 32]);
+const LAYER_BYTES: usize = 1000;
+/// Of four layers.
+const FILE_BYTES: u64 = 4 * (LAYER_BYTES as u64 + 28);
+
+struct Disk {
+    directory: TempDir,
+    store: Arc<PageStore>,
+}
+
+impl Disk {
+    fn create_empty() -> Self {
+        Self::open_directory(tempfile::tempdir().unwrap())
+    }
+
+    fn open_directory(directory: TempDir) -> Self {
+        let store = Arc::new(PageStore::open_directory(directory.path()));
+        store.set_budget(u64::MAX);
+        Self { directory, store }
+    }
+
+    fn write_page(&self, key: &PageKey, layers: Range<u32>, age_seconds: u64) {
+        let used_at = SystemTime::now() - Duration::from_secs(age_seconds);
+        let stamp = WriteStamp { generation: self.store.get_generation(), used_at };
+        self.store.write_page(key, layers.clone(), &mut build_plaintext(layers), stamp);
+    }
+
+    /// Also checks the bytes of the layers that were read.
+    fn list_missing_layers(&self, key: &PageKey, layers: Range<u32>) -> Vec<u32> {
+        let mut bytes = vec![0; layers.len() * LAYER_BYTES];
+        let missing_layers = self.store.read_page(key, layers.clone(), &mut bytes);
+        for (layer, part) in layers.zip(bytes.chunks(LAYER_BYTES)) {
+            assert!(missing_layers.contains(&layer) || part == build_plaintext(layer..layer + 1), "layer {layer}");
+        }
+        missing_layers
+    }
+
+    fn has_page(&self, token: u32) -> bool {
+        self.list_missing_layers(&derive_key(token), 0..4).is_empty()
+    }
+
+    fn list_files(&self) -> Vec<PathBuf> {
+        let list_paths = |path: PathBuf| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+        list_paths(self.directory.path().into()).flat_map(list_paths).collect()
+    }
+
+    fn start_service(&self, transport: &Transport) -> Arc<PageService> {
+        let link = LinkEstimate { bits_per_second: 1 << 33, round_trip_microseconds: 1, loss_per_million: 0 };
+        PageService::start_service(self.store.clone(), transport.clone(), Box::new(move |_| Some(link))).unwrap()
+    }
+}
+
+fn build_plaintext(layers: Range<u32>) -> Vec<u8> {
+    layers.flat_map(|layer| [b'a' + layer as u8; LAYER_BYTES]).collect()
+}
+
+fn derive_key(token: u32) -> PageKey {
+    FORMAT.derive_root_key(SCOPE).derive_child(&[token; 64])
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    for _ in 0..3000 {
+        if condition() {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    panic!("the condition did not hold within 30 s");
+}
+
+#[test]
+fn pages_survive_a_restart_and_other_cuts() {
+    let disk = Disk::create_empty();
+    disk.write_page(&derive_key(0), 0..4, 0);
+    disk.write_page(&derive_key(0), 4..6, 0);
+    let disk = Disk::open_directory(disk.directory);
+    assert_eq!(disk.list_missing_layers(&derive_key(0), 2..8), [6, 7]);
+}
+
+#[test]
+fn another_scope_model_numerics_version_or_prefix_neither_finds_nor_decrypts_a_page() {
+    let other_parents = [
+        FORMAT.derive_root_key(CacheScope([4; 32])),
+        PageFormat { model: ContentHash([2; 32]), ..FORMAT }.derive_root_key(SCOPE),
+        PageFormat { numerics_version: 3, ..FORMAT }.derive_root_key(SCOPE),
+        derive_key(1),
+    ];
+    for other_key in other_parents.map(|parent| parent.derive_child(&[0; 64])) {
+        let (disk, other_disk) = (Disk::create_empty(), Disk::create_empty());
+        disk.write_page(&derive_key(0), 0..4, 0);
+        assert_eq!(disk.list_missing_layers(&other_key, 0..4), [0, 1, 2, 3]);
+        let contents = fs::read(&disk.list_files()[0]).unwrap();
+        assert!(!contents.windows(8).any(|window| window.iter().all(|&byte| byte == window[0])));
+
+        other_disk.write_page(&other_key, 0..4, 0);
+        fs::write(&other_disk.list_files()[0], contents).unwrap();
+        assert_eq!(other_disk.list_missing_layers(&other_key, 0..4), [0, 1, 2, 3]);
+    }
+}
+
+#[test]
+fn damaged_file_is_a_miss_and_is_deleted() {
+    let corruptions: [fn(&mut Vec<u8>); 6] = [
+        |bytes| bytes[1500] ^= 1,
+        |bytes| bytes[4050] ^= 0x80,
+        |bytes| bytes.truncate(2000),
+        |bytes| bytes.clear(),
+        |bytes| bytes[512..1024].fill(0),
+        // Whole layers with their authenticators, at the offsets of other layers.
+        |bytes| {
+            bytes[..4 * LAYER_BYTES].rotate_left(LAYER_BYTES);
+            bytes[4 * LAYER_BYTES..].rotate_left(28);
+        },
+    ];
+    for (corrupt_bytes, is_restarted) in corruptions.into_iter().flat_map(|corrupt| [(corrupt, false), (corrupt, true)])
+    {
+        let mut disk = Disk::create_empty();
+        disk.write_page(&derive_key(0), 0..4, 0);
+        let path = disk.list_files().remove(0);
+        let mut bytes = fs::read(&path).unwrap();
+        corrupt_bytes(&mut bytes);
+        fs::write(&path, bytes).unwrap();
+        if is_restarted {
+            disk = Disk::open_directory(disk.directory);
+        }
+        assert!(!disk.has_page(0));
+        assert_eq!((disk.list_files().len(), disk.store.get_usage().used_bytes), (0, 0));
+    }
+}
+
+#[test]
+fn deleted_or_unwritable_directory_costs_only_its_pages() {
+    let disk = Disk::create_empty();
+    disk.write_page(&derive_key(0), 0..4, 0);
+    let generation_path = disk.directory.path().join("0");
+    fs::remove_dir_all(&generation_path).unwrap();
+    fs::write(&generation_path, "").unwrap();
+    disk.write_page(&derive_key(1), 0..4, 0);
+    assert_eq!([0, 1].map(|token| disk.has_page(token)), [false; 2]);
+    fs::remove_file(&generation_path).unwrap();
+    disk.write_page(&derive_key(1), 0..4, 0);
+    assert_eq!((disk.has_page(1), disk.store.get_usage().used_bytes), (true, FILE_BYTES));
+}
+
+#[test]
+fn least_recently_used_pages_yield_to_the_budget_and_expire() {
+    let disk = Disk::create_empty();
+    (0..3).for_each(|token| disk.write_page(&derive_key(token), 0..4, 1000 - u64::from(token)));
+    assert!(disk.store.touch_page(&derive_key(0), 0..4, SystemTime::now()));
+    let disk = Disk::open_directory(disk.directory);
+    disk.store.set_budget(3 * FILE_BYTES);
+    disk.write_page(&derive_key(3), 0..4, 500);
+    disk.write_page(&derive_key(4), 0..4, 2000);
+    assert_eq!([0, 1, 2, 3, 4].map(|token| disk.has_page(token)), [true, false, true, true, false]);
+    disk.store.set_budget(2 * FILE_BYTES);
+    assert_eq!(disk.list_files().len(), 2);
+    disk.store.delete_expired(SystemTime::now() + EXPIRY_DURATION - Duration::from_secs(250));
+    assert_eq!((disk.list_files().len(), disk.has_page(0)), (1, true));
+}
+
+#[test]
+fn new_generation_deletes_all_pages_and_refuses_earlier_writes() {
+    let disk = Disk::create_empty();
+    disk.write_page(&derive_key(0), 0..4, 0);
+    let disk = Disk::open_directory(disk.directory);
+    disk.store.set_generation(1);
+    let stamp = WriteStamp { generation: 0, used_at: SystemTime::now() };
+    disk.store.write_page(&derive_key(1), 0..4, &mut build_plaintext(0..4), stamp);
+    assert_eq!(disk.list_files().len(), 0);
+    disk.write_page(&derive_key(2), 0..4, 0);
+    let disk = Disk::open_directory(disk.directory);
+    disk.store.set_generation(1);
+    assert!(disk.has_page(2));
+}
+
+#[tokio::test]
+async fn backup_copies_only_its_layers_of_the_current_model() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
+    disks[0].write_page(&PageFormat { numerics_version: 1, ..FORMAT }.derive_root_key(SCOPE), 0..8, 0);
+    disks[0].write_page(&derive_key(0), 0..8, 0);
+    let sources = [((transports[0].get_node_id(), CopyPurpose::Backup), [1, 2, 5, 6].into())];
+    services[1].set_sources(FORMAT, sources.into());
+    wait_until(|| disks[1].list_missing_layers(&derive_key(0), 0..8) == [0, 3, 4, 7]).await;
+    disks[0].write_page(&derive_key(1), 0..8, 0);
+    wait_until(|| disks[1].list_missing_layers(&derive_key(1), 0..8) == [0, 3, 4, 7]).await;
+    assert_eq!(disks[1].store.get_usage().used_bytes, 2 * FILE_BYTES);
+}
+
+#[tokio::test]
+async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
+    let (transports, disks) = (create_loopback_cluster(3).await, [(); 3].map(|()| Disk::create_empty()));
+    let services = [0, 1, 2].map(|index| disks[index].start_service(&transports[index]));
+    let keys = [derive_key(0), derive_key(0).derive_child(&[0; 10]), derive_key(9)];
+    for key in &keys[..2] {
+        disks.iter().zip([0..4, 0..4, 3..6]).for_each(|(disk, layers)| disk.write_page(key, layers, 10));
+    }
+    // Each source has damage in another layer.
+    for (disk, offset) in [(&disks[0], 0), (&disks[1], LAYER_BYTES)] {
+        for path in disk.list_files() {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[offset] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    disks[0].write_page(&derive_key(7), 0..4, 10);
+    disks[2].store.set_capacity(0);
+    let sources = [0, 1].map(|index| ((transports[index].get_node_id(), CopyPurpose::Serving), (0..6).collect()));
+    services[2].set_sources(FORMAT, sources.into());
+
+    let batch = PageReader::new(services[2].clone(), 0..6, LAYER_BYTES).read_pages(&keys).await;
+    assert_eq!((batch.bytes, batch.is_remote), (build_plaintext(0..6).repeat(2), vec![true; 2]));
+    for (token, expected_count) in [(0, 74), (7, 64), (8, 0)] {
+        assert_eq!(services[2].count_stored_tokens(FORMAT.derive_root_key(SCOPE), &[token; 200]).await, expected_count);
+    }
+}
