@@ -41,6 +41,10 @@ pub enum AdminCommand {
     RevokeKey { key: String },
     /// Ends the request that `/cluster/requests` lists under `id`.
     CancelRequest { id: String },
+    /// Replies with a JSON array of `MemberCache`.
+    ShowCache,
+    /// Deletes the cached KV of every node, and of absent nodes when they return.
+    ClearCache,
 }
 
 /// Accepts a number of bytes, or text as on the command line, such as `"500 MB"`.
@@ -67,6 +71,13 @@ pub struct ShareReply {
     pub sharing: crate::SharingStatus,
     /// Present if the change is in effect, but is not yet stored or committed.
     pub warning: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberCache {
+    pub name: String,
+    /// `None` if the node does not answer.
+    pub cache: Option<layerpool_types::CacheStatus>,
 }
 
 /// The body of a successful reply to `POST /admin/command`.

@@ -34,19 +34,26 @@ pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoRespons
         ("dead_members", "Members that are down", count_members(MemberState::Dead)),
         ("budget_bytes", "This node's memory budget", local_member.map_or(0, |member| member.budget_bytes)),
         ("assigned_bytes", "Memory assigned to this node", local_member.map_or(0, |member| member.assigned_bytes)),
+        ("cache_stored_bytes", "KV pages on this node's disk", status.local.cache.stored_bytes),
         ("waiting_requests", "Open requests that have no token yet", sample.waiting_count as u64),
         ("running_requests", "Open requests that have a token", sample.running_count as u64),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
-    let pipeline = status.local.pipeline;
+    let (pipeline, cache) = (status.local.pipeline, status.local.cache);
     let counters = [
         ("probes", "Bandwidth probes by this node", status.local.probe_count),
         ("probe_sent_bytes", "Bytes sent in bandwidth probes", status.local.probe_bytes_sent),
         ("gossip_sent_bytes", "Bytes sent in gossip", status.local.gossip_bytes_sent),
         ("shard_received_bytes", "Shard bytes received from peers", status.local.shard_bytes_received),
         ("shard_sent_bytes", "Shard bytes sent to peers", status.local.shard_bytes_sent),
+        ("cache_memory_tokens", "Prompt tokens that this node's chains found in memory", cache.hits.memory_tokens),
+        ("cache_disk_tokens", "Those read from the stages' disks", cache.hits.disk_tokens),
+        ("cache_peer_tokens", "Those read from other nodes", cache.hits.peer_tokens),
+        ("cache_computed_tokens", "Those found nowhere", cache.hits.computed_tokens),
+        ("cache_written_bytes", "KV pages written to this node's disk", cache.written_bytes),
+        ("cache_damaged_files", "Page files that failed verification", cache.damaged_file_count),
         ("busy_nanoseconds", "Time that this node has computed", pipeline.busy_nanoseconds),
         ("decode_tokens", "Tokens decoded by chains whose first stage is this node", pipeline.decode_token_count),
         ("decode_compute_nanoseconds", "Their time in layers", pipeline.decode_compute_nanoseconds),

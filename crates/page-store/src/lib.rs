@@ -18,4 +18,4 @@ pub use key::{PageFormat, PageKey};
 pub use reader::{PageBatch, PageReader};
 pub use replication::{CopyPurpose, PageSources};
 pub use service::{LinkEstimator, PageService};
-pub use store::{EXPIRY_DURATION, PageStore, StoreUsage, WriteStamp};
+pub use store::{EXPIRY_DURATION, PageStore, WriteStamp};

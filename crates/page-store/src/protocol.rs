@@ -23,6 +23,8 @@ pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(20);
 /// Sent with the sender's generation. A node of another generation closes the connection.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
+    /// Answered by a `CacheStatus`, in any generation.
+    GetStatus,
     /// Answered by a `Vec<bool>`: whether any layer of each page is stored.
     Find(Vec<PageName>),
     /// Answered by a `Vec<Option<Authenticator>>`, followed by the ciphertext of each layer that has one.

@@ -65,7 +65,7 @@ impl PageService {
     }
 
     /// The reachable sources that have pages which this node has not copied.
-    pub fn count_pending_sources(&self) -> usize {
+    pub(crate) fn count_pending_sources(&self) -> usize {
         self.followers.lock().iter().filter(|(follower, _)| *follower.state.lock() == SourceState::Ahead).count()
     }
 

@@ -30,11 +30,12 @@ impl PageService {
         loop {
             let (generation, request): (u64, Request) =
                 timeout(IDLE_TIMEOUT, read_message(&mut connection, MAX_MESSAGE_BYTES)).await??;
-            if generation != self.store.get_generation() {
+            if generation != self.store.get_generation() && !matches!(request, Request::GetStatus) {
                 return Err(io::Error::other(format!("the peer's cache generation {generation} differs")));
             }
             let answer_request = async {
                 match request {
+                    Request::GetStatus => write_message(&mut connection, &self.get_status()).await,
                     Request::Find(names) => write_message(&mut connection, &find_names(&self.store, &names)).await,
                     Request::Read { name, layers, layer_bytes } => {
                         self.send_layers(&mut connection, name, layers, layer_bytes).await

@@ -1,8 +1,12 @@
 //! The threads on which pages are encrypted, stored and transferred, at the priority of compute threads.
 
-use crate::{PageStore, protocol::PeerClient, replication::Follower};
+use crate::{
+    PageStore,
+    protocol::{PeerClient, Request},
+    replication::Follower,
+};
 use layerpool_transport::{Service, Transport};
-use layerpool_types::{LinkEstimate, NodeId};
+use layerpool_types::{CacheHits, CacheStatus, LinkEstimate, NodeId};
 use parking_lot::Mutex;
 use std::{
     io,
@@ -29,6 +33,7 @@ pub type LinkEstimator = Box<dyn Fn(NodeId) -> Option<LinkEstimate> + Send + Syn
 pub struct PageService {
     pub(crate) store: Arc<PageStore>,
     transport: Transport,
+    hits: Mutex<CacheHits>,
     /// The runtime that owns the sockets.
     network_runtime: Handle,
     page_runtime: Handle,
@@ -59,6 +64,7 @@ impl PageService {
         let service = Arc::new(Self {
             store,
             transport,
+            hits: Mutex::default(),
             network_runtime: Handle::current(),
             page_runtime: runtime.handle().clone(),
             estimate_link,
@@ -83,6 +89,25 @@ impl PageService {
 
     pub fn get_store(&self) -> &Arc<PageStore> {
         &self.store
+    }
+
+    pub fn record_hits(&self, hits: CacheHits) {
+        *self.hits.lock() += hits;
+    }
+
+    pub fn get_status(&self) -> CacheStatus {
+        CacheStatus {
+            hits: *self.hits.lock(),
+            pending_source_count: self.count_pending_sources() as u32,
+            ..self.store.get_status()
+        }
+    }
+
+    pub async fn fetch_status(&self, node: NodeId) -> io::Result<CacheStatus> {
+        if node == self.transport.get_node_id() {
+            return Ok(self.get_status());
+        }
+        self.connect_peer(node).await?.send_request(&Request::GetStatus).await
     }
 
     /// Runs `task` away from the network threads. Dropping the handle cancels it.

@@ -5,6 +5,7 @@ use crate::{
     index::Index,
     key::{Authenticator, PageKey, PageName},
 };
+use layerpool_types::CacheStatus;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     fs::{self, File},
@@ -21,7 +22,7 @@ pub const EXPIRY_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Bounds the index, which takes about 200 bytes of memory for each file.
 const MAX_FILE_COUNT: usize = 100_000;
 
-/// Every method but `get_usage`, `get_generation` and `set_capacity` may block.
+/// Every method but `get_status`, `get_generation` and `set_capacity` may block.
 pub struct PageStore {
     directory: PathBuf,
     /// Held while files are created or deleted, and taken before `index`.
@@ -39,14 +40,6 @@ pub struct PageStore {
 struct WriterState {
     budget_bytes: u64,
     unsynced_files: Vec<FileId>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct StoreUsage {
-    pub used_bytes: u64,
-    /// Since the store was opened, as is `damaged_file_count`.
-    pub written_bytes: u64,
-    pub damaged_file_count: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,11 +79,14 @@ impl PageStore {
         store
     }
 
-    pub fn get_usage(&self) -> StoreUsage {
-        StoreUsage {
-            used_bytes: self.used_bytes.load(Relaxed),
+    /// The fields that concern the disk.
+    pub fn get_status(&self) -> CacheStatus {
+        CacheStatus {
+            stored_bytes: self.used_bytes.load(Relaxed),
             written_bytes: self.written_bytes.load(Relaxed),
             damaged_file_count: self.damaged_file_count.load(Relaxed),
+            generation: self.get_generation(),
+            ..CacheStatus::default()
         }
     }
 

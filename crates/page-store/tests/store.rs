@@ -139,7 +139,7 @@ fn damaged_file_is_a_miss_and_is_deleted() {
             disk = Disk::open_directory(disk.directory);
         }
         assert!(!disk.has_page(0));
-        assert_eq!((disk.list_files().len(), disk.store.get_usage().used_bytes), (0, 0));
+        assert_eq!((disk.list_files().len(), disk.store.get_status().stored_bytes), (0, 0));
     }
 }
 
@@ -154,7 +154,7 @@ fn deleted_or_unwritable_directory_costs_only_its_pages() {
     assert_eq!([0, 1].map(|token| disk.has_page(token)), [false; 2]);
     fs::remove_file(&generation_path).unwrap();
     disk.write_page(&derive_key(1), 0..4, 0);
-    assert_eq!((disk.has_page(1), disk.store.get_usage().used_bytes), (true, FILE_BYTES));
+    assert_eq!((disk.has_page(1), disk.store.get_status().stored_bytes), (true, FILE_BYTES));
 }
 
 #[test]
@@ -199,7 +199,7 @@ async fn backup_copies_only_its_layers_of_the_current_model() {
     wait_until(|| disks[1].list_missing_layers(&derive_key(0), 0..8) == [0, 3, 4, 7]).await;
     disks[0].write_page(&derive_key(1), 0..8, 0);
     wait_until(|| disks[1].list_missing_layers(&derive_key(1), 0..8) == [0, 3, 4, 7]).await;
-    assert_eq!(disks[1].store.get_usage().used_bytes, 2 * FILE_BYTES);
+    assert_eq!(disks[1].store.get_status().stored_bytes, 2 * FILE_BYTES);
 }
 
 #[tokio::test]

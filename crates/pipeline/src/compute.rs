@@ -30,7 +30,6 @@ pub enum Command {
     Submit(ExecutorId, Submission),
     Audit(ExecutorId, Fence, Audit),
     /// Copies KV pages between two steps. Dropped if the stage has stopped.
-    #[expect(dead_code, reason = "the page store is not connected yet")]
     AccessPages(ExecutorId, Box<dyn FnOnce(&mut StageModel) + Send>),
     Run(Box<dyn FnOnce(&mut ComputePool) + Send>),
 }

@@ -1,9 +1,8 @@
 //! The first stage's part of a chain: connects the scheduler to the requests' event channels.
 
 use crate::{
-    frame::{Audit, Completion, Work},
-    scheduler::{ChainEstimate, Output, RequestId, Scheduler, SchedulerConfig, UnexpectedCompletion},
-    statistics::Statistics,
+    frame::Audit,
+    scheduler::{ChainEstimate, EarlierOutput, Output, RequestId, Scheduler, SchedulerConfig},
 };
 use layerpool_types::{CacheScope, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
 use std::{
@@ -15,6 +14,9 @@ use tokio::sync::{mpsc, oneshot};
 /// Work that has been in flight this long is audited, and again at this interval.
 pub const AUDIT_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A first stage that restarts while its chain drains gives the routers this long to resume their streams.
+const RESUMPTION_PERIOD: Duration = Duration::from_secs(5);
+
 pub enum CoordinatorCommand {
     SetPhase(ChainPhase),
     /// A chain that takes no requests drops the sender.
@@ -24,104 +26,113 @@ pub enum CoordinatorCommand {
         conversation_key: u64,
         reply: oneshot::Sender<ChainEstimate>,
     },
-    /// `max_tokens` bounds the events.
-    Submit(RequestId, GenerationRequest, mpsc::UnboundedSender<GenerationEvent>),
+    Submit(RequestId, Box<(GenerationRequest, EarlierOutput)>, Client),
     Cancel(RequestId),
+    ClearCache,
+}
+
+pub struct Client {
+    /// Equal for all connections of one request.
+    pub stream_id: u64,
+    pub events: mpsc::UnboundedSender<GenerationEvent>,
 }
 
 pub struct Coordinator {
-    config: SchedulerConfig,
+    pub scheduler: Scheduler,
+    epoch: u64,
     phase: ChainPhase,
-    /// Present while the ring is linked. It lives for one incarnation, as does the prefix cache in it.
-    scheduler: Option<Scheduler>,
-    clients: HashMap<RequestId, mpsc::UnboundedSender<GenerationEvent>>,
+    /// The start of this stage, until it has seen the chain active.
+    inactive_since: Option<Instant>,
+    clients: HashMap<RequestId, Client>,
     /// The work that the latest audit did not find.
     missing_work: Option<(Instant, Audit)>,
 }
 
 impl Coordinator {
     pub fn new(config: SchedulerConfig) -> Self {
-        Self { config, phase: ChainPhase::Pending, scheduler: None, clients: HashMap::new(), missing_work: None }
-    }
-
-    pub fn get_scheduler(&self) -> Option<&Scheduler> {
-        self.scheduler.as_ref()
-    }
-
-    pub fn is_drained(&self) -> bool {
-        self.phase == ChainPhase::Draining && self.clients.is_empty()
-    }
-
-    pub fn handle_linked(&mut self) {
-        self.scheduler.get_or_insert_with(|| Scheduler::new(self.config));
-    }
-
-    pub fn handle_broken(&mut self, reason: &str) {
-        self.scheduler = None;
-        for (_, client) in self.clients.drain() {
-            _ = client.send(GenerationEvent::Failed(GenerationError::ChainFailed(reason.into())));
+        Self {
+            scheduler: Scheduler::new(config),
+            epoch: config.epoch,
+            phase: ChainPhase::Pending,
+            inactive_since: Some(Instant::now()),
+            clients: HashMap::new(),
+            missing_work: None,
         }
     }
 
-    pub fn handle_completion(&mut self, completion: Completion) -> Result<(), UnexpectedCompletion> {
-        self.scheduler.as_mut().map_or(Ok(()), |scheduler| scheduler.handle_completion(completion, Instant::now()))
+    pub fn is_drained(&self) -> bool {
+        self.phase == ChainPhase::Draining
+            && self.clients.is_empty()
+            && self.inactive_since.is_none_or(|time| time.elapsed() > RESUMPTION_PERIOD)
     }
 
     pub fn start_audit(&self) -> Option<Audit> {
-        let (issued_at, audit) = self.scheduler.as_ref()?.find_oldest_work()?;
+        let (issued_at, audit) = self.scheduler.find_oldest_work()?;
         (issued_at.elapsed() > AUDIT_INTERVAL).then_some(audit)
     }
 
     /// Returns whether work was lost. An audit can overtake a datagram that is being repeated, so it must miss twice.
     pub fn handle_audit(&mut self, audit: Audit) -> bool {
-        let missing_work = self.scheduler.as_ref().and_then(Scheduler::find_oldest_work).filter(|work| work.1 == audit);
+        let missing_work = self.scheduler.find_oldest_work().filter(|work| work.1 == audit);
         std::mem::replace(&mut self.missing_work, missing_work) == missing_work && missing_work.is_some()
     }
 
     pub fn handle_command(&mut self, command: CoordinatorCommand) {
-        let is_active = self.phase == ChainPhase::Active;
-        match (command, &mut self.scheduler) {
-            (CoordinatorCommand::SetPhase(phase), scheduler) => {
+        let is_serving = self.phase == ChainPhase::Active && self.scheduler.is_linked();
+        match command {
+            CoordinatorCommand::SetPhase(phase) => {
                 self.phase = phase;
-                scheduler.iter_mut().filter(|_| phase == ChainPhase::Draining).for_each(Scheduler::handle_drain);
+                match phase {
+                    ChainPhase::Pending => {}
+                    ChainPhase::Active => self.inactive_since = None,
+                    ChainPhase::Draining => self.scheduler.handle_drain(),
+                }
             }
-            (CoordinatorCommand::EstimateRequest { scope, prompt, conversation_key, reply }, Some(scheduler))
-                if is_active =>
-            {
-                _ = reply.send(scheduler.build_estimate(scope, &prompt, conversation_key));
+            CoordinatorCommand::EstimateRequest { scope, prompt, conversation_key, reply } if is_serving => {
+                _ = reply.send(self.scheduler.build_estimate(scope, &prompt, conversation_key));
             }
-            (CoordinatorCommand::Submit(id, request, client), Some(scheduler)) if is_active => {
-                self.clients.insert(id, client);
-                scheduler.handle_request(id, request, Instant::now());
+            CoordinatorCommand::EstimateRequest { .. } => {}
+            CoordinatorCommand::Submit(id, submission, client) => {
+                let (request, earlier) = *submission;
+                // The router has given up its earlier connection, which may not have timed out here yet.
+                if let Some((&earlier_id, _)) =
+                    self.clients.iter().find(|(_, other)| other.stream_id == client.stream_id)
+                {
+                    self.cancel_request(earlier_id);
+                }
+                if is_serving || (self.phase != ChainPhase::Pending && !earlier.delivered_tokens.is_empty()) {
+                    self.clients.insert(id, client);
+                    self.scheduler.handle_request(id, request, earlier, Instant::now());
+                } else {
+                    let reason = format!("the chain of epoch {} is not linked and active", self.epoch);
+                    _ = client.events.send(GenerationEvent::Failed(GenerationError::Unavailable(reason)));
+                }
             }
-            (CoordinatorCommand::Submit(_, _, client), _) => {
-                let reason = format!("the chain of epoch {} is not linked and active", self.config.epoch);
-                _ = client.send(GenerationEvent::Failed(GenerationError::Unavailable(reason)));
-            }
-            (CoordinatorCommand::Cancel(id), Some(scheduler)) if self.clients.contains_key(&id) => {
-                self.clients.remove(&id);
-                scheduler.handle_cancellation(id, Instant::now());
-            }
-            (CoordinatorCommand::EstimateRequest { .. } | CoordinatorCommand::Cancel(_), _) => {}
+            CoordinatorCommand::Cancel(id) => self.cancel_request(id),
+            CoordinatorCommand::ClearCache => self.scheduler.clear_cache(),
         }
     }
 
-    /// Delivers the scheduler's events, and passes its new work to `submit_work`.
-    pub fn dispatch_outputs(&mut self, statistics: &Statistics, mut submit_work: impl FnMut(Work, Vec<u32>)) {
-        while let Some(output) = self.scheduler.as_mut().and_then(Scheduler::poll_output) {
-            match output {
-                Output::Work(work, tokens) => submit_work(work, tokens),
-                Output::Event(id, event) => {
-                    let is_final = event.is_final();
-                    if let Some(client) = self.clients.get(&id) {
-                        _ = client.send(event);
-                    }
-                    if is_final {
-                        self.clients.remove(&id);
-                    }
-                }
-                Output::DecodeStep(step) => statistics.record_decode(step),
+    /// Delivers the scheduler's events, and returns its next other output.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        loop {
+            let (id, event) = match self.scheduler.poll_output()? {
+                Output::Event(id, event) => (id, event),
+                output => return Some(output),
+            };
+            let is_final = event.is_final();
+            if let Some(client) = self.clients.get(&id) {
+                _ = client.events.send(event);
             }
+            if is_final {
+                self.clients.remove(&id);
+            }
+        }
+    }
+
+    fn cancel_request(&mut self, id: RequestId) {
+        if self.clients.remove(&id).is_some() {
+            self.scheduler.handle_cancellation(id, Instant::now());
         }
     }
 }
@@ -134,13 +145,9 @@ mod tests {
     #[test]
     fn work_is_lost_once_two_consecutive_audits_miss_it() {
         let mut coordinator = Coordinator::new(CONFIG);
-        coordinator.handle_linked();
-        coordinator.handle_command(CoordinatorCommand::SetPhase(ChainPhase::Active));
-        coordinator.handle_command(CoordinatorCommand::Submit(
-            0,
-            GenerationRequest::new(vec![1; 5], 1),
-            mpsc::unbounded_channel().0,
-        ));
+        coordinator.scheduler.handle_linked(1, Instant::now());
+        let request = GenerationRequest::new(vec![1; 5], 1);
+        coordinator.scheduler.handle_request(0, request, EarlierOutput::default(), Instant::now());
         let missed = Audit { slot: 0, end_position: 5, is_found: false };
         let (found, completed) = (Audit { is_found: true, ..missed }, Audit { end_position: 4, ..missed });
         let verdicts =

@@ -30,6 +30,17 @@ impl<T> FairQueue<T> {
         serve_front(&mut self.users, |scopes| serve_front(scopes, VecDeque::pop_front))
     }
 
+    /// Serves a scope whose oldest item `is_selected`, out of turn.
+    pub fn take_item(&mut self, is_selected: impl Fn(&T) -> bool) -> Option<T> {
+        let find_scope =
+            |scopes: &RoundRobin<CacheScope, T>| scopes.iter().position(|(_, items)| is_selected(&items[0]));
+        let (user_index, scope_index) =
+            self.users.iter().enumerate().find_map(|(index, (_, scopes))| Some((index, find_scope(scopes)?)))?;
+        self.users[user_index].1.make_contiguous()[..=scope_index].rotate_right(1);
+        self.users.make_contiguous()[..=user_index].rotate_right(1);
+        self.pop_item()
+    }
+
     /// Removes the newest item of the user and scope that have the most. `newest_owner` loses a tie.
     pub fn evict_item(&mut self, newest_owner: (u64, CacheScope)) -> Option<T> {
         let (_, scopes) =

@@ -1,9 +1,11 @@
 //! What travels around a chain's ring: first stage, later stages, and back to the first.
 
+use layerpool_page_store::PageKey;
 use layerpool_types::{ChainId, SampledToken, SamplingParameters};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
-/// Ties a frame to one chain and to one lifetime of its KV cache. A stage drops frames with any other fence.
+/// Ties a frame to one chain and to one uninterrupted period of its ring. A stage drops frames with any other fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
     pub chain: ChainId,
@@ -13,7 +15,7 @@ pub struct Fence {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// Makes each stage forget its sessions and adopt the fence. The chain is linked when this frame returns.
-    Begin(Fence),
+    Begin(Fence, CacheIdentity),
     /// A link was reset or a stage lost its state. Travels on to the first stage.
     Broken {
         reason: String,
@@ -22,6 +24,7 @@ pub enum Frame {
     Work(Fence, Work, #[serde(skip)] Vec<f32>),
     Completion(Fence, Completion),
     Audit(Fence, Audit),
+    Pages(Fence, PageMessage),
 }
 
 impl Frame {
@@ -32,9 +35,11 @@ impl Frame {
 
     pub fn get_fence(&self) -> Option<Fence> {
         match *self {
-            Self::Begin(fence) | Self::Work(fence, ..) | Self::Completion(fence, _) | Self::Audit(fence, _) => {
-                Some(fence)
-            }
+            Self::Begin(fence, _)
+            | Self::Pages(fence, _)
+            | Self::Work(fence, ..)
+            | Self::Completion(fence, _)
+            | Self::Audit(fence, _) => Some(fence),
             Self::Broken { .. } => None,
         }
     }
@@ -44,7 +49,7 @@ impl Frame {
         match self {
             Self::Work(_, work, _) => Some((work.slot, work.get_decode_serial()?)),
             Self::Completion(_, completion) => Some((completion.slot, completion.decode_serial?)),
-            Self::Begin(_) | Self::Broken { .. } | Self::Audit(..) => None,
+            Self::Begin(..) | Self::Pages(..) | Self::Broken { .. } | Self::Audit(..) => None,
         }
     }
 
@@ -70,6 +75,8 @@ pub struct Work {
     pub session_setup: Option<Box<SessionSetup>>,
     /// Appended to the slot's page table.
     pub new_pages: Vec<u32>,
+    /// Those of `new_pages` that no longer hold what they held before.
+    pub allocations: Vec<PageAllocation>,
     /// The layer that these rows enter next. Only running a layer increments it.
     pub next_layer: u32,
     pub timing: Timing,
@@ -151,6 +158,65 @@ pub struct SessionSetup {
 pub struct PageCopy {
     pub source: u32,
     pub destination: u32,
+}
+
+/// Tells the first stage whether all stages still hold the pages that it has confirmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheIdentity {
+    /// Random for each start of the first stage.
+    pub scheduler_id: u64,
+    /// The sum of a random number from each stage, which it replaces whenever its pages may have changed.
+    pub digest: u64,
+}
+
+/// One use of a page of KV memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageAllocation {
+    pub page: u32,
+    pub version: u64,
+}
+
+pub type KeyedPage = (PageAllocation, PageKey);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageMessage {
+    Store(StoreRequest),
+    /// Each stage passes this on at once, so that all read in parallel, for at most `page_timeout` a page.
+    Restore {
+        slot: u32,
+        pages: Vec<KeyedPage>,
+        page_timeout: Duration,
+    },
+    /// Follows `Restore`. Each stage holds it until its own reading has ended.
+    Restored(RestoreResult),
+}
+
+/// Consecutive confirmed pages of one session, which each stage writes behind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreRequest {
+    pub pages: Vec<KeyedPage>,
+    /// The index of `pages[0]` in the session's page table.
+    pub first_index: u32,
+    /// The session found earlier pages in a cache.
+    pub first_computed_index: u32,
+    /// The pages count as used at the session's start.
+    pub session_age: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreResult {
+    pub slot: u32,
+    /// The leading pages that every stage has in memory.
+    pub page_count: u32,
+    /// The most pages that a stage has read from other nodes.
+    pub remote_page_count: u32,
+}
+
+impl RestoreResult {
+    pub fn combine_with(self, other: Self) -> Self {
+        let remote_page_count = self.remote_page_count.max(other.remote_page_count);
+        Self { page_count: self.page_count.min(other.page_count), remote_page_count, ..self }
+    }
 }
 
 /// Confirms that every layer holds the slot's KV up to `end_position`. That of rejected draft rows is overwritten later.

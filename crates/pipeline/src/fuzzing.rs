@@ -2,11 +2,12 @@
 
 use crate::{
     erasure::{Assembly, Piece, split_message},
-    frame::{Completion, Fence, Frame, SessionSetup, Timing, Work, WorkKind},
+    frame::{Completion, Fence, Frame, PageAllocation, PageMessage, SessionSetup, Timing, Work, WorkKind},
     link::{LinkMessage, read_frames, write_frame},
     request_server::{RouterMessage, StreamMessage},
 };
 use futures::FutureExt;
+use layerpool_page_store::PageFormat;
 use layerpool_transport::testing::{FuzzTarget, decode_sequence, encode_sample};
 use layerpool_types::{ChainId, ContentHash, GenerationEvent, SampledToken};
 use std::{borrow::Cow, sync::LazyLock};
@@ -24,6 +25,9 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Builder::new_current_thread
 
 fn list_streams() -> Vec<Vec<u8>> {
     let fence = Fence { chain: ChainId { epoch: 1, hash: ContentHash([1; 32]) }, incarnation: 2 };
+    let allocation = PageAllocation { page: 5, version: 1 };
+    let key = PageFormat { model: fence.chain.hash, numerics_version: 1 }.derive_root_key(Default::default());
+    let restore = PageMessage::Restore { slot: 1, pages: vec![(allocation, key)], page_timeout: Default::default() };
     let work = Work {
         slot: 1,
         start_position: 32,
@@ -36,6 +40,7 @@ fn list_streams() -> Vec<Vec<u8>> {
             page_copy: None,
         })),
         new_pages: vec![4, 5],
+        allocations: vec![allocation],
         next_layer: 8,
         timing: Timing::default(),
     };
@@ -44,7 +49,12 @@ fn list_streams() -> Vec<Vec<u8>> {
     let mut stream = Vec::new();
     let fragment = LinkMessage::Fragment(Cow::Borrowed(serde_bytes::Bytes::new(&[0; MAX_ACTIVATION_BYTES])));
     RUNTIME.block_on(layerpool_transport::write_message(&mut stream, &fragment)).unwrap();
-    for frame in [Frame::Work(fence, work, Vec::new()), Frame::Completion(fence, completion), Frame::Begin(fence)] {
+    for frame in [
+        Frame::Work(fence, work, Vec::new()),
+        Frame::Completion(fence, completion),
+        Frame::Begin(fence, Default::default()),
+        Frame::Pages(fence, restore),
+    ] {
         RUNTIME.block_on(write_frame(&mut stream, &frame)).unwrap();
     }
     let estimate = RouterMessage::EstimateRequest {

@@ -6,15 +6,21 @@ use crate::{
     coordinator::{Coordinator, CoordinatorCommand},
     datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
     executor::{BatchLimits, Executor, StageResources},
+    frame::CacheIdentity,
     heartbeat::{SILENCE_TIMEOUT, read_within},
     link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
     request_server::serve_request,
-    scheduler::SchedulerConfig,
+    retry_drafts::RetryDrafts,
+    scheduler::{PromptCost, SchedulerConfig},
     stage::{StageChannels, StageCommand, StageDriver, StageStatus},
+    stage_pages::StagePages,
     statistics::Statistics,
 };
+use layerpool_page_store::{PageFormat, PageService};
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{Chain, ChainPhase, HopFault, ModelProfile, NodeId, PipelineCounters, WINDOW_BATCH_COUNT};
+use layerpool_types::{
+    Chain, ChainPhase, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters, WINDOW_BATCH_COUNT,
+};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -37,6 +43,8 @@ pub struct StageHost {
     transport: Transport,
     compute: ComputeThread,
     relay: RelaySender,
+    page_service: Arc<PageService>,
+    pub(crate) retry_drafts: RetryDrafts,
     statistics: Arc<Statistics>,
     stages: Mutex<HashMap<StageAddress, Registration>>,
     next_id: AtomicU64,
@@ -59,6 +67,7 @@ impl StageHost {
     pub fn start_service(
         transport: Transport,
         compute: ComputeThread,
+        page_service: Arc<PageService>,
         estimate_hop: HopEstimator,
         is_speculation_enabled: bool,
     ) -> Arc<Self> {
@@ -69,6 +78,8 @@ impl StageHost {
             transport,
             compute,
             relay,
+            page_service,
+            retry_drafts: RetryDrafts::default(),
             statistics: Arc::default(),
             stages: Mutex::default(),
             next_id: AtomicU64::new(0),
@@ -98,6 +109,14 @@ impl StageHost {
         self.statistics.get_counters()
     }
 
+    /// Forgets the idle pages of the chains that begin on this node, and the output of interrupted requests.
+    pub fn clear_cache(&self) {
+        self.retry_drafts.clear_entries();
+        for stage in self.stages.lock().values() {
+            _ = stage.commands.send(StageCommand::Coordinate(CoordinatorCommand::ClearCache));
+        }
+    }
+
     /// Runs stage `stage_index` of `chain`, which starts as `ChainPhase::Pending`.
     pub fn start_stage(
         self: &Arc<Self>,
@@ -113,7 +132,10 @@ impl StageHost {
         let coordinator = (stage_index == 0).then(|| {
             Coordinator::new(SchedulerConfig {
                 epoch: chain.epoch,
+                page_format: get_page_format(chain.model),
+                first_page_version: rand::random(),
                 slot_count: chain.slot_count,
+                max_session_count: chain.get_max_session_count(),
                 context_tokens: chain.context_tokens,
                 vocabulary_size: resources.model.get_vocabulary_size() as u32,
                 chunk_rows: limits.prompt_rows,
@@ -122,6 +144,7 @@ impl StageHost {
                     .max(limits.prompt_rows),
                 session_chunk_count: stage_count + 1,
                 decode_cost: DecodeCost::from_profile(profile),
+                prompt_cost: PromptCost::from_profile(profile),
                 is_speculation_enabled: self.is_speculation_enabled,
             })
         });
@@ -134,6 +157,12 @@ impl StageHost {
         let (status_sender, status) = watch::channel(StageStatus::default());
         let executor_id = self.allocate_id();
         let statistics = self.statistics.clone();
+        let pages = StagePages::start_writer(
+            self.page_service.clone(),
+            (self.compute.clone(), executor_id),
+            (&chain, &chain.stages[stage_index]),
+            resources.model.get_layer_page_bytes(),
+        );
         let executor = Executor::new(
             resources,
             chain.clone(),
@@ -167,6 +196,8 @@ impl StageHost {
             statistics,
             status: status_sender,
             fence: None,
+            pages,
+            cache_identity: CacheIdentity { scheduler_id: rand::random(), digest: rand::random() },
             decode_serials: Vec::new(),
         };
         let channels = StageChannels { commands, outbound_events, violations };
@@ -221,6 +252,10 @@ impl Drop for RunningStage {
         self.host.stages.lock().remove(&self.address);
         self.host.compute.send_command(Command::Remove(self.executor_id));
     }
+}
+
+pub fn get_page_format(model: ContentHash) -> PageFormat {
+    PageFormat { model, numerics_version: layerpool_kernels::NUMERICS_VERSION }
 }
 
 fn compute_batch_limits(profile: &ModelProfile, slot_count: u32) -> BatchLimits {

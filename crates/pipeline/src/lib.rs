@@ -21,14 +21,16 @@ mod link;
 mod prefix_cache;
 mod prompt_priority;
 mod request_server;
+mod retry_drafts;
 mod router;
 mod scheduler;
 mod stage;
+mod stage_pages;
 mod statistics;
 
 pub use compute::ComputeThread;
 pub use datagram_relay::HopEstimator;
 pub use executor::StageResources;
-pub use host::{RunningStage, StageHost};
-pub use router::{Route, Router, RoutingTable};
+pub use host::{RunningStage, StageHost, get_page_format};
+pub use router::{ResumableChain, Route, Router, RoutingTable};
 pub use stage::StageStatus;

@@ -1,23 +1,32 @@
 //! KV page allocation for a whole chain. Idle pages form one prefix tree for each cache scope, and are evicted only
 //! when a page is needed.
 
-use crate::frame::PageCopy;
-use layerpool_types::{CacheScope, PAGE_TOKENS};
-use std::collections::BTreeSet;
+use crate::frame::{KeyedPage, PageAllocation, PageCopy};
+use layerpool_page_store::PageKey;
+use layerpool_types::PAGE_TOKENS;
+use std::{collections::BTreeSet, ops::Range};
 
-const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
+pub const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 
 #[derive(Default)]
 struct Page {
-    scope: CacheScope,
     /// The tokens whose KV every layer has confirmed.
     tokens: Vec<u32>,
+    /// Present once there are `tokens`. For a first page, this is the root key of its scope.
+    parent_key: Option<PageKey>,
+    version: u64,
     /// Of the session that last wrote to the page.
     conversation_key: u64,
     parent: Option<u32>,
     children: Vec<u32>,
     reference_count: u32,
     release_order: u64,
+}
+
+impl Page {
+    fn derive_key(&self) -> PageKey {
+        self.parent_key.expect("the page is confirmed").derive_child(&self.tokens)
+    }
 }
 
 pub struct PrefixCache {
@@ -27,17 +36,26 @@ pub struct PrefixCache {
     /// Unreferenced pages by (`release_order`, index). Children are released before parents, so the first is a leaf.
     idle_pages: BTreeSet<(u64, u32)>,
     release_count: u64,
+    last_version: u64,
 }
 
 /// The pages that one session references, in position order.
-#[derive(Default)]
 pub struct PageTable {
-    scope: CacheScope,
+    /// Of the session's cache scope.
+    pub root_key: PageKey,
     pub pages: Vec<u32>,
     /// Positions whose KV every layer has confirmed.
     pub confirmed_count: usize,
     /// Keeps its source referenced until the first confirmation.
     pub page_copy: Option<PageCopy>,
+    /// Those that the stages have not been told of.
+    pub allocations: Vec<PageAllocation>,
+}
+
+impl PageTable {
+    pub fn new(root_key: PageKey) -> Self {
+        Self { root_key, pages: Vec::new(), confirmed_count: 0, page_copy: None, allocations: Vec::new() }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,26 +65,29 @@ struct Match {
 }
 
 impl PrefixCache {
-    pub fn new(page_count: u32) -> Self {
+    /// Page versions count up from `first_version`, which should differ from those of any earlier cache of the chain.
+    pub fn new(page_count: u32, first_version: u64) -> Self {
         Self {
             pages: (0..page_count).map(|_| Page::default()).collect(),
             roots: Vec::new(),
             empty_pages: (0..page_count).rev().collect(),
             idle_pages: BTreeSet::new(),
             release_count: 0,
+            last_version: first_version,
         }
     }
 
     /// The length of the longest cached prefix of `tokens`, and the conversation that computed its end.
-    pub fn find_prefix(&self, scope: CacheScope, tokens: &[u32]) -> (usize, Option<u64>) {
-        let Match { token_count, last_page } = self.find_longest_match(scope, tokens);
+    pub fn find_prefix(&self, root_key: PageKey, tokens: &[u32]) -> (usize, Option<u64>) {
+        let Match { token_count, last_page } = self.find_longest_match(root_key, tokens);
         (token_count, last_page.map(|index| self.pages[index as usize].conversation_key))
     }
 
-    /// References the longest cached prefix of `tokens`. Without `may_copy`, a partly shared page that would have
+    /// Replaces `table` by the longest cached prefix of `tokens`. Without `may_copy`, a partly shared page that would have
     /// to be duplicated is recomputed instead, which saves the session one referenced page.
-    pub fn acquire_prefix(&mut self, scope: CacheScope, tokens: &[u32], may_copy: bool) -> PageTable {
-        let Match { token_count, last_page } = self.find_longest_match(scope, tokens);
+    pub fn acquire_prefix(&mut self, table: &mut PageTable, tokens: &[u32], may_copy: bool) {
+        self.release_table(table);
+        let Match { token_count, last_page } = self.find_longest_match(table.root_key, tokens);
         let mut pages: Vec<u32> =
             std::iter::successors(last_page, |&index| self.pages[index as usize].parent).collect();
         pages.reverse();
@@ -80,17 +101,16 @@ impl PrefixCache {
             pages.pop();
         }
         pages.iter().for_each(|&index| self.acquire_page(index));
-        let mut table = PageTable { scope, confirmed_count: token_count, pages, page_copy: None };
+        (table.pages, table.confirmed_count) = (pages, token_count);
         match copy_source {
             Some(source) if may_copy => {
                 self.acquire_page(source);
-                self.extend_table(&mut table, token_count);
+                self.extend_table(table, token_count);
                 table.page_copy = Some(PageCopy { source, destination: table.pages[token_count / PAGE_LENGTH] });
             }
             Some(_) => table.confirmed_count -= shared_length,
             None => {}
         }
-        table
     }
 
     /// Grows `table` to cover `position_count` positions. The caller's reservation guarantees unreferenced pages.
@@ -98,7 +118,10 @@ impl PrefixCache {
         while table.pages.len() * PAGE_LENGTH < position_count {
             let index = self.empty_pages.pop().unwrap_or_else(|| self.evict_oldest_page());
             let parent = table.pages.last().copied();
-            self.pages[index as usize] = Page { scope: table.scope, parent, reference_count: 1, ..Page::default() };
+            self.last_version = self.last_version.wrapping_add(1);
+            table.allocations.push(PageAllocation { page: index, version: self.last_version });
+            self.pages[index as usize] =
+                Page { version: self.last_version, parent, reference_count: 1, ..Page::default() };
             self.get_children_mut(parent).push(index);
             table.pages.push(index);
         }
@@ -108,9 +131,11 @@ impl PrefixCache {
     pub fn confirm_tokens(&mut self, table: &mut PageTable, tokens: &[u32], conversation_key: u64) {
         let first_page = table.confirmed_count / PAGE_LENGTH;
         for (page_tokens, &index) in tokens.chunks(PAGE_LENGTH).zip(&table.pages).skip(first_page) {
+            let Page { parent, parent_key, .. } = self.pages[index as usize];
+            let parent_key = parent_key.unwrap_or_else(|| self.derive_page_key(parent, table));
             let page = &mut self.pages[index as usize];
             page.tokens.extend_from_slice(&page_tokens[page.tokens.len()..]);
-            page.conversation_key = conversation_key;
+            (page.parent_key, page.conversation_key) = (Some(parent_key), conversation_key);
         }
         table.confirmed_count = tokens.len();
         if let Some(copy) = table.page_copy.take() {
@@ -118,18 +143,44 @@ impl PrefixCache {
         }
     }
 
-    /// No work of the session may be in flight.
-    pub fn release_table(&mut self, table: PageTable) {
+    /// The parent key of the next page of `table`, all of whose pages are full.
+    pub fn get_last_key(&self, table: &PageTable) -> PageKey {
+        self.derive_page_key(table.pages.last().copied(), table)
+    }
+
+    /// The pages at `indexes` of `table` must be confirmed.
+    pub fn list_keyed_pages(&self, table: &PageTable, indexes: Range<usize>) -> Vec<KeyedPage> {
+        let describe_page = |&index: &u32| {
+            let page = &self.pages[index as usize];
+            (PageAllocation { page: index, version: page.version }, page.derive_key())
+        };
+        table.pages[indexes].iter().map(describe_page).collect()
+    }
+
+    /// Empties `table`. No work of the session may be in flight.
+    pub fn release_table(&mut self, table: &mut PageTable) {
+        let table = std::mem::replace(table, PageTable::new(table.root_key));
         let copy_source = table.page_copy.map(|copy| copy.source);
         for index in copy_source.into_iter().chain(table.pages.into_iter().rev()) {
             self.release_page(index);
         }
     }
 
+    pub fn evict_idle_pages(&mut self) {
+        while !self.idle_pages.is_empty() {
+            let index = self.evict_oldest_page();
+            self.empty_pages.push(index);
+        }
+    }
+
+    fn derive_page_key(&self, index: Option<u32>, table: &PageTable) -> PageKey {
+        index.map_or(table.root_key, |index| self.pages[index as usize].derive_key())
+    }
+
     /// Sessions that computed one prefix at the same time leave equal siblings, so the search follows all of them.
-    fn find_longest_match(&self, scope: CacheScope, tokens: &[u32]) -> Match {
+    fn find_longest_match(&self, root_key: PageKey, tokens: &[u32]) -> Match {
         let mut best = Match::default();
-        let roots = self.roots.iter().filter(|&&index| self.pages[index as usize].scope == scope);
+        let roots = self.roots.iter().filter(|&&index| self.pages[index as usize].parent_key == Some(root_key));
         let mut candidates: Vec<(u32, usize)> = roots.map(|&index| (index, 0)).collect();
         while let Some((index, start)) = candidates.pop() {
             let page = &self.pages[index as usize];
@@ -153,7 +204,10 @@ impl PrefixCache {
     fn release_page(&mut self, index: u32) {
         let page = &mut self.pages[index as usize];
         page.reference_count -= 1;
-        if page.reference_count == 0 {
+        if page.reference_count == 0 && page.tokens.is_empty() {
+            self.unlink_page(index);
+            self.empty_pages.push(index);
+        } else if page.reference_count == 0 {
             self.release_count += 1;
             page.release_order = self.release_count;
             self.idle_pages.insert((self.release_count, index));
@@ -161,10 +215,14 @@ impl PrefixCache {
     }
 
     fn evict_oldest_page(&mut self) -> u32 {
-        let (_, index) = self.idle_pages.pop_first().expect("each slot has a full context of pages reserved");
+        let (_, index) = self.idle_pages.pop_first().expect("each session has reserved its pages");
+        self.unlink_page(index);
+        index
+    }
+
+    fn unlink_page(&mut self, index: u32) {
         assert!(self.pages[index as usize].children.is_empty(), "evicted page {index} is not a leaf");
         self.get_children_mut(self.pages[index as usize].parent).retain(|&child| child != index);
-        index
     }
 
     fn get_children_mut(&mut self, parent: Option<u32>) -> &mut Vec<u32> {

@@ -1,11 +1,12 @@
 //! The first stage's end of a request's connection.
 
 use crate::{
-    coordinator::CoordinatorCommand,
+    coordinator::{Client, CoordinatorCommand},
     heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
     host::StageHost,
     link::StageAddress,
-    scheduler::ChainEstimate,
+    retry_drafts::OutputRecorder,
+    scheduler::{ChainEstimate, EarlierOutput},
     stage::StageCommand,
 };
 use layerpool_transport::{Connection, write_message};
@@ -23,6 +24,7 @@ const ROUTER_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(2);
 
 /// From the router to the first stage.
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a message exists only while it is encoded or decoded")]
 pub enum RouterMessage<'a> {
     /// Answered by an `Option<ChainEstimate>`.
     EstimateRequest {
@@ -34,7 +36,9 @@ pub enum RouterMessage<'a> {
     /// Answered by `StreamMessage`s. Closing the connection cancels the request.
     Submit {
         chain: ChainId,
+        stream_id: u64,
         request: Cow<'a, GenerationRequest>,
+        earlier: EarlierOutput,
     },
     Heartbeat,
 }
@@ -67,12 +71,18 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 );
                 write_message(&mut writer, &estimate.await.ok()).await?;
             }
-            RouterMessage::Submit { chain, request } => {
+            RouterMessage::Submit { chain, stream_id, request, mut earlier } => {
                 let (id, (sender, events)) = (host.allocate_id(), mpsc::unbounded_channel());
-                send_command(chain, CoordinatorCommand::Submit(id, request.into_owned(), sender));
+                // A retry may arrive through another router.
+                let mut output = host.retry_drafts.start_recording(&request);
+                output.tokens.clone_from(&earlier.delivered_tokens);
+                earlier.draft_tokens = std::cmp::max_by_key(earlier.draft_tokens, output.find_draft(), Vec::len);
+                let (submission, client) =
+                    (Box::new((request.into_owned(), earlier)), Client { stream_id, events: sender });
+                send_command(chain, CoordinatorCommand::Submit(id, submission, client));
                 // The router closes first: closing over unread heartbeats would reset the connection and discard
                 // events that are still in the socket's buffer.
-                let result = tokio::try_join!(write_events(&mut writer, events), read_heartbeats(&mut reader));
+                let result = tokio::try_join!(write_events(&mut writer, events, output), read_heartbeats(&mut reader));
                 send_command(chain, CoordinatorCommand::Cancel(id));
                 return result.map(drop);
             }
@@ -88,6 +98,7 @@ async fn read_heartbeats(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()
 async fn write_events(
     writer: &mut (impl AsyncWrite + Unpin),
     mut events: mpsc::UnboundedReceiver<GenerationEvent>,
+    mut output: OutputRecorder<'_>,
 ) -> io::Result<()> {
     let mut index = 0;
     loop {
@@ -98,6 +109,11 @@ async fn write_events(
         let event = event.unwrap_or_else(|| {
             GenerationEvent::Failed(GenerationError::ChainFailed("its first stage is not loaded".into()))
         });
+        match &event {
+            GenerationEvent::Token(token) => output.tokens.push(token.id),
+            GenerationEvent::Finished(_) => output.is_finished = true,
+            _ => {}
+        }
         let is_final = event.is_final();
         write_message(writer, &StreamMessage::Event { index, event }).await?;
         if is_final {

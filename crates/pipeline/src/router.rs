@@ -1,17 +1,20 @@
-//! The client's node: pins a request to one chain and relays its events.
+//! The client's node: pins a request to one chain, relays its events, and resumes it after an outage of that chain.
+
+mod relay;
 
 use crate::{
     chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_estimate},
-    heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
-    request_server::{RouterMessage, StreamMessage},
-    scheduler::ChainEstimate,
+    heartbeat::{SILENCE_TIMEOUT, limit_time, read_within},
+    request_server::RouterMessage,
+    retry_drafts::RetryDrafts,
+    scheduler::{ChainEstimate, find_finish_reason},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport, write_message};
 use layerpool_types::{ChainId, ContentHash, GenerationError, GenerationEvent, GenerationRequest, NodeId};
-use std::{borrow::Cow, convert::Infallible, io, sync::Arc, time::Duration};
+use relay::Relay;
+use std::{borrow::Cow, io, sync::Arc, time::Duration};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
     sync::{Semaphore, mpsc, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -20,10 +23,13 @@ use tokio::{
 const MAX_REQUEST_COUNT: usize = 1024;
 /// How long a request waits for a chain while none is being loaded.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a request waits for a chain at all. Time in a chain's queue does not count.
-const LOADING_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-/// A request whose prompt keeps breaking chains is given up after this many starts.
-const MAX_START_COUNT: u32 = 5;
+/// How long a request waits for a chain at all. Time in a chain's queue does not count. It covers a drain of 30
+/// minutes that must precede the loading.
+const LOADING_TIMEOUT: Duration = Duration::from_secs(45 * 60);
+/// How long a request waits for a broken chain while one of its nodes is absent.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same while all of its nodes are present. A restarted workstation needs minutes to load its layers.
+const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// How long the other estimates of a round are awaited after the first.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -38,9 +44,25 @@ pub struct Route {
     pub is_broken: bool,
 }
 
+/// An active or draining chain that no repair replaces, so that its streams may outlast an outage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResumableChain {
+    pub chain: ChainId,
+    pub first_node: NodeId,
+    pub broken_since: Option<Instant>,
+    pub has_absent_node: bool,
+}
+
+impl ResumableChain {
+    fn get_outage_timeout(&self) -> Duration {
+        if self.has_absent_node { ABSENCE_TIMEOUT } else { RELINK_TIMEOUT }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RoutingTable {
     pub routes: Vec<Route>,
+    pub resumable_chains: Vec<ResumableChain>,
     /// The models of the committed chains that are still loading.
     pub loading_models: Vec<ContentHash>,
     /// What the cluster is waiting for.
@@ -48,6 +70,10 @@ pub struct RoutingTable {
 }
 
 impl RoutingTable {
+    pub fn find_resumable(&self, chain: ChainId) -> Option<&ResumableChain> {
+        self.resumable_chains.iter().find(|resumable| resumable.chain == chain)
+    }
+
     /// Whether chains are active, and no active or loading one has `model`.
     fn has_replaced_model(&self, model: ContentHash) -> bool {
         !self.routes.is_empty() && list_routes(self, model).is_empty() && !self.loading_models.contains(&model)
@@ -59,19 +85,12 @@ pub struct Router {
     transport: Transport,
     table: watch::Receiver<RoutingTable>,
     permits: Arc<Semaphore>,
-}
-
-/// What the client has seen of a request.
-struct Relay {
-    client: mpsc::Sender<GenerationEvent>,
-    has_started: bool,
-    /// Whether the current attempt's chain has accepted the request.
-    is_accepted: bool,
+    retry_drafts: Arc<RetryDrafts>,
 }
 
 impl Router {
     pub fn new(transport: Transport, table: watch::Receiver<RoutingTable>) -> Self {
-        Self { transport, table, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)) }
+        Self { transport, table, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)), retry_drafts: Arc::default() }
     }
 
     /// Runs `request` on a chain of the model whose manifest hash is `model`. Dropping the receiver cancels it.
@@ -89,82 +108,150 @@ impl Router {
         events
     }
 
-    /// Until its first token, a request restarts from scratch whenever its chain fails.
+    /// Forgets the output of interrupted requests.
+    pub fn clear_cache(&self) {
+        self.retry_drafts.clear_entries();
+    }
+
+    /// Until its first token, a request moves to any chain of its model whenever its own fails.
     async fn run_request(
-        mut self,
+        &self,
         model: ContentHash,
         request: &GenerationRequest,
         client: mpsc::Sender<GenerationEvent>,
     ) -> Result<(), GenerationError> {
-        let _permit = self.permits.clone().try_acquire_owned().map_err(|_| GenerationError::QueueFull)?;
-        let mut relay = Relay { client, has_started: false, is_accepted: false };
-        let (mut start_count, mut has_reported_wait) = (0, false);
-        let mut waiting_since = Instant::now();
-        let mut loading_seen_at = waiting_since;
+        let _permit = self.permits.try_acquire().map_err(|_| GenerationError::QueueFull)?;
+        let mut relay = Relay::new(request, client, self.retry_drafts.start_recording(request));
+        let (mut tables, mut has_reported_wait) = (self.table.clone(), false);
+        let arrival_time = Instant::now();
+        let mut loading_seen_at = arrival_time;
         loop {
-            let error = match self.run_attempt(model, request, &mut relay).await {
-                Ok(()) => return Ok(()),
-                Err(error) => error,
-            };
-            if std::mem::take(&mut relay.is_accepted) {
-                start_count += 1;
-                (waiting_since, loading_seen_at) = (Instant::now(), Instant::now());
+            let Err(error) = self.run_attempt(model, &mut relay).await else { return Ok(()) };
+            if let Some(chain) = relay.chain.filter(|_| !relay.output.tokens.is_empty()) {
+                return self.resume_stream(chain, &mut relay, error).await;
             }
-            let is_final = matches!(
-                error,
-                GenerationError::Invalid(_) | GenerationError::QueueFull | GenerationError::ModelChanged
-            );
-            if is_final || relay.has_started || start_count == MAX_START_COUNT {
+            if relay.chain.is_some() && is_outage(&error) {
+                relay.begin_outage().await;
+            }
+            if !is_outage(&error) || relay.has_too_many_outages() {
                 return Err(error);
             }
-            if self.table.borrow().has_replaced_model(model) {
+            let table = tables.borrow_and_update().clone();
+            if table.has_replaced_model(model) {
                 return Err(GenerationError::ModelChanged);
             }
-            if self.table.borrow().loading_models.contains(&model) {
+            if table.loading_models.contains(&model) {
                 loading_seen_at = Instant::now();
                 if !std::mem::replace(&mut has_reported_wait, true) {
                     _ = relay.client.send(GenerationEvent::Queued { position: 0 }).await;
                 }
             }
-            if loading_seen_at.elapsed() > UNAVAILABLE_TIMEOUT || waiting_since.elapsed() > LOADING_TIMEOUT {
-                let table = self.table.borrow();
+            let waiting_since = relay.outage_start.borrow().unwrap_or(arrival_time);
+            let may_return = |chain: &ResumableChain| {
+                let outage_start =
+                    if relay.chain == Some(chain.chain) { Some(waiting_since) } else { chain.broken_since };
+                outage_start.is_some_and(|start| start.elapsed() < chain.get_outage_timeout())
+            };
+            let is_unavailable = loading_seen_at.max(waiting_since).elapsed() > UNAVAILABLE_TIMEOUT
+                && !table.resumable_chains.iter().any(may_return);
+            if is_unavailable || waiting_since.elapsed() > LOADING_TIMEOUT {
                 let has_intact_chain = list_routes(&table, model).iter().any(|route| !route.is_broken);
                 let reason =
                     if has_intact_chain { "this node cannot reach a linked chain" } else { &table.explanation };
                 return Err(GenerationError::Unavailable(reason.into()));
             }
-            _ = timeout(RETRY_DELAY, self.table.changed()).await;
+            _ = timeout(RETRY_DELAY, tables.changed()).await;
         }
     }
 
-    async fn run_attempt(
+    /// Continues a stream whose connection has ended with `error`, on its own `chain` only.
+    async fn resume_stream(
         &self,
-        model: ContentHash,
-        request: &GenerationRequest,
-        relay: &mut Relay,
+        chain: ChainId,
+        relay: &mut Relay<'_>,
+        mut error: GenerationError,
     ) -> Result<(), GenerationError> {
+        let expiry = self.wait_for_expiry(chain, relay.outage_start.subscribe());
+        let reconnect = async {
+            loop {
+                if let Some(reason) = find_finish_reason(relay.request, &relay.output.tokens) {
+                    relay.output.is_finished = true;
+                    _ = relay.client.send(GenerationEvent::Finished(reason)).await;
+                    return Ok(());
+                }
+                relay.begin_outage().await;
+                if !is_outage(&error) || relay.has_too_many_outages() {
+                    return Err(error);
+                }
+                sleep(RETRY_DELAY).await;
+                let first_node = self.table.borrow().find_resumable(chain).map(|chain| chain.first_node);
+                if let Some(node) = first_node
+                    && let Ok(connection) = self.connect_node(node).await
+                {
+                    let Err(next_error) = relay.run_connection(chain, connection).await else { return Ok(()) };
+                    error = next_error;
+                }
+            }
+        };
+        tokio::select! {
+            error = expiry => Err(error),
+            result = reconnect => result,
+        }
+    }
+
+    /// Returns when `chain` is replaced during an outage, or an outage has lasted too long.
+    async fn wait_for_expiry(
+        &self,
+        chain: ChainId,
+        mut outage_starts: watch::Receiver<Option<Instant>>,
+    ) -> GenerationError {
+        let mut tables = self.table.clone();
+        loop {
+            let Ok(Some(start)) = outage_starts.wait_for(Option::is_some).await.map(|start| *start) else {
+                return std::future::pending().await;
+            };
+            let Some(outage_timeout) =
+                tables.borrow_and_update().find_resumable(chain).map(ResumableChain::get_outage_timeout)
+            else {
+                return GenerationError::ChainFailed("a stage was lost, and the chain is being replaced".into());
+            };
+            if start.elapsed() > outage_timeout {
+                return GenerationError::ChainFailed(format!("a stage did not return within {outage_timeout:?}"));
+            }
+            tokio::select! {
+                Ok(()) = tables.changed() => {}
+                () = sleep(RETRY_DELAY) => {}
+            }
+        }
+    }
+
+    async fn run_attempt(&self, model: ContentHash, relay: &mut Relay<'_>) -> Result<(), GenerationError> {
         let mut table = self.table.clone();
         let routes = list_routes(&table.borrow_and_update(), model);
         // A connection to a silent node takes seconds to fail, and its replacement may be active before then.
         let selection = tokio::select! {
-            selection = self.select_chain(routes.clone(), request) => selection,
+            selection = self.select_chain(routes.clone(), relay.request) => selection,
             _ = table.wait_for(|table| {
                 let current = list_routes(table, model);
                 !current.iter().any(|route| routes.contains(route))
             }) => None,
         };
         let (chain, connection) = selection.ok_or_else(|| GenerationError::Unavailable("no chain answered".into()))?;
-        let (mut reader, mut writer) = tokio::io::split(connection);
-        let result = tokio::select! {
-            Err(error) = write_request(&mut writer, chain, request) => Err(error),
-            result = relay.relay_events(&mut reader) => result,
+        let mut outage_starts = relay.outage_start.subscribe();
+        let expiry = async {
+            // An outage that precedes this attempt is not one of this connection.
+            _ = outage_starts.changed().await;
+            self.wait_for_expiry(chain, outage_starts).await
         };
-        result.unwrap_or_else(|error| Err(GenerationError::ChainFailed(format!("its first stage was lost: {error}"))))
+        tokio::select! {
+            error = expiry => Err(error),
+            result = relay.run_connection(chain, connection) => result,
+        }
     }
 
     async fn select_chain(&self, mut routes: Vec<Route>, request: &GenerationRequest) -> Option<(ChainId, Connection)> {
         if let [route] = routes[..] {
-            return Some((route.chain, self.connect_route(route).await.ok()?));
+            return Some((route.chain, self.connect_node(route.first_node).await.ok()?));
         }
         rank_routes(&mut routes, request.cache_scope, request.conversation_key);
         let (mut estimates, mut connections) = (Vec::new(), Vec::new());
@@ -186,8 +273,8 @@ impl Router {
         Some(connections.swap_remove(select_estimate(&estimates, request.max_tokens)?))
     }
 
-    async fn connect_route(&self, route: Route) -> io::Result<Connection> {
-        limit_time(SILENCE_TIMEOUT, self.transport.connect_to_node(route.first_node, Service::Requests)).await
+    async fn connect_node(&self, node: NodeId) -> io::Result<Connection> {
+        limit_time(SILENCE_TIMEOUT, self.transport.connect_to_node(node, Service::Requests)).await
     }
 
     async fn request_estimate(
@@ -195,7 +282,7 @@ impl Router {
         route: Route,
         request: &GenerationRequest,
     ) -> io::Result<(ChainId, Connection, Option<ChainEstimate>)> {
-        let mut connection = self.connect_route(route).await?;
+        let mut connection = self.connect_node(route.first_node).await?;
         let message = RouterMessage::EstimateRequest {
             chain: route.chain,
             scope: request.cache_scope,
@@ -214,37 +301,6 @@ fn list_routes(table: &RoutingTable, model: ContentHash) -> Vec<Route> {
     if intact.is_empty() { broken } else { intact }
 }
 
-async fn write_request(
-    writer: &mut (impl AsyncWrite + Unpin),
-    chain: ChainId,
-    request: &GenerationRequest,
-) -> io::Result<Infallible> {
-    write_message(writer, &RouterMessage::Submit { chain, request: Cow::Borrowed(request) }).await?;
-    loop {
-        sleep(HEARTBEAT_INTERVAL).await;
-        write_message(writer, &RouterMessage::Heartbeat).await?;
-    }
-}
-
-impl Relay {
-    /// The outer error is the connection's, the inner one the chain's.
-    async fn relay_events(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Result<(), GenerationError>> {
-        let mut expected_index = 0;
-        loop {
-            let StreamMessage::Event { index, event } = read_within(reader, SILENCE_TIMEOUT).await? else { continue };
-            if index != expected_index {
-                return Err(io::Error::other(format!("event {index} arrived in place of event {expected_index}")));
-            }
-            expected_index += 1;
-            if let GenerationEvent::Failed(error) = event {
-                return Ok(Err(error));
-            }
-            self.is_accepted = true;
-            self.has_started |= matches!(event, GenerationEvent::Started { .. });
-            let is_final = event.is_final();
-            if self.client.send(event).await.is_err() || is_final {
-                return Ok(Ok(()));
-            }
-        }
-    }
+fn is_outage(error: &GenerationError) -> bool {
+    matches!(error, GenerationError::ChainFailed(_) | GenerationError::Unavailable(_))
 }

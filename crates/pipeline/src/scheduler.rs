@@ -2,23 +2,32 @@
 //!
 //! Inputs are the `handle_*` methods. After each, call `poll_output` until it returns `None`.
 
+mod admission;
 mod chunking;
 mod issue;
+mod progress;
+mod reuse;
+mod session;
 mod speculation;
+mod verification;
+
+pub use progress::PromptCost;
+pub use session::{EarlierOutput, find_finish_reason};
 
 use crate::{
     batch_sizing::{DecodeCost, RingTimes},
     fair_queue::FairQueue,
-    frame::{Audit, Completion, SessionSetup, Timing, Work, WorkKind},
-    prefix_cache::{PageTable, PrefixCache},
+    frame::{Audit, Completion, PageMessage, SessionSetup, Timing, Work, WorkKind},
+    prefix_cache::PrefixCache,
     statistics::DecodeStep,
 };
-use layerpool_types::{
-    CacheScope, FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, SampledToken,
-    count_pages,
-};
+use layerpool_page_store::{PageFormat, PageKey};
+use layerpool_types::{CacheHits, CacheScope, GenerationEvent, GenerationRequest, count_pages};
+use progress::PrefillRate;
+use reuse::RecentConversations;
 use serde::{Deserialize, Serialize};
-use speculation::{AcceptanceRates, Drafter};
+use session::{Session, WaitingRequest, WorkInFlight};
+use speculation::AcceptanceRates;
 use std::{collections::VecDeque, time::Instant};
 
 /// Requests that may wait for a slot of one chain.
@@ -29,7 +38,11 @@ pub type RequestId = u64;
 #[derive(Clone, Copy, Debug)]
 pub struct SchedulerConfig {
     pub epoch: u64,
+    pub page_format: PageFormat,
+    /// Random, so that no page version of an earlier scheduler recurs.
+    pub first_page_version: u64,
     pub slot_count: u32,
+    pub max_session_count: u32,
     pub context_tokens: u32,
     pub vocabulary_size: u32,
     /// The most prompt rows in one work.
@@ -39,6 +52,7 @@ pub struct SchedulerConfig {
     /// The most chunks of one session in flight: enough to occupy every stage.
     pub session_chunk_count: usize,
     pub decode_cost: DecodeCost,
+    pub prompt_cost: PromptCost,
     pub is_speculation_enabled: bool,
 }
 
@@ -47,7 +61,16 @@ pub enum Output {
     /// Enters layer 0 with these tokens.
     Work(Work, Vec<u32>),
     Event(RequestId, GenerationEvent),
+    /// Asks how many of `tokens`, which follow the page of `parent`, are stored.
+    FindPages {
+        slot: u32,
+        parent: PageKey,
+        tokens: Vec<u32>,
+    },
+    /// For every stage.
+    Pages(PageMessage),
     DecodeStep(DecodeStep),
+    CacheHits(CacheHits),
 }
 
 /// What a chain can do for one prompt.
@@ -71,42 +94,18 @@ pub struct UnexpectedCompletion {
     end_position: u32,
 }
 
-struct WaitingRequest {
-    id: RequestId,
-    request: GenerationRequest,
-}
-
-struct WorkInFlight {
-    end_position: usize,
-    row_count: u32,
-    draft_row_count: u32,
-    issued_at: Instant,
-}
-
-struct Session {
-    id: RequestId,
-    /// Generated tokens are appended to `request.prompt`.
-    request: GenerationRequest,
-    prompt_length: usize,
-    start_time: Instant,
-    cached_tokens: usize,
-    table: PageTable,
-    /// Positions that were cached or sent into the chain, without drafts that are in flight or were rejected.
-    issued_count: usize,
-    /// Entries of `table` that were sent into the chain.
-    announced_page_count: usize,
-    /// Prompt rows that other sessions have issued since this one's admission or latest work.
-    overtaking_row_count: u32,
-    in_flight: VecDeque<WorkInFlight>,
-    /// The session issues nothing more, and frees its slot once nothing is in flight.
-    has_ended: bool,
-    drafter: Option<Drafter>,
-}
-
 pub struct Scheduler {
     config: SchedulerConfig,
     cache: PrefixCache,
+    is_linked: bool,
+    cache_digest: u64,
+    recent_conversations: RecentConversations,
+    /// Admitted first, as soon as their pages fit: interrupted streams, and requests that may preempt.
+    urgent_requests: VecDeque<WaitingRequest>,
+    /// Admitted before `queue`.
+    preempted_requests: VecDeque<WaitingRequest>,
     queue: FairQueue<WaitingRequest>,
+    prefill_rate: PrefillRate,
     slots: Vec<Option<Session>>,
     /// Prompt and draft rows in flight.
     window_row_count: u32,
@@ -120,9 +119,15 @@ impl Scheduler {
     pub fn new(config: SchedulerConfig) -> Self {
         Self {
             config,
-            cache: PrefixCache::new(count_pages(config.slot_count, config.context_tokens)),
+            cache: PrefixCache::new(count_pages(config.slot_count, config.context_tokens), config.first_page_version),
+            is_linked: false,
+            cache_digest: 0,
+            recent_conversations: RecentConversations::default(),
+            urgent_requests: VecDeque::new(),
+            preempted_requests: VecDeque::new(),
+            prefill_rate: PrefillRate::new(config.prompt_cost),
             queue: FairQueue::default(),
-            slots: (0..config.slot_count).map(|_| None).collect(),
+            slots: (0..config.max_session_count).map(|_| None).collect(),
             window_row_count: 0,
             decode_step_count: 0,
             ring_times: RingTimes::default(),
@@ -135,16 +140,20 @@ impl Scheduler {
         self.outputs.pop_front()
     }
 
+    pub fn is_linked(&self) -> bool {
+        self.is_linked
+    }
+
     pub fn count_running(&self) -> usize {
         self.slots.iter().flatten().count()
     }
 
     pub fn find_oldest_start_time(&self) -> Option<Instant> {
-        self.slots.iter().flatten().map(|session| session.start_time).min()
+        self.slots.iter().flatten().map(|session| session.stream.start_time).min()
     }
 
     pub fn count_queued(&self) -> usize {
-        self.queue.count_items()
+        self.urgent_requests.len() + self.preempted_requests.len() + self.queue.count_items()
     }
 
     /// The work that has been in flight longest: when it was issued, and an audit that looks for it.
@@ -156,43 +165,17 @@ impl Scheduler {
     }
 
     pub fn build_estimate(&self, scope: CacheScope, prompt: &[u32], conversation_key: u64) -> ChainEstimate {
-        let (cached_tokens, cached_conversation) = self.cache.find_prefix(scope, prompt);
+        let (cached_tokens, cached_conversation) =
+            self.cache.find_prefix(self.config.page_format.derive_root_key(scope), prompt);
+        let stored_tokens =
+            self.recent_conversations.find_length(scope, conversation_key).filter(|&length| length < prompt.len());
         ChainEstimate {
-            uncached_tokens: (prompt.len() - cached_tokens) as u32,
-            holds_conversation: cached_conversation == Some(conversation_key),
+            uncached_tokens: (prompt.len() - cached_tokens.max(stored_tokens.unwrap_or(0))) as u32,
+            holds_conversation: cached_conversation == Some(conversation_key) || stored_tokens.is_some(),
             slot_count: self.config.slot_count,
             request_count: (self.count_running() + self.count_queued()) as u32,
             // An idle chain's average may be stale, and only being chosen would refresh it.
             token_seconds: if self.count_running() == 0 { 0.0 } else { self.ring_times.round_trip },
-        }
-    }
-
-    pub fn handle_request(&mut self, id: RequestId, request: GenerationRequest, now: Instant) {
-        if let Err(error) = self.check_request(&request) {
-            return self.outputs.push_back(Output::Event(id, GenerationEvent::Failed(error)));
-        }
-        let owner = (request.user_key, request.cache_scope);
-        self.queue.push_item(owner, WaitingRequest { id, request });
-        if self.count_queued() > QUEUE_CAPACITY
-            && let Some(evicted) = self.queue.evict_item(owner)
-        {
-            self.outputs.push_back(Output::Event(evicted.id, GenerationEvent::Failed(GenerationError::QueueFull)));
-        }
-        self.advance_sessions(now);
-        self.report_queue_positions();
-    }
-
-    pub fn handle_cancellation(&mut self, id: RequestId, now: Instant) {
-        self.queue.retain_items(|waiting| waiting.id != id);
-        self.slots.iter_mut().flatten().filter(|session| session.id == id).for_each(|session| session.has_ended = true);
-        self.advance_sessions(now);
-    }
-
-    /// Returns the queued requests to their routers. Running ones continue.
-    pub fn handle_drain(&mut self) {
-        while let Some(waiting) = self.queue.pop_item() {
-            let error = GenerationError::Unavailable("the chain is being replaced".into());
-            self.outputs.push_back(Output::Event(waiting.id, GenerationEvent::Failed(error)));
         }
     }
 
@@ -202,108 +185,56 @@ impl Scheduler {
         let session = self.slots.get_mut(slot as usize).and_then(Option::as_mut).ok_or_else(error)?;
         let work = session.in_flight.pop_front().ok_or_else(error)?;
         let WorkInFlight { draft_row_count, .. } = work;
-        let token_counts =
-            if work.end_position < session.prompt_length { 0..=0 } else { 1..=1 + draft_row_count as usize };
+        let is_sampled = work.end_position >= session.prompt_length;
+        let token_counts = if is_sampled { 1..=1 + draft_row_count as usize } else { 0..=0 };
         if work.end_position != end_position as usize || !token_counts.contains(&tokens.len()) {
             return Err(error());
         }
-        if work.end_position <= session.prompt_length {
-            self.window_row_count -= work.row_count;
-        } else {
+        if work.is_decode {
             self.window_row_count -= draft_row_count;
             let round_trip_nanoseconds = (now - work.issued_at).as_nanos() as u64;
             let step = DecodeStep { round_trip_nanoseconds, timing, draft_row_count, token_count: tokens.len() as u32 };
             self.ring_times.record_step(&step);
             self.outputs.push_back(Output::DecodeStep(step));
+        } else {
+            self.window_row_count -= work.row_count;
         }
-        let mut confirmed_count = work.end_position - draft_row_count as usize;
-        for (index, token) in tokens.into_iter().enumerate() {
-            if session.has_ended {
+        for token in tokens {
+            if !session.accepts_tokens() {
                 break;
             }
-            if index > 0 {
-                // The previous token equalled its draft, so that row's KV is valid.
-                confirmed_count += 1;
-                session.issued_count += 1;
-            }
             session.deliver_token(token, self.config.epoch, &mut self.outputs);
+            // The KV of every row before the newest token is valid.
+            session.issued_count = session.request.prompt.len() - 1;
             if let Some(drafter) = &mut session.drafter {
                 drafter.record_token(&session.request.prompt, &mut self.acceptance_rates);
             }
         }
         let GenerationRequest { prompt, conversation_key, .. } = &session.request;
-        self.cache.confirm_tokens(&mut session.table, &prompt[..confirmed_count], *conversation_key);
+        self.cache.confirm_tokens(
+            &mut session.table,
+            &prompt[..work.end_position.min(session.issued_count)],
+            *conversation_key,
+        );
+        self.outputs.extend(session.build_store_message(&self.cache, now).map(Output::Pages));
+        if work.end_position <= session.prompt_length {
+            self.report_progress(slot as usize, now);
+        }
         self.advance_sessions(now);
         Ok(())
     }
 
-    fn check_request(&self, request: &GenerationRequest) -> Result<(), GenerationError> {
-        let SchedulerConfig { context_tokens, vocabulary_size, .. } = self.config;
-        let (prompt_length, max_tokens) = (request.prompt.len() as u64, u64::from(request.max_tokens));
-        if prompt_length == 0 || max_tokens == 0 {
-            return Err(GenerationError::Invalid(format!(
-                "{prompt_length} prompt tokens and max_tokens {max_tokens} must both be positive"
-            )));
-        }
-        // The API fitted the request to the context length that was served when it arrived.
-        if prompt_length + max_tokens > u64::from(context_tokens) {
-            return Err(GenerationError::ModelChanged);
-        }
-        if let Some(token) = request.prompt.iter().find(|&&token| token >= vocabulary_size) {
-            return Err(GenerationError::Invalid(format!(
-                "token {token} is outside the vocabulary of {vocabulary_size}"
-            )));
-        }
-        Ok(())
+    fn emit_event(&mut self, id: RequestId, event: GenerationEvent) {
+        self.outputs.push_back(Output::Event(id, event));
     }
 
     fn advance_sessions(&mut self, now: Instant) {
-        let mut has_admitted = false;
-        for slot in 0..self.slots.len() {
-            if let Some(session) = self.slots[slot].take_if(|session| session.has_ended && session.in_flight.is_empty())
-            {
-                self.cache.release_table(session.table);
-            }
-            if self.slots[slot].is_none()
-                && let Some(waiting) = self.queue.pop_item()
-            {
-                self.slots[slot] = Some(self.admit_request(waiting, now));
-                has_admitted = true;
-            }
+        while self.release_sessions(now) {
+            self.admit_requests(now);
         }
-        if has_admitted {
-            self.report_queue_positions();
-        }
+        self.wake_prefix_waiters(now);
+        self.issue_verification_chunks(now);
         self.issue_rows(now);
-    }
-
-    fn admit_request(&mut self, WaitingRequest { id, request }: WaitingRequest, now: Instant) -> Session {
-        let prompt_length = request.prompt.len();
-        // A page copy references its source too, which must fit the slot's reservation.
-        let may_copy = (prompt_length as u32).div_ceil(PAGE_TOKENS) < count_pages(1, self.config.context_tokens);
-        // The last prompt token always runs, because sampling needs its logits.
-        let table = self.cache.acquire_prefix(request.cache_scope, &request.prompt[..prompt_length - 1], may_copy);
-        self.outputs.push_back(Output::Event(id, GenerationEvent::Queued { position: 0 }));
-        Session {
-            id,
-            request,
-            prompt_length,
-            start_time: now,
-            cached_tokens: table.confirmed_count,
-            issued_count: table.confirmed_count,
-            table,
-            announced_page_count: 0,
-            overtaking_row_count: 0,
-            in_flight: VecDeque::new(),
-            has_ended: false,
-            drafter: self.config.is_speculation_enabled.then(|| Drafter::new(self.acceptance_rates)),
-        }
-    }
-
-    fn report_queue_positions(&mut self) {
-        for (waiting, position) in self.queue.list_items().zip(1..) {
-            self.outputs.push_back(Output::Event(waiting.id, GenerationEvent::Queued { position }));
-        }
     }
 
     /// Issues the next `token_count` tokens of the session, followed by `draft_tokens`.
@@ -312,12 +243,26 @@ impl Scheduler {
         let start_position = session.issued_count;
         session.issued_count += token_count as usize;
         let tokens = [&session.request.prompt[start_position..session.issued_count], &draft_tokens].concat();
+        self.issue_tokens(slot, start_position, tokens, kind, draft_tokens, now);
+    }
+
+    /// `tokens` ends with `draft_tokens`.
+    fn issue_tokens(
+        &mut self,
+        slot: usize,
+        start_position: usize,
+        tokens: Vec<u32>,
+        kind: WorkKind,
+        draft_tokens: Vec<u32>,
+        now: Instant,
+    ) {
+        let session = self.slots[slot].as_mut().expect("work is issued for occupied slots only");
         let (end_position, row_count) = (start_position + tokens.len(), tokens.len() as u32);
         self.cache.extend_table(&mut session.table, end_position);
         let session_setup = (session.announced_page_count == 0).then(|| {
             Box::new(SessionSetup {
                 sampling: session.request.sampling.clone(),
-                generated_tokens: Vec::new(),
+                generated_tokens: session.request.prompt[session.stream.output_start..].to_vec(),
                 page_copy: session.table.page_copy,
             })
         });
@@ -329,39 +274,21 @@ impl Scheduler {
             draft_tokens,
             session_setup,
             new_pages: session.table.pages[session.announced_page_count..].to_vec(),
+            allocations: std::mem::take(&mut session.table.allocations),
             next_layer: 0,
             timing: Timing::default(),
         };
         session.announced_page_count = session.table.pages.len();
         session.overtaking_row_count = 0;
-        let draft_row_count = row_count - token_count;
-        session.in_flight.push_back(WorkInFlight { end_position, row_count, draft_row_count, issued_at: now });
+        let (draft_row_count, is_decode) = (work.draft_tokens.len() as u32, work.is_decode());
+        session.in_flight.push_back(WorkInFlight {
+            end_position,
+            row_count,
+            draft_row_count,
+            is_decode,
+            issued_at: now,
+        });
         self.outputs.push_back(Output::Work(work, tokens));
-    }
-}
-
-impl Session {
-    fn can_decode(&self) -> bool {
-        !self.has_ended && self.issued_count >= self.prompt_length && self.in_flight.is_empty()
-    }
-
-    fn deliver_token(&mut self, token: SampledToken, epoch: u64, outputs: &mut VecDeque<Output>) {
-        let mut emit_event = |event| outputs.push_back(Output::Event(self.id, event));
-        self.request.prompt.push(token.id);
-        let generated_count = self.request.prompt.len() - self.prompt_length;
-        if generated_count == 1 {
-            emit_event(GenerationEvent::Started { epoch, cached_tokens: self.cached_tokens as u32 });
-        }
-        let finish_reason = if self.request.stop_tokens.contains(&token.id) {
-            Some(FinishReason::StopToken)
-        } else {
-            (generated_count == self.request.max_tokens as usize).then_some(FinishReason::Length)
-        };
-        emit_event(GenerationEvent::Token(token));
-        if let Some(reason) = finish_reason {
-            emit_event(GenerationEvent::Finished(reason));
-            self.has_ended = true;
-        }
     }
 }
 

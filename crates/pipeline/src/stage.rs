@@ -2,17 +2,21 @@
 //!
 //! Each stage keeps a link to the next, and the last to the first. The first stage sends `Begin` with a random
 //! incarnation and serves once it returns. A stage whose inbound link ends or is replaced may have missed frames, so it
-//! forgets its sessions and sends `Broken`, which makes the first stage fail its streams and begin again. A `Broken`
+//! forgets its sessions and sends `Broken`, which makes the first stage suspend its streams and begin again. A `Broken`
 //! can be lost only on another link that fails, whose receiver then sends its own. Should work get lost in any other
 //! way, an `Audit` of it comes back without finding it, which also ends the incarnation.
+//!
+//! Confirmed pages outlast an incarnation, unless `Begin` returns with another `CacheIdentity` than before.
 
 use crate::{
     compute::{Command, ComputeThread, ExecutorId},
     coordinator::{AUDIT_INTERVAL, Coordinator, CoordinatorCommand},
     datagram_relay::Acknowledgement,
     executor::{Submission, WorkInput},
-    frame::{Fence, Frame},
+    frame::{CacheIdentity, Fence, Frame, PageMessage, RestoreResult, Work},
     link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
+    scheduler::Output,
+    stage_pages::{PageOutcome, StagePages},
     statistics::Statistics,
 };
 use layerpool_transport::Connection;
@@ -57,6 +61,9 @@ pub struct StageDriver {
     pub statistics: Arc<Statistics>,
     pub status: watch::Sender<StageStatus>,
     pub fence: Option<Fence>,
+    pub pages: StagePages,
+    /// The scheduler whose pages this stage holds, and this stage's term of the digest.
+    pub cache_identity: CacheIdentity,
     /// By slot, the newest decode step of this incarnation that has arrived.
     pub decode_serials: Vec<u64>,
 }
@@ -104,9 +111,11 @@ impl StageDriver {
                         self.break_chain(format!("the link out of stage {} failed: {error}", self.address.stage_index));
                     }
                 },
+                Some(outcome) = self.pages.receive_outcome() => self.handle_page_outcome(outcome),
                 Some((fence, reason)) = channels.violations.recv() => {
                     tracing::error!(?fence, reason, "a stage refused work");
                     if self.fence == Some(fence) {
+                        self.cache_identity.digest = rand::random();
                         self.break_chain(reason);
                     }
                 }
@@ -117,13 +126,64 @@ impl StageDriver {
                 }
                 else => return,
             }
-            if let Some(coordinator) = &mut self.coordinator {
-                coordinator.dispatch_outputs(&self.statistics, |work, tokens| {
-                    let submission = Submission { work, input: WorkInput::Tokens(tokens), received_at: Instant::now() };
-                    self.compute.send_command(Command::Submit(self.executor_id, submission));
-                });
-            }
+            self.dispatch_outputs();
             self.publish_status();
+        }
+    }
+
+    fn dispatch_outputs(&mut self) {
+        while let Some(output) = self.coordinator.as_mut().and_then(Coordinator::poll_output) {
+            match output {
+                Output::Work(work, tokens) => self.submit_work(work, WorkInput::Tokens(tokens), Instant::now()),
+                Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
+                Output::Pages(message @ PageMessage::Restore { slot, .. }) => {
+                    self.handle_page_message(message);
+                    self.send_page_message(PageMessage::Restored(RestoreResult {
+                        slot,
+                        page_count: u32::MAX,
+                        remote_page_count: 0,
+                    }));
+                }
+                Output::Pages(message) => self.handle_page_message(message),
+                Output::DecodeStep(step) => self.statistics.record_decode(step),
+                Output::CacheHits(hits) => self.pages.get_service().record_hits(hits),
+                Output::Event(..) => unreachable!("the coordinator delivers events"),
+            }
+        }
+    }
+
+    fn submit_work(&self, work: Work, input: WorkInput, received_at: Instant) {
+        self.pages.prepare_pages(&work.allocations);
+        self.compute.send_command(Command::Submit(self.executor_id, Submission { work, input, received_at }));
+    }
+
+    fn handle_page_message(&mut self, message: PageMessage) {
+        match &message {
+            PageMessage::Store(request) => self.pages.store_pages(request),
+            PageMessage::Restore { slot, pages, page_timeout } => {
+                self.pages.start_restore(*slot, pages.clone(), *page_timeout)
+            }
+            PageMessage::Restored(result) => return self.pages.finish_restore(*result),
+        }
+        if self.address.stage_index + 1 < self.chain.stages.len() {
+            self.send_page_message(message);
+        }
+    }
+
+    fn handle_page_outcome(&mut self, outcome: PageOutcome) {
+        match (outcome, self.coordinator.as_mut().map(|coordinator| &mut coordinator.scheduler)) {
+            (PageOutcome::Found { slot, token_count }, Some(scheduler)) => {
+                scheduler.handle_found_pages(slot, token_count, Instant::now())
+            }
+            (PageOutcome::Restored(result), Some(scheduler)) => scheduler.handle_restored_pages(result, Instant::now()),
+            (PageOutcome::Restored(result), None) => self.send_page_message(PageMessage::Restored(result)),
+            (PageOutcome::Found { .. }, None) => {}
+        }
+    }
+
+    fn send_page_message(&self, message: PageMessage) {
+        if let Some(fence) = self.fence {
+            self.outbound.send_frame(Frame::Pages(fence, message));
         }
     }
 
@@ -142,7 +202,7 @@ impl StageDriver {
     }
 
     fn handle_frame(&mut self, frame: Frame, received_at: Instant) {
-        if let Frame::Work(fence, ..) | Frame::Completion(fence, _) = frame {
+        if let Frame::Work(fence, ..) | Frame::Completion(fence, _) | Frame::Pages(fence, _) = frame {
             // Frames of an earlier incarnation are still on their way after every reset.
             if self.fence != Some(fence) || !self.record_decode_serial(&frame) {
                 return;
@@ -150,15 +210,20 @@ impl StageDriver {
         }
         match (frame, &mut self.coordinator) {
             (Frame::Broken { reason }, _) => self.break_chain(reason),
-            (Frame::Begin(fence), None) if fence.chain == self.address.chain => self.begin_incarnation(fence),
-            (Frame::Begin(fence), Some(coordinator)) if self.fence == Some(fence) => coordinator.handle_linked(),
-            (Frame::Work(_, work, activations), None) => {
-                let submission = Submission { work, input: WorkInput::Activations(activations), received_at };
-                self.compute.send_command(Command::Submit(self.executor_id, submission));
+            (Frame::Begin(fence, identity), None) if fence.chain == self.address.chain => {
+                self.begin_incarnation(fence, identity)
             }
+            (Frame::Begin(fence, identity), Some(coordinator)) if self.fence == Some(fence) => {
+                coordinator.scheduler.handle_linked(identity.digest, Instant::now());
+            }
+            (Frame::Work(_, work, activations), None) => {
+                self.submit_work(work, WorkInput::Activations(activations), received_at)
+            }
+            (Frame::Pages(_, message), _) => self.handle_page_message(message),
             (Frame::Completion(fence, completion), Some(coordinator)) => {
-                if let Err(error) = coordinator.handle_completion(completion) {
+                if let Err(error) = coordinator.scheduler.handle_completion(completion, Instant::now()) {
                     tracing::error!(?fence, %error, "the first stage refused a completion");
+                    self.cache_identity.digest = rand::random();
                     self.break_chain(error.to_string());
                 }
             }
@@ -183,29 +248,39 @@ impl StageDriver {
         newest.map(|newest| *newest = serial).is_some()
     }
 
-    fn begin_incarnation(&mut self, fence: Fence) {
+    /// `previous` has the digest of the stages before this one.
+    fn begin_incarnation(&mut self, fence: Fence, previous: CacheIdentity) {
+        if self.cache_identity.scheduler_id != previous.scheduler_id {
+            self.cache_identity = CacheIdentity { digest: rand::random(), ..previous };
+        }
+        self.pages.cancel_reads();
         self.fence = Some(fence);
         self.decode_serials = vec![0; self.chain.get_max_session_count() as usize];
         self.compute.send_command(Command::Reset(self.executor_id, self.fence));
-        self.outbound.send_frame(Frame::Begin(fence));
+        let digest = previous.digest.wrapping_add(self.cache_identity.digest);
+        self.outbound.send_frame(Frame::Begin(fence, CacheIdentity { digest, ..previous }));
     }
 
     fn break_chain(&mut self, reason: String) {
         tracing::debug!(epoch = self.chain.epoch, reason, "incarnation ended");
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.handle_broken(&reason);
-            self.begin_incarnation(Fence { chain: self.address.chain, incarnation: rand::random() });
+            coordinator.scheduler.handle_broken(&reason);
+            self.begin_incarnation(
+                Fence { chain: self.address.chain, incarnation: rand::random() },
+                CacheIdentity { digest: 0, ..self.cache_identity },
+            );
         } else {
             self.fence = None;
+            self.pages.cancel_reads();
             self.compute.send_command(Command::Reset(self.executor_id, None));
             self.outbound.send_frame(Frame::Broken { reason });
         }
     }
 
     fn publish_status(&self) {
-        let scheduler = self.coordinator.as_ref().and_then(Coordinator::get_scheduler);
+        let scheduler = self.coordinator.as_ref().map(|coordinator| &coordinator.scheduler);
         let status = StageStatus {
-            is_linked: if self.coordinator.is_some() { scheduler.is_some() } else { self.fence.is_some() },
+            is_linked: scheduler.map_or(self.fence.is_some(), |scheduler| scheduler.is_linked()),
             is_drained: self.coordinator.as_ref().is_some_and(Coordinator::is_drained),
             oldest_start_time: scheduler.and_then(|scheduler| scheduler.find_oldest_start_time()),
             running_count: scheduler.map_or(0, |scheduler| scheduler.count_running()),

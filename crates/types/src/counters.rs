@@ -18,3 +18,36 @@ pub struct PipelineCounters {
     pub draft_token_count: u64,
     pub accepted_draft_token_count: u64,
 }
+
+/// Where the KV of prompt tokens came from. A resumed stream counts its prompt and output again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheHits {
+    pub memory_tokens: u64,
+    pub disk_tokens: u64,
+    /// Some stage read them from the disk of another node.
+    pub peer_tokens: u64,
+    pub computed_tokens: u64,
+}
+
+impl std::ops::AddAssign for CacheHits {
+    fn add_assign(&mut self, other: Self) {
+        self.memory_tokens += other.memory_tokens;
+        self.disk_tokens += other.disk_tokens;
+        self.peer_tokens += other.peer_tokens;
+        self.computed_tokens += other.computed_tokens;
+    }
+}
+
+/// One node's part of the KV cache. Totals are since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheStatus {
+    /// Of the chains whose first stage is on this node.
+    pub hits: CacheHits,
+    pub stored_bytes: u64,
+    pub written_bytes: u64,
+    pub damaged_file_count: u64,
+    /// Reachable nodes with pages of this node's layers that it has not copied.
+    pub pending_source_count: u32,
+    /// Increases when the cache is cleared.
+    pub generation: u64,
+}

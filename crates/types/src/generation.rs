@@ -129,6 +129,8 @@ pub enum WaitReason {
     ReadingPages,
     /// The request has yielded its slot to another user's.
     Preempted,
+    /// The chain is rebuilding the stream's state after an outage or a preemption.
+    Resuming,
 }
 
 impl WaitReason {
@@ -138,6 +140,7 @@ impl WaitReason {
             Self::StageUnavailable => "stage-unavailable",
             Self::ReadingPages => "reading-pages",
             Self::Preempted => "preempted",
+            Self::Resuming => "resuming",
         }
     }
 }

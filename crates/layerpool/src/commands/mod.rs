@@ -1,6 +1,7 @@
 //! The subcommands, and the terminal and HTTP code that they share.
 
 mod admin;
+mod cache;
 mod chat;
 mod client;
 mod demo;
@@ -36,6 +37,8 @@ pub enum Command {
     /// Create, list and revoke the keys of people and scripts
     #[command(subcommand)]
     Keys(keys::KeysCommand),
+    /// Show or clear the conversations that the cluster has cached
+    Cache(cache::CacheOptions),
     #[command(flatten)]
     Admin(admin::AdminSubcommand),
     /// Change the served model, or write a synthetic one
@@ -59,6 +62,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Dashboard(options) => run_future(share::run_dashboard(options)),
         Command::Share(options) => run_future(share::run_share(options)),
         Command::Keys(command) => run_future(keys::run_keys_command(command)),
+        Command::Cache(options) => run_future(cache::run_cache(options)),
         Command::Admin(subcommand) => run_future(admin::run_admin_subcommand(subcommand)),
         Command::Model(command) => run_future(model::run_model_command(command)),
         Command::Service(command) => service::run_service_command(command),

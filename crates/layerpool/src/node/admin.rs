@@ -29,6 +29,8 @@ impl Node {
             AdminCommand::Approve { code } => self.approve_machine(&code).await,
             AdminCommand::RevokeKey { key } => self.access.revoke_key(&key).await,
             AdminCommand::CancelRequest { id } => self.requests.cancel_request(&id).await,
+            AdminCommand::ShowCache => serde_json::to_string(&self.list_member_caches().await).map_err(Into::into),
+            AdminCommand::ClearCache => self.clear_cache().await,
             AdminCommand::Doctor => Ok(self.run_doctor().await),
         };
         result.map_err(convert_error)

@@ -14,10 +14,12 @@ mod ledger;
 mod local_copy;
 mod metadata;
 mod owner;
+mod page_cache;
 mod peers;
 mod progress;
 mod replan;
 mod request_directory;
+mod routes;
 pub mod source;
 mod speed;
 mod speed_history;
@@ -34,11 +36,12 @@ use layerpool_api::{Progress, ServedModel};
 use layerpool_control::{ChainView, Control, ControlView, StoredState};
 use layerpool_engine::{Isa, MAX_CONCURRENT_LOAD_COUNT};
 use layerpool_membership::{Membership, MembershipConfig};
-use layerpool_pipeline::{ComputeThread, Route, Router, RoutingTable, StageHost};
+use layerpool_page_store::{PageService, PageStore};
+use layerpool_pipeline::{ComputeThread, Router, StageHost};
 use layerpool_planner::get_usable_bytes;
 use layerpool_store::{Priority, ShardExchange, Store};
 use layerpool_transport::{ClusterCredentials, Identity, Transport};
-use layerpool_types::{Availability, Chain, ChainPhase, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
+use layerpool_types::{Availability, Chain, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
 use ledger::MemoryLedger;
 use parking_lot::Mutex;
 use request_directory::RequestDirectory;
@@ -70,6 +73,7 @@ pub struct Node {
     requests: Arc<RequestDirectory>,
     store: Store,
     exchange: ShardExchange,
+    pages: Arc<PageService>,
     host: Arc<StageHost>,
     router: Router,
     ledger: MemoryLedger,
@@ -112,9 +116,12 @@ impl Node {
         let speed_monitor =
             speed_monitor.inspect_err(|error| tracing::error!("this node will take no layers: {error:#}")).ok();
         let store = Store::open_directory(&path.join("shards"), 0)?;
-        let get_default_disk = || layerpool_platform::get_default_disk_budget(&path, store.get_used_bytes());
+        let page_store = Arc::new(PageStore::open_directory(&path.join("pages")));
+        let used_bytes = store.get_used_bytes() + page_store.get_status().stored_bytes;
+        let get_default_disk = || layerpool_platform::get_default_disk_budget(&path, used_bytes);
         let disk_budget_bytes = settings.disk_bytes.map_or_else(get_default_disk, Ok)?;
         store.set_disk_budget(disk_budget_bytes);
+        store.attach_cache(Arc::new(page_cache::PageDisk(page_store.clone())));
         let facts = NodeFacts {
             name: settings.get_name(),
             version: env!("CARGO_PKG_VERSION").into(),
@@ -144,6 +151,9 @@ impl Node {
         let directory =
             peers::GossipDirectory { node_id: transport.get_node_id(), members: membership.watch_members() };
         let directory = Arc::new(directory);
+        let link_directory = directory.clone();
+        let estimate_link = Box::new(move |peer| link_directory.estimate_download_path(peer));
+        let pages = PageService::start_service(page_store, transport.clone(), estimate_link)?;
         let routing_table = watch::Sender::default();
         let data_directory = Arc::new(data_directory);
         let node = Arc::new(Self {
@@ -158,6 +168,7 @@ impl Node {
             host: StageHost::start_service(
                 transport.clone(),
                 compute,
+                pages.clone(),
                 Arc::new(move |peer| directory.estimate_hop(peer)),
                 !settings.is_speculation_disabled,
             ),
@@ -167,6 +178,7 @@ impl Node {
             membership,
             control,
             store,
+            pages,
             ledger: MemoryLedger::default(),
             disk_budget_bytes,
             isa,
@@ -191,6 +203,8 @@ impl Node {
         tokio::spawn(node.clone().publish_facts());
         tokio::spawn(node.clone().publish_storage_facts());
         tokio::spawn(node.clone().publish_routes(routing_table));
+        tokio::spawn(node.clone().follow_cache_generation());
+        tokio::spawn(node.clone().follow_page_sources());
         tokio::spawn(node.clone().copy_backup_shards());
         if let Some(speed_monitor) = speed_monitor {
             tokio::spawn(speed_monitor.repeat_measurements(node.clone()));
@@ -258,32 +272,6 @@ impl Node {
                 result = limits.changed() => result?,
             }
         }
-    }
-
-    async fn publish_routes(self: Arc<Self>, table: watch::Sender<RoutingTable>) {
-        let build_table = |view: &ControlView| {
-            let list_chains = |phase| view.chains.iter().filter(move |chain| chain.phase == phase);
-            let build_route = |ChainView { id, chain, is_broken, .. }: &ChainView| Route {
-                chain: *id,
-                model: chain.model,
-                first_node: chain.stages[0].node,
-                is_broken: *is_broken,
-            };
-            Some(RoutingTable {
-                routes: list_chains(ChainPhase::Active).map(build_route).collect(),
-                // Without a leader, no pending chain can activate.
-                loading_models: list_chains(ChainPhase::Pending)
-                    .filter(|chain| view.leader.is_some() && !chain.is_broken)
-                    .map(|chain| chain.chain.model)
-                    .collect(),
-                explanation: view.explanation.clone(),
-            })
-        };
-        self.follow_view(build_table, async |value| {
-            table.send_replace(value);
-            Ok(())
-        })
-        .await;
     }
 
     async fn copy_backup_shards(self: Arc<Self>) {

@@ -34,6 +34,13 @@ impl PeerDirectory for GossipDirectory {
 }
 
 impl GossipDirectory {
+    /// The path from `peer`, unless that is dead.
+    pub fn estimate_download_path(&self, peer: NodeId) -> Option<LinkEstimate> {
+        let bits_per_second = self.estimate_download_rate(peer)?;
+        let unmeasured = LinkEstimate { bits_per_second, round_trip_microseconds: 0, loss_per_million: 0 };
+        Some(LinkEstimate { bits_per_second, ..self.estimate_hop(peer).unwrap_or(unmeasured) })
+    }
+
     /// The path to `peer`, as the two access links in series.
     pub fn estimate_hop(&self, peer: NodeId) -> Option<LinkEstimate> {
         let members = self.members.borrow();

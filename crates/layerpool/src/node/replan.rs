@@ -21,6 +21,8 @@ const BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBLEM_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the leader waits for arrivals and for hop measurements before it commits a plan.
 const PLAN_TIMEOUT: Duration = Duration::from_secs(40);
+/// How long a drained node waits for its successors to copy its KV pages, of which the most recent move first.
+const PAGE_COPY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Lets the reply to `leave` reach its caller before the process exits.
 const EXIT_DELAY: Duration = Duration::from_millis(500);
 
@@ -35,6 +37,7 @@ impl Node {
             .await
             .context("the other machines cannot take this one's layers now, so service needs it")?;
         ensure!(!is_cancelled(), "`layerpool resume` cancelled the drain");
+        _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.pages.wait_until_copied()).await;
         Ok("Drained. This machine holds no layers.".to_owned())
     }
 

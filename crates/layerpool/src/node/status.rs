@@ -100,6 +100,7 @@ impl Node {
                 shard_bytes_received: self.store.get_received_bytes(),
                 shard_bytes_sent: self.transport.get_traffic(layerpool_transport::Service::Shards).sent_bytes,
                 progress: self.source_progress.lock().clone(),
+                cache: self.pages.get_status(),
                 pipeline: self.host.get_counters(),
             },
         }

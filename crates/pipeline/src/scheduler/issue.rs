@@ -38,7 +38,7 @@ impl Scheduler {
     fn select_prompt_chunk(&self) -> Option<(usize, u32, u32)> {
         let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
         let (_, remaining_rows, slot) = sessions
-            .filter(|(_, session)| !session.has_ended && session.in_flight.len() < self.config.session_chunk_count)
+            .filter(|(_, session)| session.can_issue() && session.in_flight.len() < self.config.session_chunk_count)
             .filter(|(_, session)| session.issued_count < session.prompt_length)
             .map(|(slot, session)| {
                 let remaining_rows = (session.prompt_length - session.issued_count) as u32;

@@ -1,21 +1,31 @@
 //! Runs the scheduler against a mock chain whose KV cell holds a hash of the whole prefix, so that any stale,
 //! overwritten or wrongly shared page changes the output.
 
+mod durability;
+
 use super::*;
+use crate::{
+    frame::{KeyedPage, RestoreResult},
+    prefix_cache::PAGE_LENGTH,
+};
+use layerpool_types::{ContentHash, FinishReason, GenerationError, PAGE_TOKENS, SampledToken};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
-const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 pub const CONFIG: SchedulerConfig = SchedulerConfig {
     epoch: 7,
+    page_format: PageFormat { model: ContentHash([1; 32]), numerics_version: 1 },
+    first_page_version: 0,
     slot_count: 3,
+    max_session_count: 5,
     context_tokens: 320,
     vocabulary_size: 4,
     chunk_rows: 40,
     window_rows: 160,
     session_chunk_count: 3,
     decode_cost: DecodeCost { per_batch: 20.0, per_row: 1.0, per_row_and_position: 0.0 },
+    prompt_cost: PromptCost { per_token: 100.0, per_token_and_position: 1.0 },
     is_speculation_enabled: true,
 };
 
@@ -44,9 +54,28 @@ fn ends_with_stop_token(request: &GenerationRequest, tokens: &[u32]) -> bool {
     tokens.last().is_some_and(|token| request.stop_tokens.contains(token))
 }
 
+type MockPage = [(u32, u64); PAGE_LENGTH];
+
+/// A link is reset, or a stage restarts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Outage {
+    Link,
+    LaterStage,
+    FirstStage,
+}
+
 struct MockChain {
     scheduler: Scheduler,
-    pages: Vec<[(u32, u64); PAGE_LENGTH]>,
+    pages: Vec<MockPage>,
+    page_versions: BTreeMap<u32, u64>,
+    disk: Vec<(PageKey, MockPage)>,
+    pending_writes: VecDeque<KeyedPage>,
+    pending_reads: VecDeque<Output>,
+    /// A planted defect: a late write does not check that its page is still the same.
+    accepts_stale_pages: bool,
+    /// By slot, the tokens that the sampler has seen.
+    sampled_counts: BTreeMap<u32, usize>,
+    row_count: u32,
     tables: BTreeMap<u32, Vec<u32>>,
     pending: BTreeMap<u32, VecDeque<(Work, Vec<u32>)>>,
     events: BTreeMap<RequestId, Vec<GenerationEvent>>,
@@ -55,13 +84,85 @@ struct MockChain {
 
 impl MockChain {
     fn new(config: SchedulerConfig) -> Self {
+        let mut scheduler = Scheduler::new(config);
+        scheduler.handle_linked(1, Instant::now());
         Self {
-            scheduler: Scheduler::new(config),
+            scheduler,
+            page_versions: BTreeMap::new(),
+            disk: Vec::new(),
+            pending_writes: VecDeque::new(),
+            pending_reads: VecDeque::new(),
+            accepts_stale_pages: false,
+            sampled_counts: BTreeMap::new(),
+            row_count: 0,
             pages: vec![[(0, 0); PAGE_LENGTH]; count_pages(CONFIG.slot_count, CONFIG.context_tokens) as usize],
             tables: BTreeMap::new(),
             pending: BTreeMap::new(),
             events: BTreeMap::new(),
             steps: Vec::new(),
+        }
+    }
+
+    fn submit_request(&mut self, id: RequestId, request: GenerationRequest) {
+        self.scheduler.handle_request(id, request, EarlierOutput::default(), Instant::now());
+    }
+
+    fn break_chain(&mut self, outage: Outage) {
+        self.collect_outputs();
+        self.write_pages();
+        self.pending.clear();
+        self.pending_reads.clear();
+        self.scheduler.handle_broken("an outage");
+        self.collect_outputs();
+        if outage != Outage::Link {
+            self.pages.fill([(0, 0); PAGE_LENGTH]);
+        }
+        if outage == Outage::FirstStage {
+            self.scheduler = Scheduler::new(self.scheduler.config);
+            for events in
+                self.events.values_mut().filter(|events| !events.last().is_some_and(GenerationEvent::is_final))
+            {
+                events.push(GenerationEvent::Failed(GenerationError::ChainFailed("a restart".into())));
+            }
+        }
+        self.scheduler.handle_linked(self.scheduler.cache_digest + u64::from(outage != Outage::Link), Instant::now());
+    }
+
+    fn write_pages(&mut self) {
+        for (allocation, key) in self.pending_writes.drain(..) {
+            if self.page_versions[&allocation.page] == allocation.version || self.accepts_stale_pages {
+                self.disk.push((key, self.pages[allocation.page as usize]));
+            }
+        }
+    }
+
+    fn read_page(&self, key: PageKey) -> Option<MockPage> {
+        self.disk.iter().rfind(|(other, _)| *other == key).map(|(_, page)| *page)
+    }
+
+    fn answer_read(&mut self, read: Output) {
+        match read {
+            Output::FindPages { slot, mut parent, tokens } => {
+                let mut stored_count = 0;
+                for tokens in tokens.chunks(PAGE_LENGTH) {
+                    let length = (1..=tokens.len())
+                        .rfind(|&length| self.read_page(parent.derive_child(&tokens[..length])).is_some());
+                    (stored_count, parent) = (stored_count + length.unwrap_or(0), parent.derive_child(tokens));
+                    if length != Some(PAGE_LENGTH) {
+                        break;
+                    }
+                }
+                self.scheduler.handle_found_pages(slot, stored_count, Instant::now());
+            }
+            Output::Pages(PageMessage::Restore { slot, pages, .. }) => {
+                self.page_versions.extend(pages.iter().map(|(allocation, _)| (allocation.page, allocation.version)));
+                let restored = pages.iter().map_while(|(allocation, key)| {
+                    self.read_page(*key).map(|page| self.pages[allocation.page as usize] = page)
+                });
+                let result = RestoreResult { slot, page_count: restored.count() as u32, remote_page_count: 0 };
+                self.scheduler.handle_restored_pages(result, Instant::now());
+            }
+            _ => unreachable!("{read:?} is not a read"),
         }
     }
 
@@ -71,6 +172,9 @@ impl MockChain {
                 Output::Work(work, tokens) => self.pending.entry(work.slot).or_default().push_back((work, tokens)),
                 Output::Event(id, event) => self.events.entry(id).or_default().push(event),
                 Output::DecodeStep(step) => self.steps.push(step),
+                Output::Pages(PageMessage::Store(request)) => self.pending_writes.extend(request.pages),
+                Output::Pages(_) | Output::FindPages { .. } => self.pending_reads.push_back(output),
+                Output::CacheHits(_) => {}
             }
         }
         let row_counts = self.pending.values().flatten().map(|(work, _)| work.row_count - u32::from(work.is_decode()));
@@ -80,13 +184,27 @@ impl MockChain {
     /// Runs the oldest work of a random slot, and returns whether there was any.
     fn run_step(&mut self, random: &mut ChaCha8Rng) -> bool {
         self.collect_outputs();
+        let is_idle = self.pending.values().all(VecDeque::is_empty);
+        if (is_idle && self.pending_reads.is_empty()) || random.random_bool(0.005) {
+            self.write_pages();
+        }
+        if let Some(read) = self.pending_reads.pop_front_if(|_| is_idle || random.random_bool(0.3)) {
+            self.answer_read(read);
+            return true;
+        }
         let Some(queue) = self.pending.values_mut().filter(|queue| !queue.is_empty()).choose(random) else {
             return false;
         };
         let (work, tokens) = queue.pop_front().unwrap();
+        self.row_count += work.row_count;
+        for allocation in &work.allocations {
+            self.page_versions.insert(allocation.page, allocation.version);
+            self.pages[allocation.page as usize].fill((0, 0));
+        }
         let table = self.tables.entry(work.slot).or_default();
         if let Some(session_setup) = &work.session_setup {
             table.clear();
+            self.sampled_counts.insert(work.slot, session_setup.generated_tokens.len());
             if let Some(copy) = session_setup.page_copy {
                 self.pages[copy.destination as usize] = self.pages[copy.source as usize];
             }
@@ -106,6 +224,12 @@ impl MockChain {
                 samples.push(SampledToken { id: select_token(hash, cell.0), ..SampledToken::default() });
             }
         }
+        let session = self.scheduler.slots[work.slot as usize].as_ref().unwrap();
+        let sampled_count = self.sampled_counts.get_mut(&work.slot).unwrap();
+        assert!(
+            !session.accepts_tokens() || *sampled_count == session.request.prompt.len() - session.stream.output_start
+        );
+        *sampled_count += samples.len();
         let completion = Completion {
             slot: work.slot,
             end_position: work.get_end_position(),
@@ -151,7 +275,7 @@ fn random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact() {
             let max_tokens = random.random_range(1..40).min(CONFIG.context_tokens - prompt.len() as u32);
             let stop_tokens = random.random_bool(0.2).then_some(0).into_iter().collect();
             requests.push(GenerationRequest { stop_tokens, ..GenerationRequest::new(prompt, max_tokens) });
-            chain.scheduler.handle_request(id, requests[id as usize].clone(), Instant::now());
+            chain.submit_request(id, requests[id as usize].clone());
             (0..random.random_range(0..30)).for_each(|_| _ = chain.run_step(&mut random));
             if random.random_bool(0.2) {
                 cancelled.push(random.random_range(id.saturating_sub(3)..=id));
@@ -183,7 +307,7 @@ fn follow_up_and_regeneration_reuse_every_computed_token() {
     let first = GenerationRequest::new((0..100).map(|index| index % 3).collect(), 20);
     let follow_up = GenerationRequest::new([first.prompt.clone(), generate_expected(&first), vec![1; 30]].concat(), 5);
     for (id, request, cached_tokens) in [(0, &first, 0), (1, &follow_up, 119), (2, &first, 99)] {
-        chain.scheduler.handle_request(id, request.clone(), Instant::now());
+        chain.submit_request(id, request.clone());
         chain.run_until_idle();
         assert!(chain.events[&id].contains(&GenerationEvent::Started { epoch: 7, cached_tokens }), "request {id}");
     }
@@ -198,7 +322,7 @@ fn scopes_share_no_cached_tokens_and_no_estimate_reveals_any() {
         let estimate = chain.scheduler.build_estimate(cache_scope, &prompt[..99], 0);
         assert_eq!((estimate.uncached_tokens, estimate.holds_conversation), (99 - cached_tokens, cached_tokens > 0));
         let request = GenerationRequest { cache_scope, ..GenerationRequest::new(prompt.clone(), 3) };
-        chain.scheduler.handle_request(id, request, Instant::now());
+        chain.submit_request(id, request);
         chain.run_until_idle();
         assert!(chain.events[&id].contains(&GenerationEvent::Started { epoch: 7, cached_tokens }), "request {id}");
     }
@@ -207,8 +331,9 @@ fn scopes_share_no_cached_tokens_and_no_estimate_reveals_any() {
 #[test]
 fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
     let mut chain = MockChain::new(CONFIG);
-    chain.scheduler.handle_request(0, GenerationRequest::new(vec![0; 300], 1), Instant::now());
-    chain.scheduler.handle_request(1, GenerationRequest::new(vec![1; 10], 1), Instant::now());
+    chain.submit_request(0, GenerationRequest::new(vec![0; 300], 1));
+    chain.scheduler.handle_found_pages(0, 0, Instant::now());
+    chain.submit_request(1, GenerationRequest::new(vec![1; 10], 1));
     chain.collect_outputs();
     assert_eq!(chain.pending[&0].len(), CONFIG.session_chunk_count);
     assert_eq!(chain.pending[&1][0].0.kind, WorkKind::Prompt { remaining_rows: 0 });
@@ -220,7 +345,7 @@ fn long_prompt_is_not_starved_by_a_stream_of_short_ones() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     for id in 0..100 {
         let prompt = (0..if id == 2 { 300 } else { 40 }).map(|_| random.random_range(0..CONFIG.vocabulary_size));
-        chain.scheduler.handle_request(id, GenerationRequest::new(prompt.collect(), 1), Instant::now());
+        chain.submit_request(id, GenerationRequest::new(prompt.collect(), 1));
     }
     for _ in 0..60 {
         assert!(chain.run_step(&mut random));
@@ -231,17 +356,16 @@ fn long_prompt_is_not_starved_by_a_stream_of_short_ones() {
 #[test]
 fn invalid_and_excess_requests_are_refused() {
     let mut chain = MockChain::new(CONFIG);
-    chain.scheduler.handle_request(0, GenerationRequest::new(vec![0; 300], 21), Instant::now());
+    chain.submit_request(0, GenerationRequest::new(vec![0; 300], 21));
     chain.collect_outputs();
     assert_eq!(chain.events[&0], [GenerationEvent::Failed(GenerationError::ModelChanged)]);
     for (id, request) in [(1, GenerationRequest::new(vec![4], 1)), (2, GenerationRequest::new(vec![], 1))] {
-        chain.scheduler.handle_request(id, request, Instant::now());
+        chain.submit_request(id, request);
         chain.collect_outputs();
         assert!(matches!(chain.events[&id][..], [GenerationEvent::Failed(GenerationError::Invalid(_))]));
     }
     let last_id = 10 + QUEUE_CAPACITY as u64 + u64::from(CONFIG.slot_count);
-    (10..=last_id)
-        .for_each(|id| chain.scheduler.handle_request(id, GenerationRequest::new(vec![0], 1), Instant::now()));
+    (10..=last_id).for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0], 1)));
     chain.collect_outputs();
     assert_eq!(chain.events[&(last_id - 1)][0], GenerationEvent::Queued { position: QUEUE_CAPACITY as u32 });
     assert_eq!(chain.events[&last_id], [GenerationEvent::Failed(GenerationError::QueueFull)]);

@@ -1,8 +1,13 @@
 //! Whole chains over loopback connections, compared with the reference.
 
+mod durability;
+
 use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, StageModel, build_profile, load_all_shards};
 use layerpool_model::{ModelFile, SyntheticSpec};
-use layerpool_pipeline::{ComputeThread, Route, Router, RoutingTable, RunningStage, StageHost, StageResources};
+use layerpool_page_store::{PageService, PageStore};
+use layerpool_pipeline::{
+    ComputeThread, ResumableChain, Route, Router, RoutingTable, RunningStage, StageHost, StageResources,
+};
 use layerpool_transport::{Transport, testing::create_loopback_cluster};
 use layerpool_types::*;
 use rand::{Rng, SeedableRng, seq::IndexedRandom, seq::index::sample};
@@ -20,6 +25,9 @@ struct Cluster {
     shards: Vec<Arc<LoadedShard>>,
     reference: Reference,
     transports: Vec<Transport>,
+    directory: tempfile::TempDir,
+    page_services: Vec<Arc<PageService>>,
+    routers: Vec<Router>,
     hosts: Vec<Arc<StageHost>>,
     table: watch::Sender<RoutingTable>,
 }
@@ -35,16 +43,26 @@ impl Cluster {
         let shards = load_all_shards(&model, &mut ComputePool::new(1, Isa::detect_best()).unwrap()).unwrap();
         let reference = Reference::load_model(&model, CONTEXT_TOKENS, 1, Isa::detect_best()).unwrap();
         let transports = create_loopback_cluster(HOST_COUNT).await;
-        let start_host = |transport: &Transport| {
+        let directory = tempfile::tempdir().unwrap();
+        let start_page_service = |(index, transport): (usize, &Transport)| {
+            let store = PageStore::open_directory(&directory.path().join(index.to_string()));
+            store.set_budget(u64::MAX);
+            let link = LinkEstimate { bits_per_second: 1 << 33, round_trip_microseconds: 1, loss_per_million: 0 };
+            PageService::start_service(Arc::new(store), transport.clone(), Box::new(move |_| Some(link))).unwrap()
+        };
+        let page_services: Vec<_> = transports.iter().enumerate().map(start_page_service).collect();
+        let start_host = |(transport, page_service): (&Transport, &Arc<PageService>)| {
             let isa = *Isa::list_supported().collect::<Vec<_>>().choose(random).unwrap();
             // Half of the nodes send datagrams. With so short a round trip, some frames also follow on the connection.
             let lossy_link = LinkEstimate { bits_per_second: 1 << 20, round_trip_microseconds: 1, loss_per_million: 1 };
             let link = random.random_bool(0.5).then_some(lossy_link);
             let compute = ComputeThread::start_threads(random.random_range(1..=3), isa).unwrap();
-            StageHost::start_service(transport.clone(), compute, Arc::new(move |_| link), true)
+            StageHost::start_service(transport.clone(), compute, page_service.clone(), Arc::new(move |_| link), true)
         };
-        let hosts = transports.iter().map(start_host).collect();
-        Self { model, shards, reference, transports, hosts, table: watch::Sender::default() }
+        let hosts = transports.iter().zip(&page_services).map(start_host).collect();
+        let table = watch::Sender::default();
+        let routers = transports.iter().map(|transport| Router::new(transport.clone(), table.subscribe())).collect();
+        Self { model, shards, reference, transports, directory, page_services, routers, hosts, table }
     }
 
     /// Entries are (node index, first layer).
@@ -70,11 +88,15 @@ impl Cluster {
         Arc::new(Chain { epoch, model: MODEL_HASH, slot_count: 3, context_tokens: CONTEXT_TOKENS, stages })
     }
 
+    fn find_node(&self, node: NodeId) -> usize {
+        self.transports.iter().position(|transport| transport.get_node_id() == node).unwrap()
+    }
+
     fn start_stage(&self, chain: &Arc<Chain>, stage_index: usize) -> RunningStage {
         let (header, stage) = (self.model.get_header(), &chain.stages[stage_index]);
         let model = StageModel::new(header, stage.get_layers(), self.shards.clone(), chain.get_page_count()).unwrap();
         let model = model.with_vocabulary(&self.model.get_metadata().vocabulary).unwrap();
-        let node_index = self.transports.iter().position(|transport| transport.get_node_id() == stage.node).unwrap();
+        let node_index = self.find_node(stage.node);
         let stage = self.hosts[node_index].start_stage(
             chain.clone(),
             stage_index,
@@ -88,13 +110,21 @@ impl Cluster {
     fn start_chain(&self, chain: &Arc<Chain>) -> Vec<RunningStage> {
         let route =
             Route { chain: chain.compute_id(), model: MODEL_HASH, first_node: chain.stages[0].node, is_broken: false };
-        self.table.send_modify(|table| table.routes.push(route));
+        let resumable = ResumableChain {
+            chain: route.chain,
+            first_node: route.first_node,
+            broken_since: None,
+            has_absent_node: false,
+        };
+        self.table.send_modify(|table| {
+            table.routes.push(route);
+            table.resumable_chains.push(resumable);
+        });
         (0..chain.stages.len()).map(|stage_index| self.start_stage(chain, stage_index)).collect()
     }
 
     fn submit_request(&self, node_index: usize, request: &GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
-        Router::new(self.transports[node_index].clone(), self.table.subscribe())
-            .start_request(MODEL_HASH, request.clone())
+        self.routers[node_index].start_request(MODEL_HASH, request.clone())
     }
 
     fn generate_expected(&mut self, request: &GenerationRequest) -> Vec<SampledToken> {
@@ -113,13 +143,15 @@ struct Outcome {
     epoch: u64,
     cached_tokens: u32,
     tokens: Vec<SampledToken>,
+    wait_reasons: Vec<WaitReason>,
     end: Option<GenerationEvent>,
 }
 
 impl Outcome {
     fn record_event(&mut self, event: GenerationEvent) {
         match event {
-            GenerationEvent::Queued { .. } | GenerationEvent::Prefill(_) | GenerationEvent::Waiting(_) => {}
+            GenerationEvent::Queued { .. } | GenerationEvent::Prefill(_) => {}
+            GenerationEvent::Waiting(reason) => self.wait_reasons.push(reason),
             GenerationEvent::Started { epoch, cached_tokens } => {
                 (self.epoch, self.cached_tokens) = (epoch, cached_tokens)
             }
@@ -225,31 +257,6 @@ async fn accepted_and_rejected_drafts_change_neither_output_nor_cache() {
         accepted_count += counters.accepted_draft_token_count;
     }
     assert!((1..draft_count).contains(&accepted_count), "{accepted_count} of {draft_count} drafts were accepted");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restarted_stage_fails_open_streams_and_leaves_no_stale_cache() {
-    let mut random = ChaCha8Rng::seed_from_u64(0);
-    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
-    let chain = cluster.build_chain(1, &[(0, 0), (1, 3), (2, 6)]);
-    let mut stages = cluster.start_chain(&chain);
-    let request = make_request(&mut random, &[], 100, 1900);
-    let expected = cluster.generate_expected(&request);
-    for stage_index in 0..stages.len() {
-        let mut events = cluster.submit_request(3, &request);
-        let outcome = Outcome::default().read_until(&mut events, 5).await;
-        stages.remove(stage_index);
-        stages.insert(stage_index, cluster.start_stage(&chain, stage_index));
-        let outcome = outcome.read_until(&mut events, usize::MAX).await;
-        assert!(
-            matches!(outcome.end, Some(GenerationEvent::Failed(GenerationError::ChainFailed(_)))),
-            "{:?}",
-            outcome.end
-        );
-        assert!(expected.starts_with(&outcome.tokens));
-        assert_eq!(outcome.cached_tokens, 0);
-    }
-    assert_eq!(collect_outcome(cluster.submit_request(3, &request)).await.tokens, expected);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,142 @@
+//! This node's stored KV pages: where they are copied from, and the commands that show and clear them.
+
+use super::{Node, status::DisplayNames};
+use futures::StreamExt;
+use layerpool_api::MemberCache;
+use layerpool_control::ControlView;
+use layerpool_membership::{MemberMap, MemberState};
+use layerpool_page_store::{CopyPurpose, PageSources, PageStore};
+use layerpool_pipeline::get_page_format;
+use layerpool_store::DiskCache;
+use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// Gossip about who holds a layer is read at this interval.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// For one layer: from earlier plans, and again from the holders of its weights.
+const MAX_SOURCE_COUNT: usize = 3;
+/// The disk holds this many full contexts for each session, and at least `MIN_CONTEXT_COUNT`.
+const CONTEXTS_PER_SESSION: u64 = 16;
+const MIN_CONTEXT_COUNT: u64 = 96;
+const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
+
+pub struct PageDisk(pub Arc<PageStore>);
+
+impl DiskCache for PageDisk {
+    fn get_used_bytes(&self) -> u64 {
+        self.0.get_status().stored_bytes
+    }
+
+    fn set_budget(&self, budget_bytes: u64) {
+        self.0.set_budget(budget_bytes);
+    }
+}
+
+impl Node {
+    pub(super) async fn follow_cache_generation(self: Arc<Self>) {
+        let select_generation = |view: &ControlView| {
+            let generation = view.access.cache_generation;
+            (view.is_confirmed || generation > self.pages.get_store().get_generation()).then_some(generation)
+        };
+        self.follow_view(select_generation, async |generation| {
+            if generation != self.pages.get_store().get_generation() {
+                self.host.clear_cache();
+                self.router.clear_cache();
+                self.pages.run_blocking(move |store| store.set_generation(generation)).await;
+            }
+            Ok(())
+        })
+        .await;
+    }
+
+    pub(super) async fn follow_page_sources(self: Arc<Self>) {
+        let mut views = self.control.watch_view();
+        loop {
+            let view = views.borrow_and_update().clone();
+            self.update_page_sources(&view);
+            if let Ok(Err(_)) = timeout(REFRESH_INTERVAL, views.changed()).await {
+                return;
+            }
+        }
+    }
+
+    pub(super) async fn list_member_caches(&self) -> Vec<MemberCache> {
+        let view = self.get_view();
+        let names = &DisplayNames::new(&view, &self.membership.watch_members().borrow());
+        let ids: Vec<_> = view.nodes.iter().filter(|(_, record)| !record.is_removed).map(|(&id, _)| id).collect();
+        let fetch_cache = |id| async move {
+            MemberCache { name: names.get_name(&id), cache: self.pages.fetch_status(id).await.ok() }
+        };
+        futures::stream::iter(ids).map(fetch_cache).buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).collect().await
+    }
+
+    pub(super) async fn clear_cache(&self) -> anyhow::Result<String> {
+        self.control.clear_cache().await?;
+        Ok("Cleared the cache. A machine that is off deletes its part when it returns.".into())
+    }
+
+    fn update_page_sources(&self, view: &ControlView) {
+        let Some(workload) = view.workload.as_ref().filter(|_| view.is_confirmed) else { return };
+        let (model, members) = (workload.model, self.membership.watch_members().borrow().clone());
+        let chains = view.chains.iter().filter(|chain| chain.chain.model == model);
+        let own_stages = chains.clone().flat_map(|chain| self.list_own_stages(&chain.chain));
+        let own_layers: BTreeSet<u32> = own_stages.flat_map(|(_, stage)| stage.get_layers()).collect();
+        let (mut sources, mut token_bytes) = (PageSources::new(), 0);
+        for (profile, layer) in workload.profile.layers.iter().zip(0..) {
+            let (purpose, nodes) = if own_layers.contains(&layer) {
+                (CopyPurpose::Serving, self.list_earlier_holders(view, &members, model, layer))
+            } else if view.backup_shards.contains(&ShardKey::Layer(layer)) {
+                (CopyPurpose::Backup, chains.clone().filter_map(|chain| find_layer_node(&chain.chain, layer)).collect())
+            } else {
+                continue;
+            };
+            token_bytes += profile.kv_bytes_per_token;
+            nodes.into_iter().for_each(|node| _ = sources.entry((node, purpose)).or_default().insert(layer));
+        }
+        let slot_count = chains.map(|chain| chain.chain.slot_count).max().unwrap_or(0);
+        let context_count = (CONTEXTS_PER_SESSION * u64::from(slot_count)).max(MIN_CONTEXT_COUNT);
+        self.pages.get_store().set_capacity(context_count * u64::from(workload.context_tokens) * token_bytes);
+        self.pages.set_sources(get_page_format(model), sources);
+    }
+
+    /// The nodes that ran `layer` most recently, and those that may have its backup. Replica chains serve different
+    /// conversations, so they do not copy from each other.
+    fn list_earlier_holders(
+        &self,
+        view: &ControlView,
+        members: &MemberMap,
+        model: ContentHash,
+        layer: u32,
+    ) -> BTreeSet<NodeId> {
+        let active_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active);
+        let has_replicas = active_chains.clone().count() > 1;
+        let replicas: BTreeSet<_> =
+            active_chains.filter(|_| has_replicas).filter_map(|chain| find_layer_node(&chain.chain, layer)).collect();
+        let is_candidate = |node: &NodeId| {
+            *node != self.get_id()
+                && !replicas.contains(node)
+                && members.get(node).is_some_and(|member| member.state != MemberState::Dead)
+        };
+        let chains = view.plans.iter().rev().flat_map(|plan| &plan.chains).filter(|chain| chain.model == model);
+        let mut holders = BTreeSet::new();
+        for node in chains.filter_map(|chain| find_layer_node(chain, layer)).filter(is_candidate) {
+            if holders.insert(node) && holders.len() == MAX_SOURCE_COUNT {
+                break;
+            }
+        }
+        if !has_replicas {
+            let mut backups: Vec<_> = members
+                .iter()
+                .filter(|(id, member)| member.facts.has_shard(model, ShardKey::Layer(layer)) && is_candidate(id))
+                .collect();
+            backups.sort_by_key(|(_, member)| Reverse(member.link.uplink.is_some_and(|link| link.is_wired())));
+            holders.extend(backups.into_iter().map(|(&id, _)| id).take(MAX_SOURCE_COUNT));
+        }
+        holders
+    }
+}
+
+fn find_layer_node(chain: &Chain, layer: u32) -> Option<NodeId> {
+    chain.stages.iter().find(|stage| stage.get_layers().contains(&layer)).map(|stage| stage.node)
+}

@@ -1,0 +1,57 @@
+//! Tells the router which chains take requests, and which may still return to their streams.
+
+use super::Node;
+use layerpool_control::{ChainView, ControlView};
+use layerpool_membership::{MemberMap, MemberState};
+use layerpool_pipeline::{ResumableChain, Route, RoutingTable};
+use layerpool_types::{ChainPhase, Stage};
+use std::sync::Arc;
+use tokio::{sync::watch, time::Instant};
+
+impl Node {
+    pub(super) async fn publish_routes(
+        self: Arc<Self>,
+        table: watch::Sender<RoutingTable>,
+    ) -> Result<(), watch::error::RecvError> {
+        let (mut views, mut members) = (self.control.watch_view(), self.membership.watch_members());
+        loop {
+            let (view, member_map) = (views.borrow_and_update().clone(), members.borrow_and_update().clone());
+            table.send_if_modified(|table| std::mem::replace(table, build_table(&view, &member_map, table)) != *table);
+            tokio::select! {
+                result = views.changed() => result?,
+                result = members.changed(), if view.chains.iter().any(|chain| chain.is_broken) => result?,
+            }
+        }
+    }
+}
+
+fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable) -> RoutingTable {
+    let list_chains = |phase| view.chains.iter().filter(move |chain| chain.phase == phase);
+    let build_route = |ChainView { id, chain, is_broken, .. }: &ChainView| Route {
+        chain: *id,
+        model: chain.model,
+        first_node: chain.stages[0].node,
+        is_broken: *is_broken,
+    };
+    let is_absent = |stage: &Stage| members.get(&stage.node).is_none_or(|member| member.state == MemberState::Dead);
+    let build_resumable = |ChainView { id, chain, is_broken, .. }: &ChainView| {
+        let earlier_time = || previous.find_resumable(*id)?.broken_since;
+        ResumableChain {
+            chain: *id,
+            first_node: chain.stages[0].node,
+            broken_since: is_broken.then(|| earlier_time().unwrap_or_else(Instant::now)),
+            has_absent_node: *is_broken && chain.stages.iter().any(is_absent),
+        }
+    };
+    let is_resumable = |chain: &&ChainView| chain.phase != ChainPhase::Pending && !chain.is_replaced;
+    RoutingTable {
+        routes: list_chains(ChainPhase::Active).map(build_route).collect(),
+        resumable_chains: view.chains.iter().filter(is_resumable).map(build_resumable).collect(),
+        // Without a leader, no pending chain can activate.
+        loading_models: list_chains(ChainPhase::Pending)
+            .filter(|chain| view.leader.is_some() && !chain.is_broken)
+            .map(|chain| chain.chain.model)
+            .collect(),
+        explanation: view.explanation.clone(),
+    }
+}

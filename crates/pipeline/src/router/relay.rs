@@ -1,0 +1,137 @@
+//! One request's connections to first stages, and what its client has seen.
+
+use crate::{
+    heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
+    request_server::{RouterMessage, StreamMessage},
+    retry_drafts::OutputRecorder,
+    scheduler::EarlierOutput,
+};
+use layerpool_transport::{Connection, write_message};
+use layerpool_types::{ChainId, GenerationError, GenerationEvent, GenerationRequest, WaitReason};
+use std::{borrow::Cow, convert::Infallible, io};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::{mpsc, watch},
+    time::{Instant, sleep},
+};
+
+/// A request that keeps breaking chains is given up after this many outages without progress.
+const MAX_OUTAGE_COUNT: u32 = 10;
+
+pub struct Relay<'a> {
+    pub request: &'a GenerationRequest,
+    pub client: mpsc::Sender<GenerationEvent>,
+    pub output: OutputRecorder<'a>,
+    stream_id: u64,
+    /// The chain that has accepted the request most recently.
+    pub chain: Option<ChainId>,
+    /// The start of the outage that the request is waiting for.
+    pub outage_start: watch::Sender<Option<Instant>>,
+    /// Outages since the request last advanced.
+    outage_count: u32,
+    processed_tokens: u32,
+}
+
+impl<'a> Relay<'a> {
+    pub fn new(
+        request: &'a GenerationRequest,
+        client: mpsc::Sender<GenerationEvent>,
+        output: OutputRecorder<'a>,
+    ) -> Self {
+        Self {
+            request,
+            client,
+            output,
+            stream_id: rand::random(),
+            chain: None,
+            outage_start: watch::Sender::new(None),
+            outage_count: 0,
+            processed_tokens: 0,
+        }
+    }
+
+    /// Submits the request, or the rest of it, and relays its events.
+    pub async fn run_connection(&mut self, chain: ChainId, connection: Connection) -> Result<(), GenerationError> {
+        let (mut reader, mut writer) = tokio::io::split(connection);
+        let earlier =
+            EarlierOutput { delivered_tokens: self.output.tokens.clone(), draft_tokens: self.output.find_draft() };
+        let message =
+            RouterMessage::Submit { chain, stream_id: self.stream_id, request: Cow::Borrowed(self.request), earlier };
+        let result = tokio::select! {
+            Err(error) = write_request(&mut writer, message) => Err(error),
+            result = self.relay_events(chain, &mut reader) => result,
+        };
+        result.unwrap_or_else(|error| Err(GenerationError::ChainFailed(format!("its first stage was lost: {error}"))))
+    }
+
+    pub fn has_too_many_outages(&self) -> bool {
+        self.outage_count >= MAX_OUTAGE_COUNT
+    }
+
+    /// Does nothing during an outage.
+    pub async fn begin_outage(&mut self) {
+        if self.outage_start.borrow().is_none() {
+            self.outage_start.send_replace(Some(Instant::now()));
+            self.outage_count += 1;
+            _ = self.client.send(GenerationEvent::Waiting(WaitReason::StageUnavailable)).await;
+        }
+    }
+
+    /// The outer error is the connection's, the inner one the chain's.
+    async fn relay_events(
+        &mut self,
+        chain: ChainId,
+        reader: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Result<(), GenerationError>> {
+        let (mut expected_index, mut start_event) = (0, None);
+        loop {
+            let StreamMessage::Event { index, event } = read_within(reader, SILENCE_TIMEOUT).await? else { continue };
+            if index != expected_index {
+                return Err(io::Error::other(format!("event {index} arrived in place of event {expected_index}")));
+            }
+            expected_index += 1;
+            match &event {
+                GenerationEvent::Failed(error) => return Ok(Err(error.clone())),
+                GenerationEvent::Waiting(WaitReason::StageUnavailable) => {
+                    self.begin_outage().await;
+                    if self.has_too_many_outages() {
+                        return Ok(Err(GenerationError::ChainFailed(format!(
+                            "it broke {MAX_OUTAGE_COUNT} times in a row"
+                        ))));
+                    }
+                    continue;
+                }
+                GenerationEvent::Prefill(progress) if progress.processed_tokens > self.processed_tokens => {
+                    (self.processed_tokens, self.outage_count) = (progress.processed_tokens, 0);
+                }
+                // Withheld until its token, so that a stream is pinned to a chain exactly when it has output.
+                GenerationEvent::Started { .. } => {
+                    start_event = Some(event);
+                    continue;
+                }
+                GenerationEvent::Token(token) => {
+                    self.output.tokens.push(token.id);
+                    self.outage_count = 0;
+                }
+                GenerationEvent::Finished(_) => self.output.is_finished = true,
+                _ => {}
+            }
+            self.chain = Some(chain);
+            self.outage_start.send_if_modified(|start| start.take().is_some());
+            for event in start_event.take().into_iter().chain([event]) {
+                _ = self.client.send(event).await;
+            }
+            if self.output.is_finished {
+                return Ok(Ok(()));
+            }
+        }
+    }
+}
+
+async fn write_request(writer: &mut (impl AsyncWrite + Unpin), message: RouterMessage<'_>) -> io::Result<Infallible> {
+    write_message(writer, &message).await?;
+    loop {
+        sleep(HEARTBEAT_INTERVAL).await;
+        write_message(writer, &RouterMessage::Heartbeat).await?;
+    }
+}

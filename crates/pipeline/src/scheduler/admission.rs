@@ -1,0 +1,235 @@
+//! Which requests hold the slots. Each reserves the pages of its worst case.
+//!
+//! `slot_count` sessions always fit. Beyond them, a request waits, unless another user holds at least two sessions more
+//! than its own. It then runs in unreserved pages, or else one of that user's sessions is preempted.
+
+use super::{
+    Output, QUEUE_CAPACITY, RequestId, Scheduler, SchedulerConfig,
+    session::{EarlierOutput, ExitReason, Session, WaitingRequest, count_reserved_pages, get_owner},
+    speculation::Drafter,
+};
+use layerpool_types::{GenerationError, GenerationEvent, GenerationRequest, WaitReason, count_pages};
+use std::{cmp::Reverse, time::Instant};
+
+impl Scheduler {
+    pub fn handle_request(&mut self, id: RequestId, request: GenerationRequest, earlier: EarlierOutput, now: Instant) {
+        let waiting = WaitingRequest::new(id, request, earlier, now);
+        if let Err(error) = self.check_request(&waiting) {
+            return self.emit_event(id, GenerationEvent::Failed(error));
+        }
+        if waiting.has_output() {
+            let reason = if self.is_linked { WaitReason::Resuming } else { WaitReason::StageUnavailable };
+            self.emit_event(id, GenerationEvent::Waiting(reason));
+            self.urgent_requests.push_back(waiting);
+        } else {
+            let owner = get_owner(&waiting.request);
+            self.queue.push_item(owner, waiting);
+            if self.queue.count_items() > QUEUE_CAPACITY
+                && let Some(evicted) = self.queue.evict_item(owner)
+            {
+                self.emit_event(evicted.stream.id, GenerationEvent::Failed(GenerationError::QueueFull));
+            }
+        }
+        self.admit_requests(now);
+        self.advance_sessions(now);
+    }
+
+    pub fn handle_cancellation(&mut self, id: RequestId, now: Instant) {
+        self.queue.retain_items(|waiting| waiting.stream.id != id);
+        self.urgent_requests.retain(|waiting| waiting.stream.id != id);
+        self.preempted_requests.retain(|waiting| waiting.stream.id != id);
+        if let Some(session) = self.slots.iter_mut().flatten().find(|session| session.stream.id == id) {
+            session.exit_reason = Some(ExitReason::Ended);
+        }
+        self.release_sessions(now);
+        self.admit_requests(now);
+        self.advance_sessions(now);
+    }
+
+    /// Returns the queued requests to their routers. Those that were admitted continue.
+    pub fn handle_drain(&mut self) {
+        self.fail_queue(&GenerationError::Unavailable("the chain is being replaced".into()));
+    }
+
+    /// The stages have dropped all work. Requests without output return to their routers, which may find another
+    /// chain, and the others wait for `handle_linked`.
+    pub fn handle_broken(&mut self, reason: &str) {
+        if !std::mem::take(&mut self.is_linked) {
+            return;
+        }
+        self.window_row_count = 0;
+        self.outputs.retain(|output| matches!(output, Output::Event(..)));
+        for mut session in self.slots.iter_mut().filter_map(Option::take) {
+            self.cache.release_table(&mut session.table);
+            if session.exit_reason != Some(ExitReason::Ended) {
+                self.urgent_requests.push_front(session.into_waiting());
+            }
+        }
+        let error = GenerationError::ChainFailed(reason.into());
+        for requests in [&mut self.urgent_requests, &mut self.preempted_requests] {
+            requests.retain(|waiting| {
+                let event = match waiting.has_output() {
+                    true => GenerationEvent::Waiting(WaitReason::StageUnavailable),
+                    false => GenerationEvent::Failed(error.clone()),
+                };
+                self.outputs.push_back(Output::Event(waiting.stream.id, event));
+                waiting.has_output()
+            });
+        }
+        self.fail_queue(&error);
+    }
+
+    /// `cache_digest` differs from the previous call's if any stage may have lost a confirmed page since then.
+    pub fn handle_linked(&mut self, cache_digest: u64, now: Instant) {
+        if std::mem::replace(&mut self.is_linked, true) {
+            return;
+        }
+        if std::mem::replace(&mut self.cache_digest, cache_digest) != cache_digest {
+            self.cache.evict_idle_pages();
+        }
+        for (requests, reason) in
+            [(&self.urgent_requests, WaitReason::Resuming), (&self.preempted_requests, WaitReason::Preempted)]
+        {
+            self.outputs.extend(
+                requests.iter().map(|waiting| Output::Event(waiting.stream.id, GenerationEvent::Waiting(reason))),
+            );
+        }
+        self.admit_requests(now);
+        self.advance_sessions(now);
+    }
+
+    /// Returns whether a slot was freed.
+    pub(super) fn release_sessions(&mut self, now: Instant) -> bool {
+        let mut has_released = false;
+        for slot in 0..self.slots.len() {
+            let Some(mut session) = self.slots[slot].take_if(|session| session.can_release()) else { continue };
+            self.outputs.extend(session.build_store_message(&self.cache, now).map(Output::Pages));
+            self.recent_conversations.record_session(&session);
+            self.cache.release_table(&mut session.table);
+            match session.exit_reason {
+                Some(ExitReason::Preempted) => {
+                    self.emit_event(session.stream.id, GenerationEvent::Waiting(WaitReason::Preempted));
+                    self.preempted_requests.push_back(session.into_waiting());
+                }
+                Some(ExitReason::Diverged) => self.urgent_requests.push_front(session.into_waiting()),
+                Some(ExitReason::Ended) | None => {}
+            }
+            has_released = true;
+        }
+        has_released
+    }
+
+    pub(super) fn admit_requests(&mut self, now: Instant) {
+        while self.is_linked
+            && let Some(waiting) = self.select_request()
+        {
+            let event = match waiting.has_output() {
+                true => GenerationEvent::Waiting(WaitReason::Resuming),
+                false => GenerationEvent::Queued { position: 0 },
+            };
+            self.emit_event(waiting.stream.id, event);
+            let slot = self.slots.iter().position(Option::is_none).expect("a request that fits has a free slot");
+            let drafter = self.config.is_speculation_enabled.then(|| Drafter::new(self.acceptance_rates));
+            self.slots[slot] = Some(Session::new(waiting, &self.config, drafter, now));
+            self.search_prefix(slot, now);
+        }
+        let unstarted = self.urgent_requests.iter().filter(|waiting| !waiting.has_output());
+        for (waiting, position) in unstarted.chain(self.queue.list_items()).zip(1..) {
+            self.outputs.push_back(Output::Event(waiting.stream.id, GenerationEvent::Queued { position }));
+        }
+    }
+
+    /// Takes the next request if it fits, or else starts a preemption for it.
+    fn select_request(&mut self) -> Option<WaitingRequest> {
+        if self.urgent_requests.is_empty() {
+            let mut candidates = self.preempted_requests.iter().chain(self.queue.list_items()).peekable();
+            let next_id =
+                candidates.peek().filter(|waiting| self.fits_request(waiting)).map(|waiting| waiting.stream.id);
+            let entitled_id = candidates
+                .find(|waiting| self.find_preemptible_slot(waiting).is_some())
+                .map(|waiting| waiting.stream.id);
+            drop(candidates);
+            let id = entitled_id.or(next_id.filter(|_| self.count_running() < self.config.slot_count as usize))?;
+            let waiting = self.remove_waiting(id)?;
+            self.urgent_requests.push_back(waiting);
+        }
+        let waiting = self.urgent_requests.front()?;
+        if self.fits_request(waiting) {
+            return self.urgent_requests.pop_front();
+        }
+        if self.slots.iter().flatten().all(|session| session.exit_reason.is_none()) {
+            let slot = self.find_preemptible_slot(waiting).or_else(|| {
+                // After a restart of the first stage, new requests can arrive before the streams that it was running.
+                let is_new = |slot: &Option<Session>| slot.as_ref().is_some_and(|session| !session.has_output());
+                self.slots.iter().rposition(is_new).filter(|_| waiting.has_output())
+            })?;
+            self.slots[slot].as_mut()?.exit_reason = Some(ExitReason::Preempted);
+        }
+        None
+    }
+
+    fn remove_waiting(&mut self, id: RequestId) -> Option<WaitingRequest> {
+        match self.preempted_requests.iter().position(|waiting| waiting.stream.id == id) {
+            Some(index) => self.preempted_requests.remove(index),
+            None => self.queue.take_item(|waiting| waiting.stream.id == id),
+        }
+    }
+
+    fn fits_request(&self, waiting: &WaitingRequest) -> bool {
+        let reserved_count: u32 = self.slots.iter().flatten().map(|session| session.reserved_page_count).sum();
+        self.count_running() < self.slots.len()
+            && reserved_count + count_reserved_pages(&waiting.request, &self.config)
+                <= count_pages(self.config.slot_count, self.config.context_tokens)
+    }
+
+    /// Of the user with the most sessions, the one that frees its slot soonest. Within one user, scopes are compared.
+    fn find_preemptible_slot(&self, waiting: &WaitingRequest) -> Option<usize> {
+        let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
+        let sessions = sessions.filter(|(_, session)| session.exit_reason.is_none());
+        let count_sessions = |request: &GenerationRequest| {
+            let of_user = sessions.clone().filter(|(_, session)| session.request.user_key == request.user_key);
+            (
+                of_user.clone().count(),
+                of_user.filter(|(_, session)| session.request.cache_scope == request.cache_scope).count(),
+            )
+        };
+        let (own_user_count, own_scope_count) = count_sessions(&waiting.request);
+        let rank_session = |(slot, session): (usize, &Session)| {
+            let (user_count, scope_count) = count_sessions(&session.request);
+            let has_excess = match session.request.user_key == waiting.request.user_key {
+                true => scope_count >= own_scope_count + 2,
+                false => user_count >= own_user_count + 2,
+            };
+            let row_count: u32 = session.in_flight.iter().map(|work| work.row_count).sum();
+            has_excess.then_some((user_count, scope_count, Reverse(row_count), session.stream.start_time, slot))
+        };
+        sessions.clone().filter_map(rank_session).max().map(|(.., slot)| slot)
+    }
+
+    fn fail_queue(&mut self, error: &GenerationError) {
+        while let Some(waiting) = self.queue.pop_item() {
+            self.emit_event(waiting.stream.id, GenerationEvent::Failed(error.clone()));
+        }
+    }
+
+    fn check_request(&self, WaitingRequest { request, stream }: &WaitingRequest) -> Result<(), GenerationError> {
+        let SchedulerConfig { context_tokens, vocabulary_size, .. } = self.config;
+        let (prompt_length, max_tokens) = (request.prompt.len() as u64, u64::from(request.max_tokens));
+        if prompt_length == 0 || max_tokens == 0 {
+            return Err(GenerationError::Invalid(format!(
+                "{prompt_length} prompt tokens and max_tokens {max_tokens} must both be positive"
+            )));
+        }
+        // The API fitted the request to the context length that was served when it arrived.
+        if prompt_length + max_tokens > u64::from(context_tokens) {
+            return Err(GenerationError::ModelChanged);
+        }
+        if let Some(token) = request.prompt.iter().chain(&stream.draft_tokens).find(|&&token| token >= vocabulary_size)
+        {
+            return Err(GenerationError::Invalid(format!(
+                "token {token} is outside the vocabulary of {vocabulary_size}"
+            )));
+        }
+        Ok(())
+    }
+}

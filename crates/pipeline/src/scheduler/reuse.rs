@@ -1,0 +1,176 @@
+//! Where a session's prefix comes from: memory, another session that is computing it, or stored pages. Also tells the
+//! stages which pages to store.
+
+use super::{
+    Output, Scheduler,
+    session::{Session, SessionState},
+};
+use crate::{
+    frame::{PageMessage, RestoreResult, StoreRequest},
+    prefix_cache::{PAGE_LENGTH, PrefixCache},
+};
+use layerpool_types::{CacheHits, CacheScope, GenerationEvent, WaitReason};
+use std::{collections::VecDeque, time::Instant};
+
+const MAX_CONVERSATION_COUNT: usize = 1024;
+
+impl Scheduler {
+    /// Answers `Output::FindPages`.
+    pub fn handle_found_pages(&mut self, slot: u32, stored_count: usize, now: Instant) {
+        let preparing_count =
+            self.slots.iter().flatten().filter(|session| session.state != SessionState::Running).count();
+        let Some(session) =
+            self.slots[slot as usize].as_mut().filter(|session| session.state == SessionState::FindingPages)
+        else {
+            return;
+        };
+        let (start, first_page) = (session.table.confirmed_count, session.table.pages.len());
+        let token_count = start + stored_count;
+        let (cached_count, _) = self.cache.find_prefix(session.table.root_key, session.get_cacheable_tokens());
+        if token_count <= cached_count || session.exit_reason.is_some() {
+            self.start_running(slot as usize, now);
+        } else {
+            session.state = SessionState::ReadingPages { token_count };
+            let mut key = self.cache.get_last_key(&session.table);
+            self.cache.extend_table(&mut session.table, token_count);
+            let keys = session.request.prompt[start..token_count].chunks(PAGE_LENGTH).map(|tokens| {
+                key = key.derive_child(tokens);
+                key
+            });
+            let pages = std::mem::take(&mut session.table.allocations).into_iter().zip(keys).collect();
+            // Sessions that read at once share the disk, as they would share the processors.
+            let page_timeout = self.prefill_rate.estimate_duration(start..token_count) * preparing_count as u32
+                / (session.table.pages.len() - first_page) as u32;
+            self.outputs.extend([
+                Output::Event(session.stream.id, GenerationEvent::Waiting(WaitReason::ReadingPages)),
+                Output::Pages(PageMessage::Restore { slot, pages, page_timeout }),
+            ]);
+        }
+        self.advance_sessions(now);
+    }
+
+    /// Answers `PageMessage::Restore`, for all stages together.
+    pub fn handle_restored_pages(&mut self, result: RestoreResult, now: Instant) {
+        let Some(Some(session)) = self.slots.get_mut(result.slot as usize) else { return };
+        let SessionState::ReadingPages { token_count } = session.state else { return };
+        let end = token_count.min(session.table.confirmed_count + result.page_count as usize * PAGE_LENGTH);
+        let (cached_count, _) = self.cache.find_prefix(session.table.root_key, &session.request.prompt[..end]);
+        let remote_count = (end - cached_count).min(result.remote_page_count as usize * PAGE_LENGTH);
+        session.restored_tokens = (end - cached_count - remote_count, remote_count);
+        self.cache.confirm_tokens(&mut session.table, &session.request.prompt[..end], session.request.conversation_key);
+        self.start_running(result.slot as usize, now);
+        self.advance_sessions(now);
+    }
+
+    /// Forgets every conversation that is not running.
+    pub fn clear_cache(&mut self) {
+        self.cache.evict_idle_pages();
+        self.recent_conversations = RecentConversations::default();
+    }
+
+    pub(super) fn search_prefix(&mut self, slot: usize, now: Instant) {
+        let mut session = self.slots[slot].take().expect("the slot is occupied");
+        let tokens = &session.request.prompt[..session.prompt_length - 1];
+        let (cached_count, _) = self.cache.find_prefix(session.table.root_key, tokens);
+        let sources = self.slots.iter().flatten().filter(|other| {
+            let is_computing =
+                other.exit_reason.is_none() && !matches!(other.state, SessionState::AwaitingPrefix { .. });
+            is_computing && other.request.cache_scope == session.request.cache_scope
+        });
+        let count_shared = |other: &Session| {
+            other.request.prompt[..other.prompt_length].iter().zip(tokens).take_while(|(a, b)| a == b).count()
+        };
+        session.state = match sources.map(|other| (count_shared(other), other.stream.id)).max() {
+            Some((token_count, source)) if token_count >= cached_count + PAGE_LENGTH => {
+                SessionState::AwaitingPrefix { source, token_count }
+            }
+            _ if cached_count < tokens.len() && tokens.len() >= PAGE_LENGTH => SessionState::FindingPages,
+            _ => SessionState::Running,
+        };
+        let start = cached_count - cached_count % PAGE_LENGTH;
+        self.cache.acquire_prefix(&mut session.table, &tokens[..start], false);
+        if session.state == SessionState::FindingPages {
+            let (parent, tokens) = (self.cache.get_last_key(&session.table), tokens[start..].to_vec());
+            self.outputs.push_back(Output::FindPages { slot: slot as u32, parent, tokens });
+        }
+        if self.slots[slot].insert(session).state == SessionState::Running {
+            self.start_running(slot, now);
+        }
+    }
+
+    /// Continues the sessions whose source has confirmed their shared prefix, or never will.
+    pub(super) fn wake_prefix_waiters(&mut self, now: Instant) {
+        for slot in 0..self.slots.len() {
+            let Some(Session {
+                state: SessionState::AwaitingPrefix { source, token_count }, exit_reason: None, ..
+            }) = self.slots[slot]
+            else {
+                continue;
+            };
+            let source = self.slots.iter().flatten().find(|session| session.stream.id == source);
+            let is_pending = |source: &Session| {
+                source.table.confirmed_count < token_count
+                    && !matches!(source.state, SessionState::AwaitingPrefix { .. })
+            };
+            if !source.is_some_and(is_pending) {
+                self.search_prefix(slot, now);
+            }
+        }
+    }
+
+    fn start_running(&mut self, slot: usize, now: Instant) {
+        let session = self.slots[slot].as_mut().expect("the slot is occupied");
+        // A page copy references its source too, which must fit the reservation.
+        let may_copy = session.prompt_length.div_ceil(PAGE_LENGTH) < session.reserved_page_count as usize;
+        self.cache.acquire_prefix(&mut session.table, &session.request.prompt[..session.prompt_length - 1], may_copy);
+        (session.cached_tokens, session.issued_count) = (session.table.confirmed_count, session.table.confirmed_count);
+        (session.state, session.running_since, session.progress_reported_at) = (SessionState::Running, now, now);
+        let (disk_count, peer_count) = session.restored_tokens;
+        self.outputs.push_back(Output::CacheHits(CacheHits {
+            memory_tokens: session.cached_tokens.saturating_sub(disk_count + peer_count) as u64,
+            disk_tokens: disk_count as u64,
+            peer_tokens: peer_count as u64,
+            computed_tokens: (session.prompt_length - session.cached_tokens) as u64,
+        }));
+    }
+}
+
+impl Session {
+    /// Lists the full pages that were confirmed since the last call, and at the release also a partial last one. The
+    /// cached pages are listed too, which renews them on disk and restores any that a stage has lost.
+    pub(super) fn build_store_message(&mut self, cache: &PrefixCache, now: Instant) -> Option<PageMessage> {
+        let confirmed_count = self.table.confirmed_count;
+        let is_final = self.can_release() && confirmed_count > PAGE_LENGTH;
+        let page_count = if is_final { confirmed_count.div_ceil(PAGE_LENGTH) } else { confirmed_count / PAGE_LENGTH };
+        let first_index = self.stored_page_count;
+        if page_count <= first_index || self.state != SessionState::Running || self.table.page_copy.is_some() {
+            return None;
+        }
+        self.stored_page_count = page_count;
+        Some(PageMessage::Store(StoreRequest {
+            pages: cache.list_keyed_pages(&self.table, first_index..page_count),
+            first_index: first_index as u32,
+            first_computed_index: (self.cached_tokens / PAGE_LENGTH) as u32,
+            session_age: now - self.running_since,
+        }))
+    }
+}
+
+/// The lengths of the conversations that this chain has stored, so that routing finds them after their eviction.
+#[derive(Default)]
+pub(super) struct RecentConversations(VecDeque<((CacheScope, u64), usize)>);
+
+impl RecentConversations {
+    pub fn record_session(&mut self, session: &Session) {
+        let key = (session.request.cache_scope, session.request.conversation_key);
+        if session.table.confirmed_count >= PAGE_LENGTH {
+            self.0.retain(|(other, _)| *other != key);
+            self.0.truncate(MAX_CONVERSATION_COUNT - 1);
+            self.0.push_front((key, session.table.confirmed_count));
+        }
+    }
+
+    pub fn find_length(&self, scope: CacheScope, conversation_key: u64) -> Option<usize> {
+        self.0.iter().find(|(key, _)| *key == (scope, conversation_key)).map(|&(_, length)| length)
+    }
+}

@@ -1,0 +1,197 @@
+//! A request while it waits for a slot, and while it holds one.
+
+use super::{Output, RequestId, SchedulerConfig, speculation::Drafter};
+use crate::prefix_cache::PageTable;
+use layerpool_types::{CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, count_pages};
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, time::Instant};
+
+/// What earlier attempts at a request have produced.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EarlierOutput {
+    /// Tokens of this chain that the client has received. The stream continues after them.
+    pub delivered_tokens: Vec<u32>,
+    /// The output of an equal, interrupted request from its first token. It is delivered only once verified.
+    pub draft_tokens: Vec<u32>,
+}
+
+/// The part of a request that outlasts its sessions.
+pub(super) struct Stream {
+    pub id: RequestId,
+    /// The end of the client's prompt. Later tokens are output.
+    pub output_start: usize,
+    /// The expected next tokens.
+    pub draft_tokens: VecDeque<u32>,
+    pub start_time: Instant,
+}
+
+/// `request` continues the stream: its prompt includes the output so far, and `max_tokens` excludes it.
+pub(super) struct WaitingRequest {
+    pub stream: Stream,
+    pub request: GenerationRequest,
+}
+
+impl WaitingRequest {
+    pub fn new(id: RequestId, mut request: GenerationRequest, earlier: EarlierOutput, now: Instant) -> Self {
+        let (output_start, delivered_count) = (request.prompt.len(), earlier.delivered_tokens.len());
+        // The last token needs no row of its own.
+        let draft_tokens = earlier.draft_tokens.into_iter().take(request.max_tokens.saturating_sub(1) as usize);
+        request.prompt.extend(earlier.delivered_tokens);
+        request.max_tokens = request.max_tokens.saturating_sub(delivered_count as u32);
+        let draft_tokens = draft_tokens.skip(delivered_count).collect();
+        Self { stream: Stream { id, output_start, draft_tokens, start_time: now }, request }
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.request.prompt.len() > self.stream.output_start
+    }
+}
+
+pub(super) fn get_owner(request: &GenerationRequest) -> (u64, CacheScope) {
+    (request.user_key, request.cache_scope)
+}
+
+/// The most pages that a session references: its tokens and the source of a page copy, within one context.
+pub(super) fn count_reserved_pages(request: &GenerationRequest, config: &SchedulerConfig) -> u32 {
+    (count_pages(1, request.prompt.len() as u32 + request.max_tokens) + 1).min(count_pages(1, config.context_tokens))
+}
+
+pub(super) struct WorkInFlight {
+    pub end_position: usize,
+    pub row_count: u32,
+    pub draft_row_count: u32,
+    pub is_decode: bool,
+    pub issued_at: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SessionState {
+    /// The session `source` is computing the first `token_count` tokens.
+    AwaitingPrefix {
+        source: RequestId,
+        token_count: usize,
+    },
+    FindingPages,
+    ReadingPages {
+        token_count: usize,
+    },
+    Running,
+}
+
+/// Why a session issues nothing more. It frees its slot once nothing is in flight.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ExitReason {
+    Ended,
+    Preempted,
+    /// Rows after a rejected draft were in flight, and have reached the sampler. A new session continues the stream.
+    Diverged,
+}
+
+pub(super) struct Session {
+    pub stream: Stream,
+    /// Generated tokens are appended to `request.prompt`.
+    pub request: GenerationRequest,
+    /// At admission.
+    pub prompt_length: usize,
+    pub reserved_page_count: u32,
+    pub state: SessionState,
+    pub exit_reason: Option<ExitReason>,
+    pub cached_tokens: usize,
+    /// Of `cached_tokens`, those read from the stages' own disks and those read from other nodes.
+    pub restored_tokens: (usize, usize),
+    pub table: PageTable,
+    /// Positions that were cached or sent into the chain, without drafts that are in flight or were rejected.
+    pub issued_count: usize,
+    /// Entries of `table` that were sent into the chain.
+    pub announced_page_count: usize,
+    /// Entries of `table` that the stages were told to store.
+    pub stored_page_count: usize,
+    /// Prompt rows that other sessions have issued since this one's admission or latest work.
+    pub overtaking_row_count: u32,
+    pub in_flight: VecDeque<WorkInFlight>,
+    pub drafter: Option<Drafter>,
+    pub running_since: Instant,
+    pub progress_reported_at: Instant,
+}
+
+impl Session {
+    pub fn new(waiting: WaitingRequest, config: &SchedulerConfig, drafter: Option<Drafter>, now: Instant) -> Self {
+        Self {
+            stream: waiting.stream,
+            prompt_length: waiting.request.prompt.len(),
+            reserved_page_count: count_reserved_pages(&waiting.request, config),
+            table: PageTable::new(config.page_format.derive_root_key(waiting.request.cache_scope)),
+            request: waiting.request,
+            state: SessionState::Running,
+            exit_reason: None,
+            cached_tokens: 0,
+            restored_tokens: (0, 0),
+            issued_count: 0,
+            announced_page_count: 0,
+            stored_page_count: 0,
+            overtaking_row_count: 0,
+            in_flight: VecDeque::new(),
+            drafter,
+            running_since: now,
+            progress_reported_at: now,
+        }
+    }
+
+    pub fn can_issue(&self) -> bool {
+        self.state == SessionState::Running && self.exit_reason.is_none()
+    }
+
+    pub fn can_decode(&self) -> bool {
+        self.can_issue() && self.issued_count >= self.prompt_length && self.in_flight.is_empty() && !self.is_verifying()
+    }
+
+    pub fn can_release(&self) -> bool {
+        let awaits_pages = matches!(self.state, SessionState::FindingPages | SessionState::ReadingPages { .. });
+        self.exit_reason.is_some() && self.in_flight.is_empty() && !awaits_pages
+    }
+
+    pub fn accepts_tokens(&self) -> bool {
+        matches!(self.exit_reason, None | Some(ExitReason::Preempted))
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.request.prompt.len() > self.stream.output_start
+    }
+
+    /// The last prompt token always runs, because sampling needs its logits.
+    pub fn get_cacheable_tokens(&self) -> &[u32] {
+        &self.request.prompt[..self.prompt_length - 1]
+    }
+
+    pub fn deliver_token(&mut self, token: SampledToken, epoch: u64, outputs: &mut VecDeque<Output>) {
+        let mut emit_event = |event| outputs.push_back(Output::Event(self.stream.id, event));
+        if !self.has_output() {
+            emit_event(GenerationEvent::Started { epoch, cached_tokens: self.cached_tokens as u32 });
+        }
+        self.request.prompt.push(token.id);
+        if self.stream.draft_tokens.pop_front().is_some_and(|draft| draft != token.id) {
+            self.stream.draft_tokens.clear();
+            if !self.in_flight.is_empty() {
+                self.exit_reason = Some(ExitReason::Diverged);
+            }
+        }
+        emit_event(GenerationEvent::Token(token));
+        if let Some(reason) = find_finish_reason(&self.request, &self.request.prompt[self.prompt_length..]) {
+            emit_event(GenerationEvent::Finished(reason));
+            self.exit_reason = Some(ExitReason::Ended);
+        }
+    }
+
+    pub fn into_waiting(mut self) -> WaitingRequest {
+        self.request.max_tokens -= (self.request.prompt.len() - self.prompt_length) as u32;
+        WaitingRequest { stream: self.stream, request: self.request }
+    }
+}
+
+pub fn find_finish_reason(request: &GenerationRequest, output: &[u32]) -> Option<FinishReason> {
+    if request.stop_tokens.contains(output.last()?) {
+        Some(FinishReason::StopToken)
+    } else {
+        (output.len() == request.max_tokens as usize).then_some(FinishReason::Length)
+    }
+}

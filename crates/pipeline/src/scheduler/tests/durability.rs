@@ -1,0 +1,185 @@
+//! Outages, stored pages, shared prefixes, preemption and retries.
+
+use super::*;
+use layerpool_types::WaitReason;
+
+fn create_request(random: &mut ChaCha8Rng, prefix: &[u32], added_count: usize, max_tokens: u32) -> GenerationRequest {
+    let added_tokens = (0..added_count).map(|_| random.random_range(0..CONFIG.vocabulary_size));
+    GenerationRequest::new(prefix.iter().copied().chain(added_tokens).collect(), max_tokens)
+}
+
+impl MockChain {
+    fn check_output(&self, id: RequestId, request: &GenerationRequest) {
+        assert_eq!(self.list_tokens(id), generate_expected(request), "request {id}");
+        assert!(matches!(self.events[&id].last(), Some(GenerationEvent::Finished(_))), "request {id}");
+    }
+
+    fn has_waited(&self, id: RequestId, reason: WaitReason) -> bool {
+        self.events[&id].contains(&GenerationEvent::Waiting(reason))
+    }
+
+    /// Returns the rows that were computed for the request.
+    fn run_request(&mut self, id: RequestId, request: &GenerationRequest) -> u32 {
+        self.row_count = 0;
+        self.submit_request(id, request.clone());
+        self.run_until_idle();
+        self.check_output(id, request);
+        self.row_count
+    }
+}
+
+/// Returns the chain, all of whose outputs were checked.
+fn run_random_faults(seed: u64, accepts_stale_pages: bool) -> MockChain {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut chain = MockChain::new(CONFIG);
+    chain.accepts_stale_pages = accepts_stale_pages;
+    let (mut requests, mut cancelled) = (Vec::<GenerationRequest>::new(), BTreeSet::new());
+    for id in 0..60 {
+        let earlier = requests.iter().choose(&mut random);
+        let mut prefix =
+            earlier.map_or(Vec::new(), |earlier| [earlier.prompt.clone(), generate_expected(earlier)].concat());
+        prefix.truncate(random.random_range(0..400).min(230));
+        let added_count = random.random_range(1..90);
+        let max_tokens = random.random_range(1..200).min(CONFIG.context_tokens - (prefix.len() + added_count) as u32);
+        let mut request = create_request(&mut random, &prefix, added_count, max_tokens);
+        request.user_key = random.random_range(0..6u64).saturating_sub(3);
+        request.cache_scope = CacheScope([request.user_key as u8; 32]);
+        let mut draft_tokens = generate_expected(&request);
+        draft_tokens.truncate(random.random_range(0..400usize).saturating_sub(200));
+        if let Some(token) = draft_tokens.get_mut(random.random_range(0..150)) {
+            *token ^= 1;
+        }
+        let earlier = EarlierOutput { delivered_tokens: Vec::new(), draft_tokens };
+        chain.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
+        requests.push(request);
+        (0..random.random_range(0..60)).for_each(|_| _ = chain.run_step(&mut random));
+        match random.random_range(0..14) {
+            0 | 1 => chain.break_chain(Outage::Link),
+            2 => chain.break_chain(Outage::LaterStage),
+            3 => chain.break_chain(Outage::FirstStage),
+            4 => chain.disk.retain(|_| random.random_bool(0.7)),
+            5 | 6 => {
+                let cancelled_id = random.random_range(id.saturating_sub(5)..=id);
+                cancelled.insert(cancelled_id);
+                chain.scheduler.handle_cancellation(cancelled_id, Instant::now());
+            }
+            _ => {}
+        }
+        chain.collect_outputs();
+        for (request, id) in requests.iter().zip(0..).filter(|(_, id)| !cancelled.contains(id)) {
+            if let Some(GenerationEvent::Failed(_)) = chain.events[&id].last() {
+                let earlier = EarlierOutput { delivered_tokens: chain.list_tokens(id), draft_tokens: Vec::new() };
+                chain.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
+            }
+        }
+    }
+    chain.run_until_idle();
+    for (request, id) in requests.iter().zip(0..).filter(|(_, id)| !cancelled.contains(id)) {
+        chain.check_output(id, request);
+        assert_eq!(
+            chain.events[&id].iter().filter(|event| matches!(event, GenerationEvent::Started { .. })).count(),
+            1
+        );
+    }
+    let scheduler = &chain.scheduler;
+    assert_eq!((scheduler.count_running(), scheduler.count_queued(), scheduler.window_row_count), (0, 0, 0));
+    chain
+}
+
+#[test]
+fn random_outages_evictions_preemptions_and_retries_are_exact() {
+    let chains: Vec<_> = (0..100).map(|seed| run_random_faults(seed, false)).collect();
+    for reason in [WaitReason::StageUnavailable, WaitReason::ReadingPages, WaitReason::Preempted] {
+        assert!(
+            chains.iter().filter(|chain| (0..60).any(|id| chain.has_waited(id, reason))).count() > 50,
+            "{reason:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "holds KV of another prefix")]
+fn planted_defect_that_accepts_a_stale_page_is_caught() {
+    run_random_faults(0, true);
+}
+
+#[test]
+fn follow_up_computes_only_its_new_tokens_after_eviction_or_any_outage() {
+    for outage in [None, Some(Outage::Link), Some(Outage::LaterStage), Some(Outage::FirstStage)] {
+        let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
+        let first = create_request(&mut random, &[], 200, 20);
+        chain.run_request(0, &first);
+        match outage {
+            Some(outage) => chain.break_chain(outage),
+            None => (10..15).for_each(|id| _ = chain.run_request(id, &create_request(&mut random, &[], 300, 1))),
+        }
+        let history = [first.prompt.clone(), generate_expected(&first)].concat();
+        let follow_up = create_request(&mut random, &history, 30, 1);
+        assert_eq!(
+            chain.run_request(1, &GenerationRequest { cache_scope: CacheScope([1; 32]), ..follow_up.clone() }),
+            250
+        );
+        assert_eq!(chain.run_request(2, &follow_up), 31, "{outage:?}");
+        assert_eq!(chain.has_waited(2, WaitReason::ReadingPages), outage != Some(Outage::Link));
+    }
+}
+
+#[test]
+fn interrupted_prefill_keeps_its_confirmed_pages() {
+    for (outage, page_tokens) in [(Outage::Link, 1), (Outage::FirstStage, PAGE_TOKENS)] {
+        let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
+        let request = create_request(&mut random, &[], 300, 1);
+        chain.submit_request(0, request.clone());
+        while chain.row_count < 200 {
+            chain.run_step(&mut random);
+        }
+        let kept_count = chain.row_count / page_tokens * page_tokens;
+        chain.break_chain(outage);
+        assert_eq!(chain.run_request(1, &request), 300 - kept_count);
+    }
+}
+
+#[test]
+fn concurrent_requests_of_one_scope_compute_their_prefix_once() {
+    for (scope_count, expected_row_count) in [(1, 230 + 3 * 11), (3, 3 * 241)] {
+        let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
+        let document = create_request(&mut random, &[], 230, 1).prompt;
+        let requests = [0, 1, 2].map(|index| GenerationRequest {
+            cache_scope: CacheScope([index % scope_count; 32]),
+            ..create_request(&mut random, &[&document[..], &[index.into()]].concat(), 10, 1)
+        });
+        requests.iter().zip(0..).for_each(|(request, id)| chain.submit_request(id, request.clone()));
+        chain.run_until_idle();
+        requests.iter().zip(0..).for_each(|(request, id)| chain.check_output(id, request));
+        assert_eq!(chain.row_count, expected_row_count);
+    }
+}
+
+#[test]
+fn second_user_starts_at_once_and_preempts_only_if_no_pages_are_unreserved() {
+    for (max_tokens, expected_preempted_count) in [(100, 0), (300, 1)] {
+        let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
+        let mut requests: Vec<_> = (0..4).map(|_| create_request(&mut random, &[], 20, max_tokens)).collect();
+        requests.iter().zip(0..).for_each(|(request, id)| chain.submit_request(id, request.clone()));
+        (0..10).for_each(|_| _ = chain.run_step(&mut random));
+        requests.push(GenerationRequest { user_key: 1, ..create_request(&mut random, &[], 10, 3) });
+        chain.submit_request(4, requests[4].clone());
+        (0..20).for_each(|_| _ = chain.run_step(&mut random));
+        assert!(!chain.list_tokens(4).is_empty() && chain.list_tokens(3).is_empty());
+        chain.run_until_idle();
+        requests.iter().zip(0..).for_each(|(request, id)| chain.check_output(id, request));
+        assert_eq!((0..5).filter(|&id| chain.has_waited(id, WaitReason::Preempted)).count(), expected_preempted_count);
+    }
+}
+
+#[test]
+fn retry_verifies_its_earlier_output_without_decode_steps() {
+    let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG });
+    let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 250);
+    let earlier =
+        EarlierOutput { delivered_tokens: Vec::new(), draft_tokens: generate_expected(&request)[..200].into() };
+    chain.scheduler.handle_request(0, request.clone(), earlier, Instant::now());
+    chain.run_until_idle();
+    chain.check_output(0, &request);
+    assert_eq!(chain.steps.len(), 49);
+}

@@ -1,0 +1,103 @@
+//! Streams and conversations across restarts, new cuts and damaged disks.
+
+use super::*;
+use layerpool_page_store::CopyPurpose;
+use layerpool_pipeline::get_page_format;
+
+const PLACEMENT: [(usize, u32); 3] = [(0, 0), (1, 3), (2, 6)];
+
+impl Cluster {
+    /// Waits until every stage of `chain` has stored the page that ends with the last of `tokens`.
+    async fn wait_until_stored(&self, chain: &Chain, tokens: &[u32]) {
+        let root_key = get_page_format(MODEL_HASH).derive_root_key(CacheScope::default());
+        let key = tokens.chunks(PAGE_TOKENS as usize).fold(root_key, |key, tokens| key.derive_child(tokens));
+        for stage in &chain.stages {
+            let store = self.page_services[self.find_node(stage.node)].get_store();
+            let wait_for_page = async {
+                while !store.touch_page(&key, stage.get_layers(), std::time::UNIX_EPOCH) {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_secs(60), wait_for_page).await.expect("the page was not stored");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn streams_continue_exactly_across_a_restart_of_each_stage() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let chain = cluster.build_chain(1, &PLACEMENT);
+    let mut stages = cluster.start_chain(&chain);
+    for (stage_index, grammar) in [(0, None), (1, None), (2, None), (2, Some("start: /([0-9]{9};){99}/"))] {
+        let mut request = make_request(&mut random, &[], 100, 900);
+        request.sampling.grammar = grammar.map(str::to_owned);
+        let mut events = cluster.submit_request(3, &request);
+        let outcome = Outcome::default().read_until(&mut events, 45).await;
+        stages.remove(stage_index);
+        stages.insert(stage_index, cluster.start_stage(&chain, stage_index));
+        let outcome = outcome.read_until(&mut events, usize::MAX).await;
+        assert_eq!(outcome.end, Some(GenerationEvent::Finished(FinishReason::Length)));
+        assert_eq!(outcome.tokens, cluster.generate_expected(&request));
+        assert!(outcome.wait_reasons.contains(&WaitReason::StageUnavailable));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stream_fails_when_its_chain_is_replaced_and_the_retry_reuses_pages_and_output() {
+    for lost_index in [0, 1] {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut cluster = Cluster::start_nodes("qwen3moe", &mut random).await;
+        let chain = cluster.build_chain(1, &PLACEMENT);
+        let mut stages = cluster.start_chain(&chain);
+        let request = make_request(&mut random, &[], 330, 1200);
+        let mut events = cluster.submit_request(3, &request);
+        let outcome = Outcome::default().read_until(&mut events, 300).await;
+        cluster.wait_until_stored(&chain, &request.prompt[..320]).await;
+        stages.remove(lost_index);
+        cluster.table.send_replace(RoutingTable::default());
+        let _stages = cluster.start_chain(&cluster.build_chain(2, &[(3, 0), (2, 4)]));
+        let outcome = outcome.read_until(&mut events, usize::MAX).await;
+        assert!(
+            matches!(outcome.end, Some(GenerationEvent::Failed(GenerationError::ChainFailed(_)))),
+            "{:?}",
+            outcome.end
+        );
+
+        let sources =
+            [0, 1].map(|index| ((cluster.transports[index].get_node_id(), CopyPurpose::Serving), (0..8).collect()));
+        for service in &cluster.page_services[2..] {
+            service.get_store().set_capacity(0);
+            service.set_sources(get_page_format(MODEL_HASH), sources.clone().into());
+        }
+        let retry = collect_outcome(cluster.submit_request(3, &request)).await;
+        assert_eq!((retry.epoch, retry.cached_tokens, retry.tokens), (2, 320, cluster.generate_expected(&request)));
+        assert_eq!(cluster.page_services[3].get_status().hits.peer_tokens, 320);
+        // Fewer than eight drafts are left to decode steps.
+        assert!(cluster.hosts[3].get_counters().decode_token_count as usize + outcome.tokens.len() < 1200 + 8);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_stage_serves_intact_pages_and_recomputes_swapped_ones() {
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let chain = cluster.build_chain(1, &PLACEMENT);
+    let mut stages = cluster.start_chain(&chain);
+    let mut request = make_request(&mut random, &[], 500, 1);
+    collect_outcome(cluster.submit_request(3, &request)).await;
+    for (is_damaged, expected_count) in [(false, 500), (true, 0), (false, 540)] {
+        cluster.wait_until_stored(&chain, &request.prompt).await;
+        stages.remove(1);
+        if is_damaged {
+            let entries = std::fs::read_dir(cluster.directory.path().join("1/0")).unwrap();
+            let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+            let contents: Vec<_> = paths.iter().map(|path| std::fs::read(path).unwrap()).collect();
+            paths.iter().cycle().skip(1).zip(contents).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+        }
+        stages.insert(1, cluster.start_stage(&chain, 1));
+        request = make_request(&mut random, &request.prompt, 20, 1);
+        let outcome = collect_outcome(cluster.submit_request(3, &request)).await;
+        assert_eq!((outcome.cached_tokens, outcome.tokens), (expected_count, cluster.generate_expected(&request)));
+    }
+}
