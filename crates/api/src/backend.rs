@@ -1,8 +1,8 @@
 //! What the HTTP layer needs from the node behind it.
 
 use crate::{AdminCommand, AdminError, ClusterStatus, PlanRecord};
-use layerpool_model::{ChatTemplate, ModelError, ModelMetadata, Tokenizer};
-use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest};
+use layerpool_model::{ChatTemplate, GrammarCompiler, ModelError, ModelMetadata, SamplingDefaults, Tokenizer};
+use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest, SamplingParameters};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -35,7 +35,9 @@ pub struct ServedModel {
     pub hash: ContentHash,
     pub name: String,
     pub context_tokens: u32,
-    pub(crate) tokenizer: Tokenizer,
+    pub(crate) tokenizer: Arc<Tokenizer>,
+    pub(crate) grammar_compiler: GrammarCompiler,
+    pub(crate) sampling_defaults: SamplingDefaults,
     /// The error explains why chat requests are refused; raw completions still work.
     pub(crate) template: Result<ChatTemplate, String>,
 }
@@ -43,11 +45,34 @@ pub struct ServedModel {
 impl ServedModel {
     /// `hash` is the manifest hash. Blocks while it builds the tokenizer.
     pub fn new(hash: ContentHash, metadata: &ModelMetadata, context_tokens: u32) -> Result<Self, ModelError> {
+        let tool_source = metadata.named_chat_templates.get("tool_use").map(String::as_str);
         let template = match &metadata.chat_template {
-            Some(source) => ChatTemplate::new(source).map_err(|error| error.to_string()),
+            Some(source) => ChatTemplate::new(source, tool_source).map_err(|error| error.to_string()),
             None => Err("the model has no chat template; use /v1/completions".to_owned()),
         };
-        let tokenizer = Tokenizer::new(&metadata.vocabulary)?;
-        Ok(Self { hash, name: metadata.header.name.clone(), context_tokens, tokenizer, template })
+        let tokenizer = Arc::new(Tokenizer::new(&metadata.vocabulary)?);
+        Ok(Self {
+            hash,
+            name: metadata.header.name.clone(),
+            context_tokens,
+            grammar_compiler: GrammarCompiler::new(tokenizer.clone()),
+            sampling_defaults: metadata.sampling,
+            tokenizer,
+            template,
+        })
+    }
+
+    /// The model's own settings, and OpenAI's defaults where it has none.
+    pub(crate) fn get_default_sampling(&self) -> SamplingParameters {
+        let (own, neutral) = (&self.sampling_defaults, SamplingParameters::default());
+        SamplingParameters {
+            temperature: own.temperature.unwrap_or(neutral.temperature),
+            top_k: own.top_k.unwrap_or(neutral.top_k),
+            top_p: own.top_p.unwrap_or(neutral.top_p),
+            min_p: own.min_p.unwrap_or(neutral.min_p),
+            presence_penalty: own.presence_penalty.unwrap_or(neutral.presence_penalty),
+            frequency_penalty: own.frequency_penalty.unwrap_or(neutral.frequency_penalty),
+            ..neutral
+        }
     }
 }

@@ -15,22 +15,38 @@ pub struct ApiError {
     pub status: StatusCode,
     pub code: &'static str,
     pub message: String,
-    pub parameter: Option<String>,
+    pub parameter: Option<Box<str>>,
     /// Present once the request has a seed, with which a retry reproduces the text.
     pub seed: Option<Number>,
+    pub context_overflow: Option<ContextOverflow>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ContextOverflow {
+    prompt_tokens: u32,
+    context_tokens: u32,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl AsRef<str>) -> Self {
         let message = message.as_ref().chars().take(MAX_MESSAGE_CHARACTERS).collect();
-        Self { status, code, message, parameter: None, seed: None }
+        Self { status, code, message, parameter: None, seed: None, context_overflow: None }
     }
 
     /// A 400 whose message is `parameter` followed by `reason`.
     pub fn from_parameter(parameter: &str, reason: impl std::fmt::Display) -> Self {
         let parameter: String = parameter.chars().take(MAX_MESSAGE_CHARACTERS / 4).collect();
         let error = Self::new(StatusCode::BAD_REQUEST, "invalid_parameter", format!("{parameter}: {reason}"));
-        Self { parameter: Some(parameter), ..error }
+        Self { parameter: Some(parameter.into()), ..error }
+    }
+
+    pub fn from_context_overflow(parameter: &str, prompt_tokens: u32, context_tokens: u32) -> Self {
+        let reason = format!(
+            "the prompt has {prompt_tokens} tokens, and the maximum context length is {context_tokens} tokens, \
+             including at least one of output"
+        );
+        let context_overflow = Some(ContextOverflow { prompt_tokens, context_tokens });
+        Self { code: "context_length_exceeded", context_overflow, ..Self::from_parameter(parameter, reason) }
     }
 
     pub fn is_retryable(&self) -> bool {
@@ -48,20 +64,24 @@ impl ApiError {
             status if status.is_server_error() => "server_error",
             _ => "invalid_request_error",
         };
-        json!({"error": {
+        let mut body = json!({"error": {
             "message": self.message,
             "type": error_type,
             "param": self.parameter,
             "code": self.code,
             "retryable": self.is_retryable(),
             "seed": self.seed,
-        }})
+        }});
+        if let Some(overflow) = self.context_overflow {
+            body["error"]["prompt_tokens"] = overflow.prompt_tokens.into();
+            body["error"]["context_tokens"] = overflow.context_tokens.into();
+        }
+        body
     }
-}
 
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        let mut response = (self.status, axum::Json(self.build_body())).into_response();
+    /// `body` is this error in the shape of some protocol.
+    pub fn build_response(&self, body: Value) -> Response {
+        let mut response = (self.status, axum::Json(body)).into_response();
         if self.is_retryable() {
             response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS.into());
         }
@@ -69,6 +89,12 @@ impl IntoResponse for ApiError {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        self.build_response(self.build_body())
     }
 }
 

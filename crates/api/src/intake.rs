@@ -44,12 +44,28 @@ impl Default for BodyPermits {
     }
 }
 
+/// What a parsed request keeps in memory.
+#[derive(Default)]
+pub struct RequestSize {
+    prompt_tokens: u32,
+    byte_count: u64,
+}
+
+impl RequestSize {
+    /// `local_bytes` are kept by the API alone.
+    pub fn new(request: &GenerationRequest, local_bytes: usize) -> Result<Self, ApiError> {
+        let sampling_bytes = postcard::experimental::serialized_size(&request.sampling).map_err(convert_failure)?;
+        let byte_count = REQUEST_COPY_COUNT * (size_of_val(&request.prompt[..]) + sampling_bytes) + local_bytes;
+        Ok(Self { prompt_tokens: request.prompt.len() as u32, byte_count: byte_count as u64 })
+    }
+}
+
 /// `parse_body` validates and tokenizes, on a thread that may block.
-pub async fn receive_request<T: AsRef<GenerationRequest> + Send + 'static>(
+pub async fn receive_request<T: Send + 'static>(
     state: &ApiState,
     caller: &Caller,
     body: Body,
-    parse_body: impl FnOnce(&[u8], Arc<ServedModel>, &Caller) -> Result<T, ApiError> + Send + 'static,
+    parse_body: impl FnOnce(&[u8], Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
 ) -> Result<(T, RequestTracker), ApiError> {
     let (mut tracker, permits) = match admit_request(state, caller, body.size_hint().exact()).await {
         Ok(admission) => admission,
@@ -73,8 +89,8 @@ pub async fn receive_request<T: AsRef<GenerationRequest> + Send + 'static>(
             drop(permits);
             result
         });
-        let request = task.await.map_err(convert_failure)??;
-        charge_memory(state, &tracker, request.as_ref())?;
+        let (request, size) = task.await.map_err(convert_failure)??;
+        charge_memory(state, &tracker, size)?;
         Ok::<_, ApiError>(request)
     };
     let request = read_request.await.inspect_err(|error| tracker.outcome = error.code)?;
@@ -108,11 +124,9 @@ async fn confirm_key(state: &ApiState, caller: &Caller) -> Result<(), ApiError> 
     }
 }
 
-fn charge_memory(state: &ApiState, tracker: &RequestTracker, request: &GenerationRequest) -> Result<(), ApiError> {
-    let sampling_bytes = postcard::experimental::serialized_size(&request.sampling).map_err(convert_failure)?;
-    let byte_count = REQUEST_COPY_COUNT * (size_of_val(&request.prompt[..]) + sampling_bytes);
+fn charge_memory(state: &ApiState, tracker: &RequestTracker, size: RequestSize) -> Result<(), ApiError> {
     let max_bytes = REQUEST_OVERHEAD_BYTES + state.cluster.as_ref().map_or(0, |cluster| cluster.get_headroom_bytes());
-    state.open_requests.charge_request(&tracker.request, request.prompt.len() as u32, byte_count as u64, max_bytes)
+    state.open_requests.charge_request(&tracker.request, size.prompt_tokens, size.byte_count, max_bytes)
 }
 
 /// A semaphore of which one caller can hold, or wait for, only `caller_permit_count` permits.

@@ -1,7 +1,7 @@
-//! The OpenAI protocol, cluster status and the dashboard.
+//! The client protocols, cluster status and the dashboard.
 //!
 //! [`start_api`] serves a [`Backend`]: a cluster node, or the single-machine reference. Only this crate knows
-//! OpenAI's JSON; a backend sees token ids.
+//! the protocols' JSON; a backend sees token ids.
 
 mod access;
 mod activity;
@@ -12,13 +12,14 @@ mod cluster;
 mod dashboard;
 mod error;
 mod files;
+mod generation;
 mod intake;
 mod keys;
 mod listener;
 mod markdown;
 mod metrics;
 mod open_requests;
-mod openai;
+mod protocols;
 mod request_list;
 mod routes;
 mod server;

@@ -7,7 +7,7 @@ use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::server::ApiState;
 use crate::{
-    AdminCommand, AdminReply, KeyType, ShareReply, ShareRequest, SharingStatus, dashboard, keys, metrics, openai,
+    AdminCommand, AdminReply, KeyType, ShareReply, ShareRequest, SharingStatus, dashboard, keys, metrics, protocols,
     request_list, sharing,
 };
 use axum::extract::State;
@@ -24,11 +24,7 @@ use std::sync::Arc;
 type SharedState = State<Arc<ApiState>>;
 
 pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
-    let mut router = Router::new()
-        .route("/v1/chat/completions", post(openai::create_chat_completion))
-        .route("/v1/completions", post(openai::create_text_completion))
-        .route("/v1/models", get(openai::list_models))
-        .route("/v1/models/{*name}", get(openai::get_model))
+    let mut router = protocols::build_router()
         .route("/cluster/status", get(async |State(state): SharedState| Json(state.backend.get_status())))
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
         .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))

@@ -1,26 +1,66 @@
-//! Answers JSON requests about one model, a line each, for `tools/compare_with_peers.py`.
+//! Answers JSON requests about one model, a line each, for the comparisons in `tools/`.
 //!
 //! Usage: `evaluate MODEL_PATH`. Each answer has the result, or `error`, and the `seconds` that it took.
 
 use layerpool_engine::{Isa, Reference};
-use layerpool_model::{ChatInput, ChatTemplate, ModelFile, Tokenizer};
+use layerpool_model::{ChatInput, ChatTemplate, GrammarCompiler, ModelFile, OutputEvent, Tokenizer, ToolChoice};
 use serde_json::{Value, json};
+use std::sync::Arc;
 use std::time::Instant;
 
 #[derive(serde::Deserialize)]
 #[serde(untagged)]
 enum Request {
-    Prompt { text: String },
-    Chat { template: String, messages: Vec<Value>, tools: Vec<Value>, enable_thinking: Option<bool>, unix_seconds: i64 },
-    Logits { tokens: Vec<u32> },
+    Prompt {
+        text: String,
+    },
+    Chat {
+        template: String,
+        messages: Vec<Value>,
+        #[serde(default)]
+        tools: Vec<Value>,
+        enable_thinking: Option<bool>,
+        #[serde(default)]
+        continue_final_message: bool,
+        unix_seconds: i64,
+        /// Tool calls, which are checked against the grammar and parsed.
+        output: Option<String>,
+    },
+    Logits {
+        tokens: Vec<u32>,
+    },
 }
 
-fn answer_request(model: &ModelFile, tokenizer: &Tokenizer, request: Request) -> anyhow::Result<Value> {
+fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Request) -> anyhow::Result<Value> {
     Ok(match request {
         Request::Prompt { text } => json!({"tokens": tokenizer.encode_prompt(&text)}),
-        Request::Chat { template, messages, tools, enable_thinking, unix_seconds } => {
-            let input = ChatInput { messages, tools, enable_thinking, unix_seconds, ..Default::default() };
-            json!({"tokens": ChatTemplate::new(&template)?.encode_chat(tokenizer, &input)?.tokens})
+        Request::Chat { template, messages, tools, enable_thinking, continue_final_message, unix_seconds, output } => {
+            let input = ChatInput {
+                messages,
+                tools,
+                enable_thinking,
+                unix_seconds,
+                continues_final_message: continue_final_message,
+                tool_choice: if output.is_some() { ToolChoice::Required } else { ToolChoice::Auto },
+                allows_parallel_tool_calls: true,
+                ..Default::default()
+            };
+            let mut prompt = ChatTemplate::new(&template, None)?.encode_chat(tokenizer, &input)?;
+            let Some((output, grammar)) = output.zip(prompt.grammar) else {
+                return Ok(json!({"tokens": prompt.tokens}));
+            };
+            let mut matcher = GrammarCompiler::new(tokenizer.clone()).compile_grammar(&grammar)?;
+            for id in tokenizer.encode_text(&output).into_iter().chain([tokenizer.get_stop_tokens()[0]]) {
+                matcher.accept_token(id).map_err(|error| anyhow::anyhow!("{output:?}: {error}"))?;
+            }
+            let events = [prompt.output_parser.push_text(&output), prompt.output_parser.finish_output()].concat();
+            let calls = events.into_iter().map(|event| match event {
+                OutputEvent::ToolCall { name, arguments } => {
+                    Ok(json!({"name": name, "arguments": arguments.parse::<Value>()?}))
+                }
+                event => anyhow::bail!("expected a tool call, got {event:?}"),
+            });
+            json!({"calls": calls.collect::<anyhow::Result<Value>>()?})
         }
         Request::Logits { tokens } => {
             let mut rows = vec![Vec::new(); tokens.len()];
@@ -34,7 +74,7 @@ fn answer_request(model: &ModelFile, tokenizer: &Tokenizer, request: Request) ->
 fn main() -> anyhow::Result<()> {
     let path = std::env::args_os().nth(1).ok_or_else(|| anyhow::anyhow!("usage: evaluate MODEL_PATH"))?;
     let model = ModelFile::open_path(path.as_ref())?;
-    let tokenizer = Tokenizer::new(&model.get_metadata().vocabulary)?;
+    let tokenizer = Arc::new(Tokenizer::new(&model.get_metadata().vocabulary)?);
     for line in std::io::stdin().lines() {
         let request = serde_json::from_str(&line?)?;
         let start = Instant::now();

@@ -62,7 +62,7 @@ fn use_vocabulary(vocabulary: &Vocabulary) {
 /// `style` is put in a comment, where it selects the output format without exercising the Jinja library.
 fn parse_chat(style: &str, text: &str) {
     let Ok(template) =
-        ChatTemplate::new(&format!("{{# {} #}}{{{{ tools }}}}{{{{ messages[0].content }}}}", style.replace('#', "")))
+        ChatTemplate::new(&format!("{{# {} #}}{{{{ tools }}}}{{{{ messages[0].content }}}}", style.replace('#', "")), None)
     else {
         return;
     };

@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 /// A grammar travels with the first chunk of its prompt, and the last stage compiles it between two layers.
-const MAX_GRAMMAR_BYTES: usize = 256 << 10;
+pub(crate) const MAX_GRAMMAR_BYTES: usize = 256 << 10;
 /// A state takes 1 to 2 kB.
 const MAX_LEXER_STATE_COUNT: usize = 50_000;
 /// Most tokens are valid inside any JSON string. They are allowed as one set, without a walk of the token trie.

@@ -32,7 +32,10 @@ mod tests;
 mod text_list;
 mod tokenizer;
 
-pub use chat::{ChatError, ChatInput, ChatPrompt, ChatTemplate, OutputEvent, OutputParser};
+pub use chat::{
+    ChatError, ChatInput, ChatPrompt, ChatTemplate, OutputEvent, OutputParser, ResponseSchema, THINKING_VARIABLES,
+    ToolChoice,
+};
 pub use config::*;
 pub use error::{ModelError, Result};
 pub use grammar::{GrammarCompiler, GrammarError, GrammarMatcher};

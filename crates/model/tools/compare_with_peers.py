@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares token ids, chat prompts and logits with Hugging Face Transformers and llama.cpp.
+"""Compares token ids and logits with Hugging Face Transformers and llama.cpp.
 
 Needs `transformers` and `jinja2`, and `torch` for `logits`. Exits with status 1 if any case differs.
 """
@@ -30,36 +30,6 @@ SAMPLES = [
     'fn main() {\n\tlet x = &mut y[0];  // \\n\r\n    println!("{x:?}");\n}\n',
     "  two leading,   three inner,\ttab\u00a0no-break\u3000wide\u2028line \n \n\n  \r\n trailing   ",
     "aaaaaaaaaaaaaaaaaaaaaaa=======================...!!!???___ ▁marker \x00\x01\x7f\x85\ufeff",
-]
-TOOL = {
-    "type": "function",
-    "function": {
-        "name": "get_weather",
-        "description": "Weather <now> & 'later' in Zürich",
-        "parameters": {
-            "type": "object",
-            "properties": {"city": {"type": "string", "enum": ["Köln"]}, "days": {"type": "integer", "minimum": 0.5}},
-            "required": ["city"],
-        },
-    },
-}
-ARGUMENTS = {"city": "Köln", "days": 2, "hourly": True, "units": ["C", None]}
-CALL = {"id": "call12345", "type": "function", "function": {"name": "get_weather", "arguments": ARGUMENTS}}
-QUESTION = {"role": "user", "content": SAMPLES[6] + SAMPLES[3]}
-SYSTEM = {"role": "system", "content": "Answer briefly."}
-ANSWER = {"role": "assistant", "content": "<think>\nConsider.\n</think>\n\n Yes. "}
-TOOL_TURN: list[Json] = [
-    {"role": "assistant", "content": "", "tool_calls": [CALL]},
-    {"role": "tool", "content": '{"c": 3}'},
-]
-# The messages, the tools and the thinking switch.
-CHATS: list[tuple[list[Json], list[Json], bool | None]] = [
-    ([QUESTION], [], None),
-    ([SYSTEM, QUESTION, ANSWER, QUESTION], [], None),
-    ([QUESTION], [], True),
-    ([QUESTION], [], False),
-    ([SYSTEM, QUESTION], [TOOL, TOOL], None),
-    ([QUESTION, *TOOL_TURN], [TOOL], None),
 ]
 
 LLAMA3_ROPE = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
@@ -174,32 +144,6 @@ def compare_tokens(options: argparse.Namespace) -> Outcomes:
         yield repr(text[:60]), describe_difference(answer, encode_text(text))
 
 
-def compare_templates(options: argparse.Namespace) -> Outcomes:
-    tokenizer = transformers.PreTrainedTokenizerFast.from_pretrained(options.model)
-    templates = {path.name: path.read_text() for path in options.templates} or {"own": tokenizer.chat_template}
-    # Transformers formats the local time, and layerpool formats UTC.
-    unix_seconds = int(time.time()) + time.localtime().tm_gmtoff
-    cases, requests = [], []
-    for name, template in templates.items():
-        for index, (messages, tools, enable_thinking) in enumerate(CHATS):
-            switch = {} if enable_thinking is None else dict.fromkeys(["enable_thinking", "thinking"], enable_thinking)
-            # Where a template lacks a feature, layerpool adds it or refuses the request.
-            is_supported = (
-                (enable_thinking is not False or "thinking" in template)
-                and (not tools or "tools" in template)
-                and (TOOL_TURN[0] not in messages or "tool_calls" in template)
-            )
-            if is_supported:
-                expected = tokenizer.apply_chat_template(
-                    messages, tools=tools or None, chat_template=template, add_generation_prompt=True, **switch
-                )
-                cases.append((f"{name}, chat {index}", expected["input_ids"]))
-                request = {"template": template, "messages": messages, "tools": tools, "unix_seconds": unix_seconds}
-                requests.append(request | switch)
-    for (name, expected), answer in zip(cases, evaluate_requests(options.model, requests), strict=True):
-        yield name, describe_difference(answer, expected)
-
-
 def compare_logits(_options: argparse.Namespace) -> Outcomes:
     """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
     import tokenizers
@@ -246,6 +190,16 @@ def measure_speed(options: argparse.Namespace) -> Outcomes:
         yield options.text.name, describe_difference(answer, expected)
 
 
+def report_outcomes(pending_outcomes: Outcomes) -> int:
+    """Returns the exit status."""
+    transformers.logging.set_verbosity_error()
+    transformers.logging.disable_progress_bar()
+    outcomes = list(pending_outcomes)
+    failures = [f"{name}: {difference}" for name, difference in outcomes if difference]
+    print(*failures[:200], f"{len(outcomes) - len(failures)} of {len(outcomes)} cases agree", sep="\n")
+    return 1 if failures or not outcomes else 0
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -253,23 +207,13 @@ def main() -> int:
     tokens.add_argument("model", type=Path)
     tokens.add_argument("--llama-cpp", type=Path, default=Path(), help="the directory of llama-tokenize")
     tokens.set_defaults(compare=compare_tokens)
-    templates = commands.add_parser("templates", help="a directory's chat template, or the given Jinja files")
-    templates.add_argument("model", type=Path)
-    templates.add_argument("templates", type=Path, nargs="*")
-    templates.set_defaults(compare=compare_templates)
     speed = commands.add_parser("speed", help="times the tokenization of a text file")
     speed.add_argument("model", type=Path)
     speed.add_argument("text", type=Path)
     speed.set_defaults(compare=measure_speed)
     commands.add_parser("logits", help="random models of every architecture").set_defaults(compare=compare_logits)
     options = parser.parse_args()
-
-    transformers.logging.set_verbosity_error()
-    transformers.logging.disable_progress_bar()
-    outcomes = list(options.compare(options))
-    failures = [f"{name}: {difference}" for name, difference in outcomes if difference]
-    print(*failures[:20], f"{len(outcomes) - len(failures)} of {len(outcomes)} cases agree", sep="\n")
-    return 1 if failures or not outcomes else 0
+    return report_outcomes(options.compare(options))
 
 
 if __name__ == "__main__":

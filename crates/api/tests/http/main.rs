@@ -2,6 +2,7 @@
 
 mod access;
 mod parameters;
+mod protocols;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;
@@ -10,6 +11,7 @@ use layerpool_api::{ApiServer, start_api};
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::{Value, json};
 use std::path::Path;
+use std::sync::Arc;
 use support::{Job, ScriptedBackend};
 use tokio::sync::mpsc;
 
@@ -24,6 +26,14 @@ struct Fixture {
 impl Fixture {
     async fn start_server(data_directory: Option<&Path>) -> Self {
         let (backend, jobs) = ScriptedBackend::create_with_job_queue();
+        Self::start_with_backend(backend, jobs, data_directory).await
+    }
+
+    async fn start_with_backend(
+        backend: Arc<ScriptedBackend>,
+        jobs: mpsc::UnboundedReceiver<Job>,
+        data_directory: Option<&Path>,
+    ) -> Self {
         Self { server: start_api(([127, 0, 0, 1], 0).into(), data_directory, backend).await.unwrap(), jobs }
     }
 

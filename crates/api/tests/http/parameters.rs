@@ -1,8 +1,9 @@
 //! What reaches the backend, and what is refused.
 
-use crate::support::CONTEXT_TOKENS;
+use crate::support::{CONTEXT_TOKENS, ScriptedBackend};
 use crate::{CHAT_PATH, Fixture, TEXT_PATH, build_chat, read_json};
-use layerpool_types::SamplingParameters;
+use layerpool_model::SamplingDefaults;
+use layerpool_types::{RepetitionPenalty, SamplingParameters};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use reqwest::Method;
@@ -31,6 +32,67 @@ async fn sampling_parameters_reach_the_backend() {
         ..SamplingParameters::default()
     };
     assert_eq!((request.sampling, request.max_tokens, request.stop_tokens), (expected, 5, vec![]));
+}
+
+#[tokio::test]
+async fn sentinel_values_mean_unset() {
+    let mut fixture = Fixture::start_server(None).await;
+    for (seed, max_tokens) in [(-1, -1), (i64::from(u32::MAX), -2)] {
+        let body = json!({"prompt": [65], "seed": seed, "max_tokens": max_tokens});
+        let first = fixture.start_job(TEXT_PATH, body.clone()).await.0.request;
+        assert_ne!(first.sampling.seed, fixture.start_job(TEXT_PATH, body).await.0.request.sampling.seed);
+        assert_eq!(first.max_tokens, CONTEXT_TOKENS - 1);
+    }
+}
+
+#[tokio::test]
+async fn sampling_settings_of_the_model_are_the_defaults() {
+    let (backend, jobs) = ScriptedBackend::create_with_metadata(|metadata| {
+        metadata.sampling = SamplingDefaults {
+            temperature: Some(0.6),
+            top_k: Some(20),
+            repetition_penalty: Some(1.5),
+            ..Default::default()
+        };
+    });
+    let mut fixture = Fixture::start_with_backend(backend, jobs, None).await;
+    let penalty = |window_tokens, prompt_tokens| Some(RepetitionPenalty { factor: 1.5, window_tokens, prompt_tokens });
+    for (mut body, expected) in [
+        (json!({}), (0.6, 20, penalty(u32::MAX, vec![65, 66]))),
+        (json!({"top_k": -1, "repeat_last_n": 1}), (0.6, 0, penalty(1, vec![66]))),
+        (json!({"temperature": 1, "repetition_penalty": 1}), (1.0, 20, None)),
+    ] {
+        body["prompt"] = json!([65, 66]);
+        let sampling = fixture.start_job(TEXT_PATH, body).await.0.request.sampling;
+        assert_eq!((sampling.temperature, sampling.top_k, sampling.repetition_penalty), expected);
+    }
+    let models = read_json(fixture.build_request(Method::GET, "/v1/models").send().await.unwrap()).await;
+    assert_eq!(models["data"][0]["default_sampling"]["temperature"], 0.6);
+}
+
+#[tokio::test]
+async fn final_assistant_message_is_continued_unless_a_new_one_is_requested() {
+    let mut fixture = Fixture::start_server(None).await;
+    for (mut body, is_continued) in [
+        (json!({}), true),
+        (json!({"continue_final_message": true, "add_generation_prompt": false}), true),
+        (json!({"continue_final_message": false}), false),
+        (json!({"add_generation_prompt": true}), false),
+        (json!({"response_format": {"type": "json_object"}}), false),
+    ] {
+        body["messages"] = json!([{"role": "user", "content": "Count"}, {"role": "assistant", "content": "1, 2,"}]);
+        let prompt = fixture.start_job(CHAT_PATH, body).await.0.get_prompt_text();
+        assert!(prompt.ends_with(if is_continued { "assistant\n1, 2," } else { "assistant\n" }), "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn half_of_a_surrogate_pair_becomes_a_replacement_character() {
+    let mut fixture = Fixture::start_server(None).await;
+    let body = r#"{"prompt": "\ud83d\ude42 \\ud83d \uD83D\ud83d\ude42 \ude42\ud83d"}"#;
+    let _response = tokio::spawn(fixture.build_request(Method::POST, TEXT_PATH).body(body).send());
+    let prompt = fixture.jobs.recv().await.unwrap().get_prompt_text();
+    assert!(prompt.ends_with("🙂 \\ud83d \u{fffd}🙂 \u{fffd}\u{fffd}"), "{prompt}");
 }
 
 #[tokio::test]
@@ -76,6 +138,9 @@ async fn each_thinking_switch_reaches_the_template() {
         (json!({"enable_thinking": false}), true),
         (json!({"reasoning_effort": "none"}), true),
         (json!({"chat_template_kwargs": {"enable_thinking": false}}), true),
+        (json!({"chat_template_kwargs": {"thinking": false}}), true),
+        (json!({"thinking": {"type": "disabled"}}), true),
+        (json!({"reasoning_effort": "low", "verbosity": "low", "prediction": {}, "prompt_cache_options": {}}), false),
     ] {
         let prompt = fixture.start_job(CHAT_PATH, build_chat(fields)).await.0.get_prompt_text();
         assert_eq!(prompt.ends_with("<think></think>"), is_off, "{prompt}");
@@ -119,11 +184,14 @@ async fn refusals_name_the_field() {
         (json!({"stop": vec!["a"; 65]}), "stop"),
         (json!({"stream_options": {"include_usage": 1}}), "stream_options.include_usage"),
         (json!({"n": 2}), "n"),
-        (json!({"response_format": {"type": "json_object"}}), "response_format"),
-        (json!({"repetition_penalty": 1.1}), "repetition_penalty"),
-        (json!({"tools": tool(json!({"name": "f", "strict": true}))}), "tools[0].function.strict"),
-        (json!({"tools": tool(json!({"name": "f"})), "tool_choice": "required"}), "tool_choice"),
-        (json!({"reasoning_effort": "high"}), "reasoning_effort"),
+        (json!({"response_format": {"type": "json_schema", "json_schema": {}}}), "response_format.json_schema.schema"),
+        (json!({"response_format": {"type": "json_object"}, "ignore_eos": true}), "ignore_eos"),
+        (json!({"repetition_penalty": 1.1, "repeat_penalty": 1.2}), "repeat_penalty"),
+        (json!({"tools": tool(json!({"name": "f", "strict": true, "parameters": {"not": {}}}))}), "tools"),
+        (json!({"tool_choice": "required"}), "tool_choice"),
+        (json!({"tools": tool(json!({"name": "f"})), "tool_choice": tool(json!({"name": "g"}))[0]}), "tool_choice"),
+        (json!({"continue_final_message": true}), "continue_final_message"),
+        (json!({"chat_template_kwargs": {"add_generation_prompt": false}}), "chat_template_kwargs"),
         (json!({"reasoning_effort": "none", "enable_thinking": true}), "enable_thinking"),
         (json!({"grammar": "root ::= x"}), "grammar"),
     ];

@@ -92,10 +92,10 @@ async fn refusal_before_the_first_event_is_a_status_with_retry_after() {
 #[tokio::test]
 async fn queued_stream_gets_only_comments_and_disconnecting_cancels_it() {
     let mut fixture = Fixture::start_server(None).await;
-    let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({"stream": true}))).await;
+    let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({"stream": true, "seed": 3}))).await;
     job.send_events([GenerationEvent::Queued { position: 4 }]).await;
     let mut response = response.await;
-    assert_eq!(response.chunk().await.unwrap().unwrap(), ": queue-position 4\n\n");
+    assert_eq!(response.chunk().await.unwrap().unwrap(), ": seed 3\n\n: queue-position 4\n\n");
     advance_clock(Duration::from_secs(10)).await;
     assert_eq!(response.chunk().await.unwrap().unwrap(), ": keep-alive\n\n");
     assert_eq!(fixture.server.count_open_requests(), 1);

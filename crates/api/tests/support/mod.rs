@@ -1,7 +1,7 @@
 //! A backend whose events are written by the caller, with a byte-level tokenizer.
 
 use layerpool_api::{AdminCommand, AdminError, Backend, ClusterStatus, PlanRecord, ServedModel, async_trait};
-use layerpool_model::{SyntheticSpec, Tokenizer};
+use layerpool_model::{ModelMetadata, SyntheticSpec, Tokenizer};
 use layerpool_types::{ContentHash, FinishReason, GenerationEvent, GenerationRequest, SampledToken};
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -27,8 +27,14 @@ pub struct Job {
 
 impl ScriptedBackend {
     pub fn create_with_job_queue() -> (Arc<Self>, mpsc::UnboundedReceiver<Job>) {
+        Self::create_with_metadata(|metadata| metadata.chat_template.as_mut().unwrap().push_str(THINKING_TEMPLATE))
+    }
+
+    pub fn create_with_metadata(
+        edit_metadata: impl FnOnce(&mut ModelMetadata),
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Job>) {
         let mut metadata = SyntheticSpec::build_small("llama").open_model().unwrap().get_metadata().clone();
-        metadata.chat_template.as_mut().unwrap().push_str(THINKING_TEMPLATE);
+        edit_metadata(&mut metadata);
         let model = Arc::new(ServedModel::new(ContentHash([0; 32]), &metadata, CONTEXT_TOKENS).unwrap());
         let tokenizer = Arc::new(Tokenizer::new(&metadata.vocabulary).unwrap());
         let (jobs, job_receiver) = mpsc::unbounded_channel();

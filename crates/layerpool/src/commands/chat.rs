@@ -11,6 +11,9 @@ use std::io::IsTerminal;
 const HELP_TEXT: &str = "/retry asks again, /trim drops the older half of the conversation, /new starts another, \
                          /quit exits. Ctrl-C stops an answer.";
 
+/// For a model that has no sampling settings of its own.
+const DEFAULT_TEMPERATURE: f64 = 0.7;
+
 #[derive(clap::Args)]
 pub struct ChatOptions {
     #[command(flatten)]
@@ -23,9 +26,9 @@ pub struct ChatOptions {
     /// The sampling seed [default: random for each answer]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// 0 always takes the most likely token
-    #[arg(long, value_name = "T", default_value_t = 0.7)]
-    temperature: f64,
+    /// 0 always takes the most likely token [default: the model's own, or 0.7]
+    #[arg(long, value_name = "T")]
+    temperature: Option<f64>,
     /// The most tokens in one answer [default: until the context is full]
     #[arg(long, value_name = "N")]
     max_tokens: Option<u32>,
@@ -89,10 +92,11 @@ fn describe_error(error: &anyhow::Error) -> String {
 /// Prints the answer as it arrives, and returns it. Reasoning and notices go to standard error.
 async fn stream_answer(client: &ApiClient, options: &ChatOptions, messages: &[Value]) -> anyhow::Result<String> {
     let system_message = options.system.iter().map(|text| build_message("system", text));
+    let has_own_settings = client.fetch_json::<Value>("/v1/models").await?["data"][0]["has_sampling_settings"] == true;
     let body = json!({
         "messages": system_message.chain(messages.iter().cloned()).collect::<Value>(),
         "seed": options.seed,
-        "temperature": options.temperature,
+        "temperature": options.temperature.or((!has_own_settings).then_some(DEFAULT_TEMPERATURE)),
         "max_tokens": options.max_tokens,
     });
     let print_notice = |text: &str| write_notice(style(sanitize_text(text)).for_stderr().dim());

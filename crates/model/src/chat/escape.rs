@@ -9,7 +9,7 @@ use serde_json::Value;
 use std::borrow::Cow;
 
 /// A Unicode noncharacter. It is followed by a code point in `DIGIT_COUNT` hexadecimal digits.
-const ESCAPE: char = '\u{fdd0}';
+pub const ESCAPE: char = '\u{fdd0}';
 const DIGIT_COUNT: usize = 6;
 
 /// Escapes every string and object key.

@@ -1,12 +1,12 @@
 //! The Jinja environment that Hugging Face's `apply_chat_template` provides.
 
+use super::json::PythonFormatter;
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::Kwargs;
 use minijinja::{AutoEscape, Environment, Error, ErrorKind, State, Value};
-use serde::Serialize;
-use serde_json::ser::{Formatter, PrettyFormatter};
+use minijinja_contrib::pycompat::unknown_method_callback;
+use regex::{Captures, Regex};
 use std::fmt::Write;
-use std::io;
 
 /// The variable from which `strftime_now` takes the time, in seconds since 1970.
 pub const TIME_VARIABLE: &str = "request_unix_seconds";
@@ -21,7 +21,8 @@ pub fn build_environment() -> Result<Environment<'static>, Error> {
     environment.set_auto_escape_callback(|_| AutoEscape::None);
     environment.set_fuel(Some(FUEL));
     environment.set_debug(false);
-    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+    minijinja_contrib::add_to_environment(&mut environment);
+    environment.set_unknown_method_callback(call_python_method);
     environment.add_function("raise_exception", |message: String| Err::<Value, _>(create_error(message)));
     environment.add_function("strftime_now", format_request_time);
     environment.add_filter("tojson", convert_to_json);
@@ -32,12 +33,32 @@ pub fn build_environment() -> Result<Environment<'static>, Error> {
     Ok(environment)
 }
 
-/// Replaces the `generation` block, a Hugging Face extension that only marks text for training.
+/// Normalizes line ends as Jinja does, and replaces the `generation` block, which only marks text for training.
 pub fn translate_source(source: &str) -> String {
-    let tags = [(" generation ", " if true "), (" endgeneration ", " endif ")];
-    let replacements = tags.into_iter().flat_map(|tag| ["{%", "{%-"].map(|opening| (opening, tag)));
-    replacements.fold(source.to_owned(), |text, (opening, (tag, replacement))| {
-        text.replace(&format!("{opening}{tag}"), &format!("{opening}{replacement}"))
+    let pattern = Regex::new(r"(\{%[-+]?[ \t\n]*)(end)?generation([ \t\n]*[-+]?%\})").expect("the pattern is valid");
+    let replace_tag = |tag: &Captures| [&tag[1], tag.get(2).map_or("if true", |_| "endif"), &tag[3]].concat();
+    pattern.replace_all(&source.replace("\r\n", "\n"), replace_tag).into_owned()
+}
+
+/// Adds the string methods that `pycompat` lacks.
+fn call_python_method(state: &mut State, value: &Value, method: &str, arguments: &[Value]) -> Result<Value, Error> {
+    let Some((text, pattern)) = value.as_str().zip(arguments.first().and_then(Value::as_str)) else {
+        return unknown_method_callback(state, value, method, arguments);
+    };
+    let include_pattern = |(head, tail)| [head, pattern, tail];
+    Ok(match method {
+        "removeprefix" => text.strip_prefix(pattern).unwrap_or(text).into(),
+        "removesuffix" => text.strip_suffix(pattern).unwrap_or(text).into(),
+        "partition" => Value::from_iter(text.split_once(pattern).map_or([text, "", ""], include_pattern)),
+        "rpartition" => Value::from_iter(text.rsplit_once(pattern).map_or(["", "", text], include_pattern)),
+        "index" => {
+            text.split_once(pattern).ok_or_else(|| create_error("substring not found"))?.0.chars().count().into()
+        }
+        "rsplit" => {
+            let split_count = arguments.get(1).and_then(Value::as_usize).unwrap_or(usize::MAX);
+            text.rsplitn(split_count.saturating_add(1), pattern).collect::<Vec<_>>().into_iter().rev().collect()
+        }
+        _ => return unknown_method_callback(state, value, method, arguments),
     })
 }
 
@@ -54,46 +75,19 @@ fn format_request_time(state: &State, format: &str) -> Result<String, Error> {
     Ok(text)
 }
 
-/// Python's `json.dumps` with `ensure_ascii=False`. The built-in filter escapes HTML characters.
-fn convert_to_json(value: &Value, options: Kwargs) -> Result<String, Error> {
+/// Python's `json.dumps`, with `ensure_ascii=False` by default. The built-in filter escapes HTML characters.
+fn convert_to_json(value: &Value, ensure_ascii: Option<Value>, options: Kwargs) -> Result<String, Error> {
     let mut value = serde_json::to_value(value).map_err(create_error)?;
     if options.get::<Option<bool>>("sort_keys")? == Some(true) {
         value.sort_all_objects();
     }
-    if options.get::<Option<bool>>("ensure_ascii")? == Some(true) {
-        return Err(create_error("tojson(ensure_ascii=true) is not supported"));
-    }
-    let indent = options.get::<Option<usize>>("indent")?.map(|width| " ".repeat(width.min(MAX_INDENT)));
+    let ensures_ascii = ensure_ascii.or(options.get("ensure_ascii")?).is_some_and(|value| value.is_true());
+    let indent = options.get::<Option<Value>>("indent")?.map(|indent| match indent.as_usize() {
+        Some(width) => " ".repeat(width.min(MAX_INDENT)),
+        None => indent.to_string().chars().take(MAX_INDENT).collect(),
+    });
+    let separators = options.get::<Option<Vec<String>>>("separators")?.map(<[String; 2]>::try_from);
+    let separators = separators.transpose().map_err(|_| create_error("separators must have two strings"))?;
     options.assert_all_used()?;
-    Ok(indent.map_or_else(
-        || format_json(&value),
-        |indent| write_json(&value, PrettyFormatter::with_indent(indent.as_bytes())),
-    ))
-}
-
-/// One line, with a space after each comma and colon.
-pub fn format_json(value: &serde_json::Value) -> String {
-    write_json(value, SpacedFormatter)
-}
-
-fn write_json(value: &serde_json::Value, formatter: impl Formatter) -> String {
-    let mut serializer = serde_json::Serializer::with_formatter(Vec::new(), formatter);
-    value.serialize(&mut serializer).expect("a JSON value serializes to memory");
-    String::from_utf8(serializer.into_inner()).expect("JSON is UTF-8")
-}
-
-struct SpacedFormatter;
-
-impl Formatter for SpacedFormatter {
-    fn begin_array_value<W: io::Write + ?Sized>(&mut self, writer: &mut W, is_first: bool) -> io::Result<()> {
-        writer.write_all(if is_first { b"" } else { b", " })
-    }
-
-    fn begin_object_key<W: io::Write + ?Sized>(&mut self, writer: &mut W, is_first: bool) -> io::Result<()> {
-        self.begin_array_value(writer, is_first)
-    }
-
-    fn begin_object_value<W: io::Write + ?Sized>(&mut self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(b": ")
-    }
+    Ok(PythonFormatter::new(indent, separators, ensures_ascii).format_value(&value))
 }

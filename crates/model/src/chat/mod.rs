@@ -1,37 +1,56 @@
 //! From chat messages to prompt tokens, and from generated text to the parts of a reply.
 
 mod escape;
+mod history;
 mod jinja;
+mod json;
+mod output_grammar;
 mod output_parser;
+mod renderer;
+mod schema;
 mod tool_format;
+mod tool_parser;
 
 pub use output_parser::{OutputEvent, OutputParser, is_output_marker};
+pub use renderer::THINKING_VARIABLES;
 
 use crate::Tokenizer;
-use minijinja::Environment;
-use minijinja::value::Serde;
 use output_parser::{ReasoningMode, THINK_END, THINK_START};
-use serde_json::{Map, Value, json};
-use tool_format::ToolFormat;
+use renderer::Renderer;
+use serde_json::{Map, Value};
+use tool_parser::ToolParser;
 
-const TEMPLATE_NAME: &str = "chat_template";
+/// Marks the end of a final message in the rendered text. Its space shows whether the template trims the message.
+const CONTINUATION_TAG: &str = "CONTINUE_FINAL_MESSAGE_TAG ";
 
-/// The template is malformed, or it rejects the messages. Retrying cannot help.
+/// Retrying cannot help.
 #[derive(Debug, thiserror::Error)]
-#[error("chat template: {0}")]
-pub struct ChatError(pub String);
+pub enum ChatError {
+    /// The template is malformed, or it rejects the messages.
+    #[error("chat template: {0}")]
+    Template(String),
+    /// No grammar can be built for the response schema or the tools.
+    #[error("{0}")]
+    Schema(String),
+}
 
 impl From<minijinja::Error> for ChatError {
     fn from(error: minijinja::Error) -> Self {
-        Self(error.to_string())
+        Self::Template(error.to_string())
     }
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct ChatInput {
-    /// In Hugging Face's form: `role`; `content` as a string or null; `tool_calls` as in OpenAI's protocol.
+    /// Objects in OpenAI's form: `role`, `content` as a string, and perhaps `reasoning_content` and `tool_calls`.
     pub messages: Vec<Value>,
+    /// Whether the output continues the last message, which is the assistant's, instead of starting a new one.
+    pub continues_final_message: bool,
+    /// In OpenAI's form. If any function is `strict`, all calls are constrained to their schemas.
     pub tools: Vec<Value>,
+    pub tool_choice: ToolChoice,
+    pub allows_parallel_tool_calls: bool,
+    pub response_schema: Option<ResponseSchema>,
     /// The date that the template sees.
     pub unix_seconds: i64,
     /// `None` keeps the template's default.
@@ -40,113 +59,148 @@ pub struct ChatInput {
     pub variables: Map<String, Value>,
 }
 
+impl ChatInput {
+    /// Whether the reply must be JSON or a tool call.
+    pub fn has_forced_format(&self) -> bool {
+        self.response_schema.is_some() || self.tool_choice != ToolChoice::Auto
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum ToolChoice {
+    #[default]
+    Auto,
+    Required,
+    /// Exactly one call of the function with this name.
+    Function(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct ResponseSchema {
+    pub schema: Value,
+    /// Whether a keyword that cannot be enforced is an error. Otherwise it is ignored.
+    pub is_strict: bool,
+}
+
 pub struct ChatPrompt {
     pub tokens: Vec<u32>,
     /// Set up for the template's output format, the tools and the reasoning state at the end of the prompt.
     pub output_parser: OutputParser,
+    /// For [`crate::GrammarCompiler`]. `None` if the output is free.
+    pub grammar: Option<String>,
 }
 
 pub struct ChatTemplate {
-    environment: Environment<'static>,
-    /// `None` if the call format is unknown, or if the model cannot be shown the tools.
-    tool_format: Option<ToolFormat>,
-    has_reasoning: bool,
-    renders_tools: bool,
-    renders_tool_calls: bool,
-    /// DeepSeek's templates concatenate a call's arguments, and render calls only beside null content.
-    expects_openai_calls: bool,
+    default_renderer: Renderer,
+    tool_renderer: Option<Renderer>,
 }
 
 impl ChatTemplate {
-    pub fn new(source: &str) -> Result<Self, ChatError> {
-        let mut environment = jinja::build_environment()?;
-        environment.add_template_owned(TEMPLATE_NAME, jinja::translate_source(source))?;
-        let renders_tools = environment.get_template(TEMPLATE_NAME)?.undeclared_variables(false).contains("tools");
-        let call_format = ToolFormat::detect_format(source);
+    /// `tool_source` is the model's `tool_use` template, which Transformers selects for a conversation with tools.
+    pub fn new(source: &str, tool_source: Option<&str>) -> Result<Self, ChatError> {
         Ok(Self {
-            environment,
-            tool_format: call_format.filter(|&format| renders_tools || format == ToolFormat::DeepSeek),
-            renders_tools,
-            has_reasoning: source.contains(THINK_START) || source.contains(THINK_END),
-            renders_tool_calls: source.contains("tool_calls"),
-            expects_openai_calls: call_format == Some(ToolFormat::DeepSeek) && !source.contains("tojson"),
+            default_renderer: Renderer::new(source)?,
+            tool_renderer: tool_source.map(Renderer::new).transpose()?,
         })
     }
 
-    pub fn supports_tools(&self) -> bool {
-        self.tool_format.is_some()
+    /// Whether `ChatInput::enable_thinking` can change the prompt.
+    pub fn supports_thinking(&self) -> bool {
+        self.default_renderer.has_reasoning || self.default_renderer.capabilities.has_thinking_switch
+    }
+
+    pub fn thinks_by_default(&self) -> bool {
+        let Renderer { capabilities, has_reasoning, .. } = &self.default_renderer;
+        if capabilities.has_thinking_switch { capabilities.is_switch_on_by_default } else { *has_reasoning }
     }
 
     /// Special-token text in `input` stays text.
     pub fn encode_chat(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Result<ChatPrompt, ChatError> {
-        let mut text = self.render_prompt(tokenizer, input)?;
-        let mut reasoning = if self.has_reasoning { ReasoningMode::Optional } else { ReasoningMode::Absent };
-        if text.trim_end().ends_with(THINK_START) {
-            reasoning = ReasoningMode::Started;
-            // The template has no switch, so the reasoning block is closed for the model.
-            if input.enable_thinking == Some(false) {
-                text += &format!("\n{THINK_END}\n\n");
-                reasoning = ReasoningMode::Absent;
-            }
-        }
+        let has_tools = !input.tools.is_empty();
+        let renderer = self.tool_renderer.as_ref().filter(|_| has_tools).unwrap_or(&self.default_renderer);
+        let (text, reasoning) = render_prompt(renderer, tokenizer, input)?;
+        let format = renderer.tool_format;
+        let grammar = output_grammar::build_grammar(input, reasoning, format)?;
+        let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, grammar.is_some()));
         Ok(ChatPrompt {
             tokens: tokenizer.encode_with_control_tokens(&text, escape::unescape_text),
-            output_parser: OutputParser::new(
-                reasoning,
-                self.tool_format.filter(|_| !input.tools.is_empty()),
-                &input.tools,
-            ),
+            output_parser: OutputParser::new(reasoning, tool_parser),
+            grammar,
         })
     }
+}
 
-    /// The result is escaped.
-    fn render_prompt(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Result<String, ChatError> {
-        let escape = |value: Value| escape::escape_value(tokenizer, value);
-        let mut messages: Vec<Value> =
-            input.messages.iter().map(|message| escape(self.adapt_message(message.clone()))).collect();
-        if let Some(format) = self.tool_format.filter(|_| !self.renders_tool_calls) {
-            messages.iter_mut().for_each(|message| format.move_calls_to_content(message));
-        }
-        if self.supports_tools() && !self.renders_tools && !input.tools.is_empty() {
-            // DeepSeek's templates concatenate all system messages, wherever they are.
-            let instructions = tool_format::describe_deepseek_tools(&escape(input.tools.clone().into()));
-            messages.push(json!({"role": "system", "content": instructions}));
-        }
-        let [bos_text, eos_text] = tokenizer.get_boundary_texts();
-        let mut variables: Map<String, Value> =
-            input.variables.iter().map(|(name, value)| (name.clone(), escape(value.clone()))).collect();
-        let mut set_variable = |name: &str, value: Value| variables.insert(name.to_owned(), value);
-        set_variable("messages", messages.into());
-        set_variable("tools", if input.tools.is_empty() { Value::Null } else { escape(input.tools.clone().into()) });
-        set_variable("add_generation_prompt", true.into());
-        set_variable("bos_token", bos_text.into());
-        set_variable("eos_token", eos_text.into());
-        set_variable(jinja::TIME_VARIABLE, input.unix_seconds.into());
-        if let Some(is_enabled) = input.enable_thinking {
-            // Qwen's name for the switch, and DeepSeek's and Granite's.
-            set_variable("enable_thinking", is_enabled.into());
-            set_variable("thinking", is_enabled.into());
-        }
-        Ok(self.environment.get_template(TEMPLATE_NAME)?.render(Serde(variables))?)
+/// Returns the escaped prompt, and the state of reasoning at its end.
+fn render_prompt(
+    renderer: &Renderer,
+    tokenizer: &Tokenizer,
+    input: &ChatInput,
+) -> Result<(String, ReasoningMode), ChatError> {
+    let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
+    let mut messages: Vec<Value> = input.messages.iter().map(escape).collect();
+    let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
+    if let Some(response) = &input.response_schema {
+        history::describe_response_schema(&mut messages, &escape(&response.schema));
     }
-
-    /// OpenAI's protocol has null content and arguments as JSON text, where most templates need a string and an object.
-    fn adapt_message(&self, mut message: Value) -> Value {
-        let Some(fields) = message.as_object_mut() else { return message };
-        let content_is_empty = fields.get("content").is_none_or(|content| content.is_null() || content == "");
-        let calls = fields.get_mut("tool_calls").and_then(Value::as_array_mut);
-        let keeps_null = calls.is_some() && self.expects_openai_calls;
-        for arguments in calls.into_iter().flatten().filter_map(|call| call.pointer_mut("/function/arguments")) {
-            let parsed = arguments.as_str().and_then(|text| serde_json::from_str(text).ok());
-            match parsed {
-                Some(object) if !self.expects_openai_calls => *arguments = Value::Object(object),
-                None if self.expects_openai_calls && arguments.is_object() => *arguments = arguments.to_string().into(),
-                _ => {}
+    // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.
+    let (mut continues_answer, mut reasoning_prefix) = (false, String::new());
+    if let Some(message) = messages.last_mut().filter(|_| input.continues_final_message) {
+        match find_unfinished_reasoning(message) {
+            Some(reasoning) => {
+                reasoning_prefix = reasoning.to_owned();
+                messages.pop();
+            }
+            None => {
+                history::append_content(message, "", CONTINUATION_TAG);
+                continues_answer = true;
             }
         }
-        if content_is_empty {
-            fields.insert("content".to_owned(), if keeps_null { Value::Null } else { json!("") });
-        }
-        message
     }
+    let [bos_text, eos_text] = tokenizer.get_boundary_texts();
+    let mut variables =
+        renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, input.enable_thinking);
+    variables.extend(input.variables.iter().map(|(name, value)| (name.clone(), escape(value))));
+    variables.insert("add_generation_prompt".to_owned(), (!continues_answer).into());
+    let mut text = renderer.render_chat(messages, tools, &variables)?;
+
+    let is_open = text.trim_end().ends_with(THINK_START);
+    let block_start = if is_open { String::new() } else { format!("{THINK_START}\n") };
+    let lacks_switch = is_open || (renderer.has_reasoning && !renderer.capabilities.has_thinking_switch);
+    let reasoning = if continues_answer {
+        cut_at_continuation_tag(&mut text)?;
+        ReasoningMode::Absent
+    } else if text.trim_end().ends_with(THINK_END) {
+        ReasoningMode::Absent
+    } else if input.enable_thinking == Some(false) && lacks_switch {
+        text += &format!("{block_start}\n{THINK_END}\n\n");
+        ReasoningMode::Absent
+    } else if !reasoning_prefix.is_empty() {
+        text += &format!("{block_start}{reasoning_prefix}");
+        ReasoningMode::Continued
+    } else if is_open {
+        ReasoningMode::Started
+    } else if renderer.has_reasoning {
+        ReasoningMode::Optional
+    } else {
+        ReasoningMode::Absent
+    };
+    Ok((text, reasoning))
+}
+
+/// The reasoning, perhaps empty, of an assistant message whose answer has not begun.
+fn find_unfinished_reasoning(message: &Value) -> Option<&str> {
+    match history::get_content(message).trim_start() {
+        "" => Some(message["reasoning_content"].as_str().unwrap_or_default()),
+        content => {
+            content.strip_prefix(THINK_START).filter(|reasoning| !reasoning.contains(THINK_END)).map(str::trim_start)
+        }
+    }
+}
+
+fn cut_at_continuation_tag(text: &mut String) -> Result<(), ChatError> {
+    let index = text.rfind(CONTINUATION_TAG.trim_end()).ok_or_else(|| {
+        ChatError::Template("the final message is not rendered, so it cannot be continued".to_owned())
+    })?;
+    text.truncate(if text[index..].starts_with(CONTINUATION_TAG) { index } else { text[..index].trim_end().len() });
+    Ok(())
 }

@@ -3,17 +3,25 @@
 //! The result does not depend on how the output is divided into pushes. Whitespace next to a marker belongs to the
 //! format and is dropped; all other text is passed on unchanged.
 
-use super::tool_format::*;
+use super::tool_format::{GRANITE, HERMES, LLAMA, QWEN_CODER, TOOL_FORMATS, ToolFormat};
+use super::tool_parser::ToolParser;
 use serde_json::Value;
 
 pub const THINK_START: &str = "<think>";
 pub const THINK_END: &str = "</think>";
+/// An argument may contain the text of an end marker, so a block may end at any of its first few end markers.
+const MAX_END_MARKER_COUNT: usize = 8;
 
 /// Whether the parser needs to see this control token's text.
 pub fn is_output_marker(text: &str) -> bool {
-    let is_delimiter = |(start, end): (&str, Option<&str>)| text == start || Some(text) == end;
-    [THINK_START, THINK_END, DEEPSEEK_CALL_START, DEEPSEEK_CALL_END, DEEPSEEK_SEPARATOR].contains(&text)
-        || ToolFormat::ALL.map(ToolFormat::get_delimiters).into_iter().any(is_delimiter)
+    let is_bracketed = text.starts_with(['<', '[']) && text.ends_with(['>', ']']);
+    is_bracketed
+        && ([THINK_START, THINK_END].contains(&text) || TOOL_FORMATS.iter().any(|format| format.contains_text(text)))
+}
+
+/// The markers that open a block in generated text. Granite 3.1 also writes one that its template does not name.
+pub(super) fn list_start_markers(format: &ToolFormat) -> Vec<&'static str> {
+    [format.start_marker].into_iter().chain((*format == GRANITE).then_some(HERMES.start_marker)).collect()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +42,8 @@ pub enum ReasoningMode {
     Optional,
     /// The prompt has opened one.
     Started,
+    /// The prompt ends inside the text of one.
+    Continued,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +52,11 @@ enum State {
     Reasoning,
     BeforeText,
     Text,
-    /// The buffer holds the block from its start, and its calls begin at this offset.
-    ToolBlock(usize),
+    /// The buffer holds the block from its start, and its calls begin at the offset `calls_start`.
+    ToolBlock {
+        calls_start: usize,
+        has_start_marker: bool,
+    },
 }
 
 /// Splits streamed output into text, reasoning and tool calls. A malformed or unfinished call becomes text.
@@ -54,24 +67,26 @@ pub struct OutputParser {
     buffer: String,
     /// Whether the last consumed text was a marker, whose following whitespace is dropped.
     follows_marker: bool,
-    tool_format: Option<ToolFormat>,
-    tools: Vec<Value>,
+    tool_parser: Option<ToolParser>,
 }
 
 impl OutputParser {
-    pub(super) fn new(reasoning: ReasoningMode, tool_format: Option<ToolFormat>, tools: &[Value]) -> Self {
+    pub(super) fn new(reasoning: ReasoningMode, tool_parser: Option<ToolParser>) -> Self {
         let state = match reasoning {
             ReasoningMode::Absent => State::BeforeText,
             ReasoningMode::Optional => State::BeforeReasoning,
-            ReasoningMode::Started => State::Reasoning,
+            ReasoningMode::Started | ReasoningMode::Continued => State::Reasoning,
         };
-        Self {
-            state,
-            buffer: String::new(),
-            follows_marker: state == State::Reasoning,
-            tool_format,
-            tools: tools.to_vec(),
-        }
+        Self { state, buffer: String::new(), follows_marker: matches!(reasoning, ReasoningMode::Started), tool_parser }
+    }
+
+    /// The size of the tools' schemas.
+    pub fn count_retained_bytes(&self) -> usize {
+        self.tool_parser.as_ref().map_or(0, ToolParser::count_retained_bytes)
+    }
+
+    pub fn is_reasoning(&self) -> bool {
+        self.state == State::Reasoning
     }
 
     pub fn push_text(&mut self, text: &str) -> Vec<OutputEvent> {
@@ -99,7 +114,8 @@ impl OutputParser {
 
     /// Returns the next state, or `None` if more output is needed.
     fn advance_state(&mut self, is_final: bool, events: &mut Vec<OutputEvent>) -> Option<State> {
-        let visible = self.buffer.trim_start();
+        const UNMARKED_BLOCK: State = State::ToolBlock { calls_start: 0, has_start_marker: false };
+        let (visible, format) = (self.buffer.trim_start(), self.tool_parser.as_ref().map(|parser| parser.format));
         match self.state {
             State::BeforeReasoning if visible.starts_with(THINK_START) => {
                 self.consume_marker(THINK_START);
@@ -112,36 +128,50 @@ impl OutputParser {
                 self.consume_marker(marker?);
                 Some(State::BeforeText)
             }
-            State::BeforeText if self.tool_format == Some(ToolFormat::Llama) => visible
-                .chars()
-                .next()
-                .map(|first| if first == '{' { State::ToolBlock(0) } else { State::Text })
-                .or(is_final.then_some(State::Text)),
+            State::BeforeText if format == Some(&LLAMA) => match visible.chars().next() {
+                Some('{') => Some(UNMARKED_BLOCK),
+                first => (first.is_some() || is_final).then_some(State::Text),
+            },
             State::BeforeText => Some(State::Text),
             State::Text => {
-                let Some(markers) = self.tool_format.map(ToolFormat::list_start_markers) else {
+                let Some(format) = format else {
                     events.extend(self.take_prefix(self.buffer.len()).map(OutputEvent::Text));
                     return None;
                 };
+                // Qwen3-Coder often omits the start marker.
+                let call_start = (*format == QWEN_CODER).then_some(format.call_delimiters[0]);
+                let markers: Vec<&str> = list_start_markers(format).into_iter().chain(call_start).collect();
                 let (text, marker) = self.take_until_marker(&markers, is_final);
                 events.extend(text.map(OutputEvent::Text));
-                Some(State::ToolBlock(self.count_marker_bytes(marker?)))
+                let calls_start = self.count_marker_bytes(marker?);
+                Some(if marker == call_start {
+                    UNMARKED_BLOCK
+                } else {
+                    State::ToolBlock { calls_start, has_start_marker: true }
+                })
             }
-            State::ToolBlock(calls_start) => {
-                let format = self.tool_format?;
-                let end_marker = format.get_delimiters().1;
+            State::ToolBlock { calls_start, has_start_marker } => {
+                let parser = self.tool_parser.as_ref()?;
                 let block = &self.buffer[calls_start..];
-                let end = end_marker.and_then(|marker| Some((block.find(marker)?, marker.len())));
-                let (calls_bytes, marker_bytes) = end.or(is_final.then_some((block.len(), 0)))?;
-                let calls = format.parse_block(&block[..calls_bytes], &self.tools);
-                let block_text = self.take_prefix(calls_start + calls_bytes + marker_bytes);
-                self.follows_marker = calls.is_some();
-                match calls {
-                    Some(calls) => events.extend(calls.into_iter().map(|(name, arguments)| OutputEvent::ToolCall {
-                        name,
-                        arguments: Value::Object(arguments).to_string(),
-                    })),
-                    None => events.extend(block_text.map(OutputEvent::Text)),
+                let markers = parser.format.end_marker.into_iter().flat_map(|marker| block.match_indices(marker));
+                let ends = markers.chain(is_final.then_some((block.len(), ""))).take(MAX_END_MARKER_COUNT);
+                let ends: Vec<(usize, usize)> = ends.map(|(offset, marker)| (offset, offset + marker.len())).collect();
+                let parsed = ends.iter().find_map(|&(calls_end, block_end)| {
+                    Some((block_end, parser.parse_block(&block[..calls_end], has_start_marker)?))
+                });
+                match parsed {
+                    Some((block_end, calls)) => {
+                        self.buffer.drain(..calls_start + block_end);
+                        self.follows_marker = true;
+                        events.extend(calls.into_iter().map(|(name, arguments)| OutputEvent::ToolCall {
+                            name,
+                            arguments: Value::Object(arguments).to_string(),
+                        }));
+                    }
+                    None if is_final || ends.len() == MAX_END_MARKER_COUNT => {
+                        events.extend(self.take_prefix(calls_start + ends[0].1).map(OutputEvent::Text));
+                    }
+                    None => return None,
                 }
                 Some(State::Text)
             }

@@ -1,156 +1,173 @@
-//! How the model families write tool calls.
+//! How the model families write tool calls. The writer, the parser and the grammar all read this one table.
 
-use super::jinja::format_json;
-use serde_json::{Map, Value, json};
+use super::json::format_json;
+use serde_json::Value;
 
-pub const LLAMA_CALL_PREFIX: &str = "<|python_tag|>";
-pub const DEEPSEEK_CALL_START: &str = "<｜tool▁call▁begin｜>";
-pub const DEEPSEEK_CALL_END: &str = "<｜tool▁call▁end｜>";
-pub const DEEPSEEK_SEPARATOR: &str = "<｜tool▁sep｜>";
-
-/// A function's name and its arguments.
-pub type Call = (String, Map<String, Value>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ToolFormat {
-    /// Qwen 2.5 and 3: `<tool_call>{"name": .., "arguments": {..}}</tool_call>`.
-    /// Qwen3-Coder: `<tool_call><function=NAME><parameter=KEY>VALUE</parameter></function></tool_call>`.
-    Qwen,
-    /// `<|tool_call|>[{"name": .., "arguments": {..}}]`.
-    Granite,
-    /// Each call is `function<sep>NAME` and a fenced JSON object, or from V3.1 on `NAME<sep>{..}`.
-    DeepSeek,
-    /// The whole reply is `{"name": .., "parameters": {..}}`.
-    Llama,
+/// A block is `start_marker`, `list_delimiters[0]`, one or more calls, `list_delimiters[1]` and `end_marker`. All
+/// delimiters have the whitespace that the family's template writes.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ToolFormat {
+    /// Texts of which any identifies the format in a template's source.
+    signatures: &'static [&'static str],
+    pub start_marker: &'static str,
+    /// Without one, the block extends to the end of the output.
+    pub end_marker: Option<&'static str>,
+    pub list_delimiters: [&'static str; 2],
+    /// Without one, each call has its own block.
+    pub call_separator: Option<&'static str>,
+    /// Before the function's name, between the name and the arguments, and after the arguments.
+    pub call_delimiters: [&'static str; 3],
+    /// Before an argument's name, between the name and the value, and after the value. Such a value is JSON, except
+    /// that a string has no quotes. Without these delimiters, the arguments are one JSON object.
+    pub argument_delimiters: Option<[&'static str; 3]>,
 }
+
+/// Qwen 2.5 and 3, SmolLM3, Granite 4 and Hermes. Models whose template has no known format are taught this one.
+pub const HERMES: ToolFormat = ToolFormat {
+    signatures: &["<tool_call>"],
+    start_marker: "<tool_call>",
+    end_marker: Some("</tool_call>"),
+    list_delimiters: ["\n", "\n"],
+    call_separator: None,
+    call_delimiters: [r#"{"name": ""#, r#"", "arguments": "#, "}"],
+    argument_delimiters: None,
+};
+pub const QWEN_CODER: ToolFormat = ToolFormat {
+    signatures: &["<parameter="],
+    call_delimiters: ["<function=", ">\n", "</function>"],
+    argument_delimiters: Some(["<parameter=", ">\n", "\n</parameter>\n"]),
+    ..HERMES
+};
+const GLM_4_5: ToolFormat = ToolFormat {
+    signatures: &["<arg_key>"],
+    list_delimiters: ["", ""],
+    call_delimiters: ["", "\n", ""],
+    argument_delimiters: Some(["<arg_key>", "</arg_key>\n<arg_value>", "</arg_value>\n"]),
+    ..HERMES
+};
+const GLM_4_7: ToolFormat = ToolFormat {
+    signatures: &["</arg_key><arg_value>"],
+    call_delimiters: ["", "", ""],
+    argument_delimiters: Some(["<arg_key>", "</arg_key><arg_value>", "</arg_value>"]),
+    ..GLM_4_5
+};
+const MINIMAX: ToolFormat = ToolFormat {
+    signatures: &["<minimax:tool_call>"],
+    start_marker: "<minimax:tool_call>",
+    end_marker: Some("</minimax:tool_call>"),
+    list_delimiters: ["\n", "\n"],
+    call_separator: Some("\n"),
+    call_delimiters: ["<invoke name=\"", "\">\n", "</invoke>"],
+    argument_delimiters: Some(["<parameter name=\"", "\">", "</parameter>\n"]),
+};
+/// The function's name is followed by a colon and the index of the call in the conversation.
+pub const KIMI: ToolFormat = ToolFormat {
+    signatures: &["<|tool_calls_section_begin|>"],
+    start_marker: "<|tool_calls_section_begin|>",
+    end_marker: Some("<|tool_calls_section_end|>"),
+    call_delimiters: ["<|tool_call_begin|>functions.", "<|tool_call_argument_begin|>", "<|tool_call_end|>"],
+    ..DEEPSEEK_3_1
+};
+const DEEPSEEK_3: ToolFormat = ToolFormat {
+    signatures: &["tool['type'] + '<｜tool▁sep｜>'", "function<｜tool▁sep｜>"],
+    call_separator: Some("\n"),
+    call_delimiters: ["<｜tool▁call▁begin｜>function<｜tool▁sep｜>", "\n```json\n", "\n```<｜tool▁call▁end｜>"],
+    ..DEEPSEEK_3_1
+};
+const DEEPSEEK_3_1: ToolFormat = ToolFormat {
+    signatures: &["<｜tool▁calls▁begin｜>"],
+    start_marker: "<｜tool▁calls▁begin｜>",
+    end_marker: Some("<｜tool▁calls▁end｜>"),
+    list_delimiters: ["", ""],
+    call_separator: Some(""),
+    call_delimiters: ["<｜tool▁call▁begin｜>", "<｜tool▁sep｜>", "<｜tool▁call▁end｜>"],
+    argument_delimiters: None,
+};
+pub const GRANITE: ToolFormat = ToolFormat {
+    signatures: &["<|tool_call|>"],
+    start_marker: "<|tool_call|>",
+    end_marker: None,
+    list_delimiters: ["[", "]"],
+    call_separator: Some(", "),
+    ..HERMES
+};
+pub const MISTRAL: ToolFormat = ToolFormat { signatures: &["[TOOL_CALLS]"], start_marker: "[TOOL_CALLS]", ..GRANITE };
+const MISTRAL_3: ToolFormat = ToolFormat {
+    signatures: &["[ARGS]"],
+    list_delimiters: ["", ""],
+    call_separator: Some("[TOOL_CALLS]"),
+    call_delimiters: ["", "[ARGS]", ""],
+    ..MISTRAL
+};
+/// The call is the whole reply, and usually has no start marker.
+pub const LLAMA: ToolFormat = ToolFormat {
+    signatures: &["<|start_header_id|>ipython"],
+    start_marker: "<|python_tag|>",
+    end_marker: None,
+    list_delimiters: ["", ""],
+    call_delimiters: [r#"{"name": ""#, r#"", "parameters": "#, "}"],
+    ..HERMES
+};
+
+/// A format precedes those whose signature its templates contain too.
+pub const TOOL_FORMATS: [&ToolFormat; 12] = [
+    &MINIMAX,
+    &QWEN_CODER,
+    &GLM_4_7,
+    &GLM_4_5,
+    &HERMES,
+    &KIMI,
+    &DEEPSEEK_3,
+    &DEEPSEEK_3_1,
+    &GRANITE,
+    &MISTRAL_3,
+    &MISTRAL,
+    &LLAMA,
+];
 
 impl ToolFormat {
-    pub const ALL: [Self; 4] = [Self::Qwen, Self::Granite, Self::DeepSeek, Self::Llama];
-
-    pub fn detect_format(template: &str) -> Option<Self> {
-        let is_used = |format: &Self| match format {
-            Self::Llama => template.contains("<|start_header_id|>ipython"),
-            _ => template.contains(format.get_delimiters().0),
-        };
-        Self::ALL.into_iter().find(is_used)
+    pub fn detect_format(template: &str) -> Option<&'static Self> {
+        TOOL_FORMATS.into_iter().find(|format| format.signatures.iter().any(|text| template.contains(text)))
     }
 
-    /// The markers around a block of calls. Without an end marker, the block extends to the end of the output.
-    pub fn get_delimiters(self) -> (&'static str, Option<&'static str>) {
-        match self {
-            Self::Qwen => ("<tool_call>", Some("</tool_call>")),
-            Self::Granite => ("<|tool_call|>", None),
-            Self::DeepSeek => ("<｜tool▁calls▁begin｜>", Some("<｜tool▁calls▁end｜>")),
-            Self::Llama => (LLAMA_CALL_PREFIX, None),
+    /// Whether `text` is part of a marker or a delimiter.
+    pub fn contains_text(&self, text: &str) -> bool {
+        let markers = [self.start_marker].into_iter().chain(self.end_marker).chain(self.call_delimiters);
+        markers.chain(self.argument_delimiters.into_iter().flatten()).any(|marker| marker.contains(text))
+    }
+
+    /// Writes calls in OpenAI's form as the model would. Arguments that are a string are written verbatim.
+    pub fn write_calls(&self, calls: &[Value]) -> String {
+        let calls: Vec<String> = calls.iter().enumerate().map(|(index, call)| self.write_call(call, index)).collect();
+        let blocks = match self.call_separator {
+            Some(separator) => vec![calls.join(separator)],
+            None => calls,
+        };
+        let ([list_start, list_end], end_marker) = (self.list_delimiters, self.end_marker.unwrap_or_default());
+        let write_block = |block| format!("{}{list_start}{block}{list_end}{end_marker}", self.start_marker);
+        blocks.iter().map(write_block).collect::<Vec<_>>().join("\n")
+    }
+
+    fn write_call(&self, call: &Value, index: usize) -> String {
+        let write_value = |value: &Value| value.as_str().map_or_else(|| format_json(value), str::to_owned);
+        let arguments = match (&call["function"]["arguments"], self.argument_delimiters) {
+            (Value::Object(arguments), Some([start, middle, end])) => arguments
+                .iter()
+                .map(|(name, value)| format!("{start}{name}{middle}{}{end}", write_value(value)))
+                .collect(),
+            (arguments, _) => write_value(arguments),
+        };
+        let name_suffix = if *self == KIMI { format!(":{index}") } else { String::new() };
+        let [start, middle, end] = self.call_delimiters;
+        format!("{start}{}{name_suffix}{middle}{arguments}{end}", write_value(&call["function"]["name"]))
+    }
+
+    /// The id that the model expects for call `index` of a conversation, or `None` if `id` will do.
+    pub fn convert_call_id(&self, id: &str, function_name: &str, index: usize) -> Option<String> {
+        if *self == KIMI {
+            return Some(format!("functions.{function_name}:{index}"));
         }
+        let is_mistral_id = id.len() == 9 && id.bytes().all(|byte| byte.is_ascii_alphanumeric());
+        (self.start_marker == MISTRAL.start_marker && !is_mistral_id).then(|| format!("{index:09}"))
     }
-
-    /// The markers that open a block in generated text. Granite 3.1 also writes one that its template does not name.
-    pub fn list_start_markers(self) -> Vec<&'static str> {
-        let alternative = (self == Self::Granite).then_some(Self::Qwen);
-        [self].into_iter().chain(alternative).map(|format| format.get_delimiters().0).collect()
-    }
-
-    /// Parses the text between the delimiters. `None` if any of it is malformed.
-    pub fn parse_block(self, block: &str, tools: &[Value]) -> Option<Vec<Call>> {
-        let block = block.trim();
-        let calls = match self {
-            Self::Qwen if block.starts_with('<') => vec![parse_tagged_call(block, tools)?],
-            Self::DeepSeek => {
-                block.split_terminator(DEEPSEEK_CALL_END).map(parse_deepseek_call).collect::<Option<_>>()?
-            }
-            _ => match serde_json::from_str(block).ok()? {
-                Value::Array(calls) => calls.iter().map(parse_json_call).collect::<Option<_>>()?,
-                call => vec![parse_json_call(&call)?],
-            },
-        };
-        // Llama's calls have no marker, so only a known name distinguishes them from an answer in JSON.
-        let is_plausible = self != Self::Llama || calls.iter().all(|(name, _)| find_function(tools, name).is_some());
-        (is_plausible && !calls.is_empty()).then_some(calls)
-    }
-
-    /// Writes a message's `tool_calls` as the model would, for templates that render only `content`.
-    pub fn move_calls_to_content(self, message: &mut Value) {
-        let Some(calls) = message.get("tool_calls").and_then(Value::as_array).filter(|calls| !calls.is_empty()) else {
-            return;
-        };
-        let calls = calls
-            .iter()
-            .map(|call| json!({"name": call["function"]["name"], "arguments": call["function"]["arguments"]}));
-        let (start, end) = self.get_delimiters();
-        let blocks: Vec<Value> = if end.is_some() { calls.collect() } else { vec![calls.collect()] };
-        let text: String =
-            blocks.iter().map(|block| format!("{start}{}{}", format_json(block), end.unwrap_or_default())).collect();
-        message["content"] = format!("{}{text}", message["content"].as_str().unwrap_or_default()).into();
-    }
-}
-
-/// DeepSeek's own templates render calls and their results, but leave it to the server to list the tools.
-pub fn describe_deepseek_tools(tools: &Value) -> String {
-    let (start, end) = ToolFormat::DeepSeek.get_delimiters();
-    let call =
-        format!("{DEEPSEEK_CALL_START}function{DEEPSEEK_SEPARATOR}NAME\n```json\nARGUMENTS\n```{DEEPSEEK_CALL_END}");
-    format!(
-        "You can call these tools:\n{}\n\nWrite calls in this format:\n{start}{call}{}",
-        format_json(tools),
-        end.unwrap_or_default()
-    )
-}
-
-fn find_function<'a>(tools: &'a [Value], name: &str) -> Option<&'a Value> {
-    tools.iter().map(|tool| &tool["function"]).find(|function| function["name"] == name)
-}
-
-fn parse_json_call(call: &Value) -> Option<Call> {
-    let arguments = match call.get("arguments").or(call.get("parameters")) {
-        None => Map::new(),
-        Some(Value::String(text)) => serde_json::from_str(text).ok()?,
-        Some(arguments) => arguments.as_object()?.clone(),
-    };
-    Some((call.get("name")?.as_str()?.to_owned(), arguments))
-}
-
-fn parse_deepseek_call(text: &str) -> Option<Call> {
-    let (head, tail) = text.trim().strip_prefix(DEEPSEEK_CALL_START)?.split_once(DEEPSEEK_SEPARATOR)?;
-    let (name, arguments) = if tail.trim_start().starts_with('{') {
-        (head, tail)
-    } else {
-        tail.strip_suffix("```")?.split_once("```json")?
-    };
-    Some((name.trim().to_owned(), serde_json::from_str(arguments).ok()?))
-}
-
-/// Values are plain text, so the tool's schema decides which of them are JSON.
-fn parse_tagged_call(text: &str, tools: &[Value]) -> Option<Call> {
-    let (name, body) = text.strip_prefix("<function=")?.strip_suffix("</function>")?.split_once('>')?;
-    let mut arguments = Map::new();
-    for parameter in body.trim_end().split_terminator("</parameter>") {
-        let (key, text) = parameter.trim_start().strip_prefix("<parameter=")?.split_once('>')?;
-        let text = text.strip_prefix('\n').unwrap_or(text);
-        let text = text.strip_suffix('\n').unwrap_or(text);
-        let schema = find_function(tools, name).map(|function| &function["parameters"]["properties"][key]);
-        // The model may write constants as Python does, since the template renders earlier calls in that way.
-        let json_text = match text {
-            "True" => "true",
-            "False" => "false",
-            "None" => "null",
-            _ => text,
-        };
-        let parsed = schema
-            .filter(|schema| !schema.is_null() && !accepts_string(schema))
-            .and_then(|_| serde_json::from_str(json_text).ok());
-        arguments.insert(key.to_owned(), parsed.unwrap_or_else(|| text.into()));
-    }
-    Some((name.to_owned(), arguments))
-}
-
-fn accepts_string(schema: &Value) -> bool {
-    let contains_match = |key: &str, predicate: fn(&Value) -> bool| {
-        schema[key].as_array().is_some_and(|options| options.iter().any(predicate))
-    };
-    schema["type"] == "string"
-        || contains_match("type", |name| name == "string")
-        || contains_match("enum", Value::is_string)
-        || contains_match("anyOf", accepts_string)
-        || contains_match("oneOf", accepts_string)
 }

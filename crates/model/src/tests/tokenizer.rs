@@ -9,7 +9,7 @@ static BYTE_LEVEL: LazyLock<(Tokenizer, ChatTemplate)> = LazyLock::new(|| {
     let metadata = model.get_metadata();
     (
         Tokenizer::new(&metadata.vocabulary).unwrap(),
-        ChatTemplate::new(metadata.chat_template.as_ref().unwrap()).unwrap(),
+        ChatTemplate::new(metadata.chat_template.as_ref().unwrap(), None).unwrap(),
     )
 });
 

@@ -29,6 +29,15 @@ impl Fields {
         ApiError::from_parameter(&self.build_path(name), reason)
     }
 
+    pub fn build_unsupported_error(&self, name: &str, reason: impl Display) -> ApiError {
+        ApiError { code: "unsupported_parameter", ..self.build_error(name, reason) }
+    }
+
+    /// Null if the field is absent or has been taken.
+    pub fn get_value(&self, name: &str) -> &Value {
+        self.values.get(name).unwrap_or(&Value::Null)
+    }
+
     pub fn take_optional<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>, ApiError> {
         let value = self.values.remove(name).unwrap_or_default();
         serde_json::from_value(value).map_err(|error| self.build_error(name, error))
@@ -40,6 +49,31 @@ impl Fields {
 
     pub fn take_object(&mut self, name: &str) -> Result<Option<Self>, ApiError> {
         self.take_optional(name)?.map(|value| Self::new(self.build_path(name), value)).transpose()
+    }
+
+    pub fn take_required_object(&mut self, name: &str) -> Result<Self, ApiError> {
+        Self::new(self.build_path(name), self.take_required(name)?)
+    }
+
+    pub fn take_object_or_empty(&mut self, name: &str) -> Result<Self, ApiError> {
+        Ok(self.take_object(name)?.unwrap_or_else(|| Self { path: self.build_path(name), values: Map::new() }))
+    }
+
+    /// Takes a required string that must be one of `choices`.
+    pub fn take_choice(&mut self, name: &str, choices: &[&'static str]) -> Result<&'static str, ApiError> {
+        let text: String = self.take_required(name)?;
+        let choice = choices.iter().copied().find(|&choice| choice == text);
+        choice.ok_or_else(|| self.build_error(name, format!("expected one of {}, got {text:?}", choices.join(", "))))
+    }
+
+    /// Converts each object of the array `name`. An absent array counts as empty.
+    pub fn take_objects<T>(
+        &mut self,
+        name: &str,
+        convert: impl FnMut(Self) -> Result<T, ApiError>,
+    ) -> Result<Vec<T>, ApiError> {
+        let values = self.take_optional(name)?.unwrap_or_default();
+        self.convert_objects(name, values, convert)
     }
 
     pub fn take_in_range<T>(&mut self, name: &str, range: RangeInclusive<T>) -> Result<Option<T>, ApiError>
@@ -71,10 +105,9 @@ impl Fields {
         let is_neutral =
             |value: &Value| value == neutral_value || (value.is_number() && value.as_f64() == neutral_value.as_f64());
         match self.take_optional::<Value>(name)? {
-            Some(value) if !is_neutral(&value) => Err(ApiError {
-                code: "unsupported_parameter",
-                ..self.build_error(name, format!("only {neutral_value} is supported, got {value}"))
-            }),
+            Some(value) if !is_neutral(&value) => {
+                Err(self.build_unsupported_error(name, format!("only {neutral_value} is supported, got {value}")))
+            }
             _ => Ok(()),
         }
     }
@@ -82,10 +115,7 @@ impl Fields {
     /// Refuses any field that is left, other than `ignored_names`, since it might be meant to change the output.
     pub fn refuse_remaining(&self, ignored_names: &[&str]) -> Result<(), ApiError> {
         match self.values.iter().find(|(name, value)| !value.is_null() && !ignored_names.contains(&name.as_str())) {
-            Some((name, _)) => Err(ApiError {
-                code: "unsupported_parameter",
-                ..self.build_error(name, "this parameter is not supported")
-            }),
+            Some((name, _)) => Err(self.build_unsupported_error(name, "this parameter is not supported")),
             None => Ok(()),
         }
     }

@@ -4,29 +4,33 @@
 pub struct StopFilter {
     stop_strings: Vec<String>,
     held_text: String,
-    is_stopped: bool,
+    matched_string: Option<String>,
 }
 
 impl StopFilter {
     /// No string of `stop_strings` may be empty.
     pub fn new(stop_strings: Vec<String>) -> Self {
-        Self { stop_strings, held_text: String::new(), is_stopped: false }
+        Self { stop_strings, held_text: String::new(), matched_string: None }
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.is_stopped
+        self.matched_string.is_some()
+    }
+
+    pub fn get_matched_string(&self) -> Option<&str> {
+        self.matched_string.as_deref()
     }
 
     /// Returns the text that is now known to precede every stop string.
     pub fn push_text(&mut self, text: &str) -> String {
-        if self.is_stopped {
+        if self.is_stopped() {
             return String::new();
         }
         let mut text = std::mem::take(&mut self.held_text) + text;
         // The match that ends first is the one that would be found with one character in each token.
         let matches = self.stop_strings.iter().filter_map(|stop| text.find(stop).map(|at| (at + stop.len(), at)));
-        if let Some((_, start_index)) = matches.min() {
-            self.is_stopped = true;
+        if let Some((end_index, start_index)) = matches.min() {
+            self.matched_string = Some(text[start_index..end_index].to_owned());
             text.truncate(start_index);
             return text;
         }

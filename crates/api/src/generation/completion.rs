@@ -5,7 +5,8 @@ use super::request::ValidRequest;
 use super::stop::StopFilter;
 use crate::activity::RequestTracker;
 use crate::error::ApiError;
-use layerpool_model::{OutputEvent, StreamDecoder};
+use axum::http::StatusCode;
+use layerpool_model::{OutputEvent, OutputParser, StreamDecoder};
 use layerpool_types::{FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason};
 use tokio::sync::mpsc;
 
@@ -16,8 +17,10 @@ pub struct Completion {
     pub created_unix_seconds: u64,
     /// Known from `Update::Started` on.
     pub epoch: Option<u64>,
+    pub prompt_token_count: u32,
     pub cached_token_count: u32,
     pub output_token_count: u32,
+    pub reasoning_token_count: u32,
     events: RelayedEvents,
     tracker: RequestTracker,
     decoder: StreamDecoder,
@@ -45,11 +48,20 @@ pub struct Output {
     /// Only with log-probabilities: each token but the stop token, and the `text_offset` at which it was sampled.
     pub tokens: Vec<(SampledToken, usize)>,
     /// Nothing follows an output that has one.
-    pub finish_reason: Option<&'static str>,
+    pub stop_reason: Option<StopReason>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum StopReason {
+    StopToken,
+    StopString(String),
+    ToolCalls,
+    Length,
 }
 
 pub struct ToolCall {
     pub index: usize,
+    pub id: String,
     pub name: String,
     pub arguments: String,
 }
@@ -60,7 +72,7 @@ impl Output {
         self.reasoning += &other.reasoning;
         self.tool_calls.extend(other.tool_calls);
         self.tokens.extend(other.tokens);
-        self.finish_reason = other.finish_reason;
+        self.stop_reason = other.stop_reason;
     }
 
     pub fn has_content(&self) -> bool {
@@ -74,8 +86,10 @@ impl Completion {
             id: hex::encode(rand::random::<[u8; 12]>()),
             created_unix_seconds: crate::get_unix_seconds(),
             epoch: None,
+            prompt_token_count: request.generation.prompt.len() as u32,
             cached_token_count: 0,
             output_token_count: 0,
+            reasoning_token_count: 0,
             events: relay_events(events, tracker.request.clone()),
             tracker,
             decoder: StreamDecoder::default(),
@@ -87,12 +101,17 @@ impl Completion {
         }
     }
 
-    /// Waits for the next event. It is safe to cancel, and must not be called after an error or a finish reason.
+    /// Names the plan whose chain computes the request.
+    pub fn get_fingerprint(&self) -> Option<String> {
+        self.epoch.map(|epoch| format!("epoch-{epoch}"))
+    }
+
+    /// Waits for the next event. It is safe to cancel, and must not be called after an error or a stop reason.
     pub async fn receive_update(&mut self) -> Result<Update, ApiError> {
         let event = self.events.recv().await.unwrap_or_else(|| Err(build_chain_error("the stream closed early")));
         let update = event.and_then(|event| self.handle_event(event));
         match &update {
-            Ok(Update::Output(Output { finish_reason: Some(_), .. })) => self.end_request("completed"),
+            Ok(Update::Output(Output { stop_reason: Some(_), .. })) => self.end_request("completed"),
             Ok(_) => {}
             Err(error) => self.end_request(error.code),
         }
@@ -118,6 +137,10 @@ impl Completion {
                 self.tracker.record_prompt(self.request.generation.prompt.len(), cached_tokens);
                 Ok(Update::Started)
             }
+            GenerationEvent::Token(token) if token.has_grammar_failed => {
+                let message = format!("the schema is too complex to enforce after {} tokens", self.output_token_count);
+                Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_schema", message))
+            }
             GenerationEvent::Token(token) if is_started && !is_at_limit && !self.has_stop_token => {
                 Ok(Update::Output(self.handle_token(token)))
             }
@@ -140,10 +163,16 @@ impl Completion {
                 output.tokens.push((token, self.text_offset));
             }
             self.text_offset += text.chars().count();
+            let was_reasoning = self.is_reasoning();
             let events = self.parse_text(text);
+            self.reasoning_token_count += u32::from(was_reasoning || self.is_reasoning());
             self.apply_events(events, &mut output);
         }
         output
+    }
+
+    fn is_reasoning(&self) -> bool {
+        self.request.output_parser.as_ref().is_some_and(OutputParser::is_reasoning)
     }
 
     fn finish_output(&mut self) -> Output {
@@ -153,7 +182,7 @@ impl Completion {
         let mut output = Output::default();
         self.apply_events(events, &mut output);
         output.text += &self.stop_filter.flush_text();
-        output.finish_reason.get_or_insert(if self.has_stop_token { self.get_stop_reason() } else { "length" });
+        output.stop_reason.get_or_insert(if self.has_stop_token { self.get_stop_reason() } else { StopReason::Length });
         output
     }
 
@@ -172,19 +201,24 @@ impl Completion {
                 OutputEvent::Reasoning(text) => output.reasoning += &text,
                 OutputEvent::ToolCall { name, arguments } => {
                     output.text += &self.stop_filter.flush_text();
-                    output.tool_calls.push(ToolCall { index: self.tool_call_count, name, arguments });
+                    let id = format!("call_{}_{}", self.id, self.tool_call_count);
+                    output.tool_calls.push(ToolCall { index: self.tool_call_count, id, name, arguments });
                     self.tool_call_count += 1;
                 }
             }
             if self.stop_filter.is_stopped() || (self.tool_call_count > 0 && !self.request.allows_parallel_tool_calls) {
-                output.finish_reason = Some(self.get_stop_reason());
+                output.stop_reason = Some(self.get_stop_reason());
                 return;
             }
         }
     }
 
-    fn get_stop_reason(&self) -> &'static str {
-        if self.tool_call_count > 0 { "tool_calls" } else { "stop" }
+    fn get_stop_reason(&self) -> StopReason {
+        match self.stop_filter.get_matched_string() {
+            _ if self.tool_call_count > 0 => StopReason::ToolCalls,
+            Some(text) => StopReason::StopString(text.to_owned()),
+            None => StopReason::StopToken,
+        }
     }
 }
 

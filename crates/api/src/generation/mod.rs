@@ -1,0 +1,14 @@
+//! One request, whatever its protocol.
+//!
+//! It is tokenized once (`request`), its tokens are turned into text (`completion`), and a protocol's encoder writes
+//! the text into a streamed or whole response (`response`).
+
+mod completion;
+mod relay;
+mod request;
+mod response;
+mod stop;
+
+pub use completion::{Completion, Output, StopReason, ToolCall};
+pub use request::{Input, ParameterNames, Request};
+pub use response::{Encoder, build_response};

@@ -1,0 +1,159 @@
+//! The request into which every protocol is translated, and its tokenization.
+
+use crate::ServedModel;
+use crate::caller::Caller;
+use crate::error::ApiError;
+use layerpool_model::{ChatError, ChatInput, OutputParser};
+use layerpool_types::{ContentHash, GenerationRequest, SamplingParameters};
+use serde_json::Number;
+use std::sync::Arc;
+
+/// A raw prompt belongs to the conversation that its first tokens identify.
+const CONVERSATION_PREFIX_TOKENS: usize = 256;
+
+pub struct Request {
+    pub input: Input,
+    pub parameter_names: ParameterNames,
+    /// Lacks the parts that depend on the prompt.
+    pub sampling: SamplingParameters,
+    /// As the client wrote it, which may be negative.
+    pub seed: Number,
+    /// Not yet limited to the context.
+    pub max_tokens: u64,
+    pub stop_strings: Vec<String>,
+    pub ignores_eos: bool,
+    pub is_streamed: bool,
+    pub user: Option<String>,
+    pub safety_identifier: Option<String>,
+    pub cache_salt: Option<String>,
+}
+
+pub enum Input {
+    Chat(Box<ChatInput>),
+    Text(String),
+    Tokens(Vec<u32>),
+}
+
+/// The protocol's names for the parameters that errors refer to.
+#[derive(Clone, Copy)]
+pub struct ParameterNames {
+    pub input: &'static str,
+    pub stop: &'static str,
+    pub response_schema: &'static str,
+}
+
+pub struct ValidRequest {
+    pub model: Arc<ServedModel>,
+    pub generation: GenerationRequest,
+    pub seed: Number,
+    pub stop_strings: Vec<String>,
+    /// `None` for raw completions.
+    pub output_parser: Option<OutputParser>,
+    pub allows_parallel_tool_calls: bool,
+    pub is_streamed: bool,
+}
+
+struct Prompt {
+    tokens: Vec<u32>,
+    conversation_key: u64,
+    is_follow_up: bool,
+    output_parser: Option<OutputParser>,
+    grammar: Option<String>,
+}
+
+/// These methods block while they tokenize.
+impl Request {
+    pub fn count_prompt_tokens(&self, model: &ServedModel) -> Result<usize, ApiError> {
+        Ok(self.encode_prompt(model)?.tokens.len())
+    }
+
+    pub fn validate_request(self, model: Arc<ServedModel>, caller: &Caller) -> Result<ValidRequest, ApiError> {
+        let prompt = self.encode_prompt(&model)?;
+        let (prompt_token_count, context_tokens) = (prompt.tokens.len(), model.context_tokens);
+        if prompt_token_count == 0 {
+            return Err(ApiError::from_parameter(self.parameter_names.input, "the prompt has no tokens"));
+        }
+        if prompt_token_count >= context_tokens as usize {
+            return Err(ApiError::from_context_overflow(
+                self.parameter_names.input,
+                prompt_token_count as u32,
+                context_tokens,
+            ));
+        }
+        if let Some(grammar) = &prompt.grammar {
+            if self.ignores_eos {
+                return Err(ApiError::from_parameter("ignore_eos", "constrained output cannot continue past its end"));
+            }
+            // The last stage compiles it again, and must not be the first to find a fault.
+            model.grammar_compiler.compile_grammar(grammar).map_err(|error| self.build_schema_error(error))?;
+        }
+        let mut sampling = SamplingParameters { grammar: prompt.grammar, ..self.sampling };
+        if let Some(penalty) = &mut sampling.repetition_penalty {
+            penalty.prompt_tokens =
+                prompt.tokens[prompt_token_count.saturating_sub(penalty.window_tokens as usize)..].to_vec();
+        }
+        let generation = GenerationRequest {
+            prompt: prompt.tokens,
+            max_tokens: self.max_tokens.min(u64::from(context_tokens) - prompt_token_count as u64) as u32,
+            stop_tokens: if self.ignores_eos { Vec::new() } else { model.tokenizer.get_stop_tokens().to_vec() },
+            sampling,
+            user_key: caller.get_queue_key(),
+            cache_scope: caller.derive_cache_scope(&[self.user, self.safety_identifier, self.cache_salt]),
+            conversation_key: prompt.conversation_key,
+            is_follow_up: prompt.is_follow_up,
+        };
+        let allows_parallel_tool_calls = matches!(&self.input, Input::Chat(input) if input.allows_parallel_tool_calls);
+        let Self { seed, stop_strings, is_streamed, .. } = self;
+        Ok(ValidRequest {
+            model,
+            generation,
+            seed,
+            stop_strings,
+            output_parser: prompt.output_parser,
+            allows_parallel_tool_calls,
+            is_streamed,
+        })
+    }
+
+    fn encode_prompt(&self, model: &ServedModel) -> Result<Prompt, ApiError> {
+        let tokens = match &self.input {
+            Input::Chat(input) => return self.encode_chat_prompt(input, model),
+            Input::Text(text) => model.tokenizer.encode_prompt(text),
+            Input::Tokens(tokens) => tokens.clone(),
+        };
+        let conversation_key = compute_key(&&tokens[..tokens.len().min(CONVERSATION_PREFIX_TOKENS)]);
+        Ok(Prompt { tokens, conversation_key, is_follow_up: false, output_parser: None, grammar: None })
+    }
+
+    fn encode_chat_prompt(&self, input: &ChatInput, model: &ServedModel) -> Result<Prompt, ApiError> {
+        let input_name = self.parameter_names.input;
+        let template = model.template.as_ref().map_err(|reason| ApiError::from_parameter(input_name, reason))?;
+        let prompt = template.encode_chat(&model.tokenizer, input).map_err(|error| match error {
+            ChatError::Template(_) => ApiError::from_parameter(input_name, error),
+            ChatError::Schema(_) => self.build_schema_error(error),
+        })?;
+        let first_user_index = input.messages.iter().position(|message| message["role"] == "user").unwrap_or(0);
+        Ok(Prompt {
+            tokens: prompt.tokens,
+            conversation_key: compute_key(&&input.messages[..=first_user_index]),
+            is_follow_up: input.messages.len() > first_user_index + 1,
+            output_parser: Some(prompt.output_parser),
+            grammar: prompt.grammar,
+        })
+    }
+
+    fn build_schema_error(&self, reason: impl std::fmt::Display) -> ApiError {
+        let has_response_schema = matches!(&self.input, Input::Chat(input) if input.response_schema.is_some());
+        let name = if has_response_schema { self.parameter_names.response_schema } else { "tools" };
+        ApiError {
+            code: "invalid_schema",
+            ..ApiError::from_parameter(name, format!("a schema cannot be enforced: {reason}"))
+        }
+    }
+}
+
+/// A hash that is equal on every node.
+fn compute_key(value: &impl serde::Serialize) -> u64 {
+    let hash = ContentHash::hash_value(value);
+    u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
+}

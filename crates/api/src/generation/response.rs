@@ -1,0 +1,134 @@
+//! Streamed and whole responses, with keep-alives. Neither can end cleanly without a stop reason or an error.
+
+use super::completion::{Completion, Output, Update};
+use crate::error::ApiError;
+use axum::Json;
+use axum::body::Body;
+use axum::http::{HeaderName, header};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a whole response withholds its status line, so that a failure can still be an HTTP error. Node's `fetch`
+/// waits 300 s for headers, and the OpenAI SDKs wait 600 s.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(240);
+
+/// Writes one response in a protocol's format. The `encode_` methods return server-sent events.
+pub trait Encoder: Send + 'static {
+    /// Directly precedes the first output.
+    fn encode_start(&mut self, completion: &Completion) -> String;
+
+    /// Ends the stream if `output` has a stop reason.
+    fn encode_output(&mut self, completion: &Completion, output: &Output) -> String;
+
+    /// Ends the stream, in a way on which the protocol's clients raise an error.
+    fn encode_error(&mut self, completion: &Completion, error: &ApiError) -> String;
+
+    fn build_whole_response(self, completion: &Completion, output: &Output) -> Value;
+
+    /// The size of what the encoder keeps of the request.
+    fn count_retained_bytes(&self) -> usize {
+        0
+    }
+}
+
+pub async fn build_response(completion: Completion, encoder: impl Encoder) -> Result<Response, ApiError> {
+    match completion.request.is_streamed {
+        true => build_streamed_response(completion, encoder).await,
+        false => build_whole_response(completion, encoder).await,
+    }
+}
+
+async fn build_streamed_response(mut completion: Completion, mut encoder: impl Encoder) -> Result<Response, ApiError> {
+    // A refusal is the first event, and becomes an HTTP status on which SDKs retry.
+    let first_update = receive_or_idle(&mut completion).await?;
+    let first_text = encode_comment("seed", &completion.request.seed)
+        + &encode_update(&completion, &mut encoder, Ok(first_update)).0;
+    let later_texts = stream::unfold(Some((completion, encoder)), async |state| {
+        let (mut completion, mut encoder) = state?;
+        let update = receive_or_idle(&mut completion).await;
+        let (text, is_last) = encode_update(&completion, &mut encoder, update);
+        Some((text, (!is_last).then_some((completion, encoder))))
+    });
+    let headers = [
+        (header::CONTENT_TYPE, "text/event-stream"),
+        (header::CACHE_CONTROL, "no-cache"),
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
+    let texts = stream::iter([first_text]).chain(later_texts);
+    Ok((headers, Body::from_stream(texts.map(Ok::<_, Infallible>))).into_response())
+}
+
+/// Returns the next update that has something to send, or `None` after `KEEP_ALIVE_INTERVAL`.
+async fn receive_or_idle(completion: &mut Completion) -> Result<Option<Update>, ApiError> {
+    let receive_visible_update = async {
+        loop {
+            match completion.receive_update().await? {
+                Update::Output(output) if !output.has_content() && output.stop_reason.is_none() => {}
+                update => return Ok(update),
+            }
+        }
+    };
+    timeout(KEEP_ALIVE_INTERVAL, receive_visible_update).await.ok().transpose()
+}
+
+/// Returns server-sent events, and whether they end the stream.
+fn encode_update(
+    completion: &Completion,
+    encoder: &mut impl Encoder,
+    update: Result<Option<Update>, ApiError>,
+) -> (String, bool) {
+    match update {
+        Err(error) => (encoder.encode_error(completion, &error), true),
+        Ok(None) => (": keep-alive\n\n".to_owned(), false),
+        Ok(Some(Update::Queued { position })) => (encode_comment("queue-position", position), false),
+        Ok(Some(Update::Prefill(progress))) => {
+            let progress = json!({
+                "done_tokens": progress.processed_tokens,
+                "total_tokens": progress.prompt_tokens,
+                "remaining_seconds": progress.remaining_seconds.map(|seconds| seconds.ceil() as u32),
+            });
+            (encode_comment("prefill", progress), false)
+        }
+        Ok(Some(Update::Waiting(reason))) => (encode_comment("waiting", json!({"reason": reason.get_code()})), false),
+        Ok(Some(Update::Started)) => (encoder.encode_start(completion), false),
+        Ok(Some(Update::Output(output))) => (encoder.encode_output(completion, &output), output.stop_reason.is_some()),
+    }
+}
+
+/// SDKs skip comments, so every protocol can carry them. `value` is JSON.
+fn encode_comment(name: &str, value: impl std::fmt::Display) -> String {
+    format!(": {name} {value}\n\n")
+}
+
+async fn build_whole_response(completion: Completion, encoder: impl Encoder) -> Result<Response, ApiError> {
+    let mut collection = Box::pin(collect_response(completion, encoder));
+    if let Ok(result) = timeout(STATUS_TIMEOUT, &mut collection).await {
+        return Ok(Json(result?).into_response());
+    }
+    // JSON allows leading whitespace. Under a status of 200 an SDK would take an error object for a completion, so a
+    // failure aborts the chunked body instead.
+    let later_texts = stream::unfold(Some(collection), async |collection| {
+        let mut collection = collection?;
+        Some(match timeout(KEEP_ALIVE_INTERVAL, &mut collection).await {
+            Err(_) => (Ok("\n".to_owned()), Some(collection)),
+            Ok(result) => (result.map(|response| response.to_string()).map_err(|error| error.message), None),
+        })
+    });
+    let body = Body::from_stream(stream::iter([Ok("\n".to_owned())]).chain(later_texts));
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+async fn collect_response(mut completion: Completion, encoder: impl Encoder) -> Result<Value, ApiError> {
+    let mut whole_output = Output::default();
+    while whole_output.stop_reason.is_none() {
+        if let Update::Output(output) = completion.receive_update().await? {
+            whole_output.append_output(output);
+        }
+    }
+    Ok(encoder.build_whole_response(&completion, &whole_output))
+}

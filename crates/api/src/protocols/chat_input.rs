@@ -1,0 +1,197 @@
+//! The parts of a conversation that all chat protocols share, converted to the input of a chat template.
+
+use super::fields::Fields;
+use crate::error::ApiError;
+use crate::generation::Input;
+use layerpool_model::{ChatInput, ResponseSchema, THINKING_VARIABLES, ToolChoice};
+use serde_json::{Map, Value, json};
+
+const MAX_MESSAGE_COUNT: usize = 20_000;
+const MAX_TOOL_COUNT: usize = 512;
+const SECONDS_PER_DAY: u64 = 86_400;
+/// The last second of the year 9998.
+const MAX_UNIX_SECONDS: i64 = 253_370_764_799;
+/// Template variables that are set from parameters of the same name.
+const RESERVED_VARIABLES: [&str; 4] = ["messages", "tools", "add_generation_prompt", "continue_final_message"];
+
+/// What each protocol spells in its own way. Messages and tools have the form of OpenAI's chat completions.
+pub struct Conversation {
+    pub messages: Vec<Value>,
+    pub tools: Vec<Value>,
+    /// `None` hides the tools from the model.
+    pub tool_choice: Option<ToolChoice>,
+    pub allows_parallel_tool_calls: bool,
+    pub response_schema: Option<ResponseSchema>,
+    /// Applies if no parameter turns thinking on or off.
+    pub default_thinking: Option<bool>,
+    pub reasoning_effort: Option<String>,
+    pub verbosity: Option<String>,
+}
+
+impl Conversation {
+    /// Adds the template's parameters from `fields`. `messages_name` is the parameter that had the messages.
+    pub fn build_input(self, fields: &mut Fields, messages_name: &str) -> Result<Input, ApiError> {
+        if !(1..=MAX_MESSAGE_COUNT).contains(&self.messages.len()) {
+            let reason = format!("expected 1 to {MAX_MESSAGE_COUNT} messages, got {}", self.messages.len());
+            return Err(fields.build_error(messages_name, reason));
+        }
+        self.check_tools(fields)?;
+        let mut variables: Map<String, Value> = fields.take_optional("chat_template_kwargs")?.unwrap_or_default();
+        if let Some(name) = RESERVED_VARIABLES.iter().find(|&&name| variables.contains_key(name)) {
+            return Err(
+                fields.build_error("chat_template_kwargs", format!("{name} must be a parameter of the request"))
+            );
+        }
+        let enable_thinking = take_thinking_switch(fields, &mut variables, self.reasoning_effort.as_deref())?;
+        let effort = self.reasoning_effort.filter(|effort| effort != "none");
+        for (name, hint) in [("reasoning_effort", effort), ("verbosity", self.verbosity)] {
+            if let Some(hint) = hint {
+                variables.entry(name).or_insert(hint.into());
+            }
+        }
+        // Midnight, so that a template which prints the time still gives one prefix for the whole day.
+        let today_unix_seconds = (crate::get_unix_seconds() / SECONDS_PER_DAY * SECONDS_PER_DAY) as i64;
+        let mut input = ChatInput {
+            messages: self.messages,
+            continues_final_message: false,
+            tools: if self.tool_choice.is_some() { self.tools } else { Vec::new() },
+            tool_choice: self.tool_choice.unwrap_or_default(),
+            allows_parallel_tool_calls: self.allows_parallel_tool_calls,
+            response_schema: self.response_schema,
+            unix_seconds: fields
+                .take_in_range("template_unix_seconds", 0..=MAX_UNIX_SECONDS)?
+                .unwrap_or(today_unix_seconds),
+            enable_thinking: enable_thinking.or(self.default_thinking),
+            variables,
+        };
+        input.continues_final_message = take_continuation_switch(fields, &input)?;
+        Ok(Input::Chat(Box::new(input)))
+    }
+
+    fn check_tools(&self, fields: &Fields) -> Result<(), ApiError> {
+        let has_function = |name: &str| self.tools.iter().any(|tool| tool["function"]["name"] == name);
+        match &self.tool_choice {
+            _ if self.tools.len() > MAX_TOOL_COUNT => {
+                Err(fields.build_error("tools", format!("expected at most {MAX_TOOL_COUNT}, got {}", self.tools.len())))
+            }
+            Some(ToolChoice::Required) if self.tools.is_empty() => {
+                Err(fields.build_error("tool_choice", "a call is required, but tools is empty"))
+            }
+            Some(ToolChoice::Function(name)) if !has_function(name) => {
+                Err(fields.build_error("tool_choice", format!("tools has no function {name:?}")))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Clients spell the switch in several ways, which must not contradict each other.
+fn take_thinking_switch(
+    fields: &mut Fields,
+    variables: &mut Map<String, Value>,
+    reasoning_effort: Option<&str>,
+) -> Result<Option<bool>, ApiError> {
+    let mut switches =
+        vec![(reasoning_effort == Some("none")).then_some(false), fields.take_optional("enable_thinking")?];
+    for name in THINKING_VARIABLES {
+        let switch = serde_json::from_value(variables.remove(name).unwrap_or_default());
+        switches.push(switch.map_err(|error| fields.build_error(&format!("chat_template_kwargs.{name}"), error))?);
+    }
+    if let Some(mut thinking) = fields.take_object("thinking")? {
+        switches.push(Some(thinking.take_choice("type", &["enabled", "adaptive", "disabled"])? != "disabled"));
+    }
+    if switches.contains(&Some(true)) && switches.contains(&Some(false)) {
+        let reason = "reasoning_effort, thinking, enable_thinking and chat_template_kwargs contradict each other";
+        return Err(fields.build_error("enable_thinking", reason));
+    }
+    Ok(switches.into_iter().flatten().next())
+}
+
+/// A final assistant message is continued by default, as in llama.cpp and in Anthropic's protocol.
+fn take_continuation_switch(fields: &mut Fields, input: &ChatInput) -> Result<bool, ApiError> {
+    let is_answer = |message: &Value| message["role"] == "assistant" && message["tool_calls"].is_null();
+    let can_continue = input.messages.last().is_some_and(is_answer) && !input.has_forced_format();
+    let continues: Option<bool> = fields.take_optional("continue_final_message")?;
+    let omits_prompt = fields.take_optional::<bool>("add_generation_prompt")?.map(|adds_prompt| !adds_prompt);
+    let name = if continues.is_some() { "continue_final_message" } else { "add_generation_prompt" };
+    if continues.zip(omits_prompt).is_some_and(|(continues, omits_prompt)| continues != omits_prompt) {
+        return Err(fields.build_error(name, "this parameter must differ from add_generation_prompt"));
+    }
+    match continues.or(omits_prompt) {
+        Some(true) if !can_continue => {
+            let reason = "only a final assistant message without tool calls can be continued, and not with a response schema or a forced tool call";
+            Err(fields.build_error(name, reason))
+        }
+        switch => Ok(switch.unwrap_or(can_continue)),
+    }
+}
+
+/// Takes `role`, which must be one of `roles`.
+pub fn take_role(fields: &mut Fields, roles: &[&'static str]) -> Result<&'static str, ApiError> {
+    fields.take_choice("role", roles).map(|role| if role == "developer" { "system" } else { role })
+}
+
+/// Takes a string, or an array of text parts, which are joined by line feeds.
+pub fn take_text(fields: &mut Fields, name: &str) -> Result<Option<String>, ApiError> {
+    match fields.take_optional(name)? {
+        None => Ok(None),
+        Some(Value::String(text)) => Ok(Some(text)),
+        Some(Value::Array(parts)) => Ok(Some(fields.convert_objects(name, parts, convert_text_part)?.join("\n"))),
+        Some(_) => Err(fields.build_error(name, "expected a string or an array of text parts")),
+    }
+}
+
+fn convert_text_part(mut fields: Fields) -> Result<String, ApiError> {
+    match fields.take_required::<String>("type")?.as_str() {
+        "text" | "input_text" | "output_text" | "summary_text" | "reasoning_text" => fields.take_required("text"),
+        "refusal" => fields.take_required("refusal"),
+        part_type => Err(fields.build_error("type", format!("only text is supported, got {part_type:?}"))),
+    }
+}
+
+/// Takes a function's `name` and its arguments, which may be JSON text, an object, or malformed.
+pub fn take_tool_call(fields: &mut Fields, id: Option<String>, arguments_name: &str) -> Result<Value, ApiError> {
+    let name: String = fields.take_required("name")?;
+    let arguments: Option<Value> = fields.take_optional(arguments_name)?;
+    Ok(json!({"id": id.unwrap_or_default(), "type": "function", "function": {"name": name, "arguments": arguments}}))
+}
+
+/// Converts a function's definition, whose schema is in the field `schema_name`.
+pub fn convert_function(mut fields: Fields, schema_name: &str) -> Result<Value, ApiError> {
+    let entries = [
+        ("name", Some(fields.take_required::<String>("name")?.into())),
+        ("description", fields.take_optional::<String>("description")?.map(Value::from)),
+        ("parameters", fields.take_optional(schema_name)?.map(Value::Object)),
+        ("strict", fields.take_optional("strict")?.filter(|&is_strict| is_strict).map(Value::Bool)),
+    ];
+    let function: Value = entries.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+    Ok(json!({"type": "function", "function": function}))
+}
+
+/// OpenAI's `tool_choice`. A function's name is in the object itself or in its field `function`.
+pub fn take_tool_choice(fields: &mut Fields) -> Result<Option<ToolChoice>, ApiError> {
+    let choice = fields.take_optional("tool_choice")?.unwrap_or(json!("auto"));
+    match (choice.as_str(), choice["function"]["name"].as_str().or(choice["name"].as_str())) {
+        (Some("none"), _) => Ok(None),
+        (Some("auto"), _) => Ok(Some(ToolChoice::Auto)),
+        (Some("required"), _) => Ok(Some(ToolChoice::Required)),
+        (_, Some(name)) if choice["type"] == "function" => Ok(Some(ToolChoice::Function(name.to_owned()))),
+        _ => {
+            Err(fields.build_error("tool_choice", format!("expected none, auto, required or a function, got {choice}")))
+        }
+    }
+}
+
+/// Takes the format `name`. Its schema is in the object itself or in its field `json_schema`.
+pub fn take_response_schema(fields: &mut Fields, name: &str) -> Result<Option<ResponseSchema>, ApiError> {
+    let Some(mut format) = fields.take_object(name)? else { return Ok(None) };
+    let format_type = format.take_choice("type", &["text", "json_object", "json_schema"])?;
+    let mut definition = format.take_object("json_schema")?.unwrap_or(format);
+    let schema = match format_type {
+        "text" => return Ok(None),
+        // llama.cpp's clients send a schema with this type too.
+        "json_object" => definition.take_optional("schema")?.map_or(json!({"type": "object"}), Value::Object),
+        _ => Value::Object(definition.take_required("schema")?),
+    };
+    Ok(Some(ResponseSchema { schema, is_strict: definition.take_optional("strict")?.unwrap_or(true) }))
+}

@@ -1,0 +1,181 @@
+//! The JSON of whole responses and of stream chunks.
+
+use super::Endpoint;
+use crate::error::ApiError;
+use crate::generation::{Completion, Encoder, Output, StopReason, ToolCall};
+use serde_json::{Map, Value, json};
+
+/// JSON has no negative infinity; this is OpenAI's stand-in for it.
+const MIN_LOGPROB: f32 = -9999.0;
+
+pub struct CompletionEncoder {
+    pub endpoint: Endpoint,
+    pub includes_usage: bool,
+}
+
+impl Encoder for CompletionEncoder {
+    /// The chunk that names the role; raw completions have none.
+    fn encode_start(&mut self, completion: &Completion) -> String {
+        let delta = json!({"role": "assistant", "content": ""});
+        match self.endpoint {
+            Endpoint::Chat => encode_event(self.build_chunk(completion, &Output::default(), delta, None)),
+            Endpoint::Text => String::new(),
+        }
+    }
+
+    fn encode_output(&mut self, completion: &Completion, output: &Output) -> String {
+        let mut events = String::new();
+        if output.has_content() {
+            let mut delta = if output.text.is_empty() { json!({}) } else { json!({"content": output.text}) };
+            add_reasoning_and_calls(completion, output, &mut delta);
+            events += &encode_event(self.build_chunk(completion, output, delta, None));
+        }
+        if let Some(reason) = &output.stop_reason {
+            events += &encode_event(self.build_chunk(completion, &Output::default(), json!({}), Some(reason)));
+            if self.includes_usage {
+                events += &encode_event(self.build_envelope(completion, Vec::new(), Some(build_usage(completion))));
+            }
+            events += "data: [DONE]\n\n";
+        }
+        events
+    }
+
+    fn encode_error(&mut self, _: &Completion, error: &ApiError) -> String {
+        encode_event(error.build_body())
+    }
+
+    fn build_whole_response(self, completion: &Completion, output: &Output) -> Value {
+        let mut choice = self.build_choice(completion, output, output.stop_reason.as_ref());
+        if self.endpoint == Endpoint::Chat {
+            let content = (!output.text.is_empty() || output.tool_calls.is_empty()).then_some(&output.text);
+            choice["message"] = json!({"role": "assistant", "content": content, "refusal": null});
+            add_reasoning_and_calls(completion, output, &mut choice["message"]);
+        }
+        self.build_envelope(completion, vec![choice], Some(build_usage(completion)))
+    }
+}
+
+impl CompletionEncoder {
+    fn build_chunk(
+        &self,
+        completion: &Completion,
+        output: &Output,
+        delta: Value,
+        reason: Option<&StopReason>,
+    ) -> Value {
+        let mut choice = self.build_choice(completion, output, reason);
+        if self.endpoint == Endpoint::Chat {
+            choice["delta"] = delta;
+        }
+        self.build_envelope(completion, vec![choice], self.includes_usage.then_some(Value::Null))
+    }
+
+    fn build_envelope(&self, completion: &Completion, choices: Vec<Value>, usage: Option<Value>) -> Value {
+        let request = &completion.request;
+        let (id_prefix, object) = match (self.endpoint, request.is_streamed) {
+            (Endpoint::Chat, true) => ("chatcmpl", "chat.completion.chunk"),
+            (Endpoint::Chat, false) => ("chatcmpl", "chat.completion"),
+            (Endpoint::Text, _) => ("cmpl", "text_completion"),
+        };
+        let mut envelope = json!({
+            "id": format!("{id_prefix}-{}", completion.id),
+            "object": object,
+            "created": completion.created_unix_seconds,
+            "model": request.model.name,
+            "system_fingerprint": completion.get_fingerprint(),
+            "seed": request.seed,
+        });
+        envelope["choices"] = choices.into();
+        if let Some(usage) = usage {
+            envelope["usage"] = usage;
+        }
+        envelope
+    }
+
+    fn build_choice(&self, completion: &Completion, output: &Output, reason: Option<&StopReason>) -> Value {
+        let request = &completion.request;
+        let finish_reason = reason.map(|reason| match reason {
+            StopReason::StopToken | StopReason::StopString(_) => "stop",
+            StopReason::ToolCalls => "tool_calls",
+            StopReason::Length => "length",
+        });
+        let mut choice = json!({"index": 0, "logprobs": null, "finish_reason": finish_reason});
+        if self.endpoint == Endpoint::Text {
+            choice["text"] = output.text.as_str().into();
+        }
+        if request.generation.sampling.top_logprob_count.is_some() && !(request.is_streamed && output.tokens.is_empty())
+        {
+            choice["logprobs"] = match self.endpoint {
+                Endpoint::Chat => build_chat_logprobs(completion, output),
+                Endpoint::Text => build_text_logprobs(completion, output),
+            };
+        }
+        choice
+    }
+}
+
+fn encode_event(data: Value) -> String {
+    format!("data: {data}\n\n")
+}
+
+fn add_reasoning_and_calls(completion: &Completion, output: &Output, message: &mut Value) {
+    if !output.reasoning.is_empty() {
+        message["reasoning_content"] = output.reasoning.as_str().into();
+    }
+    let build_call = |call: &ToolCall| {
+        let mut value = json!({
+            "id": call.id,
+            "type": "function",
+            "function": {"name": call.name, "arguments": call.arguments},
+        });
+        if completion.request.is_streamed {
+            value["index"] = call.index.into();
+        }
+        value
+    };
+    if !output.tool_calls.is_empty() {
+        message["tool_calls"] = output.tool_calls.iter().map(build_call).collect();
+    }
+}
+
+fn build_usage(completion: &Completion) -> Value {
+    json!({
+        "prompt_tokens": completion.prompt_token_count,
+        "completion_tokens": completion.output_token_count,
+        "total_tokens": completion.prompt_token_count + completion.output_token_count,
+        "prompt_tokens_details": {"cached_tokens": completion.cached_token_count},
+        "completion_tokens_details": {"reasoning_tokens": completion.reasoning_token_count},
+    })
+}
+
+fn build_chat_logprobs(completion: &Completion, output: &Output) -> Value {
+    let build_entry = |id, logprob: f32| {
+        let bytes = completion.request.model.tokenizer.get_token_bytes(id);
+        json!({"token": format_token(bytes), "logprob": logprob.max(MIN_LOGPROB), "bytes": bytes})
+    };
+    let entries = output.tokens.iter().map(|(token, _)| {
+        let mut entry = build_entry(token.id, token.logprob.unwrap_or(MIN_LOGPROB));
+        entry["top_logprobs"] = token.top_logprobs.iter().map(|&(id, logprob)| build_entry(id, logprob)).collect();
+        entry
+    });
+    json!({"content": entries.collect::<Value>(), "refusal": null})
+}
+
+fn build_text_logprobs(completion: &Completion, output: &Output) -> Value {
+    let get_text = |id| format_token(completion.request.model.tokenizer.get_token_bytes(id));
+    let build_alternatives = |alternatives: &[(u32, f32)]| -> Map<String, Value> {
+        alternatives.iter().map(|&(id, logprob)| (get_text(id), logprob.max(MIN_LOGPROB).into())).collect()
+    };
+    let tokens = || output.tokens.iter().map(|(token, _)| token);
+    json!({
+        "tokens": tokens().map(|token| get_text(token.id)).collect::<Value>(),
+        "token_logprobs": tokens().map(|token| token.logprob.map(|logprob| logprob.max(MIN_LOGPROB))).collect::<Value>(),
+        "top_logprobs": tokens().map(|token| build_alternatives(&token.top_logprobs)).collect::<Value>(),
+        "text_offset": output.tokens.iter().map(|&(_, offset)| offset).collect::<Value>(),
+    })
+}
+
+/// Parts of characters are escaped, so that different tokens keep different names.
+fn format_token(bytes: &[u8]) -> String {
+    str::from_utf8(bytes).map_or_else(|_| format!("bytes:{}", bytes.escape_ascii()), str::to_owned)
+}

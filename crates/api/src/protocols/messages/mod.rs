@@ -1,0 +1,116 @@
+//! Anthropic's `/v1/messages`.
+
+mod response;
+
+use super::chat_input::{self, Conversation};
+use super::fields::Fields;
+use super::{Protocol, parameters};
+use crate::ServedModel;
+use crate::caller::Caller;
+use crate::error::ApiError;
+use crate::generation::{ParameterNames, Request};
+use layerpool_model::ToolChoice;
+use response::MessageEncoder;
+use serde_json::{Value, json};
+
+const PARAMETER_NAMES: ParameterNames =
+    ParameterNames { input: "messages", stop: "stop_sequences", response_schema: "output_config.format" };
+
+#[derive(Clone)]
+pub struct Messages;
+
+impl Protocol for Messages {
+    type Encoder = MessageEncoder;
+
+    fn parse_request(
+        &self,
+        mut fields: Fields,
+        model: &ServedModel,
+        _: &Caller,
+    ) -> Result<(Request, MessageEncoder), ApiError> {
+        let system =
+            chat_input::take_text(&mut fields, "system")?.map(|text| json!({"role": "system", "content": text}));
+        let turns = fields.take_objects("messages", convert_message)?;
+        let (tool_choice, allows_parallel_tool_calls) = take_tool_choice(&mut fields)?;
+        let mut output_config = fields.take_object_or_empty("output_config")?;
+        let beta_schema = chat_input::take_response_schema(&mut fields, "output_format")?;
+        let conversation = Conversation {
+            messages: system.into_iter().chain(turns.into_iter().flatten()).collect(),
+            tools: fields.take_objects("tools", |mut tool| {
+                tool.require_neutral("type", &json!("custom"))?;
+                chat_input::convert_function(tool, "input_schema")
+            })?,
+            tool_choice,
+            allows_parallel_tool_calls,
+            response_schema: chat_input::take_response_schema(&mut output_config, "format")?.or(beta_schema),
+            // Clients that did not ask for thinking take the first block for the answer.
+            default_thinking: Some(false),
+            reasoning_effort: output_config.take_optional("effort")?,
+            verbosity: None,
+        };
+        let input = conversation.build_input(&mut fields, PARAMETER_NAMES.input)?;
+        let user = fields.take_object_or_empty("metadata")?.take_optional("user_id")?;
+        // This permits the server to shorten the history, which it never does.
+        fields.take_optional::<Value>("context_management")?;
+        let max_tokens = parameters::take_max_tokens(&mut fields, &["max_tokens"])?;
+        let request = parameters::build_request(fields, input, PARAMETER_NAMES, max_tokens, model)?;
+        Ok((Request { user: user.or(request.user), ..request }, MessageEncoder::default()))
+    }
+
+    fn build_error_body(error: &ApiError) -> Value {
+        response::build_error_body(error)
+    }
+}
+
+/// Each tool result becomes a message of its own, ahead of the text.
+fn convert_message(mut fields: Fields) -> Result<Vec<Value>, ApiError> {
+    let role = chat_input::take_role(&mut fields, &["system", "user", "assistant"])?;
+    let blocks = match fields.take_required("content")? {
+        Value::String(text) => return Ok(vec![json!({"role": role, "content": text})]),
+        Value::Array(blocks) => blocks,
+        _ => return Err(fields.build_error("content", "expected a string or an array of blocks")),
+    };
+    let (mut messages, mut calls) = (Vec::new(), Vec::new());
+    let (mut texts, mut reasoning_texts) = (Vec::<String>::new(), Vec::<String>::new());
+    fields.convert_objects("content", blocks, |mut block| {
+        match block.take_choice("type", &["text", "thinking", "redacted_thinking", "tool_use", "tool_result"])? {
+            "text" => texts.push(block.take_required("text")?),
+            "thinking" => reasoning_texts.push(block.take_required("thinking")?),
+            "tool_use" => {
+                let id = block.take_optional("id")?;
+                calls.push(chat_input::take_tool_call(&mut block, id, "input")?);
+            }
+            "tool_result" => {
+                let prefix = if block.take_optional("is_error")? == Some(true) { "Error: " } else { "" };
+                let content = prefix.to_owned() + &chat_input::take_text(&mut block, "content")?.unwrap_or_default();
+                let id: String = block.take_required("tool_use_id")?;
+                messages.push(json!({"role": "tool", "content": content, "tool_call_id": id}));
+            }
+            _ => {}
+        }
+        Ok(())
+    })?;
+    if messages.is_empty() || !texts.is_empty() || !calls.is_empty() {
+        let mut message = json!({"role": role, "content": texts.join("\n")});
+        if !reasoning_texts.is_empty() {
+            message["reasoning_content"] = reasoning_texts.join("\n").into();
+        }
+        if !calls.is_empty() {
+            message["tool_calls"] = calls.into();
+        }
+        messages.push(message);
+    }
+    Ok(messages)
+}
+
+/// Also returns whether parallel calls are allowed.
+fn take_tool_choice(fields: &mut Fields) -> Result<(Option<ToolChoice>, bool), ApiError> {
+    let Some(mut fields) = fields.take_object("tool_choice")? else { return Ok((Some(ToolChoice::Auto), true)) };
+    let choice = match fields.take_choice("type", &["auto", "any", "tool", "none"])? {
+        "auto" => Some(ToolChoice::Auto),
+        "any" => Some(ToolChoice::Required),
+        "tool" => Some(ToolChoice::Function(fields.take_required("name")?)),
+        _ => None,
+    };
+    Ok((choice, fields.take_optional("disable_parallel_tool_use")? != Some(true)))
+}

@@ -1,0 +1,125 @@
+//! Anthropic's messages, stream events and errors.
+
+use crate::error::ApiError;
+use crate::generation::{Completion, Encoder, Output, StopReason};
+use crate::protocols::blocks::{Block, BlockEvent, BlockKind, append_output, encode_named_event};
+use axum::http::StatusCode;
+use serde_json::{Value, json};
+
+/// Never verified. Some clients send reasoning back only if it has a signature.
+const SIGNATURE: &str = "unsigned";
+
+#[derive(Default)]
+pub struct MessageEncoder {
+    blocks: Vec<Block>,
+}
+
+impl Encoder for MessageEncoder {
+    fn encode_start(&mut self, completion: &Completion) -> String {
+        encode_named_event("message_start", json!({"message": self.build_message(completion, None)}))
+    }
+
+    fn encode_output(&mut self, completion: &Completion, output: &Output) -> String {
+        let mut events = String::new();
+        for (index, event) in append_output(&mut self.blocks, output) {
+            let encode_delta =
+                |delta| encode_named_event("content_block_delta", json!({"index": index, "delta": delta}));
+            let encode_stop = || encode_named_event("content_block_stop", json!({"index": index}));
+            events += &match (event, &self.blocks[index].kind) {
+                (BlockEvent::Start, kind) => encode_named_event(
+                    "content_block_start",
+                    json!({"index": index, "content_block": build_block(kind, "")}),
+                ),
+                (BlockEvent::Delta(text), BlockKind::Reasoning) => {
+                    encode_delta(json!({"type": "thinking_delta", "thinking": text}))
+                }
+                (BlockEvent::Delta(text), BlockKind::Text) => encode_delta(json!({"type": "text_delta", "text": text})),
+                (BlockEvent::Delta(text), _) => encode_delta(json!({"type": "input_json_delta", "partial_json": text})),
+                (BlockEvent::End, BlockKind::Reasoning) => {
+                    encode_delta(json!({"type": "signature_delta", "signature": SIGNATURE})) + &encode_stop()
+                }
+                (BlockEvent::End, _) => encode_stop(),
+            };
+        }
+        if let Some(reason) = &output.stop_reason {
+            let (name, sequence) = convert_stop_reason(reason);
+            let delta = json!({"stop_reason": name, "stop_sequence": sequence});
+            events += &encode_named_event("message_delta", json!({"delta": delta, "usage": build_usage(completion)}));
+            events += &encode_named_event("message_stop", json!({}));
+        }
+        events
+    }
+
+    fn encode_error(&mut self, _: &Completion, error: &ApiError) -> String {
+        encode_named_event("error", build_error_body(error))
+    }
+
+    fn build_whole_response(mut self, completion: &Completion, output: &Output) -> Value {
+        append_output(&mut self.blocks, output);
+        self.build_message(completion, output.stop_reason.as_ref())
+    }
+}
+
+impl MessageEncoder {
+    fn build_message(&self, completion: &Completion, stop_reason: Option<&StopReason>) -> Value {
+        let (stop_reason, stop_sequence) = stop_reason.map(convert_stop_reason).unzip();
+        json!({
+            "id": format!("msg_{}", completion.id),
+            "type": "message",
+            "role": "assistant",
+            "model": completion.request.model.name,
+            "content": self.blocks.iter().map(|block| build_block(&block.kind, &block.text)).collect::<Value>(),
+            "stop_reason": stop_reason,
+            "stop_sequence": stop_sequence,
+            "usage": build_usage(completion),
+            "system_fingerprint": completion.get_fingerprint(),
+            "seed": completion.request.seed,
+        })
+    }
+}
+
+/// With an empty `text`, the start of a streamed block.
+fn build_block(kind: &BlockKind, text: &str) -> Value {
+    match kind {
+        BlockKind::Reasoning => {
+            json!({"type": "thinking", "thinking": text, "signature": if text.is_empty() { "" } else { SIGNATURE }})
+        }
+        BlockKind::Text => json!({"type": "text", "text": text}),
+        BlockKind::ToolCall { id, name } => {
+            let input = Value::Object(serde_json::from_str(text).unwrap_or_default());
+            json!({"type": "tool_use", "id": id, "name": name, "input": input})
+        }
+    }
+}
+
+/// Returns `stop_reason` and `stop_sequence`.
+fn convert_stop_reason(reason: &StopReason) -> (&'static str, Option<&str>) {
+    match reason {
+        StopReason::StopToken => ("end_turn", None),
+        StopReason::StopString(text) => ("stop_sequence", Some(text)),
+        StopReason::ToolCalls => ("tool_use", None),
+        StopReason::Length => ("max_tokens", None),
+    }
+}
+
+/// In this protocol, `input_tokens` excludes the cached tokens.
+fn build_usage(completion: &Completion) -> Value {
+    json!({
+        "input_tokens": completion.prompt_token_count.saturating_sub(completion.cached_token_count),
+        "cache_read_input_tokens": completion.cached_token_count,
+        "cache_creation_input_tokens": 0,
+        "output_tokens": completion.output_token_count,
+    })
+}
+
+pub fn build_error_body(error: &ApiError) -> Value {
+    let mut body = error.build_body();
+    body["type"] = "error".into();
+    body["error"]["type"] = match error.status {
+        StatusCode::PAYLOAD_TOO_LARGE => "request_too_large".into(),
+        StatusCode::SERVICE_UNAVAILABLE => "overloaded_error".into(),
+        status if status.is_server_error() => "api_error".into(),
+        _ => body["error"]["type"].take(),
+    };
+    body
+}

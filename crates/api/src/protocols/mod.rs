@@ -1,0 +1,102 @@
+//! The client protocols. Each translates its body into a [`Request`], and supplies an [`Encoder`] for the response.
+//!
+//! Every parameter is honoured, refused, or listed as a hint that has no effect on the output.
+
+mod blocks;
+mod body;
+mod chat_input;
+mod completions;
+mod fields;
+mod messages;
+mod models;
+mod parameters;
+mod responses;
+
+use crate::ServedModel;
+use crate::caller::Caller;
+use crate::error::ApiError;
+use crate::generation::{Completion, Encoder, Request, build_response};
+use crate::intake::{RequestSize, receive_request};
+use crate::server::ApiState;
+use axum::body::Body;
+use axum::extract::{Extension, State};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get, post};
+use axum::{Json, Router};
+use fields::Fields;
+use layerpool_model::OutputParser;
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+trait Protocol: Clone + Send + Sync + 'static {
+    type Encoder: Encoder;
+
+    fn parse_request(
+        &self,
+        fields: Fields,
+        model: &ServedModel,
+        caller: &Caller,
+    ) -> Result<(Request, Self::Encoder), ApiError>;
+
+    fn build_error_body(error: &ApiError) -> Value {
+        error.build_body()
+    }
+}
+
+pub fn build_router() -> Router<Arc<ApiState>> {
+    Router::new()
+        .route("/v1/chat/completions", serve_protocol(completions::Endpoint::Chat))
+        .route("/v1/completions", serve_protocol(completions::Endpoint::Text))
+        .route("/v1/responses", serve_protocol(responses::Responses::default()))
+        .route("/v1/messages", serve_protocol(messages::Messages))
+        .route("/v1/messages/count_tokens", post(count_message_tokens))
+        .route("/v1/models", get(models::list_models))
+        .route("/v1/models/{*name}", get(models::get_model))
+}
+
+fn serve_protocol<P: Protocol>(protocol: P) -> MethodRouter<Arc<ApiState>> {
+    post(move |State(state): State<Arc<ApiState>>, Extension(caller): Extension<Caller>, body: Body| async move {
+        generate_response(protocol, &state, &caller, body).await.unwrap_or_else(build_error_response::<P>)
+    })
+}
+
+fn build_error_response<P: Protocol>(error: ApiError) -> Response {
+    error.build_response(P::build_error_body(&error))
+}
+
+async fn generate_response(
+    protocol: impl Protocol,
+    state: &ApiState,
+    caller: &Caller,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let ((request, encoder), tracker) = receive_request(state, caller, body, move |bytes, model, caller| {
+        let (request, encoder) = protocol.parse_request(body::parse_body(bytes)?, &model, caller)?;
+        let request = request.validate_request(model, caller)?;
+        let parser_bytes = request.output_parser.as_ref().map_or(0, OutputParser::count_retained_bytes);
+        let size = RequestSize::new(&request.generation, parser_bytes + encoder.count_retained_bytes())?;
+        Ok(((request, encoder), size))
+    })
+    .await?;
+    let events = state.backend.start_generation(request.model.hash, request.generation.clone());
+    build_response(Completion::new(request, events, tracker), encoder).await
+}
+
+/// Also answers for a prompt that exceeds the context.
+async fn count_message_tokens(
+    State(state): State<Arc<ApiState>>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Response {
+    let result = receive_request(&state, &caller, body, |bytes, model, caller| {
+        let (request, _) = messages::Messages.parse_request(body::parse_body(bytes)?, &model, caller)?;
+        Ok((request.count_prompt_tokens(&model)?, RequestSize::default()))
+    });
+    match result.await {
+        Ok((token_count, mut tracker)) => {
+            tracker.outcome = "counted";
+            Json(json!({"input_tokens": token_count})).into_response()
+        }
+        Err(error) => build_error_response::<messages::Messages>(error),
+    }
+}

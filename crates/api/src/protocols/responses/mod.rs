@@ -1,0 +1,145 @@
+//! OpenAI's `/v1/responses`, without stored responses or conversations.
+
+mod item_cache;
+mod response;
+
+use super::chat_input::{self, Conversation};
+use super::fields::Fields;
+use super::{Protocol, parameters};
+use crate::ServedModel;
+use crate::caller::Caller;
+use crate::error::ApiError;
+use crate::generation::{ParameterNames, Request};
+use item_cache::ItemCache;
+use layerpool_types::CacheScope;
+use response::{REASONING_ID_PREFIX, ResponseEncoder};
+use serde_json::{Value, json};
+use std::collections::HashSet;
+
+const PARAMETER_NAMES: ParameterNames = ParameterNames { input: "input", stop: "stop", response_schema: "text.format" };
+
+#[derive(Clone, Default)]
+pub struct Responses {
+    item_cache: ItemCache,
+}
+
+impl Protocol for Responses {
+    type Encoder = ResponseEncoder;
+
+    fn parse_request(
+        &self,
+        mut fields: Fields,
+        model: &ServedModel,
+        caller: &Caller,
+    ) -> Result<(Request, ResponseEncoder), ApiError> {
+        refuse_unimplemented_parameters(&mut fields)?;
+        let scope = caller.derive_cache_scope(&[]);
+        let keeps_items = fields.take_optional("store")?.unwrap_or(true);
+        let encoder = ResponseEncoder::new(&fields, keeps_items.then(|| (self.item_cache.clone(), scope)));
+        let mut text = fields.take_object_or_empty("text")?;
+        let conversation = Conversation {
+            messages: self.take_messages(&mut fields, scope)?,
+            tools: fields.take_objects("tools", |mut tool| {
+                tool.require_neutral("type", &json!("function"))?;
+                chat_input::convert_function(tool, "parameters")
+            })?,
+            tool_choice: chat_input::take_tool_choice(&mut fields)?,
+            allows_parallel_tool_calls: fields.take_optional("parallel_tool_calls")?.unwrap_or(true),
+            response_schema: chat_input::take_response_schema(&mut text, "format")?,
+            default_thinking: None,
+            reasoning_effort: fields.take_object_or_empty("reasoning")?.take_optional("effort")?,
+            verbosity: text.take_optional("verbosity")?,
+        };
+        let input = conversation.build_input(&mut fields, PARAMETER_NAMES.input)?;
+        let max_tokens = parameters::take_max_tokens(&mut fields, &["max_output_tokens"])?;
+        Ok((parameters::build_request(fields, input, PARAMETER_NAMES, max_tokens, model)?, encoder))
+    }
+}
+
+impl Responses {
+    fn take_messages(&self, fields: &mut Fields, scope: CacheScope) -> Result<Vec<Value>, ApiError> {
+        let instructions = fields.take_optional::<String>("instructions")?;
+        let mut messages = Vec::from_iter(instructions.map(|text| json!({"role": "system", "content": text})));
+        let items = match fields.take_required("input")? {
+            Value::String(text) => vec![json!({"role": "user", "content": text})],
+            Value::Array(items) => items,
+            _ => return Err(fields.build_error("input", "expected a string or an array of items")),
+        };
+        let mut referenced_ids = HashSet::new();
+        fields.convert_objects("input", items, |mut item| {
+            if item.get_value("type") != "item_reference" {
+                return append_item(&mut messages, item);
+            }
+            let id: String = item.take_required("id")?;
+            // Otherwise a small body could expand without limit.
+            if !referenced_ids.insert(id.clone()) {
+                return Err(item.build_error("id", format!("the item {id:?} is referenced twice")));
+            }
+            match self.item_cache.get_item(scope, &id) {
+                Some(cached_item) => append_item(&mut messages, Fields::new(item.build_path("id"), cached_item)?),
+                None if id.starts_with(REASONING_ID_PREFIX) => Ok(()),
+                None => {
+                    let reason = format!("this node does not have the item {id:?}; set store to false, so that the client sends whole items");
+                    Err(ApiError { code: "item_not_found", ..item.build_error("id", reason) })
+                }
+            }
+        })?;
+        Ok(messages)
+    }
+}
+
+fn refuse_unimplemented_parameters(fields: &mut Fields) -> Result<(), ApiError> {
+    if let Some(name) =
+        ["previous_response_id", "conversation"].into_iter().find(|name| !fields.get_value(name).is_null())
+    {
+        return Err(
+            fields.build_unsupported_error(name, "responses are not stored; send the whole conversation as input")
+        );
+    }
+    let included_fields: Vec<String> = fields.take_optional("include")?.unwrap_or_default();
+    if included_fields.iter().any(|name| name == "message.output_text.logprobs") {
+        return Err(fields.build_unsupported_error("include", "log-probabilities need /v1/chat/completions"));
+    }
+    let neutral_values = [("background", json!(false)), ("truncation", json!("disabled")), ("top_logprobs", json!(0))];
+    neutral_values.iter().try_for_each(|(name, value)| fields.require_neutral(name, value))
+}
+
+/// Reasoning, text and calls are separate items, which in this order form one assistant message.
+fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError> {
+    let item_type = match item.get_value("type") {
+        Value::Null => "message",
+        _ => item.take_choice("type", &["message", "reasoning", "function_call", "function_call_output"])?,
+    };
+    let previous_answer = messages.last_mut().filter(|message| message["role"] == "assistant");
+    match item_type {
+        "message" => {
+            let role = chat_input::take_role(&mut item, &["system", "developer", "user", "assistant"])?;
+            let content = chat_input::take_text(&mut item, "content")?.unwrap_or_default();
+            match previous_answer.filter(|message| role == "assistant" && message["content"] == "") {
+                Some(message) => message["content"] = content.into(),
+                None => messages.push(json!({"role": role, "content": content})),
+            }
+        }
+        "reasoning" => {
+            let texts = [chat_input::take_text(&mut item, "content")?, chat_input::take_text(&mut item, "summary")?];
+            if let Some(text) = texts.into_iter().flatten().find(|text| !text.is_empty()) {
+                messages.push(json!({"role": "assistant", "content": "", "reasoning_content": text}));
+            }
+        }
+        "function_call" => {
+            let id = item.take_optional("call_id")?;
+            let call = chat_input::take_tool_call(&mut item, id, "arguments")?;
+            match previous_answer.map(|message| &mut message["tool_calls"]) {
+                Some(Value::Array(calls)) => calls.push(call),
+                Some(calls) => *calls = json!([call]),
+                None => messages.push(json!({"role": "assistant", "content": "", "tool_calls": [call]})),
+            }
+        }
+        _ => {
+            let content = chat_input::take_text(&mut item, "output")?.unwrap_or_default();
+            let id: String = item.take_required("call_id")?;
+            messages.push(json!({"role": "tool", "content": content, "tool_call_id": id}));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,220 @@
+//! The response object of `/v1/responses`, and its stream events.
+//!
+//! The whole reasoning text is sent as its summary, which is the only form that all clients show.
+
+use super::item_cache::ItemCache;
+use crate::error::ApiError;
+use crate::generation::{Completion, Encoder, Output, StopReason};
+use crate::protocols::blocks::{Block, BlockEvent, BlockKind, append_output, encode_named_event};
+use crate::protocols::fields::Fields;
+use layerpool_types::CacheScope;
+use serde_json::{Value, json};
+
+pub const REASONING_ID_PREFIX: &str = "rs";
+
+/// An event's name without the prefix `response.`, and its fields.
+type Event = (&'static str, Value);
+
+pub struct ResponseEncoder {
+    /// The parameters that a response repeats, as JSON text, which takes a fraction of the memory of a tree.
+    echoed_parameters: String,
+    item_cache: Option<(ItemCache, CacheScope)>,
+    blocks: Vec<Block>,
+    status: &'static str,
+    sequence_number: u64,
+}
+
+impl Encoder for ResponseEncoder {
+    fn encode_start(&mut self, completion: &Completion) -> String {
+        let data = json!({"response": self.build_response(completion)});
+        self.encode_event("response.created", data.clone()) + &self.encode_event("response.in_progress", data)
+    }
+
+    fn encode_output(&mut self, completion: &Completion, output: &Output) -> String {
+        let mut events = self.apply_output(completion, output);
+        if output.stop_reason.is_some() {
+            events.push((self.status, json!({"response": self.build_response(completion)})));
+        }
+        events.into_iter().map(|(name, data)| self.encode_event(&format!("response.{name}"), data)).collect()
+    }
+
+    /// OpenAI's SDKs raise an exception only for an event that has the field `error`.
+    fn encode_error(&mut self, completion: &Completion, error: &ApiError) -> String {
+        self.status = "failed";
+        let mut data = error.build_body();
+        for name in ["code", "message", "param"] {
+            data[name] = data["error"][name].clone();
+        }
+        let mut response = self.build_response(completion);
+        response["error"] = json!({"code": "server_error", "message": error.message});
+        self.encode_event("error", data) + &self.encode_event("response.failed", json!({"response": response}))
+    }
+
+    fn build_whole_response(mut self, completion: &Completion, output: &Output) -> Value {
+        self.apply_output(completion, output);
+        self.build_response(completion)
+    }
+
+    fn count_retained_bytes(&self) -> usize {
+        self.echoed_parameters.len()
+    }
+}
+
+impl ResponseEncoder {
+    pub fn new(request: &Fields, item_cache: Option<(ItemCache, CacheScope)>) -> Self {
+        let mut parameters = json!({
+            "instructions": null, "max_output_tokens": null, "metadata": {}, "parallel_tool_calls": true,
+            "reasoning": null, "temperature": null, "text": {"format": {"type": "text"}}, "tool_choice": "auto",
+            "tools": [], "top_p": null,
+        });
+        for (name, value) in parameters.as_object_mut().into_iter().flatten() {
+            if !request.get_value(name).is_null() {
+                value.clone_from(request.get_value(name));
+            }
+        }
+        Self {
+            echoed_parameters: parameters.to_string(),
+            item_cache,
+            blocks: Vec::new(),
+            status: "in_progress",
+            sequence_number: 0,
+        }
+    }
+
+    fn encode_event(&mut self, name: &str, mut data: Value) -> String {
+        data["sequence_number"] = self.sequence_number.into();
+        self.sequence_number += 1;
+        encode_named_event(name, data)
+    }
+
+    fn apply_output(&mut self, completion: &Completion, output: &Output) -> Vec<Event> {
+        if let Some(reason) = &output.stop_reason {
+            self.status = if *reason == StopReason::Length { "incomplete" } else { "completed" };
+        }
+        let mut events = Vec::new();
+        for (index, block_event) in append_output(&mut self.blocks, output) {
+            let (block, first_event_index) = (&self.blocks[index], events.len());
+            let id = build_item_id(completion, index, &block.kind);
+            if let BlockEvent::Start = block_event {
+                events.push(("output_item.added", json!({"item": build_item(&id, &block.kind, None, "in_progress")})));
+            }
+            for (name, mut data) in list_content_events(block, &block_event) {
+                data["item_id"] = id.as_str().into();
+                events.push((name, data));
+            }
+            if let BlockEvent::End = block_event {
+                let item = self.build_final_item(completion, index);
+                if let Some((cache, scope)) = &self.item_cache {
+                    cache.insert_item(*scope, id, &item);
+                }
+                events.push(("output_item.done", json!({"item": item})));
+            }
+            events[first_event_index..].iter_mut().for_each(|(_, data)| data["output_index"] = index.into());
+        }
+        events
+    }
+
+    fn build_final_item(&self, completion: &Completion, index: usize) -> Value {
+        let Block { kind, text } = &self.blocks[index];
+        let is_truncated = matches!(self.status, "incomplete" | "failed")
+            && index + 1 == self.blocks.len()
+            && !matches!(kind, BlockKind::ToolCall { .. });
+        build_item(
+            &build_item_id(completion, index, kind),
+            kind,
+            Some(text),
+            if is_truncated { "incomplete" } else { "completed" },
+        )
+    }
+
+    fn build_response(&self, completion: &Completion) -> Value {
+        let usage = json!({
+            "input_tokens": completion.prompt_token_count,
+            "input_tokens_details": {"cached_tokens": completion.cached_token_count, "cache_write_tokens": 0},
+            "output_tokens": completion.output_token_count,
+            "output_tokens_details": {"reasoning_tokens": completion.reasoning_token_count},
+            "total_tokens": completion.prompt_token_count + completion.output_token_count,
+        });
+        let mut response = json!({
+            "id": format!("resp_{}", completion.id),
+            "object": "response",
+            "created_at": completion.created_unix_seconds,
+            "model": completion.request.model.name,
+            "status": self.status,
+            "error": null,
+            "incomplete_details": (self.status == "incomplete").then(|| json!({"reason": "max_output_tokens"})),
+            "output": (0..self.blocks.len()).map(|index| self.build_final_item(completion, index)).collect::<Value>(),
+            "usage": (self.status != "in_progress").then_some(usage),
+            "store": false,
+            "system_fingerprint": completion.get_fingerprint(),
+            "seed": completion.request.seed,
+        });
+        let parameters: serde_json::Map<_, _> = serde_json::from_str(&self.echoed_parameters).unwrap_or_default();
+        parameters.into_iter().for_each(|(name, value)| response[name] = value);
+        response
+    }
+}
+
+fn build_item_id(completion: &Completion, index: usize, kind: &BlockKind) -> String {
+    let prefix = match kind {
+        BlockKind::Reasoning => REASONING_ID_PREFIX,
+        BlockKind::Text => "msg",
+        BlockKind::ToolCall { .. } => "fc",
+    };
+    format!("{prefix}_{}_{index}", completion.id)
+}
+
+/// `text` is `None` for an item that has just started.
+fn build_item(id: &str, kind: &BlockKind, text: Option<&str>, status: &str) -> Value {
+    let parts: Value = text.iter().map(|text| build_part(kind, text)).collect();
+    let mut item = match kind {
+        BlockKind::Reasoning => json!({"type": "reasoning", "summary": parts}),
+        BlockKind::Text => json!({"type": "message", "role": "assistant", "content": parts}),
+        BlockKind::ToolCall { id, name } => {
+            json!({"type": "function_call", "call_id": id, "name": name, "arguments": text.unwrap_or_default()})
+        }
+    };
+    (item["id"], item["status"]) = (id.into(), status.into());
+    item
+}
+
+fn build_part(kind: &BlockKind, text: &str) -> Value {
+    match kind {
+        BlockKind::Reasoning => json!({"type": "summary_text", "text": text}),
+        _ => json!({"type": "output_text", "text": text, "annotations": [], "logprobs": []}),
+    }
+}
+
+/// The events between an item's `output_item.added` and `output_item.done`.
+fn list_content_events(block: &Block, event: &BlockEvent) -> Vec<Event> {
+    let Block { kind, text } = block;
+    match (kind, event) {
+        (BlockKind::Reasoning, BlockEvent::Start) => {
+            vec![("reasoning_summary_part.added", json!({"summary_index": 0, "part": build_part(kind, "")}))]
+        }
+        (BlockKind::Reasoning, BlockEvent::Delta(delta)) => {
+            vec![("reasoning_summary_text.delta", json!({"summary_index": 0, "delta": delta}))]
+        }
+        (BlockKind::Reasoning, BlockEvent::End) => vec![
+            ("reasoning_summary_text.done", json!({"summary_index": 0, "text": text})),
+            ("reasoning_summary_part.done", json!({"summary_index": 0, "part": build_part(kind, text)})),
+        ],
+        (BlockKind::Text, BlockEvent::Start) => {
+            vec![("content_part.added", json!({"content_index": 0, "part": build_part(kind, "")}))]
+        }
+        (BlockKind::Text, BlockEvent::Delta(delta)) => {
+            vec![("output_text.delta", json!({"content_index": 0, "delta": delta, "logprobs": []}))]
+        }
+        (BlockKind::Text, BlockEvent::End) => vec![
+            ("output_text.done", json!({"content_index": 0, "text": text, "logprobs": []})),
+            ("content_part.done", json!({"content_index": 0, "part": build_part(kind, text)})),
+        ],
+        (BlockKind::ToolCall { .. }, BlockEvent::Start) => Vec::new(),
+        (BlockKind::ToolCall { .. }, BlockEvent::Delta(delta)) => {
+            vec![("function_call_arguments.delta", json!({"delta": delta}))]
+        }
+        (BlockKind::ToolCall { name, .. }, BlockEvent::End) => {
+            vec![("function_call_arguments.done", json!({"name": name, "arguments": text}))]
+        }
+    }
+}

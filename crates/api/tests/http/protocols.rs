@@ -1,0 +1,151 @@
+//! What the three chat protocols have in common. `tests/clients` checks their formats with the real SDKs.
+
+use crate::support::CONTEXT_TOKENS;
+use crate::{CHAT_PATH, Fixture, build_chat, read_json};
+use layerpool_types::{GenerationEvent, PrefillProgress, SampledToken, WaitReason};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+const RESPONSES_PATH: &str = "/v1/responses";
+const MESSAGES_PATH: &str = "/v1/messages";
+
+/// Each path, a streamed request for it, and the text with which its stream ends cleanly.
+fn list_streams() -> [(&'static str, Value, &'static str); 3] {
+    let chat = build_chat(json!({"stream": true, "seed": 5}));
+    [
+        (CHAT_PATH, chat.clone(), "data: [DONE]"),
+        (MESSAGES_PATH, chat, "event: message_stop"),
+        (RESPONSES_PATH, json!({"input": "Hello", "stream": true, "seed": 5}), "event: response.completed"),
+    ]
+}
+
+async fn post_json(fixture: &Fixture, path: &str, body: &Value) -> Value {
+    read_json(fixture.build_request(Method::POST, path).json(body).send().await.unwrap()).await
+}
+
+#[tokio::test]
+async fn one_conversation_gives_one_request_in_every_protocol() {
+    let schema = json!({"type": "object", "properties": {"a": {"type": "integer"}}});
+    let chat = json!({
+        "seed": 1, "max_tokens": 9, "user": "ana", "reasoning_effort": "none", "parallel_tool_calls": false,
+        "tools": [{"type": "function", "function": {"name": "f", "parameters": schema}}], "tool_choice": "required",
+        "messages": [
+            {"role": "system", "content": "S"},
+            {"role": "user", "content": "Q"},
+            {"role": "assistant", "content": "A", "tool_calls": [{"function": {"name": "f", "arguments": "{\"a\":1}"}}]},
+            {"role": "tool", "content": "R"},
+        ],
+    });
+    let responses = json!({
+        "seed": 1, "max_output_tokens": 9, "user": "ana", "reasoning": {"effort": "none"}, "parallel_tool_calls": false,
+        "tools": [{"type": "function", "name": "f", "parameters": schema}], "tool_choice": "required",
+        "instructions": "S",
+        "input": [
+            {"role": "user", "content": [{"type": "input_text", "text": "Q"}]},
+            {"type": "reasoning", "summary": [{"type": "summary_text", "text": "T"}]},
+            {"type": "message", "role": "assistant", "content": [{"type": "output_text", "text": "A"}]},
+            {"type": "function_call", "call_id": "1", "name": "f", "arguments": "{\"a\":1}"},
+            {"type": "function_call_output", "call_id": "1", "output": "R"},
+        ],
+    });
+    let messages = json!({
+        "seed": 1, "max_tokens": 9, "metadata": {"user_id": "ana"},
+        "tools": [{"name": "f", "input_schema": schema}],
+        "tool_choice": {"type": "any", "disable_parallel_tool_use": true},
+        "system": [{"type": "text", "text": "S", "cache_control": {"type": "ephemeral"}}],
+        "messages": [
+            {"role": "user", "content": "Q"},
+            {"role": "assistant", "content": [
+                {"type": "text", "text": "A"},
+                {"type": "tool_use", "id": "1", "name": "f", "input": {"a": 1}},
+            ]},
+            {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1", "content": "R"}]},
+        ],
+    });
+    let mut fixture = Fixture::start_server(None).await;
+    let expected = fixture.start_job(CHAT_PATH, chat).await.0.request;
+    assert!(expected.sampling.grammar.is_some());
+    for (path, mut body) in [(RESPONSES_PATH, responses), (MESSAGES_PATH, messages)] {
+        assert_eq!(fixture.start_job(path, body.clone()).await.0.request, expected, "{path}");
+        body["cache_salt"] = "x".into();
+        assert_ne!(fixture.start_job(path, body).await.0.request.cache_scope, expected.cache_scope, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn every_stream_has_progress_comments_and_ends_cleanly_only_if_complete() {
+    let mut fixture = Fixture::start_server(None).await;
+    let progress = PrefillProgress { processed_tokens: 1, prompt_tokens: 9, remaining_seconds: Some(2.5) };
+    let failed_token = GenerationEvent::Token(SampledToken { has_grammar_failed: true, ..Default::default() });
+    for (path, body, clean_end) in list_streams() {
+        for (event_count, ending, expected_code) in [
+            (9, None, None),
+            (0, None, Some("chain_failed")),
+            (3, None, Some("chain_failed")),
+            (2, Some(&failed_token), Some("invalid_schema")),
+        ] {
+            let (job, response) = fixture.start_job(path, body.clone()).await;
+            job.send_events([
+                GenerationEvent::Prefill(progress),
+                GenerationEvent::Waiting(WaitReason::StageUnavailable),
+            ])
+            .await;
+            job.send_events(job.build_answer("abc").into_iter().take(event_count).chain(ending.cloned())).await;
+            drop(job);
+            let text = response.await.text().await.unwrap();
+            let comments = ": seed 5\n\n: prefill {\"done_tokens\":1,\"total_tokens\":9,\"remaining_seconds\":3}\n\n\
+                            : waiting {\"reason\":\"stage-unavailable\"}\n\n";
+            assert!(text.starts_with(comments), "{text}");
+            let mut events = text.lines().filter_map(|line| line.strip_prefix("data: ")?.parse::<Value>().ok());
+            let code = events.find_map(|event| event["error"]["code"].as_str().map(str::to_owned));
+            assert_eq!((code.as_deref(), text.contains(clean_end)), (expected_code, expected_code.is_none()), "{text}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn token_count_equals_that_of_the_context_error() {
+    let fixture = Fixture::start_server(None).await;
+    let body = json!({"messages": [{"role": "user", "content": "x".repeat(40_000)}]});
+    let count = post_json(&fixture, "/v1/messages/count_tokens", &body).await["input_tokens"].take();
+    let error = post_json(&fixture, MESSAGES_PATH, &body).await["error"].take();
+    assert!(count.as_u64().unwrap() > 40_000);
+    assert_eq!([&error["prompt_tokens"], &error["context_tokens"]], [&count, &json!(CONTEXT_TOKENS)]);
+}
+
+#[tokio::test]
+async fn item_reference_resolves_unless_the_response_was_not_to_be_stored() {
+    let mut fixture = Fixture::start_server(None).await;
+    for stores in [true, false] {
+        let response = fixture.request_answer(RESPONSES_PATH, json!({"input": "Q", "store": stores}), "earlier").await;
+        let reference = json!({"type": "item_reference", "id": read_json(response).await["output"][0]["id"]});
+        let body = json!({"input": [reference, {"role": "user", "content": "Q"}]});
+        match stores {
+            true => assert!(fixture.start_job(RESPONSES_PATH, body).await.0.get_prompt_text().contains("earlier")),
+            false => assert_eq!(post_json(&fixture, RESPONSES_PATH, &body).await["error"]["code"], "item_not_found"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn impossible_unsupported_and_huge_schemas_are_refused() {
+    let fixture = Fixture::start_server(None).await;
+    for schema in [
+        json!({"type": "integer", "minimum": 5, "maximum": 4}),
+        json!({"type": "object", "properties": {"a": false}, "required": ["a"]}),
+        json!({"enum": []}),
+        json!({"type": "array", "uniqueItems": true}),
+        json!({"type": "string", "pattern": "("}),
+        json!({"$ref": "#"}),
+        json!({"type": "object", "properties": {"next": {"$ref": "#"}}, "required": ["next"]}),
+        json!({"$ref": "#/$defs/absent"}),
+        // llguidance panics while it shortens this value for its message.
+        json!({"type": "integer", "minimum": "é".repeat(99)}),
+        json!({"enum": (0..100_000).collect::<Value>()}),
+    ] {
+        let body = build_chat(json!({"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}));
+        let response = tokio::time::timeout(std::time::Duration::from_secs(20), post_json(&fixture, CHAT_PATH, &body));
+        let error = response.await.unwrap_or_else(|_| panic!("{schema} was accepted"))["error"].take();
+        assert_eq!([&error["code"], &error["param"]], ["invalid_schema", "response_format"], "{error}");
+    }
+}

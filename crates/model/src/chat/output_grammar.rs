@@ -1,0 +1,228 @@
+//! The grammar of a constrained reply: free reasoning, then an answer or tool calls that match their schemas.
+//!
+//! It accepts only text that `OutputParser` divides in the same way.
+
+use super::output_parser::{ReasoningMode, THINK_END, THINK_START};
+use super::tool_format::{KIMI, LLAMA, QWEN_CODER, ToolFormat};
+use super::tool_parser::is_name_character;
+use super::{ChatError, ChatInput, ToolChoice, output_parser, schema};
+use crate::grammar::MAX_GRAMMAR_BYTES;
+use serde_json::{Map, Value, json};
+
+const COMMON_TERMINALS: &str = "TEXT: /(?s:.*)/\nSPACE: /[ \\n]{1,2}/\n";
+
+/// `None` if `input` leaves the output free.
+pub fn build_grammar(
+    input: &ChatInput,
+    reasoning: ReasoningMode,
+    format: &ToolFormat,
+) -> Result<Option<String>, ChatError> {
+    if !input.has_forced_format() && input.tools.iter().all(|tool| tool["function"]["strict"] != true) {
+        return Ok(None);
+    }
+    let mut builder = GrammarBuilder { input, format, rules: COMMON_TERMINALS.to_owned(), rule_count: 0 };
+    let reasoning_rule = builder.add_reasoning(reasoning)?;
+    let answer_rule = builder.add_answer()?;
+    Ok(Some(format!("start: {reasoning_rule} ({answer_rule})\n{}", builder.rules)))
+}
+
+/// Each method returns an expression for use in other rules.
+struct GrammarBuilder<'a> {
+    input: &'a ChatInput,
+    format: &'a ToolFormat,
+    rules: String,
+    rule_count: usize,
+}
+
+impl GrammarBuilder<'_> {
+    fn add_rule(&mut self, attributes: &str, expression: &str) -> Result<String, ChatError> {
+        self.rule_count += 1;
+        self.rules += &format!("rule{}{attributes}: {expression}\n", self.rule_count);
+        if self.rules.len() > MAX_GRAMMAR_BYTES {
+            return Err(ChatError::Schema(format!(
+                "the schemas need a grammar of more than {MAX_GRAMMAR_BYTES} bytes"
+            )));
+        }
+        Ok(format!("rule{}", self.rule_count))
+    }
+
+    /// Any text up to and including the first `marker`.
+    fn add_text_until(&mut self, marker: &str) -> Result<String, ChatError> {
+        self.add_rule("[lazy]", &format!("TEXT {}", quote_text(marker)))
+    }
+
+    /// The JSON is on one line: free whitespace costs tokens, and lets a model loop.
+    fn add_json(&mut self, schema: &Value, is_strict: bool) -> Result<String, ChatError> {
+        if schema::is_infinite(schema) {
+            return Err(ChatError::Schema(
+                "no finite value matches it, since a required part refers to itself".to_owned(),
+            ));
+        }
+        let mut schema = if schema.is_object() { schema.clone() } else { json!({"allOf": [schema]}) };
+        schema["x-guidance"] = json!({"item_separator": ", ?", "key_separator": ": ?", "whitespace_flexible": false, "lenient": !is_strict});
+        self.add_rule("", &format!("%json {schema}"))
+    }
+
+    fn add_reasoning(&mut self, reasoning: ReasoningMode) -> Result<String, ChatError> {
+        Ok(match reasoning {
+            ReasoningMode::Absent => String::new(),
+            ReasoningMode::Started | ReasoningMode::Continued => format!("{} SPACE?", self.add_text_until(THINK_END)?),
+            ReasoningMode::Optional => {
+                let start = self.add_rule("[lazy]", &format!("SPACE? {}", quote_text(THINK_START)))?;
+                format!("({start} {} SPACE?)?", self.add_text_until(THINK_END)?)
+            }
+        })
+    }
+
+    fn add_answer(&mut self) -> Result<String, ChatError> {
+        let Self { input, format, .. } = *self;
+        let response_schema = input.response_schema.as_ref().filter(|_| input.tool_choice == ToolChoice::Auto);
+        let json = response_schema.map(|response| self.add_json(&response.schema, response.is_strict)).transpose()?;
+        if input.tools.is_empty() {
+            return json.ok_or_else(|| ChatError::Schema("a tool call is required, and there is no tool".to_owned()));
+        }
+        let allows_several = input.allows_parallel_tool_calls && !matches!(input.tool_choice, ToolChoice::Function(_));
+        let body = self.add_block_body(allows_several)?;
+        let block = if *format == LLAMA { body.clone() } else { format!("{} {body}", quote_text(format.start_marker)) };
+        let repeats_blocks = allows_several && format.call_separator.is_none() && format.end_marker.is_some();
+        let blocks = if repeats_blocks { format!("{block} (\"\\n\"? {block})*") } else { block };
+        Ok(match json {
+            Some(json) => format!("{json} | {blocks}"),
+            None if input.tool_choice == ToolChoice::Auto => self.add_text_with_calls(&body)?,
+            None => blocks,
+        })
+    }
+
+    /// Free text, in which whatever the parser takes for the start of a block is followed by valid calls.
+    fn add_text_with_calls(&mut self, body: &str) -> Result<String, ChatError> {
+        let format = self.format;
+        let exclusion = match format {
+            _ if *format == LLAMA => r#" & ~(/\s*/ "{" TEXT)"#.to_owned(),
+            _ if *format == QWEN_CODER => {
+                format!(" & ~(TEXT {} TEXT)", quote_text(format.call_delimiters[0].trim_end_matches('=')))
+            }
+            _ => String::new(),
+        };
+        self.rules += &format!("ANSWER: TEXT{exclusion}\n");
+        let markers: Vec<String> = output_parser::list_start_markers(format).into_iter().map(quote_text).collect();
+        let head = self.add_rule("[lazy]", &format!("ANSWER ({})", markers.join(" | ")))?;
+        Ok(match format.end_marker {
+            Some(_) => format!("({head} {body})* ANSWER"),
+            None if *format == LLAMA => format!("ANSWER | {head}? {body}"),
+            None => format!("ANSWER | {head} {body}"),
+        })
+    }
+
+    /// All of a block but its start marker.
+    fn add_block_body(&mut self, allows_several: bool) -> Result<String, ChatError> {
+        let Self { input, format, .. } = *self;
+        let functions = input.tools.iter().map(|tool| &tool["function"]).filter(|function| match &input.tool_choice {
+            ToolChoice::Function(name) => function["name"] == **name,
+            ToolChoice::Auto | ToolChoice::Required => true,
+        });
+        let calls = functions.map(|function| self.add_call(function)).collect::<Result<Vec<_>, _>>()?;
+        let call = self.add_rule("", &calls.join(" | "))?;
+        let further_calls = match format.call_separator {
+            Some(separator) if allows_several => format!("({} {call})*", quote_text(separator)),
+            _ => String::new(),
+        };
+        let [list_start, list_end] = format.list_delimiters.map(quote_text);
+        let end_marker = quote_text(format.end_marker.unwrap_or_default());
+        self.add_rule("", &format!("{list_start} {call} {further_calls} {list_end} {end_marker}"))
+    }
+
+    fn add_call(&mut self, function: &Value) -> Result<String, ChatError> {
+        let name = function["name"].as_str().unwrap_or_default();
+        if name.is_empty() || !name.chars().all(is_name_character) {
+            return Err(ChatError::Schema(format!(
+                "the function name {name:?} is empty or has whitespace, brackets or quotes"
+            )));
+        }
+        let mut parameters = match &function["parameters"] {
+            Value::Object(parameters) if !parameters.is_empty() => Value::Object(parameters.clone()),
+            _ => json!({"properties": {}}),
+        };
+        parameters["type"] = "object".into();
+        // Functions take no arguments besides those that they declare, unless they say so.
+        if parameters["properties"].is_object()
+            && schema::find_other_keyword(&parameters, &["type", "properties", "required"]).is_none()
+        {
+            parameters["additionalProperties"] = false.into();
+        }
+        let is_strict = function["strict"] == true;
+        let arguments = match self.format.argument_delimiters {
+            Some(delimiters) => self.add_tagged_arguments(&function["parameters"], delimiters, is_strict)?,
+            None => self.add_json(&parameters, is_strict)?,
+        };
+        let [start, middle, end] = self.format.call_delimiters;
+        let head = match *self.format == KIMI {
+            true => format!("{} /[0-9]{{1,5}}/ {}", quote_text(&format!("{start}{name}:")), quote_text(middle)),
+            false => quote_text(&format!("{start}{name}{middle}")),
+        };
+        Ok(format!("{head} {arguments} {}", quote_text(end)))
+    }
+
+    /// The declared arguments, in the order of the schema.
+    fn add_tagged_arguments(
+        &mut self,
+        parameters: &Value,
+        delimiters: [&str; 3],
+        is_strict: bool,
+    ) -> Result<String, ChatError> {
+        let object = schema::resolve_reference(parameters, parameters);
+        if is_strict
+            && let Some(keyword) =
+                schema::find_other_keyword(object, &["type", "properties", "required", "additionalProperties"])
+        {
+            return Err(ChatError::Schema(format!(
+                "this model's call format does not support {keyword:?} at the top of a schema"
+            )));
+        }
+        let required_names: Vec<&str> =
+            object["required"].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+        if let Some(name) = required_names.iter().find(|&&name| object["properties"].get(name).is_none()) {
+            return Err(ChatError::Schema(format!("the required property {name:?} is not in properties")));
+        }
+        let [start, middle, end] = delimiters;
+        let mut expression = String::new();
+        for (name, property) in object["properties"].as_object().unwrap_or(&Map::new()) {
+            let value = self.add_tagged_value(property, parameters, end, is_strict)?;
+            let repetition = if required_names.contains(&name.as_str()) { "" } else { "?" };
+            expression += &format!("({} {value}){repetition} ", quote_text(&format!("{start}{name}{middle}")));
+        }
+        Ok(expression)
+    }
+
+    /// A value and the delimiter `end`. llguidance applies patterns and lengths to JSON strings only, so a string
+    /// that has them is written with quotes.
+    fn add_tagged_value(
+        &mut self,
+        property: &Value,
+        parameters: &Value,
+        end: &str,
+        is_strict: bool,
+    ) -> Result<String, ChatError> {
+        let alternatives = schema::list_alternatives(property, parameters);
+        if alternatives.iter().copied().any(schema::accepts_any_string) {
+            return Ok(format!("{} {}", self.add_text_until(end.trim())?, quote_text(&end[end.trim_end().len()..])));
+        }
+        let json = match property.to_string().contains("\"$ref\"") {
+            true => {
+                // References are relative to `parameters`, which is no longer the root.
+                let text = json!({"allOf": [property], "$defs": {"root": parameters}}).to_string();
+                let schema = text.replace(r##""$ref":"#"##, r##""$ref":"#/$defs/root"##).parse();
+                self.add_json(&schema.expect("only the content of strings has changed"), is_strict)?
+            }
+            false => self.add_json(property, is_strict)?,
+        };
+        let constants = alternatives.into_iter().flat_map(schema::list_string_constants);
+        let choices: String =
+            constants.map(|constant| format!("{} | ", quote_text(&format!("{constant}{end}")))).collect();
+        self.add_rule("", &format!("{choices}{json} {}", quote_text(end)))
+    }
+}
+
+/// A Lark literal, or nothing for an empty text.
+fn quote_text(text: &str) -> String {
+    if text.is_empty() { String::new() } else { Value::from(text).to_string() }
+}

@@ -1,0 +1,84 @@
+//! What the parser and the grammar need to know about a tool's JSON schema.
+
+use serde_json::Value;
+
+/// Bounds the walk of a schema whose references form a cycle.
+const MAX_VISITED_SCHEMA_COUNT: usize = 4096;
+const MAX_SCHEMA_DEPTH: usize = 64;
+/// Keywords that restrict no value.
+const ANNOTATIONS: [&str; 10] =
+    ["title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id", "$defs", "definitions"];
+
+/// The first keyword of `schema` that restricts values and is not one of `known_keywords`.
+pub fn find_other_keyword<'a>(schema: &'a Value, known_keywords: &[&str]) -> Option<&'a str> {
+    let mut keywords = schema.as_object()?.keys().map(String::as_str);
+    keywords.find(|keyword| !ANNOTATIONS.contains(keyword) && !known_keywords.contains(keyword))
+}
+
+/// The target of `schema` if that is only a reference into `root`, and otherwise `schema`.
+pub fn resolve_reference<'a>(schema: &'a Value, root: &'a Value) -> &'a Value {
+    let target = find_target(schema, root);
+    target.filter(|_| find_other_keyword(schema, &["$ref"]).is_none()).unwrap_or(schema)
+}
+
+fn find_target<'a>(schema: &Value, root: &'a Value) -> Option<&'a Value> {
+    root.pointer(schema["$ref"].as_str()?.strip_prefix('#')?)
+}
+
+/// Whether every value of `root` would have to contain itself. llguidance accepts such a schema, whose text never ends.
+pub fn is_infinite(root: &Value) -> bool {
+    has_only_cyclic_paths(root, root, &mut Vec::new(), &mut 0)
+}
+
+/// A schema beyond the limits of depth and count is taken to be finite.
+fn has_only_cyclic_paths<'a>(
+    schema: &'a Value,
+    root: &'a Value,
+    ancestors: &mut Vec<&'a Value>,
+    visited_count: &mut usize,
+) -> bool {
+    let is_cycle = ancestors.iter().any(|&ancestor| std::ptr::eq(ancestor, schema));
+    *visited_count += 1;
+    if is_cycle || ancestors.len() == MAX_SCHEMA_DEPTH || *visited_count > MAX_VISITED_SCHEMA_COUNT {
+        return is_cycle;
+    }
+    let list_members = |keyword| schema[keyword].as_array().map_or(&[][..], Vec::as_slice);
+    let names = list_members("required").iter().filter_map(Value::as_str).filter(|_| schema["type"] == "object");
+    let items = (schema["type"] == "array" && schema["minItems"].as_u64() > Some(0)).then_some(&schema["items"]);
+    let properties = names.map(|name| &schema["properties"][name]);
+    let mut required_parts = properties.chain(items).chain(list_members("allOf")).chain(find_target(schema, root));
+    let mut unions = ["anyOf", "oneOf"].map(list_members).into_iter().filter(|members| !members.is_empty());
+    ancestors.push(schema);
+    let mut is_cyclic = |part| has_only_cyclic_paths(part, root, ancestors, visited_count);
+    let result = required_parts.any(&mut is_cyclic) || unions.any(|members| members.iter().all(&mut is_cyclic));
+    ancestors.pop();
+    result
+}
+
+/// Expands references and unions. A value that matches one of the results matches `schema`.
+pub fn list_alternatives<'a>(schema: &'a Value, root: &'a Value) -> Vec<&'a Value> {
+    let (mut pending, mut alternatives) = (vec![schema], Vec::new());
+    for _ in 0..MAX_VISITED_SCHEMA_COUNT {
+        let Some(schema) = pending.pop().map(|schema| resolve_reference(schema, root)) else { break };
+        let find_members =
+            |keyword| schema[keyword].as_array().filter(|_| find_other_keyword(schema, &[keyword]).is_none());
+        match find_members("anyOf").or(find_members("oneOf")) {
+            Some(members) => pending.extend(members),
+            None => alternatives.push(schema),
+        }
+    }
+    alternatives
+}
+
+pub fn has_type(schema: &Value, type_name: &str) -> bool {
+    schema["type"] == type_name
+        || schema["type"].as_array().is_some_and(|names| names.iter().any(|name| name == type_name))
+}
+
+pub fn accepts_any_string(schema: &Value) -> bool {
+    has_type(schema, "string") && find_other_keyword(schema, &["type"]).is_none()
+}
+
+pub fn list_string_constants(schema: &Value) -> impl Iterator<Item = &str> {
+    schema["enum"].as_array().into_iter().flatten().chain([&schema["const"]]).filter_map(Value::as_str)
+}
