@@ -3,6 +3,7 @@
 use super::{
     Step,
     health::{Health, MAX_REPORT_AGE},
+    hop_faults::HopFaults,
     paths::Paths,
 };
 use crate::answers::RunningAnswers;
@@ -18,10 +19,6 @@ const UNREACHABLE_REPORT_AGE: Duration = Duration::from_millis(200);
 const INTERRUPTED_REPORT_AGE: Duration = Duration::from_millis(1500);
 /// A node of a pending chain may be slow to answer, because a shard transfer fills its link.
 const PENDING_PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// A hop between two loaded, responsive nodes has failed once it is down for this long.
-const HOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same while the second node fetches or loads, since a shard transfer fills its link.
-const LOADING_HOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A chain that is not serving has stalled once no stage's report changes for at least this long.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// A hard disk's rate while it reads several files at once.
@@ -47,7 +44,7 @@ pub(super) struct Diagnosis {
     /// The reason for each node that has refused, stalled, lowered its budget or been removed. Waiting does not help.
     pub refusals: BTreeMap<NodeId, String>,
     pub failed_hops: Vec<Hop>,
-    /// When the first of `failed_hops` was reported down.
+    /// Since when the first of `failed_hops` has been at fault.
     pub hop_fault_time: Option<Duration>,
     /// Every stage has its shards on disk.
     pub is_fetched: bool,
@@ -56,11 +53,10 @@ pub(super) struct Diagnosis {
     pub has_requests: bool,
     /// When this leader first saw the chain in its present phase.
     pub phase_time: Duration,
-    has_been_linked: bool,
     phase: Option<ChainPhase>,
     reports: BTreeMap<NodeId, ChainReport>,
     progress_time: Duration,
-    hop_fault_times: BTreeMap<Hop, Duration>,
+    hop_faults: HopFaults,
 }
 
 #[derive(Default)]
@@ -103,7 +99,7 @@ impl Diagnoses {
                 hop_faults.extend(failed.map(|hop| (hop, HopFault::Degraded)));
             }
             diagnosis.evaluate_reports(step, health, chain, &nodes, &hop_faults);
-            diagnosis.update_failed_hops(step, &hop_faults);
+            diagnosis.update_failed_hops(step, health, &hop_faults);
             let find_refusal = |node: &NodeId| Some((*node, diagnosis.check_refusal(step, health, id, chain, *node)?));
             diagnosis.refusals = nodes.iter().filter_map(find_refusal).collect();
             diagnosis.check_progress(step, health, id, chain, &nodes);
@@ -171,7 +167,6 @@ impl Diagnosis {
             || nodes.iter().any(|node| step.draft.is_removed(node))
             || !self.silent_nodes.is_empty() && !self.reports.values().any(is_linked);
         self.is_linked = !self.is_interrupted && first_report.is_some();
-        self.has_been_linked |= self.is_linked;
         if self.phase == Some(ChainPhase::Pending) {
             self.silent_nodes.retain(|node| health.has_missed_pings(now, node, PENDING_PING_TIMEOUT));
         } else if !self.is_interrupted {
@@ -227,29 +222,19 @@ impl Diagnosis {
         declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).map(str::to_owned)
     }
 
-    fn update_failed_hops(&mut self, step: &mut Step, hop_faults: &BTreeMap<Hop, HopFault>) {
-        let previous_times = std::mem::take(&mut self.hop_fault_times);
-        let mut failed_hops = Vec::new();
-        for (&hop, fault) in hop_faults {
-            let timeout = match (fault, self.reports.get(&hop.1)) {
-                (HopFault::Degraded, _) => Duration::ZERO,
-                (_, Some(ChainReport::Loaded { .. })) => HOP_TIMEOUT,
-                (_, Some(_)) => LOADING_HOP_TIMEOUT * step.draft.get_timeout_factor(),
-                // The node is at fault, not the hop.
-                (_, None) => continue,
-            };
-            // A new leader does not repeat the wait for a hop that its predecessor has found failed.
-            let is_known = step.draft.list_failed_paths().any(|path| path == hop || path == (hop.1, hop.0));
-            let first_time = if is_known && !self.has_been_linked { Duration::ZERO } else { step.now };
-            let fault_time = previous_times.get(&hop).copied().unwrap_or(first_time);
-            self.hop_fault_times.insert(hop, fault_time);
-            failed_hops.extend((step.now >= fault_time + timeout).then_some(hop));
+    fn update_failed_hops(&mut self, step: &mut Step, health: &Health, hop_faults: &BTreeMap<Hop, HopFault>) {
+        let is_loading = |(_, next)| !matches!(self.reports.get(&next), None | Some(ChainReport::Loaded { .. }));
+        let failed_hops = self.hop_faults.update_faults(step, health, hop_faults, is_loading);
+        for &(from, to) in failed_hops.keys().filter(|hop| !self.failed_hops.contains(hop)) {
+            tracing::info!(
+                "the hop from {} to {} has failed",
+                step.draft.get_node_name(&from),
+                step.draft.get_node_name(&to)
+            );
+            step.update_policy(|policy, clock_ms| policy.record_hop_failure((from, to), clock_ms));
         }
-        self.hop_fault_time = failed_hops.iter().map(|hop| self.hop_fault_times[hop]).min();
-        for hop in failed_hops.iter().filter(|hop| !self.failed_hops.contains(hop)) {
-            step.update_policy(|policy, clock_ms| policy.record_hop_failure(*hop, clock_ms));
-        }
-        self.failed_hops = failed_hops;
+        self.hop_fault_time = failed_hops.values().copied().min();
+        self.failed_hops = failed_hops.into_keys().collect();
     }
 
     /// Blames a stall on the nodes that are still fetching or loading, or else on the first stage.

@@ -12,6 +12,8 @@ const MIN_TRANSFER_GRACE: Duration = Duration::from_secs(10);
 const ANSWER_GRACE_FRACTION: f64 = 0.5;
 /// They wait at least this long for a stage that is suspended or cut off, which resumes without loading anything.
 const MIN_SILENCE_GRACE: Duration = Duration::from_secs(35);
+/// A shorter wait would end before a restarted process could answer.
+const MIN_RESTART_DURATION: Duration = Duration::from_secs(5);
 const MAX_GRACE: Duration = Duration::from_secs(60);
 /// A hop that fails between two responsive nodes is rarely transient, so no cost justifies a longer wait.
 const MAX_HOP_GRACE: Duration = Duration::from_secs(10);
@@ -19,8 +21,9 @@ const MAX_HOP_GRACE: Duration = Duration::from_secs(10);
 /// The time until which the running answers of a faulty chain justify waiting for it.
 pub(super) fn compute_answer_deadline(diagnosis: &Diagnosis) -> Option<Duration> {
     let age = diagnosis.answer_age.filter(|_| diagnosis.refusals.is_empty())?;
-    let min_grace = if diagnosis.has_exited_stage { Duration::ZERO } else { MIN_SILENCE_GRACE };
-    compute_grace_end(diagnosis, age.mul_f64(ANSWER_GRACE_FRACTION).max(min_grace))
+    let grace = age.mul_f64(ANSWER_GRACE_FRACTION);
+    let grace = if diagnosis.has_exited_stage { grace } else { grace.max(MIN_SILENCE_GRACE) };
+    compute_grace_end(diagnosis, grace).filter(|_| grace >= MIN_RESTART_DURATION)
 }
 
 /// When the repair of a faulty chain may start. `transfer_seconds` is `None` if it transfers nothing and keeps all slots.

@@ -207,6 +207,10 @@ impl Health {
         self.nodes.get(id).is_some_and(|node| node.contact.is_some())
     }
 
+    pub fn has_reported_since(&self, id: &NodeId, time: Duration) -> bool {
+        self.nodes.get(id).and_then(|node| node.contact.as_ref()).is_some_and(|contact| contact.time > time)
+    }
+
     /// The latest report of `id`, unless the node has fallen silent since.
     pub fn get_report(&self, now: Duration, id: &NodeId) -> Option<&WorkerReport> {
         let contact = self.nodes.get(id)?.contact.as_ref()?;

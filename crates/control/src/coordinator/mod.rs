@@ -6,6 +6,7 @@ mod budget_check;
 mod diagnosis;
 mod grace;
 mod health;
+mod hop_faults;
 mod hops;
 mod job;
 mod lifecycle;

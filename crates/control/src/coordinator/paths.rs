@@ -4,7 +4,7 @@
 
 use super::{Step, diagnosis::Diagnoses, health::Health};
 use crate::{members::is_alive, state::State};
-use layerpool_membership::{HopError, SMALL_CLUSTER_SIZE};
+use layerpool_membership::{HopError, MemberState, SMALL_CLUSTER_SIZE};
 use layerpool_planner::{Hop, list_hops};
 use layerpool_types::{ChainPhase, NodeId};
 use std::{
@@ -22,6 +22,8 @@ const SUSPICION_INTERVAL: Duration = Duration::from_secs(60);
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(4);
 /// A node with this many failed paths gets no layers, since its unchecked paths are likely to fail too.
 const MAX_FAILED_PATH_COUNT: usize = 12;
+/// A node behind a saturated link is declared dead again and again. For this long after a return, its paths stay failed.
+const FLAPPING_PERIOD: Duration = Duration::from_secs(30);
 const MAX_PUBLISHED_PATH_COUNT: usize = 32;
 
 struct Path {
@@ -39,6 +41,10 @@ pub(super) struct Paths {
     running: BTreeSet<Hop>,
     new_suspects: BTreeSet<NodeId>,
     suspicion_times: BTreeMap<NodeId, Duration>,
+    /// The start id of each member that is dead in gossip.
+    dead_processes: BTreeMap<NodeId, u64>,
+    /// When members refuted their death, within `FLAPPING_PERIOD`.
+    return_times: BTreeMap<NodeId, Duration>,
 }
 
 fn sort_hop((from, to): Hop) -> Hop {
@@ -98,7 +104,7 @@ impl Paths {
         started: &mut Vec<Hop>,
     ) {
         self.review_chains(step, health, diagnoses);
-        self.paths.retain(|(first, second), _| is_alive(step.members, first) && is_alive(step.members, second));
+        self.review_deaths(step);
         self.schedule_suspect_checks(step, health);
         for (key, path) in self.paths.iter_mut().filter(|(_, path)| step.now >= path.check_due) {
             if self.running.len() < MAX_RUNNING_CHECK_COUNT && self.running.insert(*key) {
@@ -108,16 +114,26 @@ impl Paths {
         }
         let mut failure_counts = BTreeMap::<NodeId, usize>::new();
         self.list_failed_hops().for_each(|(node, _)| *failure_counts.entry(node).or_default() += 1);
-        for (node, count) in failure_counts.into_iter().filter(|(_, count)| *count >= MAX_FAILED_PATH_COUNT) {
-            health.exclude_node(step, node, CHECK_INTERVAL, None, format!("its paths to {count} machines have failed"));
+        for (node, count) in failure_counts {
+            if count >= MAX_FAILED_PATH_COUNT {
+                health.exclude_node(
+                    step,
+                    node,
+                    CHECK_INTERVAL,
+                    None,
+                    format!("its paths to {count} machines have failed"),
+                );
+            }
         }
-        let failed_paths = self
-            .paths
-            .values()
-            .filter(|path| path.failure_count > 0)
-            .map(|path| path.hop)
-            .take(MAX_PUBLISHED_PATH_COUNT);
-        step.draft.failed_paths.insert_row((), Vec::from_iter(failed_paths));
+        // The paths of a node that has just stopped fail too.
+        let is_running = |id| {
+            self.return_times.contains_key(&id)
+                || step.members.get(&id).is_some_and(|member| member.state == MemberState::Alive)
+        };
+        let failed_paths = self.paths.values().filter(|path| path.failure_count > 0).map(|path| path.hop);
+        let published =
+            failed_paths.filter(|&(from, to)| is_running(from) && is_running(to)).take(MAX_PUBLISHED_PATH_COUNT);
+        step.draft.failed_paths.insert_row((), Vec::from_iter(published));
     }
 
     fn review_chains(&mut self, step: &Step, health: &Health, diagnoses: &Diagnoses) {
@@ -135,6 +151,23 @@ impl Paths {
                 }
             }
         }
+    }
+
+    /// A process that was wrongly declared dead may only have been behind a failed path.
+    fn review_deaths(&mut self, step: &Step) {
+        self.return_times.retain(|_, time| step.now < *time + FLAPPING_PERIOD);
+        for (id, member) in step.members.iter().filter(|_| step.members.len() <= SMALL_CLUSTER_SIZE) {
+            if member.state == MemberState::Dead {
+                self.dead_processes.insert(*id, member.start_id);
+            } else if self.dead_processes.remove(id) == Some(member.start_id) {
+                // Checks that ran meanwhile had no result.
+                self.suspicion_times.remove(id);
+                self.new_suspects.insert(*id);
+                self.return_times.insert(*id, step.now);
+            }
+        }
+        let is_present = |id: &NodeId| is_alive(step.members, id) || self.return_times.contains_key(id);
+        self.paths.retain(|(first, second), _| is_present(first) && is_present(second));
     }
 
     fn schedule_suspect_checks(&mut self, step: &Step, health: &Health) {

@@ -118,6 +118,21 @@ fn stage_that_drops_large_packets_is_replaced_by_one_plan_within_thirty_seconds(
 }
 
 #[test]
+fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
+    assert_seeds_pass(10, |seed| {
+        let mut world = World::start_serving(seed, &WIRED_FLEET, true);
+        world.answer_start_time = Some(Duration::ZERO);
+        world.run_seconds(2);
+        assert_eq!(world.checker.newest.header.leader, Some(world.machines[0].id));
+        let target = world.find_target();
+        world.blocked_pairs.extend([(0, target), (target, 0)]);
+        world.wait_until(30, |world| world.get_epoch() == 2);
+        assert_eq!(world.checker.newest.list_failed_paths().count(), 1);
+        Ok(())
+    });
+}
+
+#[test]
 fn chain_alternates_between_wired_machines_and_isolated_wireless_clients() {
     assert_seeds_pass(20, |seed| {
         let mut world =

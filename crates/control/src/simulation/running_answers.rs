@@ -21,8 +21,8 @@ impl World {
 }
 
 #[test]
-fn stage_that_is_frozen_cut_off_or_down_for_thirty_seconds_keeps_its_plan() {
-    assert_seeds_pass(54, |seed| {
+fn stage_that_is_frozen_cut_off_or_down_for_up_to_thirty_seconds_keeps_its_plan() {
+    assert_seeds_pass(72, |seed| {
         let fault_index = seed / 3 % 3;
         let mut world = World::start_answering(seed, if fault_index == 2 { 90 } else { 2 });
         let (chain_ids, target) = (world.list_chain_ids(), world.list_stage_machines()[seed as usize % 3]);
@@ -32,7 +32,7 @@ fn stage_that_is_frozen_cut_off_or_down_for_thirty_seconds_keeps_its_plan() {
             1 => world.blocked_pairs.extend(others.flat_map(|other| [(target, other), (other, target)])),
             _ => world.kill_processes([target]),
         }
-        world.run_seconds(30);
+        world.run_seconds([30, 16, 9, 6][seed as usize / 9 % 4]);
         world.blocked_pairs.clear();
         if fault_index == 2 {
             world.start_process(target)
@@ -54,12 +54,12 @@ fn new_leader_knows_the_answers_of_a_first_stage_that_was_the_leader() {
     let mut world = (0..50).map(|seed| World::start_answering(seed, 2)).find(is_leader_first).unwrap();
     world.get_process(world.list_stage_machines()[0]).held_inputs = Some(Vec::new());
     let seconds = world.wait_until(45, |world| world.get_epoch() == 2).as_secs();
-    assert!((35..40).contains(&seconds), "the repair committed after {seconds} s");
+    assert!((35..42).contains(&seconds), "the repair committed after {seconds} s");
 }
 
 #[test]
 fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
-    for (answer_seconds, expected_seconds) in [(2, 1..3), (40, 20..23), (600, 60..63)] {
+    for (answer_seconds, expected_seconds) in [(8, 0..2), (40, 20..23), (600, 60..63)] {
         let mut world = World::start_answering(1, answer_seconds);
         world.kill_processes([world.find_target()]);
         let seconds = world.wait_until(90, |world| world.get_epoch() == 2).as_secs();

@@ -1,0 +1,70 @@
+//! Decides whether a fault that a stage reports belongs to the hop or to the next node.
+//!
+//! The hop has failed if the fault outlasts a sign of life from that node. A node behind a saturated link shows such
+//! signs only now and then, so one is enough.
+
+use super::{Step, health::Health};
+use layerpool_membership::MemberState;
+use layerpool_planner::Hop;
+use layerpool_types::HopFault;
+use std::{collections::BTreeMap, time::Duration};
+
+/// How long a link to a running, loaded node may take to open.
+const HOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while that node fetches or loads, since a shard transfer fills its link.
+const LOADING_HOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Gossip suspects a stopped node within this time. One that it does not suspect is reached by other members.
+const SUSPICION_DELAY: Duration = Duration::from_secs(6);
+/// A fault that returns within this time is the same fault.
+const RECURRENCE_PERIOD: Duration = Duration::from_secs(5);
+
+struct FaultRecord {
+    start_time: Duration,
+    report_time: Duration,
+    /// The first sign of life from the next node since `start_time`.
+    alive_time: Option<Duration>,
+}
+
+/// The hops of one chain.
+#[derive(Default)]
+pub(super) struct HopFaults {
+    records: BTreeMap<Hop, FaultRecord>,
+    /// The paths that had failed when this leader first saw the chain. It does not repeat its predecessor's wait for them.
+    inherited_paths: Option<Vec<Hop>>,
+}
+
+impl HopFaults {
+    /// Returns those of `faults` that have failed their hop, each with the time since which the hop is at fault.
+    pub fn update_faults(
+        &mut self,
+        step: &Step,
+        health: &Health,
+        faults: &BTreeMap<Hop, HopFault>,
+        is_loading: impl Fn(Hop) -> bool,
+    ) -> BTreeMap<Hop, Duration> {
+        let (now, factor) = (step.now, step.draft.get_timeout_factor());
+        // A firewall refuses connections too, but its node answers the leader.
+        let has_exited = |hop: &Hop| faults.get(hop) == Some(&HopFault::Closed) && health.is_silent(now, &hop.1);
+        self.records.retain(|hop, record| now < record.report_time + RECURRENCE_PERIOD && !has_exited(hop));
+        let inherited_paths = self.inherited_paths.get_or_insert_with(|| step.draft.list_failed_paths().collect());
+        let mut failed_hops = BTreeMap::new();
+        for (&hop, &fault) in faults {
+            let record =
+                self.records.entry(hop).or_insert(FaultRecord { start_time: now, report_time: now, alive_time: None });
+            let is_unsuspected = now >= record.start_time + SUSPICION_DELAY * factor
+                && step.members.get(&hop.1).is_some_and(|member| member.state == MemberState::Alive);
+            if fault == HopFault::Degraded || is_unsuspected || health.has_reported_since(&hop.1, record.start_time) {
+                let is_inherited = inherited_paths.contains(&hop) || inherited_paths.contains(&(hop.1, hop.0));
+                record.alive_time.get_or_insert(if is_inherited { Duration::ZERO } else { now });
+            }
+            record.report_time = now;
+            let timeout = match fault {
+                HopFault::Degraded => Duration::ZERO,
+                _ if is_loading(hop) => LOADING_HOP_TIMEOUT * factor,
+                _ => HOP_TIMEOUT,
+            };
+            failed_hops.extend(record.alive_time.filter(|time| now >= *time + timeout).map(|time| (hop, time)));
+        }
+        failed_hops
+    }
+}
