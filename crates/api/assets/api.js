@@ -1,114 +1,61 @@
-// Requests to the node that served the page, with the key that a link or the user supplied.
+// Requests to the cluster.
 
-import { createElement } from "./dom.js";
+import { getServerUrl, selectServer } from "./failover.js";
+import { formatSentence } from "./format.js";
+import { KEY_ERRORS, askForKey, getKey } from "./key.js";
+
+/** @typedef {{message: string, code: string, retryable: boolean, prompt_tokens?: number, context_tokens?: number}} ErrorBody */
 
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
-/** Three of the server's keep-alive intervals. */
-const STREAM_TIMEOUT_MILLISECONDS = 30_000;
 
 export class ApiError extends Error {
-  /** @param {{message: string, code: string}} error */
-  constructor(error) {
-    super(error.message);
-    this.code = error.code;
+  /** @param {ErrorBody} body */
+  constructor(body) {
+    super(body.message);
+    this.body = body;
   }
 }
 
 /**
- * Moves a key from the address's fragment into storage, so that it stays out of bookmarks and screenshots.
- * @returns {boolean} Whether there was one.
- */
-function storeLinkKey() {
-  const key = new URLSearchParams(location.hash.slice(1)).get("key");
-  if (key) {
-    localStorage.setItem("key", key);
-    history.replaceState(null, "", location.pathname);
-  }
-  return Boolean(key);
-}
-
-storeLinkKey();
-addEventListener("hashchange", () => storeLinkKey() && location.reload());
-
-/** @returns {void} */
-function askForKey() {
-  if (document.querySelector("dialog")) return;
-  const field = Object.assign(createElement("input"), { type: "password", required: true, pattern: "[ -~]+" });
-  const label = createElement("label", "", "Enter the key that you were given.", field);
-  const form = createElement("form", "", label, createElement("button", "primary", "Continue"));
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    localStorage.setItem("key", field.value.trim());
-    location.reload();
-  };
-  const dialog = document.body.appendChild(createElement("dialog", "", form));
-  dialog.onclose = () => dialog.remove();
-  dialog.showModal();
-}
-
-/**
+ * After a network error, the next request goes to a machine that replies.
  * @param {string} path
- * @param {object | undefined} body Makes the request a POST.
- * @param {AbortSignal} signal
+ * @param {object} [body] Makes the request a POST.
+ * @param {?AbortSignal} signal Replaces the default timeout.
  * @returns {Promise<Response>} A successful response.
  */
 export async function sendRequest(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS)) {
-  const headers = { "Content-Type": "application/json", Authorization: `Bearer ${localStorage.getItem("key")}` };
-  const response = await fetch(path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
+  const headers = { "Content-Type": "application/json", Authorization: `Bearer ${getKey()}` };
+  const request = fetch(getServerUrl() + path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
+  request.catch(selectServer);
+  const response = await request;
   if (response.ok) return response;
   const error = new ApiError((await response.json()).error);
-  if (error.code === "invalid_api_key") askForKey();
+  const keyProblem = KEY_ERRORS.get(error.body.code);
+  if (keyProblem) askForKey(keyProblem);
   throw error;
 }
 
 /**
- * @param {string} path
- * @param {object} [body]
+ * @param {Parameters<typeof sendRequest>} requestArguments
  * @returns {Promise<any>}
  */
-export async function fetchJson(path, body) {
-  return (await sendRequest(path, body)).json();
-}
-
-/**
- * Yields queue positions and chunks. It throws unless the stream ends with `[DONE]`.
- * @param {object} body
- * @param {AbortSignal} signal
- * @returns {AsyncGenerator<{queuePosition?: number, chunk?: any}>}
- */
-export async function* streamChat(body, signal) {
-  const silence = new AbortController();
-  const startTimer = () => setTimeout(() => silence.abort(), STREAM_TIMEOUT_MILLISECONDS);
-  let timer = startTimer();
-  try {
-    const response = await sendRequest("/v1/chat/completions", body, AbortSignal.any([signal, silence.signal]));
-    const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
-    let partialLine = "";
-    for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
-      clearTimeout(timer);
-      timer = startTimer();
-      const lines = (partialLine + piece.value).split("\n");
-      partialLine = lines.pop() ?? "";
-      for (const line of lines) {
-        if (line === "data: [DONE]") return;
-        if (line.startsWith(": queue-position ")) yield { queuePosition: Number(line.split(" ")[2]) };
-        if (!line.startsWith("data: ")) continue;
-        const chunk = JSON.parse(line.slice("data: ".length));
-        if (chunk.error) throw new ApiError(chunk.error);
-        yield { chunk };
-      }
-    }
-    throw new Error("the stream ended without [DONE]");
-  } finally {
-    clearTimeout(timer);
-  }
+export async function fetchJson(...requestArguments) {
+  return (await sendRequest(...requestArguments)).json();
 }
 
 /**
  * @param {unknown} error
- * @returns {string} A sentence.
+ * @returns {string} A sentence, without the name of the JSON field that a message may start with.
  */
 export function describeError(error) {
-  if (!(error instanceof ApiError)) return "The connection to the machine that serves this page was lost.";
-  return error.message.replace(/^./, (letter) => letter.toUpperCase()).replace(/\.?$/, ".");
+  if (!(error instanceof ApiError)) return "The machine that serves this page cannot be reached.";
+  return KEY_ERRORS.get(error.body.code) ?? formatSentence(error.message.replace(/^[a-z_]+: /, ""));
+}
+
+/**
+ * @param {number} milliseconds
+ * @returns {Promise<void>}
+ */
+export function waitMilliseconds(milliseconds) {
+  return new Promise((resolve) => setTimeout(resolve, milliseconds));
 }

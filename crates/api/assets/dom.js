@@ -2,6 +2,8 @@
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
+const COPY_RESULT_MILLISECONDS = 1500;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -45,20 +47,68 @@ export function getField(id) {
 }
 
 /**
- * Replaces the children of the element `id`, unless they are unchanged, so that a selection survives a refresh.
+ * Gives `container` these children. Nodes that are unchanged stay, so that a selection or a click survives a refresh.
  * Keyboard focus moves to the new element that has the focused one's id.
- * @param {string} id
+ * @param {string | HTMLElement} container Or its id.
  * @param {Child[]} children
  * @returns {void}
  */
-export function updateChildren(id, children) {
-  const container = getElement(id);
-  const replacement = /** @type {HTMLElement} */ (container.cloneNode(false));
-  replacement.append(...createElement("div", "", children).childNodes);
-  if (replacement.isEqualNode(container)) return;
-  const focusedId = container.contains(document.activeElement) && document.activeElement?.id;
-  container.replaceChildren(...replacement.childNodes);
+export function updateChildren(container, children) {
+  const element = typeof container === "string" ? getElement(container) : container;
+  const focusedId = element.contains(document.activeElement) && document.activeElement?.id;
+  mergeChildren(element, createElement("div", "", children));
   if (focusedId) document.getElementById(focusedId)?.focus({ preventScroll: true });
+}
+
+/**
+ * An equal button keeps its old handler, so a button whose handler depends on its row needs that row in its id.
+ * @param {Node} target
+ * @param {Node} source
+ * @returns {void}
+ */
+function mergeChildren(target, source) {
+  const [oldNodes, newNodes] = [[...target.childNodes], [...source.childNodes]];
+  newNodes.forEach((newNode, index) => {
+    const oldNode = oldNodes[index];
+    if (!oldNode) target.appendChild(newNode);
+    else if (oldNode.isEqualNode(newNode)) return;
+    else if (oldNode.nodeName !== "BUTTON" && oldNode.cloneNode().isEqualNode(newNode.cloneNode())) mergeChildren(oldNode, newNode);
+    else oldNode.replaceWith(newNode);
+  });
+  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
+}
+
+/**
+ * @param {...Child} children
+ * @returns {HTMLDialogElement} A modal dialog, which removes itself when it closes.
+ */
+export function openDialog(...children) {
+  const dialog = document.body.appendChild(createElement("dialog", "", children));
+  dialog.onclose = () => dialog.remove();
+  dialog.showModal();
+  return dialog;
+}
+
+/**
+ * @param {string} className
+ * @param {string} label
+ * @param {(button: HTMLElement) => string} getText
+ * @returns {HTMLButtonElement}
+ */
+export function createCopyButton(className, label, getText) {
+  const button = createButton(className, label, () => {
+    // `navigator.clipboard` does not exist on a page that is served over plain HTTP.
+    document.oncopy = (event) => {
+      event.clipboardData?.setData("text/plain", getText(button));
+      event.preventDefault();
+    };
+    // Safari copies only while something is selected.
+    getSelection()?.selectAllChildren(button);
+    button.textContent = document.execCommand("copy") ? "Copied" : "Not copied";
+    document.oncopy = null;
+    setTimeout(() => (button.textContent = label), COPY_RESULT_MILLISECONDS);
+  });
+  return button;
 }
 
 /**

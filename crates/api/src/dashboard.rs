@@ -5,8 +5,10 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 
-/// Even if markup from a node name or a model got into a page, it could run no script and reach no other host.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+/// Even if markup from a node name or a model got into a page, it could run no script and load nothing from another
+/// host. The page's own scripts may connect elsewhere, since they fail over to machines that start sharing later.
+const CONTENT_SECURITY_POLICY: &str =
+    "default-src 'self'; connect-src 'self' http:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 #[derive(rust_embed::Embed)]
 #[folder = "assets"]

@@ -1,7 +1,8 @@
 // The list of machines, filtered and in pages, so that its cost does not grow with the cluster.
 
-import { createElement, getElement, getField, updateChildren } from "./dom.js";
-import { createBadge, formatQuantity } from "./status.js";
+import { createElement, getElement, getField, updateChildren } from "../dom.js";
+import { formatQuantity } from "../format.js";
+import { createBadge } from "./status.js";
 
 /** @import {Member, Stage, Status} from "./status.js" */
 

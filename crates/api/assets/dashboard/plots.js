@@ -1,7 +1,7 @@
 // Plots of /cluster/activity: the requests that entered through this machine.
 
-import { createElement, updateChildren } from "./dom.js";
-import { formatDuration, formatNumber } from "./status.js";
+import { createElement, updateChildren } from "../dom.js";
+import { formatDuration, formatNumber } from "../format.js";
 
 /** @typedef {{token_count: number, first_token_seconds: ?number, waiting_count: number}} Sample */
 

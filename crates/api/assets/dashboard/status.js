@@ -1,6 +1,7 @@
-// The types of /cluster/status and /cluster/plans, and how their quantities are written.
+// The types of /cluster/status and /cluster/plans, and the elements that several sections use.
 
-import { createElement } from "./dom.js";
+import { createElement } from "../dom.js";
+import { formatQuantity } from "../format.js";
 
 /**
  * @typedef {{bits_per_second: number, round_trip_microseconds: number}} Link
@@ -37,33 +38,6 @@ import { createElement } from "./dom.js";
  * @property {string[]} warnings
  * @property {{name: string, progress: ?Progress}} local
  */
-
-/**
- * @param {number} value
- * @returns {string} At most three significant digits.
- */
-export function formatNumber(value) {
-  return String(Number(value.toPrecision(3)));
-}
-
-/**
- * @param {number} seconds
- * @returns {string}
- */
-export function formatDuration(seconds) {
-  return seconds < 1 ? `${formatNumber(seconds * 1000)} ms` : `${formatNumber(seconds)} s`;
-}
-
-/**
- * @param {number} value
- * @param {string} unit Takes a decimal prefix.
- * @returns {string}
- */
-export function formatQuantity(value, unit) {
-  const rounded = Number(value.toPrecision(3));
-  const exponent = Math.min(5, Math.floor(Math.log10(Math.max(1, rounded)) / 3));
-  return `${formatNumber(rounded / 1000 ** exponent)} ${["", "k", "M", "G", "T", "P"][exponent]}${unit}`;
-}
 
 /**
  * @param {string} state A state of the cluster, a chain or a member.

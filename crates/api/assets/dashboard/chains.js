@@ -1,7 +1,8 @@
 // The picture of the chains: which machine holds which layers, and the measured hops between them.
 
-import { createButton, createElement, updateChildren } from "./dom.js";
-import { createBadge, createProgress, formatDuration, formatQuantity } from "./status.js";
+import { createButton, createElement, updateChildren } from "../dom.js";
+import { formatDuration, formatQuantity } from "../format.js";
+import { createBadge, createProgress } from "./status.js";
 
 /** @import {Chain, Stage, Status} from "./status.js" */
 

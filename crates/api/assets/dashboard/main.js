@@ -1,12 +1,13 @@
 // The dashboard's refresh loop, its overview and the plan history.
 
-import { describeError, fetchJson } from "./api.js";
+import { describeError, fetchJson } from "../api.js";
 import { showChains } from "./chains.js";
 import { setUpControls, showLocalState } from "./controls.js";
-import { createElement, getElement, setUpThemeButton, updateChildren } from "./dom.js";
+import { createElement, getElement, setUpThemeButton, updateChildren } from "../dom.js";
 import { showMachines } from "./machines.js";
 import { showPlots } from "./plots.js";
-import { createBadge, createProgress, formatQuantity } from "./status.js";
+import { formatQuantity } from "../format.js";
+import { createBadge, createProgress } from "./status.js";
 
 /** @import {Plan, Status} from "./status.js" */
 

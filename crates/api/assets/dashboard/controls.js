@@ -1,9 +1,9 @@
 // The owner's controls: pause, resume, the memory limit and pairing approval.
 
-import { describeError, fetchJson, sendRequest } from "./api.js";
-import { getElement, getField } from "./dom.js";
+import { describeError, fetchJson, sendRequest } from "../api.js";
+import { getElement, getField } from "../dom.js";
 import { describeState } from "./machines.js";
-import { formatQuantity } from "./status.js";
+import { formatQuantity } from "../format.js";
 
 /** @import {Status} from "./status.js" */
 

@@ -1,0 +1,51 @@
+// The editor for the next question of the open conversation.
+
+import { createButton, createElement, getElement } from "../dom.js";
+import { sendQuestion, startConversation, stopAnswer } from "./actions.js";
+import { findActiveAnswer } from "./conversation.js";
+import { Editor } from "./editor.js";
+import { getModel, isThinkingEnabled, setThinkingEnabled } from "./model.js";
+import { getConversation } from "./storage.js";
+
+/** @import {Conversation} from "./conversation.js" */
+
+const thinkingSwitch = Object.assign(createElement("input"), { type: "checkbox", role: "switch" });
+const thinkingLabel = createElement("label", "thinking", thinkingSwitch, "Thinking");
+thinkingLabel.title = "The model reasons before it answers. That helps with hard questions, and takes longer.";
+thinkingSwitch.onchange = () => setThinkingEnabled(thinkingSwitch.checked);
+
+let shownId = "";
+
+/**
+ * @param {Conversation} conversation
+ * @returns {void}
+ */
+export function renderComposer(conversation) {
+  if (conversation.id !== shownId) replaceEditor(conversation.id);
+  shownId = conversation.id;
+  getElement("composer").classList.toggle("busy", Boolean(findActiveAnswer(conversation)));
+  thinkingLabel.hidden = !getModel()?.supports_thinking;
+  thinkingSwitch.checked = isThinkingEnabled();
+}
+
+/**
+ * If another tab deletes the conversation, the draft stays in the editor, and starts a new one.
+ * @param {string} conversationId
+ * @returns {void}
+ */
+function replaceEditor(conversationId) {
+  const sendButton = Object.assign(createElement("button", "primary", "Send"), { id: "send" });
+  const stopButton = Object.assign(createButton("", "Stop", () => stopAnswer(conversationId)), { id: "stop" });
+  const editor = new Editor(conversationId, "Message", [thinkingLabel, sendButton, stopButton], (draft) =>
+    getConversation(conversationId) ? sendQuestion(conversationId, draft) : startConversation(draft),
+  );
+  editor.field.id = "draft";
+  editor.element.onkeydown = (event) => void (event.key === "Escape" && !event.isComposing && stopAnswer(conversationId));
+  document.ondragover = document.ondrop = (event) => {
+    if (!event.dataTransfer?.types.includes("Files")) return;
+    event.preventDefault();
+    if (event.type === "drop") editor.attachFiles([...event.dataTransfer.files]);
+  };
+  getElement("composer").replaceChildren(editor.element);
+  editor.field.focus();
+}

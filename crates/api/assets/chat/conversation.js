@@ -1,0 +1,168 @@
+// A conversation is a tree of messages. An edit or a new answer adds a sibling, so no operation removes text.
+
+/**
+ * @typedef {{name: string, text: string}} Attachment
+ * @typedef {{content: string, attachments: Attachment[]}} Draft
+ * @typedef {Draft & {id: string, parentId: ?string, role: "user"}} Question
+ *
+ * @typedef {object} Answer
+ * @property {string} id
+ * @property {string} parentId
+ * @property {"assistant"} role
+ * @property {string} content
+ * @property {string} reasoning
+ * @property {"active" | "complete" | "stopped" | "failed" | "truncated" | "refused"} state The context ended a
+ *   truncated answer, and was too short for the prompt of a refused one.
+ * @property {string} notice The progress of an active answer, or why another is not complete.
+ * @property {?number} progress From 0 to 1, if the notice has a progress bar.
+ * @property {?Remedies} remedies Of a truncated or refused answer.
+ * @property {RequestOptions} options Sent with every attempt, so that each produces the same text.
+ * @property {number} firstSentIndex Earlier messages of the path are shown, but not sent, because the context was full.
+ * @property {number} tokenCount Of the prompt and the answer; zero until the answer ends.
+ * @property {string} tabId The only tab that may write an active answer.
+ * @property {number} startTime When it last became active, in Unix milliseconds.
+ *
+ * @typedef {{seed: number, template_unix_seconds: number, enable_thinking?: boolean}} RequestOptions
+ * @typedef {{firstSentIndex: number}} Remedies The question fits alone, and with the messages from this index on.
+ * @typedef {Question | Answer} Message
+ *
+ * @typedef {object} Conversation
+ * @property {string} id Sorts by creation time.
+ * @property {Message[]} messages In order of creation.
+ * @property {?string} leafId The last answer of the path that is shown.
+ */
+
+const SECONDS_PER_DAY = 86_400;
+
+/** @returns {number} Below 2^31, which no server takes to mean "unset". */
+function generateSeed() {
+  return crypto.getRandomValues(new Uint32Array(1))[0] >>> 1;
+}
+
+/** @returns {string} */
+export function generateId() {
+  return `${Date.now()}-${generateSeed()}`;
+}
+
+/**
+ * @param {string} id
+ * @returns {Conversation}
+ */
+export function createConversation(id) {
+  return { id, messages: [], leafId: null };
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {?string} parentId
+ * @param {Draft} draft
+ * @returns {Question}
+ */
+export function addQuestion(conversation, parentId, draft) {
+  /** @type {Question} */
+  const question = { id: generateId(), parentId, role: "user", ...draft };
+  conversation.messages.push(question);
+  conversation.leafId = question.id;
+  return question;
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {string} questionId
+ * @returns {Answer} Empty and stopped.
+ */
+export function addAnswer(conversation, questionId) {
+  const previousAnswer = listPath(conversation, questionId).findLast((message) => message.role === "assistant");
+  const dayStartSeconds = Math.floor(Date.now() / 1000 / SECONDS_PER_DAY) * SECONDS_PER_DAY;
+  /** @type {Answer} */
+  const answer = {
+    id: generateId(),
+    parentId: questionId,
+    role: "assistant",
+    content: "",
+    reasoning: "",
+    state: "stopped",
+    notice: "",
+    progress: null,
+    remedies: null,
+    options: { seed: generateSeed(), template_unix_seconds: dayStartSeconds },
+    firstSentIndex: previousAnswer?.firstSentIndex ?? 0,
+    tokenCount: 0,
+    tabId: "",
+    startTime: 0,
+  };
+  conversation.messages.push(answer);
+  conversation.leafId = answer.id;
+  return answer;
+}
+
+/**
+ * @param {Conversation} conversation
+ * @returns {Answer[]}
+ */
+export function listAnswers(conversation) {
+  return conversation.messages.filter((message) => message.role === "assistant");
+}
+
+/**
+ * @param {Conversation} conversation
+ * @returns {Answer | undefined} There is at most one.
+ */
+export function findActiveAnswer(conversation) {
+  return listAnswers(conversation).find((answer) => answer.state === "active");
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {?string} lastId
+ * @returns {Message[]} From the first question to `lastId`. Questions and answers alternate.
+ */
+export function listPath(conversation, lastId = conversation.leafId) {
+  const path = [];
+  for (const message of conversation.messages.toReversed()) {
+    if (message.id === (path.length ? path[path.length - 1].parentId : lastId)) path.push(message);
+  }
+  return path.reverse();
+}
+
+/**
+ * Shows the newest path through the message `messageId`.
+ * @param {Conversation} conversation
+ * @param {string} messageId
+ * @returns {void}
+ */
+export function selectVersion(conversation, messageId) {
+  const subtreeIds = new Set([messageId]);
+  for (const message of conversation.messages) {
+    if (message.parentId && subtreeIds.has(message.parentId)) subtreeIds.add(message.id);
+  }
+  conversation.leafId = [...subtreeIds][subtreeIds.size - 1];
+}
+
+/**
+ * A question that was refused for its length is left out, or it would block every later one. One that has no answer
+ * joins the next, since many chat templates need alternating roles.
+ * @param {Message[]} path Ends with a question.
+ * @returns {{role: string, content: string}[]}
+ */
+export function buildRequestMessages(path) {
+  /** @type {{role: string, content: string}[]} */
+  const messages = [];
+  path.forEach((message, index) => {
+    const [nextMessage, previousMessage] = [path[index + 1], messages.at(-1)];
+    const content = message.role === "user" ? formatQuestion(message) : message.content;
+    if (!content || (nextMessage?.role === "assistant" && nextMessage.state === "refused")) return;
+    if (previousMessage?.role === message.role) previousMessage.content += `\n\n${content}`;
+    else messages.push({ role: message.role, content });
+  });
+  return messages;
+}
+
+/**
+ * @param {Question} question
+ * @returns {string}
+ */
+function formatQuestion({ content, attachments }) {
+  const files = attachments.map(({ name, text }) => `<file name=${JSON.stringify(name)}>\n${text}\n</file>`);
+  return [...files, content].filter(Boolean).join("\n\n");
+}

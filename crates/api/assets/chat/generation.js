@@ -1,0 +1,169 @@
+// Streams one answer into storage, and retries it until it ends.
+//
+// An attempt repeats the text of the earlier ones, since it has the same seed. The stored text is only ever extended.
+
+import { ApiError, describeError, waitMilliseconds } from "../api.js";
+import { selectServer } from "../failover.js";
+import { buildRequestMessages, findActiveAnswer, generateId, listPath } from "./conversation.js";
+import { explainOverflow } from "./overflow.js";
+import { ProgressTracker } from "./progress.js";
+import { updateConversation } from "./storage.js";
+import { streamChat } from "./stream.js";
+
+/**
+ * @import {Answer, Conversation} from "./conversation.js"
+ * @typedef {{content: string, reasoning: string}} AnswerText
+ */
+
+const FIRST_RETRY_DELAY_MILLISECONDS = 500;
+const MAX_RETRY_DELAY_MILLISECONDS = 8000;
+/** After this many attempts in a row that fail within the stored text, a further one would only waste the cluster's time. */
+const MAX_REPEATED_FAILURE_COUNT = 4;
+const TEXT_FIELDS = /** @type {const} */ (["reasoning", "content"]);
+
+export class Generation {
+  #controller = new AbortController();
+  #retryDelayMilliseconds = FIRST_RETRY_DELAY_MILLISECONDS;
+  #repeatedFailureCount = 0;
+  #hasReceivedChunk = false;
+  #conversationId;
+  #answer;
+  #path;
+
+  /**
+   * @param {Conversation} conversation
+   * @param {Answer} answer Active, and owned by this tab.
+   */
+  constructor(conversation, answer) {
+    this.#conversationId = conversation.id;
+    this.#answer = answer;
+    this.#path = listPath(conversation, answer.parentId);
+    this.#runAttempts();
+  }
+
+  /** @returns {void} */
+  cancelRequest() {
+    this.#controller.abort();
+  }
+
+  /** @returns {Promise<void>} */
+  async #runAttempts() {
+    while (!this.#controller.signal.aborted) {
+      try {
+        const state = await this.#receiveAnswer();
+        const explanation = state === "complete" ? { notice: "" } : await explainOverflow(this.#path, this.#answer.firstSentIndex);
+        return await this.#storeFields({ state, progress: null, ...explanation });
+      } catch (error) {
+        if (error instanceof ApiError && !error.body.retryable) {
+          return this.#storeFields({ state: "failed", progress: null, notice: describeRefusal(error) });
+        }
+        if (error instanceof ApiError && this.#hasReceivedChunk && ++this.#repeatedFailureCount === MAX_REPEATED_FAILURE_COUNT) {
+          return this.#storeFields({ state: "failed", progress: null, notice: "The model was interrupted several times." });
+        }
+        await this.#storeFields({ progress: null, notice: `${describeOutage(error)} Trying again automatically…` });
+        await Promise.all([selectServer(), waitMilliseconds(this.#retryDelayMilliseconds)]);
+        this.#retryDelayMilliseconds = Math.min(2 * this.#retryDelayMilliseconds, MAX_RETRY_DELAY_MILLISECONDS);
+      }
+    }
+  }
+
+  /** @returns {Promise<"complete" | "truncated" | "refused">} */
+  async #receiveAnswer() {
+    const body = { messages: buildRequestMessages(this.#path.slice(this.#answer.firstSentIndex)), ...this.#answer.options };
+    const text = { content: "", reasoning: "" };
+    const tracker = new ProgressTracker();
+    let finishReason = "";
+    this.#hasReceivedChunk = false;
+    try {
+      for await (const events of streamChat(body, this.#controller.signal)) {
+        /** @type {Partial<Answer>} */
+        let fields = {};
+        for (const event of events.filter(({ name }) => name !== "error")) {
+          if (event.name !== "chunk") {
+            fields = tracker.describeEvent(event);
+            continue;
+          }
+          const [choice] = event.value.choices;
+          text.content += choice?.delta.content ?? "";
+          text.reasoning += choice?.delta.reasoning_content ?? "";
+          finishReason = choice?.finish_reason ?? finishReason;
+          fields = { notice: "", progress: null, tokenCount: event.value.usage?.total_tokens ?? 0 };
+          this.#hasReceivedChunk = true;
+        }
+        if (events.length) await this.#storeText(text, Boolean(finishReason), fields);
+      }
+    } catch (error) {
+      if (error instanceof ApiError && ["context_length_exceeded", "body_too_large"].includes(error.body.code)) return "refused";
+      throw error;
+    }
+    // The request sets no token limit, so only the context can have ended it.
+    return finishReason === "length" ? "truncated" : "complete";
+  }
+
+  /**
+   * @param {AnswerText} text All that the current attempt has received.
+   * @param {boolean} isFinal
+   * @param {Partial<Answer>} fields
+   * @returns {Promise<void>}
+   */
+  #storeText(text, isFinal, fields) {
+    return this.#updateAnswer((answer, conversation) => {
+      Object.assign(answer, fields);
+      const [receivedLength, storedLength] = [text, answer].map(({ content, reasoning }) => content.length + reasoning.length);
+      if (!isFinal && TEXT_FIELDS.every((field) => answer[field].startsWith(text[field]))) {
+        const isReplaying = !answer.notice && receivedLength < storedLength;
+        if (isReplaying) Object.assign(answer, { notice: "Resuming the answer…", progress: receivedLength / storedLength });
+        return;
+      }
+      if (!TEXT_FIELDS.every((field) => text[field].startsWith(answer[field]))) {
+        const notice = "The model has changed, and its answer is the next version.";
+        const earlierVersion = { ...answer, id: generateId(), state: /** @type {const} */ ("failed"), notice, progress: null };
+        conversation.messages.splice(conversation.messages.indexOf(answer), 0, earlierVersion);
+      }
+      Object.assign(answer, text);
+      this.#retryDelayMilliseconds = FIRST_RETRY_DELAY_MILLISECONDS;
+      this.#repeatedFailureCount = 0;
+    });
+  }
+
+  /**
+   * @param {Partial<Answer>} fields
+   * @returns {Promise<void>}
+   */
+  #storeFields(fields) {
+    return this.#updateAnswer((answer) => Object.assign(answer, fields));
+  }
+
+  /**
+   * Changes nothing once the answer was stopped, deleted or taken over by another tab.
+   * @param {(answer: Answer, conversation: Conversation) => void} applyChange
+   * @returns {Promise<void>}
+   */
+  async #updateAnswer(applyChange) {
+    await updateConversation(this.#conversationId, (conversation) => {
+      const answer = findActiveAnswer(conversation);
+      if (this.#controller.signal.aborted || answer?.id !== this.#answer.id || answer.tabId !== this.#answer.tabId) return false;
+      applyChange(answer, conversation);
+    });
+  }
+}
+
+/**
+ * The server's message names stages and voters, which are no concern of this page's user.
+ * @param {unknown} error A retryable one.
+ * @returns {string}
+ */
+function describeOutage(error) {
+  if (!(error instanceof ApiError)) return "No connection. You may be offline, or the machines or their sharing may be switched off.";
+  if (error.body.code === "queue_full") return "The model is busy with other requests.";
+  if (error.body.code === "not_serving") return "The model is not ready: it is starting, or a machine that it needs is off.";
+  return "The answer was interrupted.";
+}
+
+/**
+ * @param {ApiError} error
+ * @returns {string}
+ */
+function describeRefusal(error) {
+  return error.body.code === "request_cancelled" ? "An administrator cancelled this request." : describeError(error);
+}

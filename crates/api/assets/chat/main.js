@@ -1,0 +1,65 @@
+// The chat page. It renders what is stored; `actions.js` and `generation.js` change that.
+
+import { describeError } from "../api.js";
+import { getElement, setUpThemeButton } from "../dom.js";
+import { formatCount } from "../format.js";
+import { renderComposer } from "./composer.js";
+import { createConversation, listPath } from "./conversation.js";
+import { hasUnsavedDraft, loadDraft } from "./drafts.js";
+import { fetchModel, getModel } from "./model.js";
+import { NEW_CHAT_ID, getOpenId, openConversation } from "./navigation.js";
+import { renderSidebar } from "./sidebar.js";
+import { getConversation, hasUnsavedConversation, listConversations, loadConversations, watchConversations } from "./storage.js";
+import { superviseAnswers } from "./supervisor.js";
+import { renderTranscript, setUpScrolling } from "./transcript.js";
+
+const MODEL_REFRESH_INTERVAL_MILLISECONDS = 10_000;
+
+/** @returns {void} */
+function renderPage() {
+  const id = getOpenId() ?? NEW_CHAT_ID;
+  const conversation = getConversation(id) ?? createConversation(id);
+  renderSidebar();
+  renderTranscript(conversation);
+  renderComposer(conversation);
+  renderStorageWarning();
+
+  const answers = listPath(conversation).filter((message) => message.role === "assistant");
+  const tokenCount = answers.findLast((answer) => answer.tokenCount)?.tokenCount;
+  const [contextLength, omittedCount] = [getModel()?.context_length, answers.at(-1)?.firstSentIndex];
+  const notes = [
+    tokenCount && contextLength && `${formatCount(tokenCount)} of ${formatCount(contextLength, "token")} used.`,
+    omittedCount && `The model no longer sees the first ${omittedCount} messages.`,
+  ];
+  getElement("context-usage").textContent = notes.filter(Boolean).join(" ");
+}
+
+/** @returns {void} */
+function renderStorageWarning() {
+  const hasUnsavedText = hasUnsavedConversation() || hasUnsavedDraft();
+  getElement("storage-warning").hidden = !hasUnsavedText;
+  window.onbeforeunload = hasUnsavedText ? (event) => event.preventDefault() : null;
+}
+
+/** @returns {Promise<void>} */
+async function refreshModel() {
+  getElement("model-name").textContent = await fetchModel().then(
+    (model) => (model ? `${model.id}, running on your own machines` : "The model is not ready yet."),
+    describeError,
+  );
+  renderPage();
+  setTimeout(refreshModel, MODEL_REFRESH_INTERVAL_MILLISECONDS);
+}
+
+setUpThemeButton();
+setUpScrolling();
+await loadConversations();
+watchConversations(renderPage);
+addEventListener("conversationopen", renderPage);
+addEventListener("draftchange", renderStorageWarning);
+// A page from the back-forward cache has missed the other tabs' changes.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
+getElement("new-chat").onclick = () => openConversation(NEW_CHAT_ID);
+openConversation(getOpenId() ?? (loadDraft(NEW_CHAT_ID) ? null : listConversations()[0]?.id) ?? NEW_CHAT_ID);
+superviseAnswers();
+refreshModel();

@@ -1,0 +1,83 @@
+// Shows an answer, which the server parses. Text that is not parsed yet, or cannot be, is shown as it stands.
+
+import { fetchJson, waitMilliseconds } from "../api.js";
+import { createCopyButton, createElement, updateChildren } from "../dom.js";
+
+/** @typedef {string | {tag: keyof HTMLElementTagNameMap, attribute?: string, children: MarkdownNode[]}} MarkdownNode */
+
+/** The time between two requests for a growing text. It grows with the text, which bounds the traffic to 50 kB/s. */
+const MIN_INTERVAL_MILLISECONDS = 100;
+const INTERVAL_MILLISECONDS_PER_CHARACTER = 0.02;
+/** Text that is not parsed yet is appended to the last of these elements, where it most likely belongs. */
+const BLOCK_TAGS = /^(p|pre|blockquote|[ou]l|li|table|t[rhd]|h\d)$/;
+
+export class MarkdownView {
+  element = createElement("div", "markdown");
+  #text = "";
+  /** @type {{text: string, nodes: MarkdownNode[]}} */
+  #parsed = { text: "", nodes: [] };
+
+  /**
+   * @param {string} text
+   * @returns {void}
+   */
+  showText(text) {
+    this.#text = text;
+    this.#renderText();
+    if (this.element.ariaBusy !== "true") this.#parseText();
+  }
+
+  /** @returns {Promise<void>} */
+  async #parseText() {
+    this.element.ariaBusy = "true";
+    try {
+      for (let text = this.#text; text !== this.#parsed.text; text = this.#text) {
+        this.#parsed = { text, nodes: await fetchJson("/chat/markdown", { text }) };
+        this.#renderText();
+        await waitMilliseconds(MIN_INTERVAL_MILLISECONDS + INTERVAL_MILLISECONDS_PER_CHARACTER * text.length);
+      }
+    } catch {
+      // The text stays plain until the next call of `showText`.
+    }
+    this.element.ariaBusy = "false";
+  }
+
+  /** @returns {void} */
+  #renderText() {
+    const { text, nodes } = this.#text.startsWith(this.#parsed.text) ? this.#parsed : { text: "", nodes: [] };
+    // The parser drops trailing white space.
+    const remainder = this.#text.slice(text.trimEnd().length);
+    updateChildren(this.element, (remainder.trim() ? appendText(nodes, remainder) : nodes).map(createNode));
+  }
+}
+
+/**
+ * @param {MarkdownNode[]} nodes
+ * @param {string} text
+ * @returns {MarkdownNode[]}
+ */
+function appendText(nodes, text) {
+  const lastNode = nodes.at(-1);
+  if (typeof lastNode === "string") return nodes.with(-1, lastNode.trimEnd() + text);
+  if (!lastNode || !BLOCK_TAGS.test(lastNode.tag)) return [...nodes, text];
+  return nodes.with(-1, { ...lastNode, children: appendText(lastNode.children, text) });
+}
+
+/**
+ * @param {MarkdownNode} node
+ * @returns {HTMLElement | string}
+ */
+function createNode(node) {
+  if (typeof node === "string") return node;
+  const { tag, attribute, children } = node;
+  const element = createElement(tag, "", children.map(createNode));
+  if (tag === "a") {
+    if (!children.length) element.append(attribute ?? "");
+    return Object.assign(element, { href: attribute, title: attribute, target: "_blank", rel: "noopener noreferrer" });
+  }
+  if (tag === "li" && attribute) element.style.listStyleType = JSON.stringify(`${attribute} `);
+  if (tag !== "pre") return element;
+  const copyButton = createCopyButton("quiet", "Copy code", (button) => button.closest("figure")?.lastChild?.textContent ?? "");
+  const caption = createElement("figcaption", "", createElement("span", "", attribute), copyButton);
+  return createElement("figure", "", caption, Object.assign(element, { tabIndex: 0 }));
+}

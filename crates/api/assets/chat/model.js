@@ -1,0 +1,32 @@
+// The served model, and the user's choice of whether it thinks.
+
+import { fetchJson } from "../api.js";
+
+/** @typedef {{id: string, context_length: number, supports_thinking: boolean}} Model */
+
+/** @type {Model | undefined} */
+let model;
+
+/** @returns {Model | undefined} The one that was last fetched. */
+export function getModel() {
+  return model;
+}
+
+/** @returns {Promise<Model | undefined>} */
+export async function fetchModel() {
+  [model] = (await fetchJson("/v1/models")).data;
+  return model;
+}
+
+/** @returns {boolean} */
+export function isThinkingEnabled() {
+  return localStorage.getItem("thinking") !== "false";
+}
+
+/**
+ * @param {boolean} isEnabled
+ * @returns {void}
+ */
+export function setThinkingEnabled(isEnabled) {
+  localStorage.setItem("thinking", String(isEnabled));
+}

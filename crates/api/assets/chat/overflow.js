@@ -1,0 +1,68 @@
+// Explains a request that does not fit the context. It counts tokens first, so that it offers only remedies that work.
+
+import { ApiError, fetchJson } from "../api.js";
+import { formatCount } from "../format.js";
+import { buildRequestMessages } from "./conversation.js";
+import { fetchModel } from "./model.js";
+
+/** @import {Answer, Message} from "./conversation.js" */
+
+/** A trimmed prompt has at most this part of the former one, or of the context, which leaves room for several turns. */
+const TRIMMED_FRACTION = 0.6;
+/** A question that takes more of the context than this leaves no room for an answer. */
+const MAX_QUESTION_FRACTION = 0.95;
+/** The part of the context that the user is told to shorten a question to. */
+const SUGGESTED_QUESTION_FRACTION = 0.8;
+
+/**
+ * @param {Message[]} path Ends with the question.
+ * @param {number} firstSentIndex Of the request that did not fit.
+ * @returns {Promise<Pick<Answer, "notice" | "remedies">>}
+ */
+export async function explainOverflow(path, firstSentIndex) {
+  const questionIndex = path.length - 1;
+  const countFromIndex = (/** @type {number} */ index) => countTokens(path.slice(index));
+  const [promptCount, questionCount] = [await countFromIndex(firstSentIndex), await countFromIndex(questionIndex)];
+  const contextCount = (await fetchModel())?.context_length ?? 0;
+  const limit = `the model holds ${formatCount(contextCount, "token")}, including its answer`;
+  if (questionCount === promptCount || questionCount > MAX_QUESTION_FRACTION * contextCount) {
+    const characters = formatCount(buildRequestMessages(path.slice(-1))[0].content.length, "character");
+    const size = Number.isFinite(questionCount) ? `${formatCount(questionCount, "token")} (${characters})` : characters;
+    return { notice: `Your message has ${size}, and ${limit}. ${suggestReduction(questionCount, contextCount)}`, remedies: null };
+  }
+
+  // A binary search over turns, each of which is two messages.
+  const targetCount = TRIMMED_FRACTION * Math.min(promptCount, contextCount);
+  let [lowTurn, highTurn] = [firstSentIndex / 2 + 1, questionIndex / 2];
+  while (lowTurn < highTurn) {
+    const turn = Math.floor((lowTurn + highTurn) / 2);
+    if ((await countFromIndex(2 * turn)) <= targetCount) highTurn = turn;
+    else lowTurn = turn + 1;
+  }
+  const size = Number.isFinite(promptCount) ? ` has ${formatCount(promptCount, "token")}` : " is too long";
+  return { notice: `This conversation${size}, and ${limit}.`, remedies: { firstSentIndex: 2 * lowTurn } };
+}
+
+/**
+ * @param {number} questionCount
+ * @param {number} contextCount
+ * @returns {string}
+ */
+function suggestReduction(questionCount, contextCount) {
+  const percent = Math.ceil(100 - (100 * SUGGESTED_QUESTION_FRACTION * contextCount) / questionCount);
+  if (percent <= 0) return "Ask for a shorter answer.";
+  return `Shorten it${percent < 100 ? ` by about ${percent}%` : ""}, or split it over several chats.`;
+}
+
+/**
+ * @param {Message[]} path
+ * @returns {Promise<number>} Infinite if the text is too large to send.
+ */
+async function countTokens(path) {
+  try {
+    return (await fetchJson("/v1/messages/count_tokens", { messages: buildRequestMessages(path) })).input_tokens;
+  } catch (error) {
+    if (error instanceof ApiError && error.body.code === "body_too_large") return Infinity;
+    throw error;
+  }
+}

@@ -1,0 +1,55 @@
+// Reads the server-sent events of a chat completion.
+
+import { ApiError, sendRequest } from "../api.js";
+
+/** @typedef {{name: string, value: any}} StreamEvent A `chunk`, or a comment such as `queue-position` or `prefill`. */
+
+/** Two of the server's keep-alive intervals. */
+const SILENCE_TIMEOUT_MILLISECONDS = 20_000;
+const SILENCE_CHECK_INTERVAL_MILLISECONDS = 1000;
+
+/**
+ * Yields the events of each network read together. It throws unless the stream ends with `[DONE]`.
+ * @param {object} body
+ * @param {AbortSignal} signal
+ * @returns {AsyncGenerator<StreamEvent[]>}
+ */
+export async function* streamChat(body, signal) {
+  const controller = new AbortController();
+  // Timers stop while a laptop sleeps, so silence is measured by the wall clock.
+  let lastReadTime = Date.now();
+  const checkSilence = () => Date.now() - lastReadTime > SILENCE_TIMEOUT_MILLISECONDS && controller.abort();
+  const timer = setInterval(checkSilence, SILENCE_CHECK_INTERVAL_MILLISECONDS);
+  try {
+    const streamBody = { ...body, stream: true, stream_options: { include_usage: true } };
+    const response = await sendRequest("/v1/chat/completions", streamBody, AbortSignal.any([signal, controller.signal]));
+    const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
+    let partialLine = "";
+    for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+      lastReadTime = Date.now();
+      const lines = (partialLine + piece.value).split("\n");
+      partialLine = lines.pop() ?? "";
+      const events = lines.flatMap(parseLine);
+      yield events;
+      const failure = events.find(({ name }) => name === "error");
+      if (failure) throw new ApiError(failure.value);
+      if (lines.includes("data: [DONE]")) return;
+    }
+    throw new Error("the stream ended without [DONE]");
+  } finally {
+    clearInterval(timer);
+    controller.abort();
+  }
+}
+
+/**
+ * @param {string} line
+ * @returns {StreamEvent[]} One event or none.
+ */
+function parseLine(line) {
+  const comment = line.match(/^: (queue-position|prefill|waiting) (.+)/s);
+  if (comment) return [{ name: comment[1], value: JSON.parse(comment[2]) }];
+  if (!line.startsWith("data: {")) return [];
+  const chunk = JSON.parse(line.slice("data: ".length));
+  return [chunk.error ? { name: "error", value: chunk.error } : { name: "chunk", value: chunk }];
+}

@@ -1,0 +1,129 @@
+// What the chat page shows and sends.
+
+import assert from "node:assert/strict";
+import { DEVICES, MARKUP, testPage } from "./browser.js";
+import { SCRIPTED_CHAT_URL, clickButton, completeTurn, getComposer, readMessages, recordRequests, waitForState } from "./chat_page.js";
+
+for (const [deviceName, options] of DEVICES) {
+  testPage(`Markdown is rendered and markup stays text on ${deviceName}`, async (page) => {
+    const answer = [
+      `<think>${MARKUP}</think># Title`,
+      `Some **bold *and* more**, \`a<b>\`, snake_case_name, 2*3*4 and ${MARKUP}`,
+      "1. one\n   - nested\n2. two",
+      "| A | B |\n|---|---|\n| 1 | 2 |",
+      `> quoted\n\n\`\`\`html\n<script>alert(1)</script> ${"wide ".repeat(40)}\n\`\`\``,
+      "[bad](javascript:alert(1)) ![picture](https://example.invalid/a.png)",
+    ];
+    await page.goto(SCRIPTED_CHAT_URL);
+    await completeTurn(page, `[gap 2] [[${answer.join("\n\n")}]]`);
+    const readTexts = (selector) => readMessages(page, `.assistant ${selector}`);
+    assert.deepEqual(await readTexts("details span"), [MARKUP]);
+    assert.deepEqual(await readTexts(":is(h2, em, p > code, ol ul li, td, blockquote, a)"), [
+      ...["Title", "and", "a<b>", "nested", "1", "2", "quoted", "picture"],
+    ]);
+    assert.match((await readTexts("pre"))[0], /^<script>alert\(1\)<\/script> wide/);
+    assert.match((await readTexts("p"))[0], /snake_case_name, 2\*3\*4 and <img/);
+  }, options);
+}
+
+testPage("an answer is shown as plain text while its Markdown cannot be parsed", async (page) => {
+  await page.route("**/chat/markdown", (route) => route.abort());
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, `[[**bold** ${MARKUP}]]`);
+  assert.deepEqual(await readMessages(page, ".assistant"), [`**bold** ${MARKUP}`]);
+});
+
+testPage("a request has no sampling values, and follows the thinking switch", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  const requests = recordRequests(page);
+  await page.getByRole("switch", { name: "Thinking" }).uncheck();
+  await page.reload();
+  await completeTurn(page, "[[One]]");
+  await page.getByRole("switch", { name: "Thinking" }).check();
+  await completeTurn(page, "[[Two]]");
+  assert.deepEqual(requests.map((request) => request.enable_thinking), [false, true]);
+  assert.deepEqual(Object.keys(requests[0]), ["messages", "seed", "template_unix_seconds", "enable_thinking", "stream", "stream_options"]);
+});
+
+testPage("regenerating and editing add versions", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  const requests = recordRequests(page);
+  await completeTurn(page, "[[One]]");
+  await completeTurn(page, "[[Two]]");
+  await clickButton(page, "Regenerate");
+  await page.locator(".answer[data-state=complete]").getByText("2 / 2").waitFor();
+  assert.deepEqual(requests[2].messages, requests[1].messages);
+  assert.notEqual(requests[2].seed, requests[1].seed);
+
+  await page.getByRole("button", { name: "Edit" }).first().click();
+  await page.getByLabel("Edited text").fill("[[Edited]]");
+  await clickButton(page, "Save and ask");
+  await page.locator(".question").getByText("2 / 2").waitFor();
+  await waitForState(page, "complete");
+  await page.reload();
+  assert.deepEqual(await readMessages(page), ["[[Edited]]", "Edited"]);
+  await clickButton(page, "Previous version");
+  await page.getByText("1 / 2").waitFor();
+  assert.deepEqual(await readMessages(page), ["[[One]]", "One", "[[Two]]", "Two"]);
+});
+
+testPage("an answer and its code are copied", async (page) => {
+  const answer = "**Run** this:\n\n```sh\nls\n```";
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, `[[${answer}]]`);
+  for (const [buttonName, expected] of [["Copy", answer], ["Copy code", "ls\n"]]) {
+    await clickButton(page, buttonName);
+    await getComposer(page).clear();
+    await getComposer(page).press("Control+V");
+    assert.equal(await getComposer(page).inputValue(), expected);
+  }
+});
+
+testPage("text files are attached in any Unicode encoding, and other files are refused", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  const requests = recordRequests(page);
+  const files = {
+    "utf8.txt": Buffer.from("\ufeffCafé\r\nmenu"),
+    "utf16.txt": Buffer.from("\ufeffCafé\r\nmenu", "utf16le"),
+    "unwanted.txt": Buffer.from("text"),
+    "logo.png": Buffer.from([0x89, 0x50, 0x4e, 0x47, 0]),
+    "huge.txt": Buffer.alloc(3_000_000, "a"),
+  };
+  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Attach a text file")]);
+  await chooser.setFiles(Object.entries(files).map(([name, buffer]) => ({ name, buffer, mimeType: "text/plain" })));
+  await page.getByText(/logo.png” is not plain text.*huge.txt” has 3 MB, and a file may have 2 MB/).waitFor();
+  await page.reload();
+  await clickButton(page, "Remove unwanted.txt");
+  await completeTurn(page, "[[Read]]");
+  const expectedFiles = ["utf8.txt", "utf16.txt"].map((name) => `<file name="${name}">\nCafé\nmenu\n</file>\n\n`);
+  assert.equal(requests[0].messages[0].content, `${expectedFiles.join("")}[[Read]]`);
+});
+
+testPage("a document that is too long gets the numbers, and no button that cannot work", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, "[[First]]");
+  await completeTurn(page, "word ".repeat(8000), "refused");
+  await page.getByText(/has 40,0\d\d tokens \(40,000 characters\), and the model holds 32,768 tokens.* by about 35%/).waitFor();
+  assert.equal(await page.locator(".answer-notice button").count(), 0);
+});
+
+for (const [buttonName, expectedAnswers] of [["Continue without the oldest messages", ["1", "2", "3"]], ["Ask in a new chat", ["3"]]]) {
+  testPage(`“${buttonName}” gets an answer when the context is full`, async (page) => {
+    await page.goto(SCRIPTED_CHAT_URL);
+    await completeTurn(page, "[[1]]");
+    await completeTurn(page, `${"word ".repeat(4000)}[[2]]`);
+    await completeTurn(page, `${"word ".repeat(4000)}[[3]]`, "refused");
+    await clickButton(page, buttonName);
+    await waitForState(page, "complete");
+    assert.deepEqual(await readMessages(page, ".assistant"), expectedAnswers);
+    assert.equal(await page.getByText("no longer sees the first 4 messages").isVisible(), expectedAnswers.length > 1);
+  });
+}
+
+testPage("an answer that the context cut off stays marked", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, `${"word ".repeat(6400)}[[1]]`);
+  await completeTurn(page, `[[${"long ".repeat(100)}]]`, "truncated");
+  await completeTurn(page, "[[3]]", "refused");
+  await page.getByText("This answer is incomplete").waitFor();
+});

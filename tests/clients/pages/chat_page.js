@@ -1,0 +1,61 @@
+// Operates the chat page.
+
+/** @import {Locator, Page} from "playwright-core" */
+
+/** Its answers are dictated by the prompt; see crates/api/examples/scripted_server.rs. */
+export const SCRIPTED_CHAT_URL = `${process.env.SCRIPTED_URL}/chat`;
+
+/** @type {(page: Page) => Locator} */
+export const getComposer = (page) => page.getByRole("textbox", { name: "Message" });
+
+/** @type {(page: Page, name: string | RegExp) => Promise<void>} */
+export const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).last().click();
+
+/** @type {(page: Page, text: string) => Promise<void>} */
+export const waitForAnswerText = (page, text) => page.locator(".assistant", { hasText: text }).waitFor();
+
+/** @type {(page: Page, state: string) => Promise<void>} */
+export const waitForState = (page, state) => page.locator(`.answer:last-child[data-state=${state}]`).waitFor();
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ * @returns {Promise<void>} Resolves once the message is in the transcript.
+ */
+export async function sendMessage(page, text) {
+  await getComposer(page).fill(text);
+  const answerCount = await page.locator(".answer").count();
+  await getComposer(page).press("Enter");
+  await page.locator(".answer").nth(answerCount).waitFor();
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ * @param {string} expectedState
+ * @returns {Promise<void>}
+ */
+export async function completeTurn(page, text, expectedState = "complete") {
+  await sendMessage(page, text);
+  await waitForState(page, expectedState);
+}
+
+/**
+ * @param {Page} page
+ * @param {string} selector
+ * @returns {Promise<string[]>} The texts, once all Markdown is parsed.
+ */
+export async function readMessages(page, selector = ".message") {
+  await page.locator("#messages:has(.answer):not(:has([aria-busy=true]))").waitFor();
+  return page.locator(selector).allTextContents();
+}
+
+/**
+ * @param {Page} page
+ * @returns {any[]} The bodies of the completion requests of all tabs. It grows as they are sent.
+ */
+export function recordRequests(page) {
+  const bodies = [];
+  page.context().on("request", (request) => request.url().endsWith("/chat/completions") && bodies.push(request.postDataJSON()));
+  return bodies;
+}
