@@ -2,7 +2,7 @@
 
 import { getServerUrl, selectServer } from "./failover.js";
 import { formatSentence } from "./format.js";
-import { KEY_ERRORS, askForKey, getKey } from "./key.js";
+import { KEY_ERRORS, getKey, getRevocation, reportKeyError } from "./key.js";
 
 /** @typedef {{message: string, code: string, retryable: boolean, prompt_tokens?: number, context_tokens?: number}} ErrorBody */
 
@@ -26,13 +26,15 @@ export class ApiError extends Error {
 export async function sendRequest(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS)) {
   const headers = { "Content-Type": "application/json", Authorization: `Bearer ${getKey()}` };
   const request = fetch(getServerUrl() + path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
-  request.catch(selectServer);
-  const response = await request;
+  const response = await request.catch((networkError) => {
+    selectServer();
+    const revocation = getRevocation();
+    throw revocation ? new ApiError(revocation) : networkError;
+  });
   if (response.ok) return response;
-  const error = new ApiError((await response.json()).error);
-  const keyProblem = KEY_ERRORS.get(error.body.code);
-  if (keyProblem) askForKey(keyProblem);
-  throw error;
+  const { error } = await response.json();
+  reportKeyError(error);
+  throw new ApiError(error);
 }
 
 /**

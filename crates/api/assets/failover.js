@@ -1,6 +1,6 @@
 // Selects the machine that gets the page's requests. The page keeps its origin, and with it its stored conversations.
 
-import { getKey } from "./key.js";
+import { getKey, reportKeyError } from "./key.js";
 
 /** @typedef {{cluster_id: string, key_name: ?string, name_url: ?string, urls: string[]}} Sharing */
 
@@ -52,6 +52,7 @@ async function probeServer(url) {
   const headers = { Authorization: `Bearer ${getKey()}` };
   const response = await fetch(`${url}/cluster/sharing`, { headers, signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLISECONDS) });
   const reply = await response.json();
+  if (!response.ok && url === serverUrl) reportKeyError(reply.error);
   if (!response.ok || (sharing && reply.cluster_id !== sharing.cluster_id)) throw new Error(`${url} does not serve this cluster`);
   return { url, reply };
 }

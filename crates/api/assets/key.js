@@ -2,6 +2,8 @@
 
 import { createElement, openDialog } from "./dom.js";
 
+/** @import {ErrorBody} from "./api.js" */
+
 /** The error codes that refuse a key, and what each means to its user. */
 export const KEY_ERRORS = new Map([
   ["invalid_api_key", "This browser’s key is wrong or missing."],
@@ -10,17 +12,35 @@ export const KEY_ERRORS = new Map([
 ]);
 
 let isDialogDismissed = false;
+/** @type {?ErrorBody} */
+let revocation = null;
 
 /** @returns {?string} */
 export function getKey() {
   return localStorage.getItem("key");
 }
 
+/** @returns {?ErrorBody} The error that ended the key for good. It explains why a shared address then closes. */
+export function getRevocation() {
+  return revocation;
+}
+
+/**
+ * @param {ErrorBody} error Ignored unless it refuses the key.
+ * @returns {void}
+ */
+export function reportKeyError(error) {
+  const reason = KEY_ERRORS.get(error.code);
+  if (!reason) return;
+  if (error.code !== "invalid_api_key") revocation = error;
+  askForKey(reason);
+}
+
 /**
  * @param {string} reason Why the stored key, if there is one, was refused.
  * @returns {void}
  */
-export function askForKey(reason) {
+function askForKey(reason) {
   if (isDialogDismissed || document.querySelector("dialog")) return;
   const field = Object.assign(createElement("input"), { type: "password", required: true, pattern: "[ -~]+" });
   const label = createElement("label", "", "Enter the key that you were given.", field);

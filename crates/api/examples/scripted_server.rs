@@ -4,6 +4,7 @@
 //! These directives apply if they follow the previous answer's `]]`:
 //!
 //! - `[wait SECONDS]` queues the request first.
+//! - `[prefill SECONDS]` is the time that the prompt takes.
 //! - `[gap MILLISECONDS]` is the time before each token.
 //! - `[fail]` breaks the chain after the last token, and `[fail once]` halfway through the first attempt.
 //!
@@ -12,7 +13,7 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
-use layerpool_types::{GenerationError, GenerationEvent};
+use layerpool_types::{GenerationError, GenerationEvent, PrefillProgress};
 use std::collections::HashMap;
 use std::time::Duration;
 use support::{Job, ScriptedBackend};
@@ -42,6 +43,18 @@ async fn answer_job(job: Job, attempt_count: u32) {
     if let Some(seconds) = find_number("[wait ") {
         job.send_events([GenerationEvent::Queued { position: QUEUE_POSITION }]).await;
         sleep(Duration::from_secs(seconds)).await;
+    }
+    let (prefill_seconds, prompt_tokens) =
+        (find_number("[prefill ").unwrap_or(0) as u32, job.request.prompt.len() as u32);
+    for second in 0..prefill_seconds {
+        let processed_tokens = prompt_tokens * second / prefill_seconds;
+        job.send_events([GenerationEvent::Prefill(PrefillProgress {
+            processed_tokens,
+            prompt_tokens,
+            remaining_seconds: Some((prefill_seconds - second) as f32),
+        })])
+        .await;
+        sleep(Duration::from_secs(1)).await;
     }
     let answer = find_between("[[", "]]").unwrap_or_default().replace("{attempt}", &attempt_count.to_string());
     let mut events = job.build_answer(&answer);

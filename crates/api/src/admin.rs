@@ -13,8 +13,13 @@ pub enum AdminCommand {
     Approve { code: String },
     /// Changes the model, the session count or the context. `None` keeps the current value.
     SetModel { source: Option<String>, sessions: Option<u32>, context_tokens: Option<u32> },
-    /// Frees this node's memory at once, until `Resume` or for `duration_seconds`.
-    Pause { duration_seconds: Option<u64> },
+    /// Frees this node's memory at once, until `Resume` or for `duration_seconds`. With `handover`, it first
+    /// drains, and is refused if the other nodes cannot take its layers.
+    Pause {
+        duration_seconds: Option<u64>,
+        #[serde(default)]
+        handover: bool,
+    },
     /// Ends a pause or a drain.
     Resume,
     /// Changes this node's memory budget.

@@ -1,5 +1,6 @@
 //! The JSON of `/cluster/status` and `/cluster/plans`. Nodes are referred to by their unique display names.
 
+pub use layerpool_types::Progress;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -10,11 +11,16 @@ pub struct ClusterStatus {
     pub explanation: String,
     /// Memory that the pool lacks for the model; zero when it fits.
     pub shortfall_bytes: u64,
+    /// The budgets of the running nodes, without the memory that their owners have taken back.
+    #[serde(default)]
+    pub pooled_bytes: u64,
     /// The newest plan that has activated; zero before the first.
     pub epoch: u64,
     pub leader: Option<String>,
     pub voters: Vec<String>,
     pub model: Option<ModelStatus>,
+    /// Present while some node downloads or hashes a model source.
+    pub model_preparation: Option<PreparationStatus>,
     pub members: Vec<MemberStatus>,
     /// Chains that have activated.
     pub chains: Vec<ChainStatus>,
@@ -58,7 +64,7 @@ pub struct MemberStatus {
     pub name: String,
     pub state: MemberState,
     pub budget_bytes: u64,
-    /// Weights, cache and scratch of all stages on this node.
+    /// Weights, cache and scratch of all stages on this node; zero while it has freed its memory.
     pub assigned_bytes: u64,
     /// Why the node is or is not used.
     pub reason: String,
@@ -108,6 +114,8 @@ pub enum ChainState {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StageStatus {
     pub node: String,
+    #[serde(default)]
+    pub state: StageState,
     pub first_layer: u32,
     pub layer_count: u32,
     pub weight_bytes: u64,
@@ -119,12 +127,25 @@ pub struct StageStatus {
     pub progress: Option<Progress>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StageState {
+    /// Nothing is known to be wrong with the stage, but its chain does not serve.
+    #[default]
+    Idle,
+    Loading,
+    Serving,
+    Paused,
+    MemoryPressure,
+    Suspect,
+    Dead,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    /// A present participle, such as `fetching`, `loading` or `downloading`.
-    pub activity: String,
-    pub done_bytes: u64,
-    pub total_bytes: u64,
+pub struct PreparationStatus {
+    pub node: String,
+    /// Absent while the download waits for a pool that can hold the model.
+    pub progress: Option<Progress>,
 }
 
 /// The node that answered.

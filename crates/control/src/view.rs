@@ -72,13 +72,14 @@ pub struct ChainView {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ClusterCondition {
-    /// There is no model, too little memory or no quorum.
+    /// There is no model, too little memory or no quorum, or an absent node may still return.
     #[default]
     Waiting,
+    /// The first plan, a requested change, or the same plan after a restart.
     Loading,
     /// At least one active chain is intact.
     Serving,
-    /// A chain has served, and none is intact now.
+    /// No chain is intact, and a broken one is being replaced.
     Repairing,
 }
 
@@ -159,7 +160,7 @@ pub(crate) fn build_view(
         access: state.into(),
         ..ControlView::default()
     };
-    let (condition, activity) = describe_activity(&view, state);
+    let (condition, activity) = describe_activity(&view, state, members);
     let lacks_slots = condition == ClusterCondition::Serving
         && view.workload.as_ref().is_some_and(|workload| count_serving_slots(&view) < workload.session_count)
         && view.chains.iter().all(|chain| chain.phase != ChainPhase::Pending);
@@ -198,11 +199,16 @@ fn count_serving_slots(view: &ControlView) -> u32 {
     chains.map(|chain| chain.chain.slot_count).sum()
 }
 
-fn describe_activity(view: &ControlView, state: &State) -> (ClusterCondition, String) {
+fn describe_activity(view: &ControlView, state: &State, members: &Members) -> (ClusterCondition, String) {
     let slot_count = count_serving_slots(view);
     let pending_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Pending);
     let pending_epoch = pending_chains.map(|chain| chain.id.epoch).max();
     let has_served = view.active_epoch > 0;
+    let is_repair = state.list_chains().any(|(_, _, status)| status.phase == ChainPhase::Pending && status.is_repair);
+    let is_blocked = view.placement_problem.is_some()
+        || state.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());
+    let can_load = |node: &NodeId| is_alive(members, node) && !members[node].facts.availability.has_freed_memory();
+    let is_reloading = view.chains.iter().any(|chain| chain.chain.stages.iter().all(|stage| can_load(&stage.node)));
     match (&view.workload, pending_epoch) {
         _ if state.version.index == 0 => (ClusterCondition::Waiting, "Looking for the cluster's other machines".into()),
         (Some(workload), _) if slot_count > 0 && view.is_confirmed => {
@@ -212,9 +218,13 @@ fn describe_activity(view: &ControlView, state: &State) -> (ClusterCondition, St
         }
         _ if view.leader.is_none() => (ClusterCondition::Waiting, "Waiting for a leader".into()),
         (None, _) => (ClusterCondition::Waiting, "Waiting for a model".into()),
-        (_, Some(epoch)) if has_served => (ClusterCondition::Repairing, format!("Loading plan {epoch}")),
+        (_, Some(epoch)) if is_repair => (ClusterCondition::Repairing, format!("Loading plan {epoch}")),
         (_, Some(epoch)) => (ClusterCondition::Loading, format!("Loading plan {epoch}")),
-        _ if has_served && view.shortfall_bytes == 0 => (ClusterCondition::Repairing, "No chain is complete".into()),
+        _ if is_reloading && !is_blocked => (
+            ClusterCondition::Loading,
+            format!("Reloading and reconnecting the machines of plan {}", view.active_epoch),
+        ),
+        _ if has_served && !is_blocked => (ClusterCondition::Repairing, "No chain is complete".into()),
         _ if has_served => (ClusterCondition::Waiting, "No chain is complete".into()),
         _ if view.placement_problem.is_some() => (ClusterCondition::Waiting, "Waiting for more machines".into()),
         _ => (ClusterCondition::Waiting, "Measuring the machines for a plan".into()),

@@ -15,6 +15,7 @@ pub struct NodeFacts {
     /// The part of `speed` that is left while the owner's programs keep the cores busy.
     pub cpu_share_percent: Option<u8>,
     pub availability: Availability,
+    pub model_preparation: Option<ModelPreparation>,
     /// Verified shards that this node can serve from its disk, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
     /// The port on which this node serves the cluster's share link.
@@ -32,6 +33,22 @@ pub struct StorageFacts {
     pub source_problem: Option<String>,
     /// Why `disk_budget_bytes` is below `--disk`.
     pub disk_problem: Option<String>,
+}
+
+/// What a node does with a model source before it asks the cluster to serve it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ModelPreparation {
+    /// The download starts once the pool can hold the model.
+    WaitingForCapacity,
+    Reading(Progress),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// A present participle, such as `fetching`, `loading` or `downloading`.
+    pub activity: String,
+    pub done_bytes: u64,
+    pub total_bytes: u64,
 }
 
 impl ComputeSpeed {
@@ -68,4 +85,10 @@ pub enum Availability {
     Paused,
     /// Has freed its memory because the machine ran short, which earns a penalty.
     MemoryPressure,
+}
+
+impl Availability {
+    pub fn has_freed_memory(self) -> bool {
+        matches!(self, Self::Paused | Self::MemoryPressure)
+    }
 }

@@ -13,12 +13,12 @@ export const DEVICES = [
   ["a desktop", {}],
   ["a phone", { viewport: { width: 360, height: 740 }, hasTouch: true, colorScheme: "dark" }],
 ];
-/** It resolves to loopback, but is not a secure context, as a shared address is not. */
-export const INSECURE_HOST = "studio.test";
+/** Exists only inside the network namespaces of sharing.test.js. */
+export const TEST_SUBNET = "10.77.0.";
 
 const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  args: ["--no-proxy-server", `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.*`],
+  args: ["--no-proxy-server"],
 });
 after(() => browser.close());
 
@@ -39,7 +39,7 @@ export function testPage(name, usePage, contextOptions = {}) {
     context.on("console", (message) => /Content Security/.test(message.text()) && problems.push(message.text()));
     context.on("request", (request) => {
       const { hostname } = new URL(request.url());
-      if (hostname !== INSECURE_HOST && !hostname.startsWith("127.0.0.")) problems.push(request.url());
+      if (hostname !== "127.0.0.1" && !hostname.startsWith(TEST_SUBNET)) problems.push(request.url());
     });
     context.on("dialog", (dialog) => {
       if (dialog.type() === "alert") problems.push(dialog.message());

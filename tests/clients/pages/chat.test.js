@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { DEVICES, MARKUP, testPage } from "./browser.js";
-import { SCRIPTED_CHAT_URL, clickButton, completeTurn, getComposer, readMessages, recordRequests, waitForState } from "./chat_page.js";
+import { SCRIPTED_CHAT_URL, clickButton, completeTurn, getComposer, readMessages, recordRequests, sendMessage, waitForState } from "./chat_page.js";
 
 for (const [deviceName, options] of DEVICES) {
   testPage(`Markdown is rendered and markup stays text on ${deviceName}`, async (page) => {
@@ -43,6 +43,14 @@ testPage("a request has no sampling values, and follows the thinking switch", as
   await completeTurn(page, "[[Two]]");
   assert.deepEqual(requests.map((request) => request.enable_thinking), [false, true]);
   assert.deepEqual(Object.keys(requests[0]), ["messages", "seed", "template_unix_seconds", "enable_thinking", "stream", "stream_options"]);
+});
+
+testPage("a long prompt shows its progress and the expected wait", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  await sendMessage(page, `[wait 2] [prefill 1200] ${"word ".repeat(6000)}[[Late]]`);
+  await page.getByText("2 ahead of you").waitFor();
+  await page.getByText(/Reading your conversation: \d+ of 30,0\d\d tokens. About \d\d minutes left/).waitFor();
+  assert.ok(await page.getByRole("progressbar").evaluate((bar) => bar.value > 0));
 });
 
 testPage("regenerating and editing add versions", async (page) => {

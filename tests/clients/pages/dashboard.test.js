@@ -1,30 +1,56 @@
-// The dashboard.
+// The dashboard of three nodes, any two of which hold the model. The tests run in order on that cluster.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { DEVICES, MARKUP, testPage } from "./browser.js";
-import { sendMessage } from "./chat_page.js";
+import { before, test } from "node:test";
+import { DEVICES, MARKUP, openTab, testPage } from "./browser.js";
+import { clickButton, readMessages, recordRequests, sendMessage, waitForState } from "./chat_page.js";
+import { ClusterNode, MODEL_ARGUMENTS, startCluster, waitUntil, waitUntilServing } from "./cluster.js";
 
-const { CLUSTER_URL, LAYERPOOL, WORK_DIRECTORY } = process.env;
+const nodes = ["node-0", "node-1", MARKUP].map((name) => new ClusterNode(name));
+before(() => startCluster(nodes, "150MB"));
 
-function runCli(...commandArguments) {
-  return execFileSync(LAYERPOOL, [...commandArguments, "--data-dir", `${WORK_DIRECTORY}/node-1`], { encoding: "utf8" });
+/** @type {() => string} */
+const getKeylessLink = () => new URL("/", nodes[0].dashboardLink).href;
+
+/** @returns {Promise<ClusterNode>} */
+async function findLastStageNode() {
+  await waitUntilServing(nodes);
+  const { chains } = await nodes[0].fetchState();
+  return nodes.find(({ name }) => name === chains.at(-1).stages.at(-1).node);
 }
 
-for (const [name, options] of DEVICES) {
-  testPage(`dashboard shows the chain and names as text on ${name}`, async (page) => {
-    await page.goto(CLUSTER_URL);
+/**
+ * Creates a key in the dashboard, and asks a question with it whose answer fills the context.
+ * @param {import("playwright-core").Page} page
+ * @param {string} name
+ * @returns {Promise<import("playwright-core").Page>} That person's chat page, in a profile of its own.
+ */
+async function startChatAs(page, name) {
+  await page.getByLabel("A key for a person").fill(name);
+  await clickButton(page, "Create key");
+  const key = await page.locator("dialog code").textContent();
+  await clickButton(page, "Close");
+  const chatPage = await page.context().browser().newPage();
+  page.on("close", () => chatPage.close());
+  await chatPage.goto(new URL(`/chat#key=${key}`, nodes.find((node) => !node.dashboardLink.startsWith(page.url())).dashboardLink).href);
+  await sendMessage(chatPage, "A private question");
+  return chatPage;
+}
+
+for (const [deviceName, options] of DEVICES) {
+  testPage(`the chain is shown, and names stay text, on ${deviceName}`, async (page) => {
+    await page.goto(getKeylessLink());
     await page.locator("#machines").getByText(MARKUP, { exact: true }).waitFor();
-    const status = JSON.parse(runCli("status", "--json"));
+    const status = await nodes[0].fetchState();
     const stageNames = status.chains.flatMap((chain) => chain.stages.map((stage) => stage.node));
-    assert.deepEqual(await page.locator(".stage strong").allTextContents(), stageNames);
+    assert.deepEqual(await page.locator(".stage.serving strong").allTextContents(), stageNames);
     await page.locator("#plans").getByText(`Epoch ${status.epoch}`, { exact: true }).waitFor();
     assert.ok(await page.getByRole("button", { name: "Pause" }).isDisabled());
   }, options);
 }
 
 testPage("dashboard stays small and keeps keyboard focus at 1,000 nodes", async (page) => {
-  const status = JSON.parse(runCli("status", "--json"));
+  const status = await nodes[0].fetchState();
   const [[member], [chain]] = [status.members, status.chains];
   status.members = Array.from({ length: 1000 }, (_, index) => ({ ...member, name: `node-${index}` }));
   status.chains = Array.from({ length: 85 }, (_, chainIndex) => {
@@ -32,7 +58,7 @@ testPage("dashboard stays small and keeps keyboard focus at 1,000 nodes", async 
     return { ...chain, stages: Array.from({ length: 10 }, buildStage) };
   });
   await page.route("**/cluster/status", (route) => route.fulfill({ json: status }));
-  await page.goto(CLUSTER_URL);
+  await page.goto(getKeylessLink());
   await page.getByRole("button", { name: "Chain 85" }).press("Enter");
   await page.locator(".stage").getByText("node-849").waitFor();
   assert.equal(await page.evaluate(() => document.activeElement.id), "chain-84");
@@ -43,33 +69,127 @@ testPage("dashboard stays small and keeps keyboard focus at 1,000 nodes", async 
   assert.deepEqual(await page.locator("#machines strong").allTextContents(), ["node-999"]);
 });
 
-testPage("shared link allows chat but no administration", async (page) => {
-  const [, address, key] = runCli("share", "--listen", "127.0.0.1:0").match(/(http:\S+)\/chat#key=(\S+)/);
-  await page.goto(`${address}/chat`);
-  await page.getByLabel("Enter the key").fill(` ${key} `);
-  await page.keyboard.press("Enter");
-  await page.getByText("running on your own machines").waitFor();
-  await sendMessage(page, "Hello");
-  await page.locator(".assistant p").first().waitFor();
-  await page.getByRole("link", { name: "Cluster" }).click();
-  await page.getByText("To change anything").waitFor();
-});
+testPage("the memory limit is read as on the command line", async (page) => {
+  await page.goto(nodes[0].dashboardLink);
+  const cases = [["1,5", 'Invalid size "1,5"'], ["0.5", "write 0.5GB"], ["900 TB", "more than this machine's"], ["155 MB", "is now 155 MB"]];
+  for (const [text, expected] of cases) {
+    await page.locator("#local-state").getByText("150 MB").waitFor();
+    await page.getByLabel("Memory limit").fill(text);
+    await clickButton(page, "Set limit");
+    await page.locator("#command-result").getByText(expected).waitFor();
+    assert.doesNotMatch(await page.locator("#command-result").textContent(), /budget_bytes|column|JSON/);
+  }
+  await page.locator("#local-state").getByText("155 MB").waitFor();
+  await nodes[0].runCli("memory", "150MB");
+  await page.locator("#command-result:empty").waitFor({ state: "attached" });
 
-testPage("owner pauses, resumes and limits the machine", async (page) => {
-  await page.goto(runCli("dashboard").trim());
-  const localState = page.locator("#local-state");
-  await page.getByRole("button", { name: "Pause" }).click();
-  await localState.getByText("paused").waitFor();
-  await page.getByRole("button", { name: "Resume" }).click();
-  await localState.getByText("available").waitFor();
-  await page.getByLabel("Memory limit").fill("250 MB");
-  await page.getByRole("button", { name: "Set limit" }).click();
-  await localState.getByText("250 MB").waitFor();
   await page.getByLabel("Admit a new machine").fill("not a code");
   await page.keyboard.press("Enter");
   await page.locator("#command-result.failed").waitFor();
   assert.equal(new URL(page.url()).hash, "");
-
-  await page.getByRole("button", { name: "Switch to the dark theme" }).click();
+  await clickButton(page, "Switch to the dark theme");
   assert.equal(await page.evaluate(() => getComputedStyle(document.body).backgroundColor), "rgb(17, 19, 24)");
+});
+
+testPage("requests through other nodes are listed, and end when cancelled or revoked", async (page) => {
+  await page.goto(nodes[0].dashboardLink);
+  const anaPage = await startChatAs(page, "Ana");
+  await page.locator("#requests tr", { hasText: /^Anawriting\d/ }).waitFor();
+  const otherPage = await startChatAs(page, MARKUP);
+  await page.getByText("1 running · 1 waiting").waitFor();
+  await otherPage.getByText("You are next").waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /private question/);
+
+  const keylessPage = await openTab(page, new URL("/", nodes[2].dashboardLink).href);
+  await keylessPage.getByText("1 running · 1 waiting").waitFor();
+  assert.doesNotMatch(await keylessPage.locator("main").innerText(), /Ana|Cancel/);
+
+  await page.bringToFront();
+  await clickButton(page, `Revoke the key of ${MARKUP}`);
+  await otherPage.locator(".answer").getByText("Your key was revoked").waitFor();
+  await clickButton(page, "Cancel the request of Ana");
+  await anaPage.getByText("An administrator cancelled this request").waitFor();
+  await page.getByText("0 running · 0 waiting").waitFor();
+});
+
+testPage("a pause names whom it interrupts, and is shown as a pause", async (page) => {
+  const node = await findLastStageNode();
+  await page.goto(node.dashboardLink);
+  const chatPage = await startChatAs(page, "Bo");
+  const retries = recordRequests(chatPage);
+  await page.locator("#requests").getByText("writing").waitFor();
+  await clickButton(page, "Pause");
+  await page.getByText("Pausing now interrupts 1 answer, for Bo.").waitFor();
+  await clickButton(page, "Pause now");
+
+  const row = page.locator("#machines li", { hasText: "this machine" });
+  await row.getByText("not in the pool").waitFor();
+  assert.doesNotMatch(await row.innerText(), /holds/);
+  await page.locator("#facts div", { hasText: "Pooled memory300 MB" }).waitFor();
+  await page.locator("#plans li:first-child").filter({ hasText: node.name }).getByText("paused").waitFor();
+
+  await waitUntil(async () => retries.length > 0);
+  const countCharacters = async () => (await chatPage.locator(".assistant").textContent()).length;
+  const interruptedLength = await countCharacters();
+  await waitUntil(async () => (await countCharacters()) > interruptedLength + 50);
+  await clickButton(chatPage, "Stop");
+  await waitForState(chatPage, "stopped");
+  assert.deepEqual(await readMessages(chatPage, ".versions"), []);
+
+  await clickButton(page, "Resume");
+  await page.locator("#facts div", { hasText: "Pooled memory450 MB" }).waitFor();
+});
+
+testPage("a handover pauses without an outage, and is not offered where it cannot work", async (page) => {
+  const node = await findLastStageNode();
+  await waitUntil(async () => (await node.fetchState()).indispensable_nodes.length === 0);
+  await page.goto(node.dashboardLink);
+  await clickButton(page, "Pause");
+  await clickButton(page, "Hand over first");
+  await page.locator("#local-state").getByText("paused").waitFor();
+  assert.match((await node.fetchState("plans")).at(-1).reason, /draining/);
+
+  const neededNode = await findLastStageNode();
+  await page.goto(neededNode.dashboardLink);
+  await page.locator("#machines li", { hasText: "this machine" }).getByText("indispensable").waitFor();
+  await assert.rejects(neededNode.runCli("pause", "--handover"), /was not paused/);
+  await page.locator("#local-state").getByText("available").waitFor();
+  await clickButton(page, "Pause");
+  await page.getByText("nobody gets an answer until it resumes").waitFor();
+  assert.deepEqual(await page.locator("dialog button").allTextContents(), ["Cancel", "Pause now"]);
+});
+
+testPage("a dead stage is marked, and its own dashboard does not look live", async (page) => {
+  const node = await findLastStageNode();
+  const deadPage = await openTab(page, node.dashboardLink);
+  await deadPage.locator("h1").getByText("serving").waitFor();
+  node.process.kill("SIGSTOP");
+  await deadPage.getByText(/cannot be reached. What you see is from/).waitFor();
+  assert.doesNotMatch(await deadPage.locator("#summary").innerText(), /serving/i);
+  assert.ok(await deadPage.getByRole("button", { name: "Pause" }).isDisabled());
+
+  await page.goto(nodes.find((other) => other !== node).dashboardLink);
+  await page.locator(".stage.dead").getByText(node.name).first().waitFor();
+  assert.equal(await page.locator(".stage.serving").count(), 0);
+});
+
+test("reading a model and reloading it are called loading on every node", async () => {
+  nodes.forEach((node) => node.process.kill("SIGKILL"));
+  const [source, other] = ["source", "other"].map((name) => new ClusterNode(name));
+  await source.startProcess("--new", "--memory=300MB");
+  await other.startProcess("--memory=0", `--join=${await source.runCli("invite")}`);
+  // This model takes minutes to hash, and the process ends long before that.
+  const change = assert.rejects(source.runCli("model", "set", "synthetic:studio"));
+  const status = await waitUntil(() => other.fetchState().then((status) => status.model_preparation && status));
+  assert.match(`${status.state}: ${status.explanation}`, /^loading: source is getting the model/);
+  await source.killProcess();
+  await change;
+
+  await source.startProcess(...MODEL_ARGUMENTS);
+  await waitUntilServing([source]);
+  await source.killProcess();
+  await source.startProcess();
+  const states = new Set();
+  await waitUntil(async () => states.add((await source.fetchState()).state).has("serving"));
+  assert.ok(states.has("loading") && !states.has("repairing"), [...states].join());
 });

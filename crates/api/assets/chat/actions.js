@@ -1,7 +1,7 @@
 // What a user can do to a conversation. Each action is one transaction.
 
 import { addAnswer, addQuestion, createConversation, findActiveAnswer, generateId, listAnswers } from "./conversation.js";
-import { getModel, isThinkingEnabled } from "./model.js";
+import { isThinkingEnabled } from "./model.js";
 import { openConversation } from "./navigation.js";
 import { updateConversation } from "./storage.js";
 import { activateAnswer } from "./supervisor.js";
@@ -88,7 +88,7 @@ function updateIdleConversation(conversationId, applyChange) {
  */
 function requestAnswer(conversation, questionId) {
   const answer = addAnswer(conversation, questionId);
-  if (getModel()?.supports_thinking ?? !isThinkingEnabled()) answer.options.enable_thinking = isThinkingEnabled();
+  answer.options.enable_thinking = isThinkingEnabled();
   activateAnswer(answer);
   return answer;
 }

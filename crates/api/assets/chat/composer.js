@@ -25,7 +25,7 @@ export function renderComposer(conversation) {
   shownId = conversation.id;
   getElement("composer").classList.toggle("busy", Boolean(findActiveAnswer(conversation)));
   thinkingLabel.hidden = !getModel()?.supports_thinking;
-  thinkingSwitch.checked = isThinkingEnabled();
+  thinkingSwitch.checked = Boolean(isThinkingEnabled());
 }
 
 /**

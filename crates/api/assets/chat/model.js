@@ -2,7 +2,7 @@
 
 import { fetchJson } from "../api.js";
 
-/** @typedef {{id: string, context_length: number, supports_thinking: boolean}} Model */
+/** @typedef {{id: string, context_length: number, supports_thinking: boolean, thinks_by_default: boolean}} Model */
 
 /** @type {Model | undefined} */
 let model;
@@ -18,9 +18,10 @@ export async function fetchModel() {
   return model;
 }
 
-/** @returns {boolean} */
+/** @returns {boolean | undefined} The user's choice, or else the model's default. Undefined where there is none to make. */
 export function isThinkingEnabled() {
-  return localStorage.getItem("thinking") !== "false";
+  if (model?.supports_thinking === false) return undefined;
+  return JSON.parse(localStorage.getItem("thinking") ?? "null") ?? model?.thinks_by_default;
 }
 
 /**

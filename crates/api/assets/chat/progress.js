@@ -1,15 +1,19 @@
-// Describes the wait before an answer's next token, with an estimate from the rate of progress so far.
+// Describes the wait before an answer's next token.
 
 import { formatCount, formatRoundedDuration } from "../format.js";
 
 /** @import {StreamEvent} from "./stream.js" */
 
-/** A rate over a shorter time is mostly noise. */
-const MIN_SAMPLE_MILLISECONDS = 1500;
+const WAIT_NOTICES = new Map([
+  ["stage-unavailable", "A machine that the model needs is not responding. The answer continues by itself."],
+  ["reading-pages", "Recalling this conversation…"],
+  ["resuming", "Resuming the answer…"],
+  ["preempted", "Someone else has a turn. The answer continues by itself."],
+]);
 
 export class ProgressTracker {
-  /** @type {?{name: string, time: number, remainingCount: number}} The first report of the current phase. */
-  #firstSample = null;
+  /** @type {?{time: number, position: number}} */
+  #queueStart = null;
 
   /**
    * @param {StreamEvent} event A comment.
@@ -18,29 +22,31 @@ export class ProgressTracker {
   describeEvent({ name, value }) {
     if (name === "queue-position") {
       const text = value ? `Waiting in the queue, with ${value} ahead of you.` : "You are next, once another answer ends.";
-      return { notice: text + this.#estimateRemainder(name, value + 1), progress: null };
+      return { notice: text + describeRemainder(this.#estimateQueueSeconds(value)), progress: null };
     }
     if (name === "prefill") {
-      const { done_tokens: doneCount, total_tokens: totalCount } = value;
-      const text = `Reading your conversation: ${formatCount(doneCount)} of ${formatCount(totalCount, "token")}.`;
-      return { notice: text + this.#estimateRemainder(name, totalCount - doneCount), progress: doneCount / totalCount };
+      const text = `Reading your conversation: ${formatCount(value.done_tokens)} of ${formatCount(value.total_tokens, "token")}.`;
+      return { notice: text + describeRemainder(value.remaining_seconds), progress: value.done_tokens / value.total_tokens };
     }
-    this.#firstSample = null;
-    return { notice: "The model is unavailable for the moment. The answer continues by itself.", progress: null };
+    return { notice: WAIT_NOTICES.get(value.reason) ?? "Waiting for the model…", progress: null };
   }
 
   /**
-   * @param {string} name Of the phase.
-   * @param {number} remainingCount
-   * @returns {string} Empty until a rate is known.
+   * @param {number} position
+   * @returns {?number} From the rate at which the queue has moved; null until it has.
    */
-  #estimateRemainder(name, remainingCount) {
-    const time = performance.now();
-    if (this.#firstSample?.name !== name || remainingCount > this.#firstSample.remainingCount) {
-      this.#firstSample = { name, time, remainingCount };
-    }
-    const [milliseconds, doneCount] = [time - this.#firstSample.time, this.#firstSample.remainingCount - remainingCount];
-    if (milliseconds < MIN_SAMPLE_MILLISECONDS || doneCount === 0 || remainingCount === 0) return "";
-    return ` About ${formatRoundedDuration((remainingCount * milliseconds) / doneCount / 1000)} left.`;
+  #estimateQueueSeconds(position) {
+    const time = performance.now() / 1000;
+    this.#queueStart ??= { time, position };
+    const advanceCount = this.#queueStart.position - position;
+    return advanceCount > 0 ? ((position + 1) * (time - this.#queueStart.time)) / advanceCount : null;
   }
+}
+
+/**
+ * @param {?number} seconds
+ * @returns {string}
+ */
+function describeRemainder(seconds) {
+  return seconds ? ` About ${formatRoundedDuration(seconds)} left.` : "";
 }

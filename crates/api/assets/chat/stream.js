@@ -1,11 +1,15 @@
 // Reads the server-sent events of a chat completion.
 
 import { ApiError, sendRequest } from "../api.js";
+import { getServerUrl, selectServer } from "../failover.js";
+import { reportKeyError } from "../key.js";
 
 /** @typedef {{name: string, value: any}} StreamEvent A `chunk`, or a comment such as `queue-position` or `prefill`. */
 
 /** Two of the server's keep-alive intervals. */
 const SILENCE_TIMEOUT_MILLISECONDS = 20_000;
+/** A machine that falls asleep closes no connection. After this much silence, the page checks whether it still replies. */
+const PROBE_DELAY_MILLISECONDS = 3000;
 const SILENCE_CHECK_INTERVAL_MILLISECONDS = 1000;
 
 /**
@@ -18,7 +22,13 @@ export async function* streamChat(body, signal) {
   const controller = new AbortController();
   // Timers stop while a laptop sleeps, so silence is measured by the wall clock.
   let lastReadTime = Date.now();
-  const checkSilence = () => Date.now() - lastReadTime > SILENCE_TIMEOUT_MILLISECONDS && controller.abort();
+  const serverUrl = getServerUrl();
+  const checkSilence = async () => {
+    if (Date.now() - lastReadTime < PROBE_DELAY_MILLISECONDS) return;
+    await selectServer();
+    const timeout = getServerUrl() === serverUrl ? SILENCE_TIMEOUT_MILLISECONDS : PROBE_DELAY_MILLISECONDS;
+    if (Date.now() - lastReadTime > timeout) controller.abort();
+  };
   const timer = setInterval(checkSilence, SILENCE_CHECK_INTERVAL_MILLISECONDS);
   try {
     const streamBody = { ...body, stream: true, stream_options: { include_usage: true } };
@@ -32,7 +42,10 @@ export async function* streamChat(body, signal) {
       const events = lines.flatMap(parseLine);
       yield events;
       const failure = events.find(({ name }) => name === "error");
-      if (failure) throw new ApiError(failure.value);
+      if (failure) {
+        reportKeyError(failure.value);
+        throw new ApiError(failure.value);
+      }
       if (lines.includes("data: [DONE]")) return;
     }
     throw new Error("the stream ended without [DONE]");

@@ -1,7 +1,7 @@
 // The picture of the chains: which machine holds which layers, and the measured hops between them.
 
 import { createButton, createElement, updateChildren } from "../dom.js";
-import { formatDuration, formatQuantity } from "../format.js";
+import { formatCount, formatDuration, formatQuantity } from "../format.js";
 import { createBadge, createProgress } from "./status.js";
 
 /** @import {Chain, Stage, Status} from "./status.js" */
@@ -57,7 +57,7 @@ function createChainButton(chain, index) {
  * @returns {HTMLElement}
  */
 function createChain(chain) {
-  const description = `Epoch ${chain.epoch} · ${chain.stages.length} stages · ${chain.slot_count} session slots`;
+  const description = `Epoch ${chain.epoch} · ${formatCount(chain.stages.length, "stage")} · ${formatCount(chain.slot_count, "session slot")}`;
   const title = createElement("p", "chain-title muted", createBadge(chain.state), description);
   const flow = createElement("ol", "flow", chain.stages.map(createStage));
   return createElement("div", "chain", title, createLayerBar(chain), flow);
@@ -71,7 +71,7 @@ function createLayerBar(chain) {
   const layerCount = chain.stages.reduce((sum, stage) => sum + stage.layer_count, 0);
   const segments = chain.stages.map((stage, index) => {
     const label = stage.layer_count >= MIN_LABELLED_FRACTION * layerCount && `${stage.layer_count} layers`;
-    const segment = setHue(createElement("span", "", label), index);
+    const segment = setHue(createElement("span", stage.state, label), index);
     segment.style.flexGrow = String(stage.layer_count);
     segment.title = `${stage.node}: ${stage.layer_count} layers`;
     return segment;
@@ -88,10 +88,11 @@ function createLayerBar(chain) {
 function createStage(stage, index, stages) {
   const card = createElement(
     "div",
-    "stage",
+    `stage ${stage.state}`,
     createElement("strong", "", stage.node),
     createElement("p", "muted", `Layers ${stage.first_layer}–${stage.first_layer + stage.layer_count - 1}`),
-    stage.progress ? createProgress(stage.progress) : createElement("p", "muted", formatQuantity(stage.weight_bytes, "B")),
+    stage.state === "serving" && createElement("p", "muted", formatQuantity(stage.weight_bytes, "B")),
+    stage.state !== "serving" && (stage.progress ? createProgress(stage.progress) : createBadge(stage.state)),
   );
   const hop = createElement(
     "div",

@@ -1,23 +1,27 @@
 // The owner's controls: pause, resume, the memory limit and pairing approval.
 
-import { describeError, fetchJson, sendRequest } from "../api.js";
 import { getElement, getField } from "../dom.js";
-import { describeState } from "./machines.js";
 import { formatQuantity } from "../format.js";
+import { bindForm, sendCommand, showResult } from "./commands.js";
+import { confirmPause } from "./pause.js";
+import { describeState } from "./status.js";
 
 /** @import {Status} from "./status.js" */
 
-/** @returns {Promise<void>} */
-export async function setUpControls() {
-  bindForm("pause-form", () => ({ command: "pause", duration_seconds: Number(getField("pause-duration").value) || null }));
-  bindForm("memory-form", () => ({ command: "set_memory", budget_bytes: getField("memory-limit").value }));
-  bindForm("approve-form", () => ({ command: "approve", code: getField("pairing-code").value }));
-  getElement("resume").onclick = () => runCommand({ command: "resume" });
+const RESULT_ID = "command-result";
 
-  const hasKey = localStorage.getItem("key") !== null;
-  const isAdministrator = hasKey && (await sendRequest("/admin/access", undefined).then(Boolean, () => false));
-  getField("controls").disabled = !isAdministrator;
-  getElement("admin-hint").hidden = isAdministrator;
+/** @returns {void} */
+export function setUpControls() {
+  /** @type {(fieldId: string, buildCommand: (text: string) => object) => Promise<string>} */
+  const submitField = async (fieldId, buildCommand) => {
+    const message = await sendCommand(buildCommand(getField(fieldId).value));
+    getField(fieldId).value = "";
+    return message;
+  };
+  bindForm("pause-form", () => showResult(RESULT_ID, pauseMachine(), ""));
+  bindForm("memory-form", () => showResult(RESULT_ID, submitField("memory-limit", (text) => ({ command: "set_memory", budget_bytes: text }))));
+  bindForm("approve-form", () => showResult(RESULT_ID, submitField("pairing-code", (code) => ({ command: "approve", code }))));
+  getElement("resume").onclick = () => showResult(RESULT_ID, sendCommand({ command: "resume" }).then(() => ""));
 }
 
 /**
@@ -27,32 +31,20 @@ export async function setUpControls() {
 export function showLocalState(status) {
   const member = status.members.find(({ name }) => name === status.local.name);
   if (!member) return;
-  const state = describeState(member).replaceAll("_", " ");
-  getElement("local-state").textContent = `${member.name} · ${state} · gives up to ${formatQuantity(member.budget_bytes, "B")}`;
-  getField("memory-limit").placeholder = formatQuantity(member.budget_bytes, "B");
-}
-
-/**
- * @param {string} id
- * @param {() => object} buildCommand
- * @returns {void}
- */
-function bindForm(id, buildCommand) {
-  getElement(id).onsubmit = (event) => {
-    event.preventDefault();
-    runCommand(buildCommand());
+  const [state, limit] = [describeState(member), formatQuantity(member.budget_bytes, "B")];
+  const details = {
+    paused: "its memory is free",
+    memory_pressure: "its memory is free",
+    draining: member.assigned_bytes ? "serves until others have its layers" : "its memory is free",
   };
+  getElement("local-state").textContent = `${member.name} · ${state.replaceAll("_", " ")} · ${Reflect.get(details, state) ?? `gives up to ${limit}`}`;
+  getElement("resume").hidden = !["paused", "draining"].includes(state);
+  getField("memory-limit").placeholder = limit;
 }
 
-/**
- * @param {object} command
- * @returns {Promise<void>}
- */
-async function runCommand(command) {
-  const result = Object.assign(getElement("command-result"), { className: "", textContent: "Working…" });
-  try {
-    result.textContent = (await fetchJson("/admin/command", command)).message;
-  } catch (error) {
-    Object.assign(result, { className: "failed", textContent: describeError(error) });
-  }
+/** @returns {Promise<string>} No text: the machine's state shows the result, and stays true when the pause ends. */
+async function pauseMachine() {
+  const choice = await confirmPause();
+  if (choice) await sendCommand({ command: "pause", duration_seconds: Number(getField("pause-duration").value) || null, ...choice });
+  return "";
 }

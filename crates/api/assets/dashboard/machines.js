@@ -2,7 +2,7 @@
 
 import { createElement, getElement, getField, updateChildren } from "../dom.js";
 import { formatQuantity } from "../format.js";
-import { createBadge } from "./status.js";
+import { createBadge, describeState } from "./status.js";
 
 /** @import {Member, Stage, Status} from "./status.js" */
 
@@ -40,14 +40,6 @@ export function showMachines(status) {
 
 /**
  * @param {Member} member
- * @returns {string}
- */
-export function describeState(member) {
-  return member.state === "alive" ? member.availability : member.state;
-}
-
-/**
- * @param {Member} member
  * @param {Status} status
  * @param {number} largestBudget The budget whose bar has the full width.
  * @returns {HTMLElement}
@@ -63,13 +55,14 @@ function createRow(member, status, largestBudget) {
   ];
   const badges = roles.map((role) => role && createElement("span", "badge role", role));
   const name = createElement("strong", "", member.name);
+  const isInPool = !["dead", "paused", "memory_pressure"].includes(state) && (state !== "draining" || member.assigned_bytes > 0);
   const size = `${formatQuantity(member.assigned_bytes, "B")} of ${formatQuantity(member.budget_bytes, "B")}`;
   return createElement(
     "li",
     "",
     createElement("div", "machine-name", name, state !== "available" && createBadge(state), badges),
-    createMemoryBar(member, status, largestBudget),
-    createElement("span", "machine-size", size),
+    isInPool ? createMemoryBar(member, status, largestBudget) : createElement("span"),
+    createElement("span", `machine-size${isInPool ? "" : " muted"}`, isInPool ? size : "not in the pool"),
     createElement("span", "machine-reason muted", member.reason),
     createElement("span", "machine-link muted", member.link && formatQuantity(member.link.bits_per_second, "bit/s")),
   );

@@ -1,12 +1,15 @@
 // The dashboard's refresh loop, its overview and the plan history.
 
-import { describeError, fetchJson } from "../api.js";
+import { ApiError, describeError, fetchJson } from "../api.js";
+import { createElement, getElement, getField, setUpThemeButton, updateChildren } from "../dom.js";
+import { formatCount, formatQuantity, formatTime } from "../format.js";
+import { getKey } from "../key.js";
 import { showChains } from "./chains.js";
 import { setUpControls, showLocalState } from "./controls.js";
-import { createElement, getElement, setUpThemeButton, updateChildren } from "../dom.js";
 import { showMachines } from "./machines.js";
+import { setUpPeople, showPeople } from "./people.js";
 import { showPlots } from "./plots.js";
-import { formatQuantity } from "../format.js";
+import { showRequests } from "./requests.js";
 import { createBadge, createProgress } from "./status.js";
 
 /** @import {Plan, Status} from "./status.js" */
@@ -15,28 +18,66 @@ const BASE_INTERVAL_MILLISECONDS = 1000;
 /** A status grows with the cluster, so a large one is fetched less often. */
 const INTERVAL_MILLISECONDS_PER_MEMBER = 3;
 const MAX_PLAN_COUNT = 50;
+const REFRESH_TIMEOUT_MILLISECONDS = 4000;
 
 let memberCount = 0;
+let refreshUnixSeconds = 0;
+let mayBeAdministrator = getKey() !== null;
+
+/**
+ * @param {string} path
+ * @returns {Promise<any>}
+ */
+function fetchState(path) {
+  return fetchJson(path, undefined, AbortSignal.timeout(REFRESH_TIMEOUT_MILLISECONDS));
+}
+
+/** @returns {Promise<?import("./people.js").Key[]>} Null unless the page has the administration key. */
+async function fetchKeys() {
+  try {
+    return mayBeAdministrator ? await fetchState("/admin/keys") : null;
+  } catch (error) {
+    if (!(error instanceof ApiError) || error.body.retryable) throw error;
+    mayBeAdministrator = false;
+    return null;
+  }
+}
+
+/** @returns {Promise<void>} */
+async function showCluster() {
+  const paths = ["status", "plans", "activity", "requests", "sharing"].map((name) => `/cluster/${name}`);
+  const [keys, status, plans, samples, requests, sharing] = await Promise.all([fetchKeys(), ...paths.map(fetchState)]);
+  [memberCount, refreshUnixSeconds] = [status.members.length, Date.now() / 1000];
+  showOverview(status);
+  showNotices(status);
+  showChains(status);
+  showRequests(requests, keys !== null);
+  showMachines(status);
+  showLocalState(status);
+  showPlans(plans);
+  showPlots(samples);
+  if (keys) showPeople(keys, sharing);
+  getField("controls").disabled = getElement("people").hidden = !keys;
+  getElement("admin-hint").hidden = Boolean(keys);
+}
+
+/**
+ * While the notice is shown, the style sheet turns the rest of the page grey.
+ * @param {unknown} error
+ * @returns {void}
+ */
+function showDisconnection(error) {
+  const age = refreshUnixSeconds ? ` What you see is from ${formatTime(refreshUnixSeconds)}.` : "";
+  Object.assign(getElement("connection"), { hidden: false, textContent: `${describeError(error)}${age}` });
+  document.querySelector("#summary .badge")?.replaceWith(createBadge("unknown"));
+  document.querySelector("#summary p")?.remove();
+  updateChildren("notices", []);
+  getField("controls").disabled = getElement("people").hidden = true;
+}
 
 /** @returns {Promise<void>} */
 async function refreshPage() {
-  const connection = getElement("connection");
-  try {
-    const [status, plans, samples] = await Promise.all(
-      ["status", "plans", "activity"].map((name) => fetchJson(`/cluster/${name}`)),
-    );
-    memberCount = status.members.length;
-    showOverview(status);
-    showNotices(status);
-    showChains(status);
-    showMachines(status);
-    showLocalState(status);
-    showPlans(plans);
-    showPlots(samples);
-    connection.hidden = true;
-  } catch (error) {
-    Object.assign(connection, { hidden: false, textContent: `${describeError(error)} Retrying.` });
-  }
+  await showCluster().then(() => (getElement("connection").hidden = true), showDisconnection);
   // A hidden tab gets no animation frames, so it sends no requests.
   const interval = BASE_INTERVAL_MILLISECONDS + INTERVAL_MILLISECONDS_PER_MEMBER * memberCount;
   setTimeout(() => requestAnimationFrame(refreshPage), interval);
@@ -49,17 +90,19 @@ async function refreshPage() {
 function showOverview(status) {
   const { model, members } = status;
   updateChildren("summary", [
-    createElement("h1", "", model?.name ?? "No model yet", createBadge(status.state)),
+    createElement("h1", "", model?.name ?? (status.model_preparation ? "Getting the model" : "No model yet"), createBadge(status.state)),
     createElement("p", "muted", status.explanation),
   ]);
   const liveMembers = members.filter((member) => member.state !== "dead");
+  const pausedCount = liveMembers.filter((member) => member.availability === "paused").length;
   const slotCount = status.chains.reduce((sum, chain) => sum + (chain.state === "serving" ? chain.slot_count : 0), 0);
   const facts = [
     ["Machines up", `${liveMembers.length} of ${members.length}`],
-    ["Pooled memory", formatQuantity(liveMembers.reduce((sum, member) => sum + member.budget_bytes, 0), "B")],
+    ["Paused", pausedCount ? String(pausedCount) : null],
+    ["Pooled memory", formatQuantity(status.pooled_bytes, "B")],
     ["Model", model && formatQuantity(model.weight_bytes, "B")],
     ["Session slots", model && `${slotCount} of ${model.sessions}`],
-    ["Context", model && model.context_tokens.toLocaleString("en")],
+    ["Context", model && formatCount(model.context_tokens)],
   ];
   const createFact = (/** @type {(?string)[]} */ [label, value]) =>
     value && createElement("div", "", createElement("dt", "", label), createElement("dd", "", value));
@@ -71,8 +114,9 @@ function showOverview(status) {
  * @returns {void}
  */
 function showNotices(status) {
-  const shortfall = `The pool is ${formatQuantity(status.shortfall_bytes, "B")} short. Add a machine or raise a memory limit.`;
+  const shortfall = `The pool is ${formatQuantity(status.shortfall_bytes, "B")} short. Resume or add a machine, or raise a memory limit.`;
   const createNotice = (/** @type {string} */ text, tone = "") => createElement("p", `notice ${tone}`, text);
+  const progress = status.local.progress ?? status.model_preparation?.progress;
   updateChildren("notices", [
     status.shortfall_bytes > 0 && createNotice(shortfall),
     ...status.warnings.map((warning) => createNotice(warning)),
@@ -81,7 +125,7 @@ function showNotices(status) {
     ),
     status.foreign_clusters.length > 0 &&
       createNotice(`Other clusters on this network: ${status.foreign_clusters.join(", ")}`, "info"),
-    status.local.progress && createProgress(status.local.progress),
+    progress && createProgress(progress),
   ]);
 }
 
@@ -91,8 +135,7 @@ function showNotices(status) {
  */
 function showPlans(plans) {
   const items = plans.slice(-MAX_PLAN_COUNT).map(({ epoch, unix_seconds, reason }) => {
-    const time = new Date(unix_seconds * 1000).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
-    const title = [createElement("strong", "", `Epoch ${epoch}`), createElement("time", "", time)];
+    const title = [createElement("strong", "", `Epoch ${epoch}`), createElement("time", "", formatTime(unix_seconds))];
     return createElement("li", "", title, createElement("p", "muted", reason));
   });
   updateChildren("plans", items.length ? items.reverse() : [createElement("li", "muted", "No plan yet.")]);
@@ -100,4 +143,5 @@ function showPlans(plans) {
 
 setUpThemeButton();
 setUpControls();
+setUpPeople();
 refreshPage();

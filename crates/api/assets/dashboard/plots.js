@@ -1,6 +1,6 @@
 // Plots of /cluster/activity: the requests that entered through this machine.
 
-import { createElement, updateChildren } from "../dom.js";
+import { createElement, getElement, updateChildren } from "../dom.js";
 import { formatDuration, formatNumber } from "../format.js";
 
 /** @typedef {{token_count: number, first_token_seconds: ?number, waiting_count: number}} Sample */
@@ -14,14 +14,16 @@ const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
  * @returns {void}
  */
 export function showPlots(samples) {
+  // Flat plots would suggest an idle cluster, although its requests may enter through other machines.
+  getElement("plots").hidden = samples.every((sample) => sample.token_count + sample.waiting_count === 0);
   const tokenRates = samples.map((_, index) => {
     const recentSamples = samples.slice(Math.max(0, index + 1 - SMOOTHING_SECONDS), index + 1);
     return recentSamples.reduce((sum, sample) => sum + sample.token_count, 0) / recentSamples.length;
   });
   updateChildren("plots", [
-    createPlot("Tokens per second", formatNumber, tokenRates, drawArea),
+    createPlot("Tokens/s sent from here", formatNumber, tokenRates, drawArea),
     createPlot("Time to first token", formatDuration, samples.map((sample) => sample.first_token_seconds), drawStems),
-    createPlot("Waiting requests", formatNumber, samples.map((sample) => sample.waiting_count), drawArea),
+    createPlot("Waiting here", formatNumber, samples.map((sample) => sample.waiting_count), drawArea),
   ]);
 }
 

@@ -1,4 +1,4 @@
-// The types of /cluster/status and /cluster/plans, and the elements that several sections use.
+// The types of /cluster/status, /cluster/plans and /cluster/requests, and the elements that several sections use.
 
 import { createElement } from "../dom.js";
 import { formatQuantity } from "../format.js";
@@ -7,7 +7,7 @@ import { formatQuantity } from "../format.js";
  * @typedef {{bits_per_second: number, round_trip_microseconds: number}} Link
  * @typedef {{activity: string, done_bytes: number, total_bytes: number}} Progress
  * @typedef {{weight_bytes: number, cache_bytes: number, scratch_bytes: number}} Memory
- * @typedef {Memory & {node: string, first_layer: number, layer_count: number, link: ?Link, progress: ?Progress}} Stage
+ * @typedef {Memory & {node: string, state: string, first_layer: number, layer_count: number, link: ?Link, progress: ?Progress}} Stage
  * @typedef {{epoch: number, state: string, slot_count: number, stages: Stage[]}} Chain
  * @typedef {{epoch: number, unix_seconds: number, reason: string}} Plan
  *
@@ -26,6 +26,8 @@ import { formatQuantity } from "../format.js";
  * @property {string} explanation
  * @property {number} epoch
  * @property {number} shortfall_bytes
+ * @property {number} pooled_bytes
+ * @property {?{node: string, progress: ?Progress}} model_preparation
  * @property {?string} leader
  * @property {string[]} voters
  * @property {?{name: string, weight_bytes: number, sessions: number, context_tokens: number}} model
@@ -37,10 +39,34 @@ import { formatQuantity } from "../format.js";
  * @property {string[]} pairing_requests
  * @property {string[]} warnings
  * @property {{name: string, progress: ?Progress}} local
+ *
+ * @typedef {object} Request
+ * @property {string} id
+ * @property {"waiting" | "prefilling" | "generating"} state
+ * @property {?string} user
+ * @property {boolean} is_own
+ * @property {number} elapsed_seconds
+ * @property {number} output_tokens
+ * @property {?number} tokens_per_second
+ *
+ * @typedef {object} RequestList
+ * @property {number} running_count
+ * @property {number} waiting_count
+ * @property {number} tokens_per_second
+ * @property {boolean} is_complete
+ * @property {Request[]} requests
  */
 
 /**
- * @param {string} state A state of the cluster, a chain or a member.
+ * @param {Member} member
+ * @returns {string}
+ */
+export function describeState(member) {
+  return member.state === "alive" ? member.availability : member.state;
+}
+
+/**
+ * @param {string} state A state of the cluster, a chain, a stage, a member or a request.
  * @returns {HTMLElement}
  */
 export function createBadge(state) {

@@ -22,6 +22,9 @@ pub enum AdminSubcommand {
     Pause {
         /// Such as 45m or 2h [default: until `layerpool resume`]
         duration: Vec<String>,
+        /// First move this machine's layers to others, so that no answer is interrupted
+        #[arg(long)]
+        handover: bool,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -66,9 +69,9 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
     let (client, command) = match subcommand {
         AdminSubcommand::Invite(client) => (client, AdminCommand::Invite),
         AdminSubcommand::Approve { code, client } => (client, AdminCommand::Approve { code: code.join(" ") }),
-        AdminSubcommand::Pause { duration, client } => {
+        AdminSubcommand::Pause { duration, handover, client } => {
             let duration = parse_words(&duration, parse_duration)?;
-            (client, AdminCommand::Pause { duration_seconds: duration.map(|duration| duration.as_secs()) })
+            (client, AdminCommand::Pause { duration_seconds: duration.map(|duration| duration.as_secs()), handover })
         }
         AdminSubcommand::Resume(client) => (client, AdminCommand::Resume),
         AdminSubcommand::Memory { size, client } => {

@@ -19,7 +19,10 @@ impl Node {
             AdminCommand::SetModel { source, sessions, context_tokens } => {
                 self.change_model(source, sessions, context_tokens).await
             }
-            AdminCommand::Pause { duration_seconds } => self.pause_node(duration_seconds).await,
+            AdminCommand::Pause { duration_seconds, handover: true } => {
+                self.hand_over_and_pause(duration_seconds).await
+            }
+            AdminCommand::Pause { duration_seconds, handover: false } => self.pause_node(duration_seconds).await,
             AdminCommand::Resume => self.resume_node(),
             AdminCommand::SetMemory { budget_bytes } => self.set_memory_budget(budget_bytes),
             AdminCommand::Drain => self.drain_node().await,

@@ -16,6 +16,7 @@ mod metadata;
 mod owner;
 mod page_cache;
 mod peers;
+mod preparation;
 mod progress;
 mod replan;
 mod request_directory;
@@ -130,6 +131,7 @@ impl Node {
             speed: speed_monitor.as_ref().map(SpeedMonitor::get_speed),
             cpu_share_percent: None,
             availability: Availability::Available,
+            model_preparation: None,
             holdings: store.watch_holdings().borrow().clone(),
             ..NodeFacts::default()
         };

@@ -56,6 +56,7 @@ impl Node {
             self.update_conditions(|conditions| {
                 (conditions.is_on_battery, conditions.has_memory_pressure) = (is_on_battery, has_memory_pressure);
             });
+            self.publish_model_preparation();
             if is_networked && !is_on_battery && self.has_own_layers() {
                 // A failure is kept too, so that it is not repeated at every sample.
                 sleep_block.get_or_insert_with(|| {
@@ -88,6 +89,17 @@ impl Node {
         });
         let verb = if is_freed { "Freed" } else { "Still freeing" };
         Ok(format!("Paused {period}. {verb} {size} of memory; the shards stay on disk.{warning}"))
+    }
+
+    /// Pauses once other nodes serve this one's layers. If they cannot, the node serves on as before.
+    pub(super) async fn hand_over_and_pause(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
+        let was_draining = self.conditions.lock().is_draining;
+        let result = match self.drain_node().await {
+            Ok(_) => self.pause_node(duration_seconds).await,
+            Err(error) => Err(error.context("this machine was not paused")),
+        };
+        self.update_conditions(|conditions| conditions.is_draining &= was_draining);
+        result
     }
 
     pub(super) fn resume_node(&self) -> anyhow::Result<String> {

@@ -9,7 +9,7 @@ use layerpool_control::{ChainView, ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_planner::{compute_node_bytes, sum_model_disk_bytes};
 use layerpool_transport::Incompatibility;
-use layerpool_types::{Chain, ChainPhase, NodeId};
+use layerpool_types::{Availability, Chain, ChainPhase, NodeId};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// Each node's name, followed by the start of its id where several nodes have that name.
@@ -48,7 +48,7 @@ impl Node {
         self.request_progress(&view);
         let describe_chains = |is_pending| {
             let chains = view.chains.iter().filter(|chain| (chain.phase == ChainPhase::Pending) == is_pending);
-            chains.map(|chain| self.describe_current_chain(chain, &names)).collect()
+            chains.map(|chain| self.describe_current_chain(chain, &members, &names)).collect()
         };
         let incompatible_peers = self.transport.list_incompatible_peers();
         let get_cluster = |(_, reason): &(_, Incompatibility)| match reason {
@@ -57,16 +57,15 @@ impl Node {
         };
         let counters = self.membership.get_counters();
         let download = self.download_shortfall.lock().clone().filter(|_| view.requested_workload.is_none());
+        let model_preparation = self.find_model_preparation(&members, &names);
+        let (state, explanation) = describe_state(&view, model_preparation.as_ref());
+        let member_statuses = describe_members(&view, &members, &names);
         api::ClusterStatus {
             cluster_id: self.transport.get_cluster_id().to_string(),
-            state: match view.condition {
-                ClusterCondition::Waiting => api::ClusterState::Waiting,
-                ClusterCondition::Loading => api::ClusterState::Loading,
-                ClusterCondition::Serving => api::ClusterState::Serving,
-                ClusterCondition::Repairing => api::ClusterState::Repairing,
-            },
+            state,
+            pooled_bytes: member_statuses.iter().map(get_pooled_bytes).sum(),
             shortfall_bytes: download.as_ref().map_or(view.shortfall_bytes, |download| download.memory_bytes),
-            explanation: download.map_or_else(|| view.explanation.clone(), |download| download.explanation),
+            explanation: download.map_or(explanation, |download| download.explanation),
             epoch: view.active_epoch,
             leader: view.leader.map(|id| names.get_name(&id)),
             voters: view.voters.iter().map(|id| names.get_name(id)).collect(),
@@ -77,7 +76,8 @@ impl Node {
                 sessions: workload.session_count,
                 context_tokens: workload.context_tokens,
             }),
-            members: describe_members(&view, &members, &names),
+            model_preparation,
+            members: member_statuses,
             chains: describe_chains(false),
             pending_chains: describe_chains(true),
             indispensable_nodes: view.indispensable_nodes.iter().map(|id| names.get_name(id)).collect(),
@@ -107,10 +107,10 @@ impl Node {
     }
 
     pub(super) fn list_plans(&self) -> Vec<api::PlanRecord> {
-        let view = self.get_view();
-        let names = DisplayNames::new(&view, &self.membership.watch_members().borrow());
+        let (view, members) = (self.get_view(), self.membership.watch_members().borrow().clone());
+        let names = DisplayNames::new(&view, &members);
         let describe_created = |chain: &Chain| match view.chains.iter().find(|current| *current.chain == *chain) {
-            Some(current) => self.describe_current_chain(current, &names),
+            Some(current) => self.describe_current_chain(current, &members, &names),
             None => describe_chain(chain, api::ChainState::Retired, &names),
         };
         let plans = view.plans.iter().map(|plan| api::PlanRecord {
@@ -122,7 +122,7 @@ impl Node {
         plans.collect()
     }
 
-    fn describe_current_chain(&self, view: &ChainView, names: &DisplayNames) -> api::ChainStatus {
+    fn describe_current_chain(&self, view: &ChainView, members: &MemberMap, names: &DisplayNames) -> api::ChainStatus {
         let state = match view.phase {
             ChainPhase::Pending => api::ChainState::Loading,
             ChainPhase::Active if view.is_broken => api::ChainState::Broken,
@@ -134,14 +134,76 @@ impl Node {
         for (index, (stage_status, stage)) in status.stages.iter_mut().zip(&view.chain.stages).enumerate() {
             stage_status.link = view.hops.get(index).copied().flatten();
             stage_status.progress = may_be_loading.then(|| self.find_progress(stage.node, view.id)).flatten();
+            stage_status.state = describe_stage_state(
+                state,
+                members.get(&stage.node).map(|member| (member.state, member.facts.availability)),
+                stage_status.progress.is_some(),
+            );
         }
         status
     }
 }
 
+/// The committed state knows nothing of a model until its source has been read.
+fn describe_state(view: &ControlView, preparation: Option<&api::PreparationStatus>) -> (api::ClusterState, String) {
+    let state = match view.condition {
+        ClusterCondition::Waiting => api::ClusterState::Waiting,
+        ClusterCondition::Loading => api::ClusterState::Loading,
+        ClusterCondition::Serving => api::ClusterState::Serving,
+        ClusterCondition::Repairing => api::ClusterState::Repairing,
+    };
+    match preparation.filter(|_| view.workload.is_none()) {
+        Some(api::PreparationStatus { node, progress: Some(progress) }) => {
+            (api::ClusterState::Loading, format!("{node} is getting the model ({})", progress.activity))
+        }
+        Some(api::PreparationStatus { node, progress: None }) => {
+            (state, format!("Waiting for more machines; {node} downloads the model once the pool can hold it"))
+        }
+        None => (state, view.explanation.clone()),
+    }
+}
+
+/// `node` is what gossip says about the stage's node. Without a leader, that is newer than `chain_state`.
+fn describe_stage_state(
+    chain_state: api::ChainState,
+    node: Option<(MemberState, Availability)>,
+    is_loading: bool,
+) -> api::StageState {
+    match node {
+        None | Some((MemberState::Dead, _)) => api::StageState::Dead,
+        Some((_, Availability::Paused)) => api::StageState::Paused,
+        Some((_, Availability::MemoryPressure)) => api::StageState::MemoryPressure,
+        Some((MemberState::Suspect, _)) => api::StageState::Suspect,
+        _ if is_loading => api::StageState::Loading,
+        _ if matches!(chain_state, api::ChainState::Serving | api::ChainState::Draining) => api::StageState::Serving,
+        _ => api::StageState::Idle,
+    }
+}
+
+fn get_pooled_bytes(member: &api::MemberStatus) -> u64 {
+    match member.availability {
+        availability if availability.has_freed_memory() || member.state == api::MemberState::Dead => 0,
+        Availability::Draining => member.assigned_bytes,
+        _ => member.budget_bytes,
+    }
+}
+
+/// The committed reason follows gossip only after seconds, and not at all without a leader.
+fn correct_reason(member: &mut api::MemberStatus, has_leader: bool) {
+    let reason = match member.availability {
+        _ if member.state == api::MemberState::Dead => "not used: it is absent",
+        Availability::Paused => "not used: it is paused by its owner",
+        Availability::MemoryPressure => "not used: it is short of memory",
+        _ if !has_leader => "",
+        _ => return,
+    };
+    member.reason = reason.to_owned();
+}
+
 fn describe_chain(chain: &Chain, state: api::ChainState, names: &DisplayNames) -> api::ChainStatus {
     let stages = chain.stages.iter().map(|stage| api::StageStatus {
         node: names.get_name(&stage.node),
+        state: api::StageState::Idle,
         first_layer: stage.first_layer,
         layer_count: stage.layer_count,
         weight_bytes: stage.memory.weight_bytes,
@@ -196,6 +258,10 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.downlink = member.link.downlink;
             status.link = member.link.uplink;
         }
+        if status.availability.has_freed_memory() {
+            status.assigned_bytes = 0;
+        }
+        correct_reason(&mut status, view.leader.is_some());
         status
     };
     let ids: BTreeSet<&NodeId> = view.nodes.keys().chain(members.keys()).filter(|id| !is_removed(view, id)).collect();
