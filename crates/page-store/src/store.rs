@@ -207,7 +207,7 @@ impl PageStore {
     }
 
     /// Whether a file of `byte_count` fits without evicting any that was used after `used_at`.
-    pub(crate) fn has_room(&self, byte_count: u64, used_at: SystemTime) -> bool {
+    pub fn has_room(&self, byte_count: u64, used_at: SystemTime) -> bool {
         let limit_bytes = self.compute_limit(&self.writer.lock());
         let index = self.lock_index();
         let has_older_file = index.list_by_use().next().is_some_and(|(_, entry)| entry.used_at < used_at);

@@ -204,17 +204,15 @@ impl PageMemory {
 
     /// Returns `None` if the stage has stopped.
     async fn write_pages(self: &Arc<Self>, mut writes: Vec<PageWrite>) -> Option<()> {
-        if writes.iter().any(|write| !write.is_computed) {
-            let layers = self.layers.clone();
-            let touch_pages = self.service.run_blocking(move |store| {
-                writes.retain(|write| {
-                    write.is_computed || !store.touch_page(&write.page.1, layers.clone(), write.stamp.used_at)
-                });
-                writes
+        let (layers, page_bytes) = (self.layers.clone(), self.get_page_bytes());
+        let select_writes = self.service.run_blocking(move |store| {
+            writes.retain(|PageWrite { page: (_, key), stamp, is_computed }| {
+                (*is_computed || !store.touch_page(key, layers.clone(), stamp.used_at))
+                    && store.has_room(page_bytes as u64, stamp.used_at)
             });
-            writes = touch_pages.await?;
-        }
-        let page_bytes = self.get_page_bytes();
+            writes
+        });
+        let writes = select_writes.await?;
         // Not zeros, so that the page faults happen here and not on the compute thread.
         let mut bytes = vec![1; writes.len().min(self.batch_page_count) * page_bytes];
         for batch in writes.chunks(self.batch_page_count) {

@@ -9,6 +9,7 @@ mod cgroup;
 mod cluster;
 mod command;
 mod cores;
+pub mod durability;
 mod endpoint;
 pub mod faults;
 pub mod load;

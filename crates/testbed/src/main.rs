@@ -22,6 +22,10 @@ enum Command {
     Speculation(commands::speculation::SpeculationOptions),
     /// Kill a stage's node at peak load, and report what users see
     Failover(commands::failover::FailoverOptions),
+    /// Measure what conversations and running answers lose to evictions, outages and replans
+    Durability(commands::durability::DurabilityOptions),
+    /// Send the next turn of a long conversation to a cluster that is already running, and time it
+    FollowUp(commands::durability::FollowUpOptions),
     /// Inject random faults under load, and check the record against the promises
     Faults(commands::faults::FaultsOptions),
     /// Compare measured link rates with shaped ones, and count the probes of an idle cluster
@@ -46,6 +50,8 @@ async fn main() -> anyhow::Result<()> {
         Command::Measure(options) => commands::measure::run_measure(options).await,
         Command::Speculation(options) => commands::speculation::run_speculation(options).await,
         Command::Failover(options) => commands::failover::run_failover(options).await,
+        Command::Durability(options) => commands::durability::run_durability(options).await,
+        Command::FollowUp(options) => commands::durability::run_follow_up(options).await,
         Command::Faults(options) => commands::faults::run_faults(options),
         Command::Links(options) => commands::links::run_links(options).await,
         Command::Scale(options) => commands::scale::run_scale(options).await,

@@ -77,6 +77,8 @@ pub struct LocalStatus {
     pub gossip_bytes_sent: u64,
     pub shard_bytes_received: u64,
     pub shard_bytes_sent: u64,
+    #[serde(default)]
+    pub cache: layerpool_types::CacheStatus,
     pub pipeline: PipelineCounters,
 }
 

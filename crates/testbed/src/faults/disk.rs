@@ -110,3 +110,11 @@ pub fn list_shard_files(data_directory: &Path) -> Vec<PathBuf> {
     paths.sort();
     paths
 }
+
+/// The files of KV pages in a data directory, sorted.
+pub fn list_page_files(data_directory: &Path) -> Vec<PathBuf> {
+    let list_paths = |path: PathBuf| std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut paths: Vec<_> = list_paths(data_directory.join("pages")).flat_map(list_paths).collect();
+    paths.sort();
+    paths
+}

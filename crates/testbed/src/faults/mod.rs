@@ -20,6 +20,7 @@ pub use campaign::{CampaignOptions, run_campaign};
 pub use cases::Case;
 pub use checker::{Promise, Violation, check_history};
 pub use disk::Disk;
+pub use disk::list_page_files;
 pub use fleets::Topology;
 pub use harness::{Harness, HarnessOptions};
 pub use history::{Checkpoint, History, Recorder};

@@ -176,6 +176,14 @@ impl RequestRecord {
         Some(self.chunk_times.first()? - self.start_time)
     }
 
+    /// The seconds from `return_time`, the end of an outage, to the second step after the stream's longest gap.
+    pub fn measure_resumption(&self, return_time: f64) -> Option<f64> {
+        let (_, gap_end) = self.list_gaps().zip(self.chunk_times.iter().skip(1)).max_by(|a, b| a.0.total_cmp(&b.0))?;
+        // Tokens that were in flight can arrive at once, before the stream has really resumed.
+        let later_time = self.chunk_times.iter().find(|&&time| time > gap_end + 0.002)?;
+        Some(later_time - return_time)
+    }
+
     /// The seconds between consecutive chunks of text.
     pub fn list_gaps(&self) -> impl Iterator<Item = f64> + Clone {
         self.chunk_times.windows(2).map(|pair| pair[1] - pair[0])

@@ -1,0 +1,160 @@
+//! Measures what conversations and running answers lose to evictions, outages and replans.
+
+mod conversation;
+mod follow_ups;
+mod interruptions;
+mod sharing;
+
+pub use conversation::{Conversation, wait_until_copied};
+
+use crate::load::{ChatClient, RequestRecord, create_single_turn_request};
+use crate::{Cluster, status::ClusterStatus};
+use anyhow::{Context, Result};
+use serde_json::Value;
+use std::time::Duration;
+use tokio::{sync::watch, task::JoinHandle};
+
+/// Above a cold prefill or a load of real-size layers on one core.
+pub const STEP_TIMEOUT: Duration = Duration::from_secs(1800);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// A follow-up after eviction, a restart of one stage and of all, a drain, and the loss of a stage. Needs a spare
+    FollowUps,
+    /// Simultaneous requests with one prefix
+    SharedPrefix,
+    /// A stage is frozen for 30 s while every slot streams
+    Freeze,
+    /// A stage restarts while every slot streams
+    Restart,
+    /// A stage restarts in the middle of a prefill
+    InterruptedPrefill,
+    /// The chain is replaced in the middle of an answer, which is then retried. Needs a spare
+    Retry,
+    /// One user holds every slot, and another asks one line
+    Preemption,
+    /// 40 people with long conversations, a few far busier than the rest
+    WorkingDay,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ScenarioSizes {
+    /// The length of a long prompt
+    #[arg(long, value_name = "N", default_value_t = 3000)]
+    pub prompt_tokens: usize,
+    /// The length of a long answer
+    #[arg(long, value_name = "N", default_value_t = 400)]
+    pub answer_tokens: usize,
+    /// The requests of the working day
+    #[arg(long = "turns", value_name = "N", default_value_t = 400)]
+    pub turn_count: usize,
+}
+
+/// All clients use the first node, which only the restart of all nodes touches.
+pub struct Experiment<'a> {
+    cluster: &'a mut Cluster,
+    sizes: ScenarioSizes,
+    last_seed: u32,
+    pub records: Vec<RequestRecord>,
+}
+
+struct OpenStream {
+    client: ChatClient,
+    chunk_count: watch::Receiver<usize>,
+    record: JoinHandle<RequestRecord>,
+}
+
+impl OpenStream {
+    async fn wait_for_chunks(&mut self, count: usize) -> Result<()> {
+        self.chunk_count.wait_for(|&received| received >= count).await.map(drop).context("a stream ended early")
+    }
+}
+
+impl<'a> Experiment<'a> {
+    pub fn new(cluster: &'a mut Cluster, sizes: ScenarioSizes) -> Self {
+        Self { last_seed: (cluster.testbed.seed as u32) << 16, cluster, sizes, records: Vec::new() }
+    }
+
+    /// Prints what it measures.
+    pub async fn run_scenario(&mut self, scenario: Scenario) -> Result<()> {
+        match scenario {
+            Scenario::FollowUps => self.time_follow_ups().await,
+            Scenario::SharedPrefix => self.time_shared_prefix().await,
+            Scenario::Freeze | Scenario::Restart => self.time_outage(scenario).await,
+            Scenario::InterruptedPrefill => self.time_interrupted_prefill().await,
+            Scenario::Retry => self.time_retry().await,
+            Scenario::Preemption => self.time_preemption().await,
+            Scenario::WorkingDay => self.run_working_day().await,
+        }
+    }
+
+    fn create_client(&self) -> ChatClient {
+        ChatClient::new(&self.cluster.nodes[0].endpoint, STEP_TIMEOUT)
+    }
+
+    fn draw_seed(&mut self) -> u32 {
+        self.last_seed += 1;
+        self.last_seed
+    }
+
+    fn create_request(&mut self, prompt_bytes: usize, max_tokens: usize) -> Value {
+        let mut request = create_single_turn_request(prompt_bytes, max_tokens, self.draw_seed());
+        request["logprobs"] = true.into();
+        request
+    }
+
+    /// Returns the time to the first token.
+    async fn time_request(&mut self, request: Value) -> Result<f64> {
+        let record = self.create_client().complete_request(request).await?;
+        self.records.push(record.clone());
+        record.get_time_to_first_token().context("the answer has no text")
+    }
+
+    fn open_stream(&self, request: Value) -> OpenStream {
+        let (client, (sender, chunk_count)) = (self.create_client(), watch::channel(0));
+        let task_client = client.clone();
+        let record = tokio::spawn(async move {
+            task_client.observe_request(request, |record| _ = sender.send_replace(record.chunk_times.len())).await
+        });
+        OpenStream { client, chunk_count, record }
+    }
+
+    /// Returns once every slot has delivered a token.
+    async fn fill_slots(&mut self, max_tokens: usize) -> Result<Vec<OpenStream>> {
+        let mut streams = Vec::new();
+        for index in 0..self.cluster.options.session_count as usize {
+            let request = self.create_request(100 + 11 * index, max_tokens);
+            streams.push(self.open_stream(request));
+        }
+        futures::future::try_join_all(streams.iter_mut().map(|stream| stream.wait_for_chunks(1))).await?;
+        Ok(streams)
+    }
+
+    async fn wait_until_serving(&mut self) -> Result<ClusterStatus> {
+        self.cluster.wait_until_serving(STEP_TIMEOUT).await
+    }
+
+    async fn select_stage(&mut self) -> Result<usize> {
+        let status = self.wait_until_serving().await?;
+        let mut names = status.list_serving_chains().flat_map(|chain| &chain.stages).map(|stage| &stage.node);
+        let name =
+            names.find(|&name| *name != self.cluster.nodes[0].name).context("the first node is the only stage")?;
+        self.cluster.find_node(name)
+    }
+
+    async fn restart_nodes(&mut self, node_indices: impl IntoIterator<Item = usize>) -> Result<ClusterStatus> {
+        node_indices.into_iter().for_each(|index| self.cluster.nodes[index].kill_process());
+        self.cluster.start_remaining_nodes()?;
+        self.wait_until_serving().await
+    }
+
+    /// Kills a stage and waits until a new chain serves. Returns the time at which the first node saw its plan.
+    async fn replace_stage(&mut self, node_index: usize) -> Result<f64> {
+        let epoch = self.wait_until_serving().await?.epoch;
+        self.cluster.nodes[node_index].kill_process();
+        let is_decided = |status: &ClusterStatus| status.epoch > epoch || !status.pending_chains.is_empty();
+        self.cluster.wait_for_status("a repair is committed", STEP_TIMEOUT, is_decided).await?;
+        let decision_time = crate::load::get_unix_time();
+        self.wait_until_serving().await.map(|_| decision_time)
+    }
+}
