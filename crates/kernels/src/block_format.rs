@@ -1,8 +1,10 @@
 //! The quantized GGUF types as instances of one block format, and their decoding from file bytes.
 //!
-//! In every type, `weight = scale * subscale * (code - offset) + minimum * subminimum`.
+//! In every type, `weight = scale * subscale * (code - offset) + minimum * subminimum`. The types of
+//! [`crate::codebook_format`] have this form once their indices are expanded.
 
 use crate::TensorType::{self, *};
+use crate::codebook_format;
 use crate::simd::scalar::Scalar;
 use crate::simd::{CodeRange, Simd, read_prefix, write_prefix};
 use crate::tensor_type::with_constant_type;
@@ -11,15 +13,20 @@ pub const MAX_BLOCK_COLUMNS: usize = 256;
 pub const MAX_SUBSCALES: usize = 32;
 
 /// The values of the 4-bit indices of IQ4_NL and IQ4_XS, plus 128.
-pub const IQ4_CODES: [u8; 16] = [1, 24, 45, 63, 79, 93, 106, 118, 129, 141, 153, 166, 181, 197, 217, 241];
+const IQ4_CODES: [u8; 16] = [1, 24, 45, 63, 79, 93, 106, 118, 129, 141, 153, 166, 181, 197, 217, 241];
+/// Twice the values of the 4-bit floats of MXFP4, plus 16.
+const MXFP4_CODES: [u8; 16] = [16, 17, 18, 19, 20, 22, 24, 28, 16, 15, 14, 13, 12, 10, 8, 4];
 
 #[derive(Clone, Copy)]
 pub struct BlockFormat {
     pub column_count: usize,
-    /// Bits stored for each weight.
+    /// Bits stored for each weight. Zero for a type with a codebook.
     pub stored_bits: usize,
-    /// Wider than `stored_bits` if the stored values are indices into [`IQ4_CODES`].
+    /// Wider than `stored_bits` if the stored values are indices into `code_table`.
     pub codes: CodeRange,
+    pub code_table: [u8; 16],
+    /// Two for an F16 scale, and one for the biased exponent of a power of two.
+    pub scale_bytes: usize,
     pub has_minimum: bool,
     /// Columns that share a subscale and a subminimum: 16 or 32.
     pub part_columns: usize,
@@ -27,13 +34,13 @@ pub struct BlockFormat {
     pub subscale_bits: usize,
     /// Subtracted from each subscale, after reading it as a signed byte.
     pub subscale_offset: u8,
-    /// Where a file block has its F16 scale, which the minimum follows.
+    /// Where a file block has its scale, which the minimum follows.
     pub scale_byte_offset: usize,
 }
 
 /// The fields of one block, each in a whole byte or word.
 pub struct DecodedBlock {
-    /// F16 bits.
+    /// Of which the first `scale_bytes` count.
     pub scale: [u8; 2],
     /// F16 bits.
     pub minimum: [u8; 2],
@@ -60,11 +67,18 @@ impl BlockFormat {
             IQ4_NL => (4, 8, 128, false, 32, 0, 0),
             // The file has 6-bit subscales, but eight of them do not fill whole 32-bit words.
             IQ4_XS => (4, 8, 128, false, 32, 8, 32),
+            MXFP4 => (4, 5, 16, false, 32, 0, 0),
+            IQ1_S | IQ3_S => (0, 5, 16, false, 32, 0, 0),
+            IQ1_M => (0, 5, 16, false, 16, 0, 0),
+            IQ2_XXS | IQ3_XXS => (0, 8, 128, false, 32, 0, 0),
+            IQ2_XS | IQ2_S => (0, 8, 128, false, 16, 0, 0),
         };
         Some(BlockFormat {
             column_count: tensor_type.get_block_columns(),
             stored_bits,
             codes: CodeRange { bits, offset },
+            code_table: if matches!(tensor_type, MXFP4) { MXFP4_CODES } else { IQ4_CODES },
+            scale_bytes: if matches!(tensor_type, MXFP4) { 1 } else { 2 },
             has_minimum,
             part_columns,
             subscale_bits,
@@ -88,6 +102,20 @@ impl BlockFormat {
         self.codes.bits != self.stored_bits
     }
 
+    #[inline(always)]
+    pub const fn has_codebook(self) -> bool {
+        self.stored_bits == 0
+    }
+
+    /// Loads one scale or minimum into each lane.
+    #[inline(always)]
+    pub fn load_scales<S: Simd>(self, simd: S, bytes: &[u8]) -> S::Floats {
+        if self.scale_bytes == 2 {
+            return simd.load_f16(bytes);
+        }
+        bytemuck::cast(simd.mask_words(simd.shift_left(simd.load_i8(bytes), 23), f32::INFINITY.to_bits()))
+    }
+
     /// The input blocks that one block is multiplied with.
     #[inline(always)]
     pub const fn count_segments(self) -> usize {
@@ -107,7 +135,6 @@ pub fn decode_block<const TYPE: u32>(bytes: &[u8]) -> DecodedBlock {
     let bytes = &bytes[..tensor_type.get_block_bytes()];
     let (mut subscales, mut values) = ([0; MAX_SUBSCALES], [0; MAX_BLOCK_COLUMNS]);
     match tensor_type {
-        F32 | F16 | BF16 => unreachable!("{tensor_type} has no block format"),
         Q8_0 => {
             // By words: with single bytes, LLVM assembles each word that packing stores from four loads.
             for index in 0..8 {
@@ -115,7 +142,7 @@ pub fn decode_block<const TYPE: u32>(bytes: &[u8]) -> DecodedBlock {
                 write_prefix(codes ^ 0x8080_8080, &mut values[4 * index..]);
             }
         }
-        Q4_0 | Q4_1 | IQ4_NL => merge_fields::<16, 4>(&bytes[bytes.len() - 16..], 0, &mut values),
+        Q4_0 | Q4_1 | IQ4_NL | MXFP4 => merge_fields::<16, 4>(&bytes[bytes.len() - 16..], 0, &mut values),
         Q5_0 | Q5_1 => {
             merge_fields::<16, 4>(&bytes[bytes.len() - 16..], 0, &mut values);
             let (high_bits, words) = (&bytes[bytes.len() - 20..], values.as_chunks_mut::<4>().0);
@@ -157,6 +184,7 @@ pub fn decode_block<const TYPE: u32>(bytes: &[u8]) -> DecodedBlock {
             merge_fields::<1, 4>(&bytes[4..8], 0, &mut subscales);
             merge_fields::<16, 4>(&bytes[8..], 0, &mut values);
         }
+        _ => unreachable!("{tensor_type} does not store codes"),
     }
     let scales = &bytes[format.scale_byte_offset..];
     let mut minimum: [u8; 2] = if format.has_minimum { read_prefix(&scales[2..]) } else { [0; 2] };
@@ -164,7 +192,9 @@ pub fn decode_block<const TYPE: u32>(bytes: &[u8]) -> DecodedBlock {
         // The K types subtract their minimum.
         minimum[1] ^= 0x80;
     }
-    DecodedBlock { scale: read_prefix(scales), minimum, subscales, stored_values: values }
+    // Halves the scale of MXFP4. Scales below 2^-126 become zero.
+    let scale = if format.scale_bytes == 1 { [scales[0].saturating_sub(1), 0] } else { read_prefix(scales) };
+    DecodedBlock { scale, minimum, subscales, stored_values: values }
 }
 
 /// Each run of `RUN` bytes of `source` holds `8 / BITS` consecutive runs of `BITS`-bit fields, the first in the
@@ -207,7 +237,8 @@ impl TensorType {
         let blocks = source.chunks_exact(self.get_block_bytes()).zip(output.chunks_exact_mut(self.get_block_columns()));
         with_constant_type!(self, |TYPE|
             float: blocks.for_each(|(bytes, value)| value[0] = load_floats::<_, TYPE>(Scalar, bytes)),
-            quantized: blocks.for_each(|(bytes, values)| dequantize_block::<TYPE>(bytes, values))
+            quantized: blocks.for_each(|(bytes, values)| dequantize_block::<TYPE>(bytes, values)),
+            codebook: blocks.for_each(|(bytes, values)| codebook_format::dequantize_block::<TYPE>(bytes, values))
         )
     }
 }
@@ -216,13 +247,13 @@ fn dequantize_block<const TYPE: u32>(bytes: &[u8], output: &mut [f32]) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     let block = decode_block::<TYPE>(bytes);
     for (part, output) in output.chunks_exact_mut(format.part_columns).enumerate() {
-        let (mut scale, mut minimum) = (Scalar.load_f16(&block.scale), Scalar.load_f16(&block.minimum));
+        let (mut scale, mut minimum) = (format.load_scales(Scalar, &block.scale), Scalar.load_f16(&block.minimum));
         if format.subscale_bits > 0 {
             scale *= f32::from(block.subscales[part] as i8) - f32::from(format.subscale_offset);
             minimum *= f32::from(block.subscales[format.count_parts() + part]);
         }
         for (value, &stored) in output.iter_mut().zip(&block.stored_values[part * format.part_columns..]) {
-            let code = if format.has_lookup() { IQ4_CODES[usize::from(stored)] } else { stored };
+            let code = if format.has_lookup() { format.code_table[usize::from(stored)] } else { stored };
             *value = scale * (f32::from(code) - f32::from(format.codes.offset)) + minimum;
         }
     }

@@ -12,6 +12,7 @@ compile_error!("the packed layouts and GGUF files are little-endian");
 
 mod attention;
 mod block_format;
+mod codebook_format;
 mod elementwise;
 mod input;
 mod isa;

@@ -38,6 +38,8 @@ impl SampleGenerator {
         for block in bytes.chunks_exact_mut(tensor_type.get_block_bytes()) {
             // The last byte of a float has its sign and the high bits of its exponent.
             match BlockFormat::from_tensor_type(tensor_type) {
+                _ if tensor_type == TensorType::MXFP4 => block[0] = 112 + block[0] % 8,
+                _ if tensor_type == TensorType::IQ1_M => block[block.len() - 1] &= 0x9F,
                 Some(format) => {
                     for field in 0..=usize::from(format.has_minimum) {
                         block[format.scale_byte_offset + 2 * field + 1] &= 0x9F;

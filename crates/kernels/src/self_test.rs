@@ -28,6 +28,14 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xcb4e761f9b15c251,
     0x01941f7320ae5d12,
     0xfacffbd84128fe15,
+    0x08496016782c0683,
+    0xdebbc55585d6c39e,
+    0xfbe03e1e9fa4f3cf,
+    0x95db3129f63dc383,
+    0x191aae7192c28040,
+    0xe82ed96b19e74bbe,
+    0x1ba1e2df92cc24d7,
+    0x6d31286fdfbbd753,
 ];
 const ATTENTION_HASH: u64 = 0xc5a40047f143b08b;
 const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;

@@ -18,16 +18,26 @@ pub enum TensorType {
     Q4_K = 12,
     Q5_K = 13,
     Q6_K = 14,
+    IQ2_XXS = 16,
+    IQ2_XS = 17,
+    IQ3_XXS = 18,
+    IQ1_S = 19,
     IQ4_NL = 20,
+    IQ3_S = 21,
+    IQ2_S = 22,
     IQ4_XS = 23,
+    IQ1_M = 29,
     BF16 = 30,
+    MXFP4 = 39,
 }
 
 use TensorType::*;
 
 impl TensorType {
-    pub const ALL: [TensorType; 15] =
-        [F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q5_0, Q5_1, Q2_K, Q3_K, Q4_K, Q5_K, Q6_K, IQ4_NL, IQ4_XS];
+    pub const ALL: [TensorType; 23] = [
+        F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q5_0, Q5_1, Q2_K, Q3_K, Q4_K, Q5_K, Q6_K, IQ4_NL, IQ4_XS, MXFP4, IQ1_S,
+        IQ1_M, IQ2_XXS, IQ2_XS, IQ2_S, IQ3_XXS, IQ3_S,
+    ];
 
     pub const fn from_ggml_id(id: u32) -> Option<TensorType> {
         let mut candidates = TensorType::ALL.as_slice();
@@ -53,8 +63,9 @@ impl TensorType {
     pub const fn get_block_columns(self) -> usize {
         match self {
             F32 | F16 | BF16 => 1,
-            Q4_0 | Q4_1 | Q5_0 | Q5_1 | Q8_0 | IQ4_NL => 32,
+            Q4_0 | Q4_1 | Q5_0 | Q5_1 | Q8_0 | IQ4_NL | MXFP4 => 32,
             Q2_K | Q3_K | Q4_K | Q5_K | Q6_K | IQ4_XS => 256,
+            IQ1_S | IQ1_M | IQ2_XXS | IQ2_XS | IQ2_S | IQ3_XXS | IQ3_S => 256,
         }
     }
 
@@ -69,11 +80,18 @@ impl TensorType {
             Q5_1 => 24,
             Q8_0 => 34,
             Q2_K => 84,
-            Q3_K => 110,
+            Q3_K | IQ3_S => 110,
             Q4_K => 144,
             Q5_K => 176,
             Q6_K => 210,
             IQ4_XS => 136,
+            MXFP4 => 17,
+            IQ1_S => 50,
+            IQ1_M => 56,
+            IQ2_XXS => 66,
+            IQ2_XS => 74,
+            IQ2_S => 82,
+            IQ3_XXS => 98,
         }
     }
 
@@ -84,12 +102,13 @@ impl TensorType {
     }
 }
 
-/// Evaluates `$quantized` with the constant `$id` equal to the ggml id of `$tensor_type`, or `$float` likewise for a
-/// floating-point type, so that each type gets its own compiled kernel.
+/// Evaluates `$quantized` with the constant `$id` equal to the ggml id of `$tensor_type`, or likewise `$float` or
+/// `$codebook` for a type of that kind, so that each type gets its own compiled kernel.
 macro_rules! with_constant_type {
-    ($tensor_type:expr, |$id:ident| float: $float:expr, quantized: $quantized:expr) => {
+    ($tensor_type:expr, |$id:ident| float: $float:expr, quantized: $quantized:expr, codebook: $codebook:expr) => {
         with_constant_type!(@each $tensor_type, $id, $float, [F32 F16 BF16], $quantized,
-            [Q8_0 Q4_0 Q4_1 Q5_0 Q5_1 Q2_K Q3_K Q4_K Q5_K Q6_K IQ4_NL IQ4_XS])
+            [Q8_0 Q4_0 Q4_1 Q5_0 Q5_1 Q2_K Q3_K Q4_K Q5_K Q6_K IQ4_NL IQ4_XS MXFP4], $codebook,
+            [IQ1_S IQ1_M IQ2_XXS IQ2_XS IQ2_S IQ3_XXS IQ3_S])
     };
     (@each $tensor_type:expr, $id:ident, $($body:expr, [$($variant:ident)*]),*) => {
         match $tensor_type {

@@ -6,14 +6,14 @@ use std::mem::MaybeUninit;
 
 use bytemuck::Zeroable;
 
-use super::quantized::{NARROW_TILE_ROWS, add_segment};
+use super::quantized::{NARROW_TILE_ROWS, QuantizedKernel, add_segment};
 use super::segment::{MIN_UNPACKED_TILE_COUNT, UnpackedSegment, visit_segments};
-use super::tiles::{Product, RowSums};
+use super::tiles::{Product, RowSums, TileKernel};
 use crate::block_format::{BlockFormat, MAX_BLOCK_COLUMNS};
 use crate::input::InputRows;
 use crate::prefetch::{Prefetcher, prefetch_lines};
 use crate::simd::{MAX_LANES, Simd};
-use crate::tiling::{Aligned, split_evenly, zero_prefix};
+use crate::tiling::{Aligned, split_evenly, with_constant_rows, zero_prefix};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 
 const STRIP_SEGMENTS: usize = MAX_BLOCK_COLUMNS / INPUT_BLOCK_COLUMNS;
@@ -29,14 +29,73 @@ pub const fn is_costly_to_unpack<S: Simd, const TYPE: u32>() -> bool {
     S::LANES > 1 && S::LANES < MAX_LANES && BlockFormat::from_ggml_id(TYPE).stored_bits < 8
 }
 
-#[inline(always)]
+/// Types with a codebook are unpacked for any number of rows.
+const fn has_tile<S: Simd, const TYPE: u32>(row_count: usize) -> bool {
+    let row_limit = <QuantizedKernel<TYPE> as TileKernel<S>>::ROW_LIMIT;
+    row_count <= row_limit && (row_count + 1 >= row_limit || BlockFormat::from_ggml_id(TYPE).has_codebook())
+}
+
+/// How a group's bytes become strips.
+#[derive(Clone, Copy)]
+pub struct StripFormat<S> {
+    /// The packed size of every strip but the last.
+    pub byte_count: usize,
+    /// Returns the number of segments that it wrote.
+    pub unpack: fn(S, &[u8], &mut [UnpackedSegment; STRIP_SEGMENTS]) -> usize,
+}
+
+/// Needs at least `MIN_UNPACKED_ROWS` rows.
 pub fn multiply_batch<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, inputs: InputRows<InputBlock>) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
-    let strip_bytes = STRIP_SEGMENTS / format.count_segments() * format.get_packed_bytes();
+    let byte_count = STRIP_SEGMENTS / format.count_segments() * format.get_packed_bytes();
+    multiply_strips::<S, TYPE>(simd, product, inputs, StripFormat { byte_count, unpack: unpack_strip::<S, TYPE> });
+}
+
+fn unpack_strip<S: Simd, const TYPE: u32>(
+    simd: S,
+    blocks: &[u8],
+    unpacked: &mut [UnpackedSegment; STRIP_SEGMENTS],
+) -> usize {
+    simd.call_compiled(
+        #[inline(always)]
+        move || {
+            visit_segments::<S, TYPE>(
+                simd,
+                blocks,
+                #[inline(always)]
+                |index, segment| unpacked[index].store_segment(simd, segment),
+            )
+        },
+    );
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    blocks.len() / format.get_packed_bytes() * format.count_segments()
+}
+
+/// The strips have the codes and parts of `TYPE`.
+pub fn multiply_strips<S: Simd, const TYPE: u32>(
+    simd: S,
+    product: &mut Product,
+    inputs: InputRows<InputBlock>,
+    strips: StripFormat<S>,
+) {
+    simd.call_compiled(
+        #[inline(always)]
+        move || multiply_groups::<S, TYPE>(simd, product, inputs, strips),
+    )
+}
+
+#[inline(always)]
+fn multiply_groups<S: Simd, const TYPE: u32>(
+    simd: S,
+    product: &mut Product,
+    inputs: InputRows<InputBlock>,
+    strips: StripFormat<S>,
+) {
+    let row_limit = <QuantizedKernel<TYPE> as TileKernel<S>>::ROW_LIMIT;
     let passes = split_evenly(inputs.get_row_count(), PASS_ROWS);
     let mut unpacked = [UnpackedSegment::zeroed(); STRIP_SEGMENTS];
     let mut sum_buffer = Aligned([MaybeUninit::<RowSums>::uninit(); PASS_ROWS]);
-    let tile_count = passes.clone().map(|pass| pass.len().div_ceil(NARROW_TILE_ROWS)).sum();
+    let tile_count = passes.clone().map(|pass| pass.len().div_ceil(row_limit)).sum();
     for mut group in product.list_groups(tile_count, passes.len() > 1) {
         for pass in passes.clone() {
             let mut rows: [&[InputBlock]; PASS_ROWS] = [&[]; _];
@@ -45,22 +104,17 @@ pub fn multiply_batch<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, 
                 group.prefetch_output(&product.output, index);
             }
             let sums = zero_prefix(&mut sum_buffer.0, pass.len());
-            for (strip_index, blocks) in group.bytes.chunks(strip_bytes).enumerate() {
-                visit_segments::<S, TYPE>(
-                    simd,
-                    blocks,
-                    #[inline(always)]
-                    |index, segment| unpacked[index].store_segment(simd, segment),
-                );
-                let segments = &unpacked[..blocks.len() / format.get_packed_bytes() * format.count_segments()];
+            for (strip_index, blocks) in group.bytes.chunks(strips.byte_count).enumerate() {
+                let segment_count = (strips.unpack)(simd, blocks, &mut unpacked);
+                let segments = &unpacked[..segment_count];
                 let strip = Strip { segments, first_segment: strip_index * STRIP_SEGMENTS };
-                for tile in split_evenly(pass.len(), NARROW_TILE_ROWS) {
+                for tile in split_evenly(pass.len(), row_limit) {
                     let (rows, sums, prefetcher) = (&rows[tile.clone()], &mut sums[tile], &mut group.prefetcher);
-                    if rows.len() == NARROW_TILE_ROWS {
-                        strip.add_tile::<S, TYPE, NARROW_TILE_ROWS>(simd, rows, sums, prefetcher);
+                    with_constant_rows!(rows.len(), |ROWS| if const { has_tile::<S, TYPE>(ROWS) } {
+                        strip.add_tile::<S, TYPE, ROWS>(simd, rows, sums, prefetcher)
                     } else {
-                        strip.add_tile::<S, TYPE, { NARROW_TILE_ROWS - 1 }>(simd, rows, sums, prefetcher);
-                    }
+                        unreachable!("no tile has row_count {ROWS}")
+                    });
                 }
             }
             group.write_sums(&mut product.output, pass.start, sums);
@@ -85,7 +139,7 @@ impl Strip<'_> {
         sums: &mut [RowSums],
         shared_prefetcher: &mut Prefetcher,
     ) {
-        let sums: &mut [RowSums; ROWS] = sums.try_into().expect("a tile has one of the two largest sizes");
+        let sums: &mut [RowSums; ROWS] = sums.try_into().expect("sums has ROWS rows");
         simd.call_compiled(
             #[inline(always)]
             move || {

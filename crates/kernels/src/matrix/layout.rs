@@ -4,7 +4,7 @@
 //!
 //! | Section | Contents |
 //! | --- | --- |
-//! | scales | one F16 for each row |
+//! | scales | one F16 or exponent for each row |
 //! | minimums | the same, if the type has them |
 //! | subscales | lines of [`BitFields`] words; field `f` holds subscales `4f..4f + 4`, each as one byte for each row |
 //! | codes | for every 32 columns, lines of [`BitFields`] words; field `f` holds columns `4f..4f + 4` of each row |
@@ -30,7 +30,7 @@ impl BlockFormat {
 
     #[inline(always)]
     pub(super) const fn get_subscale_section_start(self) -> usize {
-        SCALE_SECTION_BYTES * (1 + self.has_minimum as usize)
+        self.scale_bytes * GROUP_ROWS * (1 + self.has_minimum as usize)
     }
 
     #[inline(always)]
@@ -53,7 +53,8 @@ pub fn pack_rows<S: Simd, const TYPE: u32>(simd: S, source_rows: &[u8], row_byte
     for (block_index, packed) in group.chunks_exact_mut(format.get_packed_bytes()).enumerate() {
         for (row, source) in (0..GROUP_ROWS).zip(source_rows.chunks_exact(row_bytes)) {
             let block = decode_block::<TYPE>(&source[block_index * block_bytes..]);
-            write_prefix(block.scale, &mut packed[2 * row..]);
+            packed[format.scale_bytes * row..][..format.scale_bytes]
+                .copy_from_slice(&block.scale[..format.scale_bytes]);
             if format.has_minimum {
                 write_prefix(block.minimum, &mut packed[SCALE_SECTION_BYTES + 2 * row..]);
             }

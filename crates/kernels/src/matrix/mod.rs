@@ -2,6 +2,7 @@
 
 mod batch;
 mod bit_fields;
+mod codebook;
 mod float;
 mod layout;
 mod quantized;
@@ -44,6 +45,7 @@ impl MatrixShape {
             return Err(ShapeError::MatrixSize { row_count, column_count });
         }
         let packed_block_bytes = BlockFormat::from_tensor_type(tensor_type)
+            .filter(|format| !format.has_codebook())
             .map_or(GROUP_ROWS * tensor_type.get_block_bytes(), BlockFormat::get_packed_bytes);
         let group_bytes = column_count / tensor_type.get_block_columns() * packed_block_bytes;
         Ok(MatrixShape { tensor_type, row_count, column_count, group_bytes })
@@ -70,7 +72,7 @@ impl MatrixShape {
         self.column_count / self.tensor_type.get_block_columns() * self.tensor_type.get_block_bytes()
     }
 
-    /// Bytes of one packed group, a multiple of 64.
+    /// Bytes of one packed group, a multiple of 32.
     pub fn get_group_bytes(&self) -> usize {
         self.group_bytes
     }
@@ -94,7 +96,8 @@ impl MatrixShape {
         }
         with_constant_type!(self.tensor_type, |TYPE|
             float: float::pack_rows::<TYPE>(source_rows, row_bytes, group),
-            quantized: dispatch!(isa, |simd| layout::pack_rows::<_, TYPE>(simd, source_rows, row_bytes, group))
+            quantized: dispatch!(isa, |simd| layout::pack_rows::<_, TYPE>(simd, source_rows, row_bytes, group)),
+            codebook: codebook::pack_rows::<TYPE>(source_rows, row_bytes, group)
         )
     }
 }
@@ -121,6 +124,10 @@ pub fn multiply_matrix(
         quantized: {
             let rows = InputRows::new(input.blocks, input.block_stride, input.row_indices);
             dispatch!(isa, |simd| multiply_quantized::<_, TYPE>(simd, &mut product, rows))
+        },
+        codebook: {
+            let rows = InputRows::new(input.blocks, input.block_stride, input.row_indices);
+            dispatch!(isa, |simd| codebook::multiply_rows::<_, TYPE>(simd, &mut product, rows))
         }
     )
 }
@@ -128,10 +135,7 @@ pub fn multiply_matrix(
 #[inline(always)]
 fn multiply_quantized<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, rows: InputRows<InputBlock>) {
     if const { batch::is_costly_to_unpack::<S, TYPE>() } && rows.get_row_count() >= MIN_UNPACKED_ROWS {
-        simd.call_compiled(
-            #[inline(always)]
-            || batch::multiply_batch::<S, TYPE>(simd, product, rows),
-        )
+        batch::multiply_batch::<S, TYPE>(simd, product, rows)
     } else {
         product.compute_tiles::<S, QuantizedKernel<TYPE>>(simd, rows)
     }

@@ -8,7 +8,7 @@ use super::GROUP_ROWS;
 use super::bit_fields::LINE_BYTES;
 use super::layout::SCALE_SECTION_BYTES;
 use crate::INPUT_BLOCK_COLUMNS;
-use crate::block_format::{BlockFormat, IQ4_CODES, MAX_SUBSCALES};
+use crate::block_format::{BlockFormat, MAX_SUBSCALES};
 use crate::simd::{Simd, read_prefix, unroll_eight, write_prefix};
 use crate::tiling::{Aligned, zero_prefix};
 
@@ -78,7 +78,7 @@ fn unpack_block_factors<S: Simd, const TYPE: u32>(
     for vector in 0..GROUP_ROWS / S::LANES {
         let (lane, offset) = (vector * S::LANES, 4 * vector * S::LANES);
         for section in 0..1 + usize::from(format.has_minimum) {
-            simd.store_floats(load_block_factor(simd, block, section, lane), &mut factors[section][lane..]);
+            simd.store_floats(load_block_factor::<S, TYPE>(simd, block, section, lane), &mut factors[section][lane..]);
         }
         let lines = &block[format.get_subscale_section_start() + offset..];
         unroll_eight!(|field| {
@@ -90,8 +90,9 @@ fn unpack_block_factors<S: Simd, const TYPE: u32>(
 }
 
 #[inline(always)]
-fn load_block_factor<S: Simd>(simd: S, block: &[u8], section: usize, lane: usize) -> S::Floats {
-    simd.load_f16(&block[section * SCALE_SECTION_BYTES + 2 * lane..])
+fn load_block_factor<S: Simd, const TYPE: u32>(simd: S, block: &[u8], section: usize, lane: usize) -> S::Floats {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    format.load_scales(simd, &block[section * SCALE_SECTION_BYTES + format.scale_bytes * lane..])
 }
 
 impl<S: Simd, const TYPE: u32> Segment<S> for PackedSegment<'_, TYPE> {
@@ -106,7 +107,7 @@ impl<S: Simd, const TYPE: u32> Segment<S> for PackedSegment<'_, TYPE> {
         let stored = format.get_code_fields().unpack_field(simd, &lines[4 * lane..], step);
         simd.prepare_codes(
             format.codes,
-            if format.has_lookup() { simd.look_up_bytes(IQ4_CODES, stored) } else { stored },
+            if format.has_lookup() { simd.look_up_bytes(format.code_table, stored) } else { stored },
         )
     }
 
@@ -115,7 +116,7 @@ impl<S: Simd, const TYPE: u32> Segment<S> for PackedSegment<'_, TYPE> {
     fn load_factor(self, simd: S, factor: Factor, part: usize, lane: usize) -> S::Floats {
         let (format, section) = (const { BlockFormat::from_ggml_id(TYPE) }, factor as usize);
         if format.subscale_bits == 0 {
-            return load_block_factor(simd, self.block, section, lane);
+            return load_block_factor::<S, TYPE>(simd, self.block, section, lane);
         }
         let index =
             section * format.count_parts() + self.index_in_block * INPUT_BLOCK_COLUMNS / format.part_columns + part;
@@ -129,9 +130,9 @@ impl<S: Simd, const TYPE: u32> Segment<S> for PackedSegment<'_, TYPE> {
 #[derive(Clone, Copy, Zeroable)]
 #[repr(C, align(64))]
 pub struct UnpackedSegment {
-    codes: [[u32; GROUP_ROWS]; 8],
+    pub codes: [[u32; GROUP_ROWS]; 8],
     /// By [`Factor`] and part.
-    factors: [[[f32; GROUP_ROWS]; 2]; 2],
+    pub factors: [[[f32; GROUP_ROWS]; 2]; 2],
 }
 
 impl UnpackedSegment {

@@ -10,7 +10,7 @@ use crate::simd::Simd;
 use crate::tiling::{split_evenly, with_constant_rows};
 
 /// How far ahead of a single pass over the weights they are prefetched.
-const PREFETCH_DISTANCE_BYTES: usize = 8192;
+pub const PREFETCH_DISTANCE_BYTES: usize = 8192;
 
 /// The outputs of one input row in one group.
 pub type RowSums = [f32; GROUP_ROWS];

@@ -47,6 +47,7 @@ where
         fn subtract_words(a: __m256i, b: __m256i) -> __m256i { _mm256_sub_epi32(a, b) }
         fn mask_words(words: __m256i, mask: u32) -> __m256i { _mm256_and_si256(words, _mm256_set1_epi32(mask as i32)) }
         fn or_words(a: __m256i, b: __m256i) -> __m256i { _mm256_or_si256(a, b) }
+        fn xor_words(a: __m256i, b: __m256i) -> __m256i { _mm256_xor_si256(a, b) }
         fn shift_left(words: __m256i, bit_count: usize) -> __m256i {
             _mm256_sllv_epi32(words, _mm256_set1_epi32(bit_count as i32))
         }

@@ -4,7 +4,11 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{CodeRange, Simd, read_prefix};
+use super::scalar::Scalar;
+use super::{CodeRange, Simd, read_prefix, unroll_eight};
+
+/// A larger table is faster with one load for each index.
+const MAX_PERMUTED_ENTRIES: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub struct Avx512(());
@@ -41,6 +45,7 @@ impl Simd for Avx512 {
         fn subtract_words(a: __m512i, b: __m512i) -> __m512i { _mm512_sub_epi32(a, b) }
         fn mask_words(words: __m512i, mask: u32) -> __m512i { _mm512_and_si512(words, _mm512_set1_epi32(mask as i32)) }
         fn or_words(a: __m512i, b: __m512i) -> __m512i { _mm512_or_si512(a, b) }
+        fn xor_words(a: __m512i, b: __m512i) -> __m512i { _mm512_xor_si512(a, b) }
         fn shift_left(words: __m512i, bit_count: usize) -> __m512i {
             _mm512_sllv_epi32(words, _mm512_set1_epi32(bit_count as i32))
         }
@@ -49,6 +54,25 @@ impl Simd for Avx512 {
         }
         fn look_up_bytes(table: [u8; 16], indices: __m512i) -> __m512i {
             _mm512_shuffle_epi8(_mm512_broadcast_i32x4(cast(table)), indices)
+        }
+        // One permutation covers 64 entries, and the higher bits of the index select among the results.
+        fn look_up_entries(table: &[u16], indices: &mut [u16]) -> () {
+            if table.len() > MAX_PERMUTED_ENTRIES {
+                return Scalar.look_up_entries(table, indices);
+            }
+            for lanes in indices.as_chunks_mut::<32>().0 {
+                let (indices, mut results) = (cast(*lanes), [_mm512_setzero_si512(); MAX_PERMUTED_ENTRIES / 64]);
+                for (result, entries) in results.iter_mut().zip(table.chunks_exact(64)) {
+                    *result = _mm512_permutex2var_epi16(read_prefix(entries), indices, read_prefix(&entries[32..]));
+                }
+                unroll_eight!(|level| {
+                    let is_upper = _mm512_test_epi16_mask(indices, _mm512_set1_epi16(64 << level));
+                    for pair in 0..table.len() / (128 << level) {
+                        results[pair] = _mm512_mask_blend_epi16(is_upper, results[2 * pair], results[2 * pair + 1]);
+                    }
+                });
+                *lanes = cast(results[0]);
+            }
         }
 
         fn load_f16(bytes: &[u8]) -> __m512 { _mm512_cvtph_ps(read_prefix(bytes)) }

@@ -150,6 +150,7 @@ pub trait Simd: Compile {
     fn subtract_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn mask_words(self, words: Self::Words, mask: u32) -> Self::Words;
     fn or_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    fn xor_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn shift_left(self, words: Self::Words, bit_count: usize) -> Self::Words;
     fn shift_right(self, words: Self::Words, bit_count: usize) -> Self::Words;
     /// Replaces each byte, which is below 16, with that entry of `table`.
@@ -165,6 +166,17 @@ pub trait Simd: Compile {
     #[inline(always)]
     fn load_splat_word(self, word: u32) -> Self::Words {
         self.splat_word(word)
+    }
+
+    /// Replaces each of `indices` with that entry of `table`. The length of `table` is a power of two from 256, and
+    /// that of `indices` a multiple of 32.
+    #[inline(always)]
+    fn look_up_entries(self, table: &[u16], indices: &mut [u16]) {
+        for indices in indices.as_chunks_mut::<16>().0 {
+            for index in indices {
+                *index = table[usize::from(*index)];
+            }
+        }
     }
 
     /// Converts four codes in each lane to the form that `add_code_products` takes.

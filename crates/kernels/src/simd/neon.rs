@@ -37,6 +37,7 @@ impl Simd for Neon {
         fn subtract_words(a: uint32x4_t, b: uint32x4_t) -> uint32x4_t { vsubq_u32(a, b) }
         fn mask_words(words: uint32x4_t, mask: u32) -> uint32x4_t { vandq_u32(words, vdupq_n_u32(mask)) }
         fn or_words(a: uint32x4_t, b: uint32x4_t) -> uint32x4_t { vorrq_u32(a, b) }
+        fn xor_words(a: uint32x4_t, b: uint32x4_t) -> uint32x4_t { veorq_u32(a, b) }
         fn shift_left(words: uint32x4_t, bit_count: usize) -> uint32x4_t {
             vshlq_u32(words, vdupq_n_s32(bit_count as i32))
         }

@@ -76,6 +76,10 @@ impl Simd for Scalar {
         a | b
     }
 
+    fn xor_words(self, a: u32, b: u32) -> u32 {
+        a ^ b
+    }
+
     fn shift_left(self, words: u32, bit_count: usize) -> u32 {
         words << bit_count
     }

@@ -45,7 +45,7 @@ fn tensor_types_are_found_by_ggml_id() {
     for tensor_type in TensorType::ALL {
         assert_eq!(TensorType::from_ggml_id(tensor_type.get_ggml_id()), Some(tensor_type));
     }
-    assert_eq!(TensorType::from_ggml_id(16), None);
+    assert_eq!(TensorType::from_ggml_id(15), None);
     assert_eq!(TensorType::Q4_K.get_row_bytes(512), Some(288));
     assert_eq!(TensorType::Q4_K.get_row_bytes(576), None);
 }

@@ -151,8 +151,8 @@ fn unsupported_features_are_refused_by_name() {
     let mut bytes = SyntheticSpec::build_small("llama").build_file().unwrap().read_all("model", u64::MAX).unwrap();
     // The name is followed by the dimension count and two dimensions.
     let type_offset = find_bytes(&bytes, "token_embd.weight") + "token_embd.weight".len() + 4 + 16;
-    bytes[type_offset] = 16;
-    assert_error(open_bytes(bytes), "unsupported tensor type \"IQ2_XXS\"");
+    bytes[type_offset] = 34;
+    assert_error(open_bytes(bytes), "unsupported tensor type \"TQ1_0\"");
 }
 
 #[test]
