@@ -5,7 +5,6 @@ use crate::error::ensure_argument;
 use crate::rows::RowSet;
 use layerpool_kernels::PAGE_POSITIONS;
 use std::marker::PhantomData;
-use std::ops::Range;
 
 /// Consecutive positions of one sequence. A batch may hold several segments of the same sequence.
 pub struct Segment<'a> {
@@ -89,10 +88,6 @@ impl<'a> Batch<'a> {
 
     pub fn get_rows(&self) -> &'a [BatchRow] {
         self.rows
-    }
-
-    pub fn retain_rows(&mut self, rows: Range<usize>) {
-        self.rows = &self.rows[rows];
     }
 
     /// One for each segment that has rows.

@@ -145,7 +145,7 @@ impl LayerCache<'_> {
         if rows.len() * kv_head_count <= MAX_SERIAL_STORES {
             (0..kv_head_count).for_each(store_head);
         } else {
-            pool.run_tasks(kv_head_count, &store_head);
+            pool.run_exclusive_tasks(kv_head_count, &store_head);
         }
     }
 

@@ -20,6 +20,7 @@ mod shard;
 mod speed;
 mod stage;
 mod streaming_reference;
+mod workspace;
 
 pub use batch::Segment;
 pub use error::EngineError;
@@ -31,5 +32,5 @@ pub use reference::{Reference, load_all_shards};
 pub use sampler::Sampler;
 pub use shard::{LoadedShard, load_shard};
 pub use speed::{SpeedMeasurement, combine_measured_speeds, measure_speed};
-pub use stage::StageModel;
+pub use stage::{OwnedSegment, StageModel};
 pub use streaming_reference::{RecordedAnswer, StreamingReference, divide_answers};

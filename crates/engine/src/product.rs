@@ -42,10 +42,6 @@ impl<'a> InputRows<'a> {
         Self { values: arena.take_rows(row_count, width), blocks: arena.take_rows(row_count, block_count) }
     }
 
-    pub fn borrow_rows(&mut self, rows: Range<usize>) -> InputRows<'_> {
-        InputRows { values: self.values.borrow_rows(rows.clone()), blocks: self.blocks.borrow_rows(rows) }
-    }
-
     pub fn select_all(&self) -> MatrixInput<'_> {
         self.select_range(0..self.values.get_row_count())
     }
@@ -158,7 +154,7 @@ pub(crate) fn multiply_matrices<const N: usize>(
     let (row_count, tasks_per_block) =
         (input.values.get_row_count(), splits.iter().map(|split| split.task_count).sum::<usize>());
     let is_cached = products.iter().map(|(_, packed, _)| packed.len()).sum::<usize>() <= MAX_BLOCKED_BYTES;
-    let block_count = if is_cached { (row_count / MIN_BLOCK_ROWS).clamp(1, pool.get_thread_count()) } else { 1 };
+    let block_count = if is_cached { (row_count / MIN_BLOCK_ROWS).clamp(1, pool.get_phase_thread_count()) } else { 1 };
     pool.run_tasks(block_count * tasks_per_block, &move |task_index| {
         let rows = divide_range(row_count, block_count, task_index / tasks_per_block);
         let (index, groups) = find_task(&splits, task_index % tasks_per_block);

@@ -1,12 +1,11 @@
 //! The memory and the work of a model, computed from its header with the code that later allocates them.
 
 use crate::arena::count_resident_bytes;
-use crate::batch::BatchRow;
 use crate::head::Head;
 use crate::kv_cache::KvGeometry;
 use crate::layer::Layer;
-use crate::layer::rope::RopeTables;
 use crate::layout::{ShardLayout, Storage};
+use crate::workspace::WorkspaceSize;
 use crate::{EngineError, sampler};
 use layerpool_model::{ModelConfig, ModelHeader};
 use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, ShardKey, ShardProfile};
@@ -20,51 +19,57 @@ const TENSOR_DESCRIPTOR_BYTES: usize = 256;
 /// An operation on float weights takes 2.6 times as long as one on Q8_0 weights with AVX-512, and 1.4 times with AVX2.
 const FLOAT_OPERATION_COST: usize = 2;
 
-/// A prefill chunk and the decoding rows beside it.
-pub(crate) const MAX_BATCH_ROWS: usize = 256 + INTERLEAVED_ROWS;
+/// The rows of a prompt chunk, and of a long one.
+const CHUNK_ROWS: usize = 256;
+const LONG_CHUNK_ROWS: usize = 512;
 
-/// Narrow models get a smaller chunk, so that buffers scale with the model.
-pub(crate) fn choose_max_batch_rows(config: &ModelConfig) -> usize {
-    MAX_BATCH_ROWS.min(config.hidden_size.next_multiple_of(PAGE_TOKENS as usize) + INTERLEAVED_ROWS)
-}
+/// A prompt chunk and the decode rows beside it.
+pub(crate) const MAX_BATCH_ROWS: usize = LONG_CHUNK_ROWS + INTERLEAVED_ROWS;
 
-/// The largest needs of a stage's layers and head, which share one arena.
-#[derive(Default)]
-pub(crate) struct ArenaSize {
-    full_batch_bytes: usize,
-    retained_bytes: usize,
-    /// Follows the retained bytes.
-    interleaved_bytes: usize,
-}
+/// The buffers for long chunks take about 32 times a chunk's activations, which must be small beside one layer.
+const MIN_LAYER_TO_CHUNK_RATIO: usize = 128;
 
-impl ArenaSize {
+/// The workspaces of a stage: first that of its foreground batches, then those of its background layers.
+pub(crate) struct WorkspaceSizes(pub Vec<WorkspaceSize>);
+
+impl WorkspaceSizes {
+    /// Narrow models get a smaller chunk, so that buffers scale with the model.
+    pub fn new(header: &ModelHeader) -> Self {
+        let ModelConfig { hidden_size, layer_count, .. } = header.config;
+        let chunk_rows = CHUNK_ROWS.min(hidden_size.next_multiple_of(PAGE_TOKENS as usize));
+        let layer_bytes = header.count_shard_bytes(ShardKey::Layer(layer_count as u32 - 1)) as usize;
+        let row_counts: &[usize] = if header.config.experts.is_none() {
+            &[chunk_rows + INTERLEAVED_ROWS]
+        } else if layer_bytes < MIN_LAYER_TO_CHUNK_RATIO * LONG_CHUNK_ROWS * hidden_size * size_of::<f32>() {
+            &[INTERLEAVED_ROWS, chunk_rows + INTERLEAVED_ROWS]
+        } else {
+            // A short prompt need not wait for a long chunk's layer.
+            &[INTERLEAVED_ROWS, chunk_rows, MAX_BATCH_ROWS]
+        };
+        Self(row_counts.iter().map(|&max_row_count| WorkspaceSize { max_row_count, arena_bytes: 1 }).collect())
+    }
+
     pub fn include_layer(&mut self, layer: &Layer, config: &ModelConfig, geometry: &KvGeometry) {
-        let max_row_count = choose_max_batch_rows(config);
-        let count_bytes = |row_count| layer.count_scratch_bytes(config, geometry, row_count);
-        self.full_batch_bytes = self.full_batch_bytes.max(count_bytes(max_row_count));
-        self.retained_bytes = self.retained_bytes.max(layer.count_retained_bytes(max_row_count - INTERLEAVED_ROWS));
-        self.interleaved_bytes = self.interleaved_bytes.max(count_bytes(INTERLEAVED_ROWS));
+        for size in &mut self.0 {
+            size.arena_bytes = size.arena_bytes.max(layer.count_scratch_bytes(config, geometry, size.max_row_count));
+        }
     }
 
     pub fn include_head(&mut self, head: &Head) {
-        self.interleaved_bytes = self.interleaved_bytes.max(head.count_scratch_bytes());
-    }
-
-    pub fn count_bytes(&self) -> usize {
-        self.full_batch_bytes.max(self.retained_bytes + self.interleaved_bytes)
+        self.0[0].arena_bytes = self.0[0].arena_bytes.max(head.count_scratch_bytes());
     }
 }
 
 /// Fails for a model that the engine cannot run.
 pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> {
     let config = &header.config;
-    let (geometry, max_row_count) = (KvGeometry::from_config(config)?, choose_max_batch_rows(config));
+    let geometry = KvGeometry::from_config(config)?;
     let head_layout = ShardLayout::new(header, ShardKey::Head)?;
-    let (mut arena, mut read_buffer_bytes) = (ArenaSize::default(), head_layout.count_read_buffer_bytes());
+    let (mut sizes, mut read_buffer_bytes) = (WorkspaceSizes::new(header), head_layout.count_read_buffer_bytes());
     let mut layers = Vec::new();
     for layer_index in 0..config.layer_count as u32 {
         let layout = ShardLayout::new(header, ShardKey::Layer(layer_index))?;
-        arena.include_layer(&Layer::new(config, &layout)?, config, &geometry);
+        sizes.include_layer(&Layer::new(config, &layout)?, config, &geometry);
         read_buffer_bytes = read_buffer_bytes.max(layout.count_read_buffer_bytes());
         layers.push(ShardProfile {
             attention_operations: (2 * geometry.count_heads() * (geometry.key_width + geometry.value_width)) as u64,
@@ -72,11 +77,13 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
             ..profile_weights(header, &layout)
         });
     }
-    let row_table_bytes = RopeTables::count_bytes(&config.rope, max_row_count) + max_row_count * size_of::<BatchRow>();
-    // The head uses the layers' arena, and enlarges it if necessary.
-    let arena_bytes = arena.count_bytes();
-    arena.include_head(&Head::new(&head_layout)?);
-    let head_arena_bytes = arena.count_bytes() - arena_bytes;
+    let row_table_bytes = sizes.0.iter().map(|size| size.count_row_table_bytes(config)).sum();
+    let buffer_bytes = [row_table_bytes, MAX_CONCURRENT_LOAD_COUNT * read_buffer_bytes];
+    let scratch_bytes = sizes.0.iter().map(|size| size.arena_bytes).chain(buffer_bytes).map(count_resident_bytes).sum();
+    // The head uses the first workspace, and enlarges it if necessary.
+    let arena_bytes = sizes.0[0].arena_bytes;
+    sizes.include_head(&Head::new(&head_layout)?);
+    let head_arena_bytes = sizes.0[0].arena_bytes - arena_bytes;
     Ok(ModelProfile {
         name: header.name.clone(),
         embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding)?),
@@ -86,11 +93,8 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
         expert_count: config.experts.as_ref().map_or(0, |experts| experts.count as u32),
         active_expert_count: config.experts.as_ref().map_or(0, |experts| experts.active_count as u32),
         activation_bytes_per_token: (config.hidden_size * size_of::<f32>()) as u64,
-        max_batch_rows: max_row_count as u32,
-        scratch_bytes: [arena_bytes, row_table_bytes, MAX_CONCURRENT_LOAD_COUNT * read_buffer_bytes]
-            .map(count_resident_bytes)
-            .iter()
-            .sum(),
+        max_batch_rows: sizes.0.iter().fold(0, |rows, size| rows.max(size.max_row_count as u32)),
+        scratch_bytes,
         head_scratch_bytes: count_resident_bytes(
             head_arena_bytes + sampler::count_workspace_bytes(config.vocabulary_size),
         ),

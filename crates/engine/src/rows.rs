@@ -20,6 +20,8 @@ pub(crate) struct Rows<'a, T> {
 
 // SAFETY: safe methods on a shared reference only read, and the unsafe ones require exclusive access to a part.
 unsafe impl<T: Send + Sync> Sync for Rows<'_, T> {}
+// SAFETY: the buffer is borrowed exclusively, as a mutable slice is.
+unsafe impl<T: Send> Send for Rows<'_, T> {}
 
 impl<'a, T> Rows<'a, T> {
     pub fn new(values: &'a mut [T], row_count: usize, width: usize) -> Self {
@@ -51,11 +53,6 @@ impl<'a, T> Rows<'a, T> {
 
     pub fn get_rows(&self, rows: Range<usize>) -> &[T] {
         &self.as_slice()[rows.start * self.width..rows.end * self.width]
-    }
-
-    pub fn borrow_rows(&mut self, rows: Range<usize>) -> Rows<'_, T> {
-        let width = self.width;
-        Rows::new(&mut self.as_mut_slice()[rows.start * width..rows.end * width], rows.len(), width)
     }
 
     /// # Safety
@@ -120,7 +117,7 @@ implement_row_set!(A 0, B 1, C 2);
 impl ComputePool {
     /// Calls `function(row, that row of each buffer)` for every row below `row_count`.
     pub(crate) fn map_rows<S: RowSet>(&mut self, row_count: usize, rows: S, function: impl Fn(usize, S::Row) + Sync) {
-        let thread_count = if row_count > MAX_SERIAL_ROWS { self.get_thread_count() } else { 1 };
+        let thread_count = if row_count > MAX_SERIAL_ROWS { self.get_phase_thread_count() } else { 1 };
         let task_rows = row_count.div_ceil(thread_count).clamp(1, MAX_TASK_ROWS);
         self.run_tasks(row_count.div_ceil(task_rows), &move |task_index| {
             for row in task_index * task_rows..row_count.min((task_index + 1) * task_rows) {

@@ -1,7 +1,8 @@
 //! The same bits for any thread count, instruction set, batch, chunking, page assignment and split into stages.
 
 use layerpool_engine::{
-    ComputePool, EngineError, Isa, LoadedShard, Reference, Segment, StageModel, load_all_shards, load_shard,
+    ComputePool, EngineError, Isa, LoadedShard, OwnedSegment, Reference, Segment, StageModel, load_all_shards,
+    load_shard,
 };
 use layerpool_kernels::TensorType;
 use layerpool_model::{ModelFile, Preset, SyntheticSpec};
@@ -165,8 +166,8 @@ fn long_contexts_are_exact_when_threads_split_them() {
 }
 
 #[test]
-fn a_layer_in_steps_is_exact_with_other_batches_between_them() {
-    for (seed, architecture) in (0..).zip(["llama", "qwen3moe", "deepseek2"]) {
+fn a_background_layer_is_exact_with_other_batches_beside_it() {
+    for (seed, architecture) in (0..).zip(["qwen3moe", "deepseek2"]) {
         let fixture = Fixture::new(&SyntheticSpec { hidden_size: 256, ..SyntheticSpec::build_small(architecture) });
         let (layers, random) = (0..fixture.get_layer_count(), &mut ChaCha8Rng::seed_from_u64(seed));
         let mut stage = fixture.create_stage(layers.clone(), 6);
@@ -175,20 +176,29 @@ fn a_layer_in_steps_is_exact_with_other_batches_between_them() {
         let other_expected = fixture.compute_reference_logits(&other_tokens);
         for lengths in [[1, 1], [65, 20], [stage.get_max_batch_rows() - INTERLEAVED_ROWS - 7, 7]] {
             let sequences = lengths.map(|length| draw_tokens(random, length));
-            let mut activations = sequences.each_ref().map(|tokens| embed_tokens(&stage, tokens));
-            let mut segments: Vec<_> = (activations.iter_mut().zip([&[0, 1, 2, 3][..], &[4]]))
-                .map(|(activations, page_table)| Segment { activations, start_position: 0, page_table })
+            let mut segments: Vec<_> = (sequences.iter().zip([vec![0, 1, 2, 3], vec![4]]))
+                .map(|(tokens, page_table)| OwnedSegment {
+                    activations: embed_tokens(&stage, tokens),
+                    start_position: 0,
+                    page_table,
+                })
                 .collect();
             for layer in layers.clone() {
-                while !stage.run_layer_step(&mut pool, layer, &mut segments).unwrap() {
+                stage.start_background_layer(&mut pool, layer, segments).unwrap();
+                assert_eq!(stage.get_max_background_rows(&pool), 0);
+                segments = loop {
                     let activations = &mut embed_tokens(&stage, &other_tokens);
                     let segment = Segment { activations, start_position: 0, page_table: &[5] };
+                    pool.reserve_threads(random.random_range(1..=3));
                     stage.run_layers(&mut pool, layers.clone(), &mut [segment]).unwrap();
                     assert!(compute_logits(&mut stage, &mut pool, activations) == other_expected);
-                    assert!(stage.run_layer_step(&mut pool, layer, &mut segments[1..]).is_err());
-                }
+                    pool.run_background_tasks(std::time::Duration::from_micros(20));
+                    if let Some(segments) = stage.poll_background_layer() {
+                        break segments.unwrap();
+                    }
+                };
             }
-            for (tokens, activations) in sequences.iter().zip(&activations) {
+            for (tokens, OwnedSegment { activations, .. }) in sequences.iter().zip(&segments) {
                 assert!(compute_logits(&mut stage, &mut pool, activations) == fixture.compute_reference_logits(tokens));
             }
         }

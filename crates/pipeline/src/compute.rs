@@ -37,6 +37,7 @@ pub enum Command {
 /// The thread ends when the last handle is dropped.
 #[derive(Clone)]
 pub struct ComputeThread {
+    pub(crate) thread_count: usize,
     commands: mpsc::Sender<Command>,
     step_started_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -48,7 +49,7 @@ impl ComputeThread {
         let (commands, receiver) = mpsc::channel();
         let (result_sender, result) = mpsc::channel();
         let step_started_at = Arc::<Mutex<Option<Instant>>>::default();
-        let thread = Self { commands, step_started_at: step_started_at.clone() };
+        let thread = Self { thread_count, commands, step_started_at: step_started_at.clone() };
         let run_thread = move || match ComputePool::with_lowest_priority(thread_count, isa) {
             Ok(pool) => {
                 drop(result_sender);
@@ -82,6 +83,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
     loop {
         if throttle.is_limiting() {
             pool.set_spin_duration(DEFAULT_SPIN_DURATION);
+            // Background tasks pause too.
+            pool.reserve_threads(usize::MAX);
         }
         let is_pausing = throttle.pause_for_owner();
         let is_idle = !executors.values().any(|executor| executor.has_work());
@@ -94,12 +97,16 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
         for command in first_command.into_iter().chain(commands.try_iter()) {
             match command {
                 Command::Add(id, executor) => _ = executors.insert(id, executor),
-                Command::Remove(id) => _ = executors.remove(&id),
-                Command::Reset(id, fence) => executors.get_mut(&id).into_iter().for_each(|e| e.reset_sessions(fence)),
+                Command::Remove(id) => {
+                    executors.remove(&id).into_iter().for_each(|mut e| e.reset_sessions(&mut pool, None))
+                }
+                Command::Reset(id, fence) => {
+                    executors.get_mut(&id).into_iter().for_each(|e| e.reset_sessions(&mut pool, fence))
+                }
                 Command::Submit(id, submission) => {
                     let wake_time = if is_idle { submission.received_at.elapsed() } else { Duration::ZERO };
                     if let Some(executor) = executors.get_mut(&id) {
-                        executor.accept_work(submission, wake_time);
+                        executor.accept_work(&mut pool, submission, wake_time);
                     }
                 }
                 Command::AccessPages(id, task) => {
@@ -110,7 +117,10 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
                 Command::Audit(id, fence, audit) => {
                     executors.get(&id).into_iter().for_each(|e| e.forward_audit(fence, audit))
                 }
-                Command::Run(task) => task(&mut pool),
+                Command::Run(task) => {
+                    pool.reserve_threads(usize::MAX);
+                    task(&mut pool)
+                }
             }
         }
         if is_pausing {

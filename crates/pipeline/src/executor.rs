@@ -1,25 +1,29 @@
 //! Runs one stage's work, at most one layer at a time, so that decode rows never wait for a whole prompt chunk.
 
+mod queue;
 mod selection;
+mod thread_share;
 
 pub use selection::BatchLimits;
 
 use crate::{
-    batch_sizing::PromptLoad,
-    frame::{Audit, BatchPolicy, Completion, Fence, Frame, Work, WorkKind},
+    frame::{Audit, Completion, Fence, Frame, Work},
     link::FrameSender,
     statistics::Statistics,
 };
-use layerpool_engine::{ComputePool, EngineError, Sampler, Segment, StageModel};
+use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Sampler, Segment, StageModel};
 use layerpool_types::{Chain, SampledToken};
-use selection::Batch;
+use queue::{Job, JobQueue};
+use selection::{Batch, RowCapacity, Step};
 use std::{
-    collections::VecDeque,
     ops::{Range, RangeInclusive},
     sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::sync::mpsc;
+
+/// The compute thread looks for new work at this interval while it runs background tasks.
+const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_micros(50);
 
 /// A stage's memory, which the compute thread frees when the stage stops.
 pub struct StageResources {
@@ -52,25 +56,12 @@ enum Violation {
     Engine(#[from] EngineError),
 }
 
-struct Job {
-    work: Work,
-    activations: Vec<f32>,
-    received_at: Instant,
-    /// Of this stage alone.
-    compute_time: Duration,
-    wake_time: Duration,
-    /// Batches that ran other prompts' rows and not this job, since it became its slot's front job.
-    overtaking_batch_count: u32,
-}
-
 #[derive(Default)]
 struct Slot {
     page_table: Vec<u32>,
     /// Where the next work may start: after any number of accepted draft rows. `None` until a session has opened.
     next_positions: Option<RangeInclusive<u32>>,
     sampler: Option<Sampler>,
-    /// Only the front job runs, because each job reads the KV of those before it.
-    jobs: VecDeque<Job>,
 }
 
 pub struct Executor {
@@ -80,16 +71,10 @@ pub struct Executor {
     batch_limits: BatchLimits,
     fence: Option<Fence>,
     slots: Vec<Slot>,
-    /// Prompt rows that are between two steps of a layer.
-    suspended_batch: Option<Batch>,
+    queue: JobQueue,
     outbound: FrameSender,
     violations: mpsc::UnboundedSender<(Fence, String)>,
     statistics: Arc<Statistics>,
-    /// A moving average of one layer's time for one decode row.
-    solo_layer_seconds: f32,
-    /// The time that prompt rows may still take from waiting decode rows.
-    prompt_credit_seconds: f32,
-    prompt_load: PromptLoad,
 }
 
 impl Executor {
@@ -105,44 +90,46 @@ impl Executor {
         Self {
             resources,
             layers: chain.stages[stage_index].get_layers(),
+            queue: JobQueue::new(
+                chain.stages[stage_index].get_layers(),
+                batch_limits,
+                chain.get_max_session_count(),
+                Instant::now(),
+            ),
             chain,
             batch_limits,
             fence: None,
             slots: Vec::new(),
-            suspended_batch: None,
             outbound,
             violations,
             statistics,
-            solo_layer_seconds: 0.0,
-            prompt_credit_seconds: 0.0,
-            prompt_load: PromptLoad::new(Instant::now()),
         }
     }
 
     /// Forgets every session. KV memory keeps its bytes, but no page table refers to them any more.
-    pub fn reset_sessions(&mut self, fence: Option<Fence>) {
+    pub fn reset_sessions(&mut self, pool: &mut ComputePool, fence: Option<Fence>) {
         self.fence = fence;
-        self.suspended_batch = None;
-        self.resources.model.abandon_layer();
+        self.queue.clear_jobs();
+        self.resources.model.discard_background_layers(pool);
         self.slots = (0..self.chain.get_max_session_count()).map(|_| Slot::default()).collect();
     }
 
     pub fn has_work(&self) -> bool {
-        self.slots.iter().any(|slot| !slot.jobs.is_empty())
+        self.queue.has_jobs()
     }
 
     /// `wake_time` is how long the compute thread took to leave its idle wait for this submission.
-    pub fn accept_work(&mut self, submission: Submission, wake_time: Duration) {
+    pub fn accept_work(&mut self, pool: &mut ComputePool, submission: Submission, wake_time: Duration) {
         if self.fence.is_some() {
-            self.enqueue_job(submission, wake_time).unwrap_or_else(|error| self.report_violation(&error));
+            self.enqueue_job(submission, wake_time).unwrap_or_else(|error| self.report_violation(pool, &error));
         }
     }
 
-    /// Runs one layer, or one step of it, for one batch, and sends on the work that has left the stage's last layer.
+    /// Runs one layer of one batch, or a few background tasks, and sends on the work that has left the stage.
     pub fn run_step(&mut self, pool: &mut ComputePool) {
-        if let Some(batch) = self.select_batch() {
+        if self.has_work() {
             let started_at = Instant::now();
-            self.run_batch(pool, batch).unwrap_or_else(|error| self.report_violation(&error));
+            self.advance_jobs(pool, started_at).unwrap_or_else(|error| self.report_violation(pool, &error));
             self.statistics.record_busy_time(started_at.elapsed());
         }
     }
@@ -152,16 +139,16 @@ impl Executor {
     }
 
     pub fn forward_audit(&self, fence: Fence, mut audit: Audit) {
-        let jobs = self.slots.get(audit.slot as usize).into_iter().flat_map(|slot| &slot.jobs);
+        let jobs = self.queue.slots.get(audit.slot as usize).into_iter().flatten();
         audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
         self.outbound.send_frame(Frame::Audit(fence, audit));
     }
 
-    fn report_violation(&mut self, error: &Violation) {
+    fn report_violation(&mut self, pool: &mut ComputePool, error: &Violation) {
         if let Some(fence) = self.fence {
             _ = self.violations.send((fence, error.to_string()));
         }
-        self.reset_sessions(None);
+        self.reset_sessions(pool, None);
     }
 
     fn enqueue_job(&mut self, submission: Submission, wake_time: Duration) -> Result<(), Violation> {
@@ -172,7 +159,7 @@ impl Executor {
         let out_of_order = || Violation::OutOfOrder { slot: work.slot, start_position: work.start_position };
         let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
         match &work.session_setup {
-            Some(session_setup) if slot.jobs.is_empty() => {
+            Some(session_setup) if self.queue.slots[work.slot as usize].is_empty() => {
                 *slot = Slot {
                     sampler: Some(self.resources.model.create_sampler(session_setup.sampling.clone())),
                     ..Slot::default()
@@ -209,86 +196,72 @@ impl Executor {
         {
             return Err(Violation::WrongSize { row_count: work.row_count, value_count: activations.len() });
         }
-        slot.jobs.push_back(Job {
-            work,
-            activations,
-            received_at,
-            compute_time: Duration::ZERO,
-            wake_time,
-            overtaking_batch_count: 0,
-        });
+        self.queue.slots[work.slot as usize].push_back(Job::new(work, activations, received_at, wake_time));
         Ok(())
     }
 
-    fn run_batch(&mut self, pool: &mut ComputePool, batch: Batch) -> Result<(), Violation> {
-        let (started_at, layer) = (Instant::now(), batch.layer);
-        let mut segments: Vec<Segment> = Vec::with_capacity(batch.slots.len());
-        let (mut decode_policy, mut decode_row_count, mut has_prompt_rows) = (None, 0, false);
-        for (_, slot) in self.slots.iter_mut().enumerate().filter(|(index, _)| batch.slots.contains(index)) {
-            let Job { work, activations, .. } = &mut slot.jobs[0];
-            if let WorkKind::Decode { policy, .. } = work.kind {
-                (decode_policy, decode_row_count) = (Some(policy), decode_row_count + work.row_count);
+    fn advance_jobs(&mut self, pool: &mut ComputePool, started_at: Instant) -> Result<(), Violation> {
+        let model = &mut self.resources.model;
+        if let Some(segments) = model.poll_background_layer() {
+            let batch = self.queue.background_batches.pop().expect("each background layer has a batch");
+            for (&slot, segment) in batch.slots.iter().zip(segments?) {
+                self.queue.slots[slot][0].activations = segment.activations;
             }
-            has_prompt_rows |= !work.is_decode();
-            segments.push(Segment { activations, start_position: work.start_position, page_table: &slot.page_table });
+            return self.finish_layer(pool, &batch);
         }
-        let has_finished_layer = if has_prompt_rows && self.batch_limits.runs_prompts_in_steps {
-            self.resources.model.run_layer_step(pool, layer, &mut segments)?
-        } else {
-            self.resources.model.run_layers(pool, layer..layer + 1, &mut segments)?;
-            true
+        let capacity = RowCapacity {
+            foreground_rows: model.get_max_batch_rows() as u32,
+            background_rows: model.get_max_background_rows(pool) as u32,
         };
-        let elapsed = started_at.elapsed();
-        batch.slots.iter().for_each(|&index| self.slots[index].jobs[0].compute_time += elapsed);
-        self.account_time(elapsed, decode_policy.map(|policy| (policy, decode_row_count)), has_prompt_rows);
-        if !has_finished_layer {
-            self.suspended_batch = Some(batch);
-            return Ok(());
-        }
-        for (index, slot) in self.slots.iter_mut().enumerate() {
-            match slot.jobs.front_mut() {
-                Some(job) if batch.slots.contains(&index) => job.work.next_layer += 1,
-                Some(job) => job.overtaking_batch_count += u32::from(has_prompt_rows),
-                None => {}
+        match self.queue.select_step(capacity) {
+            Some(Step::RunBatch(batch)) => self.run_batch(pool, &batch, started_at)?,
+            Some(Step::StartBackground(batch)) => {
+                let segments = batch.slots.iter().map(|&slot| {
+                    let job = &mut self.queue.slots[slot][0];
+                    OwnedSegment {
+                        activations: std::mem::take(&mut job.activations),
+                        start_position: job.work.start_position,
+                        page_table: self.slots[slot].page_table.clone(),
+                    }
+                });
+                model.start_background_layer(pool, batch.layer, segments.collect())?;
             }
+            Some(Step::ContinueBackground) => {
+                pool.run_background_tasks(BACKGROUND_POLL_INTERVAL);
+                let now = Instant::now();
+                self.queue.record_prompt_time((now - started_at).as_secs_f32(), now);
+            }
+            None => {}
         }
-        if layer + 1 < self.layers.end {
-            return Ok(());
-        }
+        Ok(())
+    }
+
+    fn run_batch(&mut self, pool: &mut ComputePool, batch: &Batch, started_at: Instant) -> Result<(), Violation> {
+        pool.reserve_threads(self.queue.get_foreground_thread_count());
+        let slots = self.queue.slots.iter_mut().zip(&self.slots).enumerate();
+        let mut segments: Vec<Segment> = (slots.filter(|(index, _)| batch.slots.contains(index)))
+            .map(|(_, (jobs, slot))| {
+                let Job { work, activations, .. } = &mut jobs[0];
+                Segment { activations, start_position: work.start_position, page_table: &slot.page_table }
+            })
+            .collect();
+        self.resources.model.run_layers(pool, batch.layer..batch.layer + 1, &mut segments)?;
+        let now = Instant::now();
+        self.queue.record_batch_time(batch, now - started_at, now);
+        self.finish_layer(pool, batch)
+    }
+
+    fn finish_layer(&mut self, pool: &mut ComputePool, batch: &Batch) -> Result<(), Violation> {
+        let jobs = self.queue.finish_layer(batch);
         let fence = self.fence.expect("jobs exist only under a fence");
-        let jobs: Vec<Job> = batch.slots.iter().filter_map(|&index| self.slots[index].jobs.pop_front()).collect();
-        if self.layers.end == self.chain.get_layer_count() {
+        if batch.layer + 1 == self.chain.get_layer_count() {
             return self.complete_jobs(pool, fence, jobs);
         }
         for mut job in jobs {
-            job.record_timing(self.estimate_solo_time(), &self.prompt_load);
+            self.queue.record_timing(&mut job, Duration::ZERO, Instant::now());
             self.outbound.send_frame(Frame::Work(fence, job.work, job.activations));
         }
         Ok(())
-    }
-
-    /// Measures the decode rows' own time on batches without prompt rows, and charges prompt rows for the rest.
-    /// `decode` has the policy and the number of the batch's decode rows.
-    fn account_time(&mut self, elapsed: Duration, decode: Option<(BatchPolicy, u32)>, has_prompt_rows: bool) {
-        let time_factor = decode.map_or(0.0, |(policy, row_count)| policy.get_time_factor(row_count));
-        let decode_seconds = self.solo_layer_seconds * time_factor;
-        let mut prompt_seconds = 0.0;
-        if has_prompt_rows {
-            prompt_seconds = elapsed.as_secs_f32() - decode_seconds;
-        } else {
-            self.solo_layer_seconds += 0.05 * (elapsed.as_secs_f32() / time_factor - self.solo_layer_seconds);
-        }
-        self.prompt_load.record_batch(prompt_seconds, Instant::now());
-        if self.has_decode_work() {
-            self.prompt_credit_seconds -= prompt_seconds;
-        }
-        if let Some((policy, _)) = decode {
-            self.earn_prompt_credit(decode_seconds, policy);
-        }
-    }
-
-    fn estimate_solo_time(&self) -> Duration {
-        Duration::from_secs_f32(self.solo_layer_seconds * self.layers.len() as f32)
     }
 
     fn complete_jobs(&mut self, pool: &mut ComputePool, fence: Fence, jobs: Vec<Job>) -> Result<(), Violation> {
@@ -300,6 +273,7 @@ impl Executor {
             job_indexes.resize(rows.len(), job_index);
         }
         let mut tokens: Vec<Vec<SampledToken>> = vec![Vec::new(); jobs.len()];
+        pool.reserve_threads(self.queue.get_foreground_thread_count());
         self.resources.model.compute_logits(pool, &rows, |row_index, logits| {
             let (work, tokens) = (&jobs[job_indexes[row_index]].work, &mut tokens[job_indexes[row_index]]);
             // The sampler never sees a row after a rejected one, so its penalties count delivered tokens only.
@@ -309,8 +283,7 @@ impl Executor {
             }
         })?;
         for (mut job, tokens) in jobs.into_iter().zip(tokens) {
-            job.compute_time += started_at.elapsed();
-            job.record_timing(self.estimate_solo_time() + started_at.elapsed(), &self.prompt_load);
+            self.queue.record_timing(&mut job, started_at.elapsed(), Instant::now());
             let Work { slot, timing, .. } = job.work;
             let completion = Completion {
                 slot,
@@ -322,17 +295,5 @@ impl Executor {
             self.outbound.send_frame(Frame::Completion(fence, completion));
         }
         Ok(())
-    }
-}
-
-impl Job {
-    fn record_timing(&mut self, solo_time: Duration, prompt_load: &PromptLoad) {
-        let queue_time = self.received_at.elapsed().saturating_sub(self.compute_time + self.wake_time);
-        self.work.timing.compute_nanoseconds += self.compute_time.as_nanos() as u64;
-        self.work.timing.wake_nanoseconds += self.wake_time.as_nanos() as u64;
-        self.work.timing.queue_nanoseconds += queue_time.as_nanos() as u64;
-        self.work.timing.solo_nanoseconds += solo_time.as_nanos() as u64;
-        self.work.timing.slowest_solo_nanoseconds =
-            self.work.timing.slowest_solo_nanoseconds.max(prompt_load.stretch_time(solo_time).as_nanos() as u64);
     }
 }

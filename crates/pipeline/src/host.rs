@@ -128,7 +128,7 @@ impl StageHost {
         let stage_count = chain.stages.len();
         let address = StageAddress { chain: chain.compute_id(), stage_index };
         let next_address = StageAddress { stage_index: (stage_index + 1) % stage_count, ..address };
-        let limits = compute_batch_limits(profile, chain.slot_count);
+        let limits = BatchLimits::from_profile(profile, chain.slot_count, self.compute.thread_count);
         let coordinator = (stage_index == 0).then(|| {
             Coordinator::new(SchedulerConfig {
                 epoch: chain.epoch,
@@ -139,6 +139,7 @@ impl StageHost {
                 context_tokens: chain.context_tokens,
                 vocabulary_size: resources.model.get_vocabulary_size() as u32,
                 chunk_rows: limits.prompt_rows,
+                base_chunk_rows: profile.get_base_chunk_rows(chain.slot_count),
                 window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows)
                     .saturating_sub(chain.slot_count)
                     .max(limits.prompt_rows),
@@ -256,9 +257,4 @@ impl Drop for RunningStage {
 
 pub fn get_page_format(model: ContentHash) -> PageFormat {
     PageFormat { model, numerics_version: layerpool_kernels::NUMERICS_VERSION }
-}
-
-fn compute_batch_limits(profile: &ModelProfile, slot_count: u32) -> BatchLimits {
-    let (prompt_rows, decode_rows) = (profile.get_max_prompt_rows(slot_count), profile.get_max_decode_rows(slot_count));
-    BatchLimits { prompt_rows, decode_rows, runs_prompts_in_steps: profile.expert_count > 0 }
 }

@@ -47,6 +47,8 @@ pub struct SchedulerConfig {
     pub vocabulary_size: u32,
     /// The most prompt rows in one work.
     pub chunk_rows: u32,
+    /// The rows of a chunk of a short prompt.
+    pub base_chunk_rows: u32,
     /// The most prompt and draft rows in flight, which bounds every stage's buffers.
     pub window_rows: u32,
     /// The most chunks of one session in flight: enough to occupy every stage.

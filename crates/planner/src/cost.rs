@@ -209,7 +209,7 @@ impl<'a> CostModel<'a> {
             row_count: f64::from(row_count),
             expert_fraction: 1.0 - (1.0 - selected_fraction).powi(row_count as i32),
         };
-        let max_chunk_rows = profile.get_max_prompt_rows(session_count);
+        let max_chunk_rows = profile.get_base_chunk_rows(session_count);
         // Rounding a prompt up to whole chunks adds half a chunk on average.
         let chunk_count = MEAN_PROMPT_TOKENS / f64::from(max_chunk_rows) + 0.5;
         Self {

@@ -8,7 +8,7 @@ pub const PAGE_TOKENS: u32 = 64;
 /// A chain has at most this many batches of `ModelProfile::max_batch_rows` rows in flight.
 pub const WINDOW_BATCH_COUNT: u32 = 6;
 
-/// The most rows of a batch that runs between two steps of a layer.
+/// The most rows of a batch that runs beside a background layer.
 pub const INTERLEAVED_ROWS: usize = 32;
 
 /// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own time.
@@ -57,15 +57,27 @@ impl ModelProfile {
         slot_count.min(self.max_batch_rows / 8).max(1)
     }
 
-    /// The most rows of a prompt chunk, which leave room for the decode rows beside it. A mixture of experts spreads a
-    /// chunk's rows over its experts, so it needs longer chunks than a dense model.
-    pub fn get_max_prompt_rows(&self, slot_count: u32) -> u32 {
-        /// Rows that one read of a weight should serve. More rows save few reads and pipeline worse.
+    /// The rows of a usual prompt chunk. A mixture of experts spreads a chunk's rows over its experts, so it needs longer
+    /// chunks than a dense model.
+    pub fn get_base_chunk_rows(&self, slot_count: u32) -> u32 {
+        /// With this many rows, multiplying a weight takes about as long as reading it.
         const ROWS_PER_WEIGHT: u32 = 8;
         const MIN_CHUNK_ROWS: u32 = 32;
         let preferred_rows = ROWS_PER_WEIGHT * self.expert_count.div_ceil(self.active_expert_count.max(1));
+        self.limit_chunk_rows(preferred_rows.max(MIN_CHUNK_ROWS), slot_count)
+    }
+
+    /// The most rows of a prompt chunk. Longer chunks read the experts less often.
+    pub fn get_max_prompt_rows(&self, slot_count: u32) -> u32 {
+        const MAX_EXPERT_CHUNK_FACTOR: u32 = 4;
+        let factor = if self.expert_count > 0 { MAX_EXPERT_CHUNK_FACTOR } else { 1 };
+        self.limit_chunk_rows(factor * self.get_base_chunk_rows(slot_count), slot_count)
+    }
+
+    /// Leaves room for the decode rows beside a chunk.
+    fn limit_chunk_rows(&self, row_count: u32, slot_count: u32) -> u32 {
         let reserved_rows = self.get_max_decode_rows(slot_count).max(INTERLEAVED_ROWS as u32);
-        preferred_rows.max(MIN_CHUNK_ROWS).min(self.max_batch_rows.saturating_sub(reserved_rows)).max(1)
+        row_count.min(self.max_batch_rows.saturating_sub(reserved_rows)).max(1)
     }
 }
 

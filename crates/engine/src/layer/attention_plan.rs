@@ -17,7 +17,7 @@ const TASKS_PER_THREAD: usize = 8;
 /// The queries (rows times heads) that share each key which a task loads. Fewer make memory the limit; the kernels
 /// gain nothing from more.
 const MIN_TASK_QUERIES: usize = 24;
-const MAX_TASK_QUERIES: usize = 192;
+const MAX_TASK_QUERIES: usize = 96;
 
 /// Below this many pairs of a query and a position, a task takes less time than handing it to another thread.
 const MIN_TASK_PAIRS: usize = 1024;
@@ -115,7 +115,7 @@ impl<'a> AttentionPlan<'a> {
             } else {
                 let query_count = span.row_count * heads_per_kv_head;
                 let part_count =
-                    preferred_count.min(query_count / MIN_TASK_QUERIES).max(query_count / MAX_TASK_QUERIES);
+                    preferred_count.min(query_count / MIN_TASK_QUERIES).max(query_count.div_ceil(MAX_TASK_QUERIES));
                 let row_part_count = fill_rounds(part_count).min(span.row_count);
                 let head_part_count = required_count.div_ceil(row_part_count).min(heads_per_kv_head);
                 (Division::Queries { row_part_count, head_part_count }, row_part_count * head_part_count)

@@ -2,11 +2,9 @@
 
 use super::feed_forward::{Assignments, ExpertRun, FeedForward};
 use super::routing::{Selection, count_temporary_values, select_experts};
-use super::step::Part;
 use super::{LayerContext, LocateNext};
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
-use crate::pool::divide_range;
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
@@ -26,8 +24,6 @@ pub(super) struct ExpertBuffers<'a> {
     selections: Rows<'a, Selection>,
     counters: Rows<'a, u32>,
     runs: Rows<'a, ExpertRun>,
-    /// One value: how many of `runs` are in use.
-    run_count: Rows<'a, usize>,
     input_rows: Rows<'a, u32>,
     hidden: InputRows<'a>,
     outputs: Rows<'a, f32>,
@@ -47,41 +43,36 @@ impl RoutedExperts {
             selections: arena.take_rows(row_count, self.config.active_count),
             counters: arena.take_rows(self.config.count, 1),
             runs: arena.take_rows(self.config.count, 1),
-            run_count: arena.take_rows(1, 1),
             input_rows: arena.take_rows(assignment_count, 1),
             hidden: self.networks.take_hidden(arena, assignment_count),
             outputs: arena.take_rows(assignment_count, self.router.shape.get_column_count()),
         }
     }
 
-    /// The last part adds each row's weighted expert outputs to the residual stream, in the order of their selection.
+    /// Adds each row's weighted expert outputs to the residual stream, in the order of their selection.
     pub fn add_outputs(
         &self,
         context: &mut LayerContext,
         mut arena: Arena,
         input: &InputRows,
-        part: Part,
         locate_next: LocateNext,
     ) {
         let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
         let residual_scale = context.config.residual_scale;
         let mut buffers = self.take_buffers(&mut arena, row_count);
-        if part.index == 0 {
-            // The experts are not known yet.
-            context.pool.set_lookahead(locate_next);
-            self.route_rows(context.pool, weights, input, &mut buffers);
-        }
-        let ExpertBuffers { selections, runs, run_count, input_rows, mut hidden, mut outputs, .. } = buffers;
-        let runs = runs.get_rows(divide_range(run_count.as_slice()[0], part.count, part.index));
+        // The experts are not known yet.
+        context.pool.set_lookahead(locate_next);
+        self.route_rows(context.pool, weights, input, &mut buffers);
+        let run_count = buffers.group_by_expert();
+        let ExpertBuffers { selections, runs, input_rows, mut hidden, mut outputs, .. } = buffers;
+        let runs = runs.get_rows(0..run_count);
         let assignments = Assignments { input, runs, input_rows: Some(input_rows.as_slice()) };
         self.networks.run_assignments(context.pool, weights, assignments, &mut hidden, &mut outputs, locate_next);
-        if part.is_last() {
-            context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
-                for &Selection { assignment, weight, .. } in selections.get_row(row) {
-                    add_scaled(isa, residual, outputs.get_row(assignment as usize), weight * residual_scale);
-                }
-            });
-        }
+        context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
+            for &Selection { assignment, weight, .. } in selections.get_row(row) {
+                add_scaled(isa, residual, outputs.get_row(assignment as usize), weight * residual_scale);
+            }
+        });
     }
 
     fn route_rows(&self, pool: &mut ComputePool, weights: &[u8], input: &InputRows, buffers: &mut ExpertBuffers) {
@@ -91,13 +82,12 @@ impl RoutedExperts {
         pool.map_rows(input.values.get_row_count(), rows, |_, (scores, temporary, selections)| {
             select_experts(isa, &self.config, bias, scores, temporary, selections);
         });
-        buffers.group_by_expert();
     }
 }
 
 impl ExpertBuffers<'_> {
-    /// Sorts the selections by expert into assignments, with a counting sort.
-    fn group_by_expert(&mut self) {
+    /// Sorts the selections by expert into assignments, with a counting sort. Returns the number of runs.
+    fn group_by_expert(&mut self) -> usize {
         let (counters, runs) = (self.counters.as_mut_slice(), self.runs.as_mut_slice());
         counters.fill(0);
         self.selections.as_slice().iter().for_each(|selection| counters[selection.expert as usize] += 1);
@@ -116,6 +106,6 @@ impl ExpertBuffers<'_> {
                 self.input_rows.as_mut_slice()[selection.assignment as usize] = row as u32;
             }
         }
-        self.run_count.as_mut_slice()[0] = run_count;
+        run_count
     }
 }

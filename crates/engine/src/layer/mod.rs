@@ -11,7 +11,6 @@ mod grouped_query;
 mod latent;
 pub(crate) mod rope;
 mod routing;
-pub(crate) mod step;
 
 use crate::arena::Arena;
 use crate::batch::Batch;
@@ -29,7 +28,6 @@ use latent::LatentAttention;
 use layerpool_kernels::add_scaled;
 use layerpool_model::ModelConfig;
 use rope::RopeTables;
-use step::{Part, Step};
 
 /// What every step of a layer uses.
 pub(crate) struct LayerContext<'a, 'b> {
@@ -91,11 +89,7 @@ impl Layer {
         })
     }
 
-    pub fn has_experts(&self) -> bool {
-        self.experts.is_some()
-    }
-
-    /// The input of either block, which is the first buffer of every step.
+    /// The input of either block.
     fn take_normalized<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> InputRows<'a> {
         InputRows::take_from_arena(arena, row_count, self.attention_output.shape.get_row_count())
     }
@@ -108,15 +102,7 @@ impl Layer {
         arena.take_rows(row_count, self.attention_output.shape.get_row_count())
     }
 
-    /// The start of the arena that must keep its contents between two steps of `row_count` rows.
-    pub fn count_retained_bytes(&self, row_count: usize) -> usize {
-        Arena::measure_bytes(|arena| {
-            self.take_normalized(arena, row_count);
-            self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count))
-        })
-    }
-
-    /// The arena that `run_rows` and `run_step` need for up to `row_count` rows.
+    /// The arena that `run_rows` needs for up to `row_count` rows.
     pub fn count_scratch_bytes(&self, config: &ModelConfig, geometry: &KvGeometry, row_count: usize) -> usize {
         let attention_bytes = Arena::measure_bytes(|arena| {
             self.take_attended(arena, row_count);
@@ -128,9 +114,11 @@ impl Layer {
         });
         let dense_bytes =
             Arena::measure_bytes(|arena| self.dense.as_ref().map(|dense| dense.take_hidden(arena, row_count)));
-        let common_bytes =
-            Arena::measure_bytes(|arena| (self.take_normalized(arena, row_count), self.take_update(arena, row_count)));
-        self.count_retained_bytes(row_count).max(common_bytes + attention_bytes.max(dense_bytes))
+        let expert_bytes =
+            Arena::measure_bytes(|arena| self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count)));
+        let update_bytes = Arena::measure_bytes(|arena| self.take_update(arena, row_count));
+        Arena::measure_bytes(|arena| self.take_normalized(arena, row_count))
+            + expert_bytes.max(update_bytes + attention_bytes.max(dense_bytes))
     }
 
     /// What a thread reads first in this layer. The caller also reads the vectors, which precede the matrices.
@@ -156,16 +144,7 @@ impl Layer {
     pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) {
         let mut normalized = self.take_normalized(&mut arena, context.batch.get_rows().len());
         self.run_attention(context, arena.open_scope(), &mut normalized);
-        self.run_feed_forward(context, arena, &normalized, Part::WHOLE);
-    }
-
-    /// Runs a step of a batch of `row_count` rows, of which `context` has only those that `step` covers.
-    pub fn run_step(&self, context: &mut LayerContext, mut arena: Arena, row_count: usize, step: &Step) {
-        let mut normalized = self.take_normalized(&mut arena, row_count);
-        match step {
-            Step::Attention(rows) => self.run_attention(context, arena, &mut normalized.borrow_rows(rows.clone())),
-            Step::FeedForward(part) => self.run_feed_forward(context, arena, &normalized, *part),
-        }
+        self.run_feed_forward(context, arena, &normalized);
     }
 
     /// Leaves the input of the feed-forward block in `normalized`.
@@ -202,11 +181,11 @@ impl Layer {
         });
     }
 
-    fn run_feed_forward(&self, context: &mut LayerContext, mut arena: Arena, normalized: &InputRows, part: Part) {
+    fn run_feed_forward(&self, context: &mut LayerContext, mut arena: Arena, normalized: &InputRows) {
         let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
         let (residual_scale, (next_layer, next_weights)) = (context.config.residual_scale, context.next_layer);
         let locate_next = &|share| next_layer.locate_start(next_weights, share);
-        if let Some(dense) = self.dense.as_ref().filter(|_| part.index == 0) {
+        if let Some(dense) = &self.dense {
             let mut arena = arena.open_scope();
             let mut update = self.take_update(&mut arena, row_count);
             dense.run_rows(context.pool, weights, arena, normalized, &mut update, locate_next);
@@ -215,7 +194,7 @@ impl Layer {
             });
         }
         if let Some(experts) = &self.experts {
-            experts.add_outputs(context, arena, normalized, part, locate_next);
+            experts.add_outputs(context, arena, normalized, locate_next);
         }
     }
 }

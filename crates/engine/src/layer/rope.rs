@@ -9,14 +9,12 @@ pub(crate) struct RopeTables {
     /// The position for which each row's table was computed.
     positions: Vec<Option<u32>>,
     tables: Vec<f32>,
-    /// The table of the current batch's first row.
-    first_table_index: usize,
 }
 
 impl RopeTables {
     pub fn new(config: &RopeConfig, max_row_count: usize) -> Self {
         let tables = vec![0.0; max_row_count * 2 * config.frequencies.len()];
-        Self { config: config.clone(), positions: vec![None; max_row_count], tables, first_table_index: 0 }
+        Self { config: config.clone(), positions: vec![None; max_row_count], tables }
     }
 
     pub fn count_bytes(config: &RopeConfig, max_row_count: usize) -> usize {
@@ -28,12 +26,10 @@ impl RopeTables {
         2 * self.config.frequencies.len()
     }
 
-    /// Computes the tables of the rows whose position differs from the previous batch's. The steps of one layer
-    /// keep theirs side by side, through `first_table_index`.
-    pub fn update_rows(&mut self, isa: Isa, first_table_index: usize, rows: &[BatchRow]) {
+    /// Computes the tables of the rows whose position differs from the previous batch's.
+    pub fn update_rows(&mut self, isa: Isa, rows: &[BatchRow]) {
         let width = self.get_width();
-        self.first_table_index = first_table_index;
-        for (table_index, row) in (first_table_index..).zip(rows) {
+        for (table_index, row) in rows.iter().enumerate() {
             if self.positions[table_index].replace(row.position) != Some(row.position) {
                 let table = &mut self.tables[table_index * width..][..width];
                 fill_rope_table(isa, row.position, &self.config.frequencies, self.config.magnitude, table);
@@ -48,12 +44,6 @@ impl RopeTables {
             RopeLayout::Halves => RopeStyle::Halves,
         };
         let width = self.get_width();
-        apply_rope(
-            isa,
-            style,
-            &self.tables[(self.first_table_index + row_index) * width..][..width],
-            head_width,
-            heads,
-        );
+        apply_rope(isa, style, &self.tables[row_index * width..][..width], head_width, heads);
     }
 }

@@ -4,7 +4,9 @@
 //! sequential stream of weights. A thread whose queue is empty steals from the end of another's. The caller waits
 //! for tasks and never for threads, so a worker that is parked or preempted between tasks delays nothing.
 
+mod background;
 mod lookahead;
+mod phase;
 mod queue;
 mod share;
 mod signal;
@@ -12,12 +14,12 @@ mod signal;
 pub(crate) use share::{Share, divide_range};
 
 use crate::EngineError;
+use background::BackgroundState;
 use crossbeam_utils::CachePadded;
 use layerpool_kernels::Isa;
 use lookahead::{Lookahead, LookaheadCursor};
-use queue::TaskQueue;
+use phase::{Phase, TaskFunction};
 use signal::{Signal, spin_until};
-use std::cell::UnsafeCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
@@ -33,32 +35,27 @@ pub const DEFAULT_SPIN_DURATION: Duration = Duration::from_micros(500);
 /// lets the operating system move that thread to the caller's core.
 const CALLER_SPIN_DURATION: Duration = Duration::from_micros(200);
 
-/// Called with the task index.
-type TaskFunction<'a> = dyn Fn(usize) + Sync + 'a;
-
 /// The threads that run a stage's arithmetic. The thread that calls into the engine is worker 0.
 pub struct ComputePool {
     shared: Arc<SharedState>,
     threads: Vec<JoinHandle<()>>,
     isa: Isa,
     cursor: LookaheadCursor,
+    /// The threads among which a phase is divided.
+    phase_thread_count: usize,
+    background: BackgroundState,
 }
 
 struct SharedState {
-    queues: Box<[CachePadded<TaskQueue>]>,
+    foreground: Phase,
+    background: Phase,
+    /// Workers below this index start no background task.
+    reserved_thread_count: CachePadded<AtomicUsize>,
     lookaheads: Box<[CachePadded<Lookahead>]>,
-    /// Written only while no task is pending, and read only by a thread that holds a task.
-    function: CachePadded<UnsafeCell<Option<&'static TaskFunction<'static>>>>,
-    pending_task_count: CachePadded<AtomicUsize>,
     work_signal: CachePadded<Signal>,
-    completion_signal: CachePadded<Signal>,
     spin_nanoseconds: AtomicU64,
     is_stopping: AtomicBool,
 }
-
-// SAFETY: `function` is the only field that is not `Sync`. Its write happens before the queues are filled, and every
-// read happens before the reader's decrement of `pending_task_count`, for which the writer waits.
-unsafe impl Sync for SharedState {}
 
 impl ComputePool {
     /// Starts `thread_count - 1` threads at normal priority. `thread_count` is clamped to `1..=MAX_THREAD_COUNT`.
@@ -81,16 +78,15 @@ impl ComputePool {
     fn start_threads(thread_count: usize, isa: Isa, initialize_thread: fn()) -> Result<Self, EngineError> {
         let thread_count = thread_count.clamp(1, MAX_THREAD_COUNT);
         let shared = Arc::new(SharedState {
-            queues: (0..thread_count).map(|_| CachePadded::default()).collect(),
+            foreground: Phase::new(thread_count),
+            background: Phase::new(thread_count),
+            reserved_thread_count: CachePadded::default(),
             lookaheads: (0..thread_count).map(|_| CachePadded::default()).collect(),
-            function: CachePadded::default(),
-            pending_task_count: CachePadded::default(),
             work_signal: CachePadded::default(),
-            completion_signal: CachePadded::default(),
             spin_nanoseconds: AtomicU64::new(DEFAULT_SPIN_DURATION.as_nanos() as u64),
             is_stopping: AtomicBool::new(false),
         });
-        let mut pool = Self { shared, threads: Vec::new(), isa, cursor: LookaheadCursor::default() };
+        let mut pool = Self::from_shared_state(shared, isa);
         for worker_index in 1..thread_count {
             let shared = Arc::clone(&pool.shared);
             let thread = std::thread::Builder::new().name(format!("compute-{worker_index}")).spawn(move || {
@@ -102,8 +98,17 @@ impl ComputePool {
         Ok(pool)
     }
 
+    fn from_shared_state(shared: Arc<SharedState>, isa: Isa) -> Self {
+        let (phase_thread_count, (threads, cursor, background)) = (shared.lookaheads.len(), Default::default());
+        Self { shared, threads, isa, cursor, phase_thread_count, background }
+    }
+
     pub fn get_thread_count(&self) -> usize {
-        self.shared.queues.len()
+        self.shared.lookaheads.len()
+    }
+
+    pub(crate) fn get_phase_thread_count(&self) -> usize {
+        self.phase_thread_count
     }
 
     pub fn get_isa(&self) -> Isa {
@@ -132,9 +137,9 @@ impl ComputePool {
 
     /// Tells each thread what it will read after the next phase, most urgent first. It only affects speed.
     pub(crate) fn set_lookahead<'a, I: IntoIterator<Item = &'a [u8]>>(&self, locate_ranges: impl Fn(Share) -> I) {
-        let thread_count = self.get_thread_count();
-        if thread_count > 1 {
-            for (worker_index, lookahead) in self.shared.lookaheads.iter().enumerate() {
+        let thread_count = self.phase_thread_count;
+        if thread_count > 1 && !self.is_background() {
+            for (worker_index, lookahead) in self.shared.lookaheads[..thread_count].iter().enumerate() {
                 lookahead.store_ranges(locate_ranges(Share { worker_index, thread_count }));
             }
         }
@@ -143,31 +148,34 @@ impl ComputePool {
     /// Calls `function(task_index)` once for each task index below `task_count`, and returns when all
     /// calls have returned. A panic in a task aborts the process.
     pub(crate) fn run_tasks(&mut self, task_count: usize, function: &TaskFunction<'_>) {
-        let shared = &*self.shared;
-        let thread_count = shared.queues.len();
-        if thread_count == 1 || task_count <= 1 {
-            (0..task_count).for_each(function);
-            return;
+        if self.is_background() {
+            return self.run_background_phase(task_count, function);
         }
-        // SAFETY: no task is pending, so no thread reads the cell. The lifetime is erased, but the reference is used
-        // only by the holder of a task, and this call neither returns nor unwinds while a task is pending.
-        unsafe {
-            *shared.function.get() = Some(std::mem::transmute::<&TaskFunction<'_>, &TaskFunction<'static>>(function));
+        self.run_exclusive_tasks(task_count, function);
+        self.resume_background_pass();
+    }
+
+    /// Like `run_tasks`, but even in a background pass the caller's thread does nothing else meanwhile.
+    pub(crate) fn run_exclusive_tasks(&mut self, task_count: usize, function: &TaskFunction<'_>) {
+        if self.phase_thread_count == 1 || task_count <= 1 {
+            return (0..task_count).for_each(function);
         }
-        shared.pending_task_count.store(task_count, Ordering::Relaxed);
-        for (worker_index, queue) in shared.queues.iter().enumerate() {
-            queue.assign_tasks(Share { worker_index, thread_count }.select_tasks(task_count));
-        }
-        shared.work_signal.notify_waiters();
-        shared.drain_queues(0);
-        self.cursor.load_ranges(&shared.lookaheads[0]);
-        let is_complete = || shared.pending_task_count.load(Ordering::Acquire) == 0;
-        while !shared.completion_signal.wait_until(CALLER_SPIN_DURATION, &mut self.cursor, is_complete) {}
+        let phase = &self.shared.foreground;
+        // SAFETY: only the caller's thread gets here, and this call neither returns nor unwinds while a task is pending.
+        unsafe { phase.assign_tasks(task_count, self.phase_thread_count, function) };
+        self.wake_workers();
+        phase.run_tasks(0, || false);
+        self.cursor.load_ranges(&self.shared.lookaheads[0]);
+        while !phase.completion_signal.wait_until(CALLER_SPIN_DURATION, &mut self.cursor, || phase.is_complete()) {}
     }
 }
 
 impl Drop for ComputePool {
     fn drop(&mut self) {
+        self.finish_background_passes();
+        if self.threads.is_empty() {
+            return;
+        }
         self.shared.is_stopping.store(true, Ordering::Release);
         self.shared.work_signal.notify_waiters();
         for thread in self.threads.drain(..) {
@@ -184,45 +192,19 @@ impl SharedState {
     fn run_worker(&self, worker_index: usize) {
         let is_stopping = || self.is_stopping.load(Ordering::Acquire);
         let mut cursor = LookaheadCursor::default();
+        let has_foreground_tasks = || self.foreground.has_assigned_tasks(worker_index);
+        let is_reserved = || worker_index < self.reserved_thread_count.load(Ordering::Relaxed);
+        let has_background_tasks = || !is_reserved() && self.background.has_unclaimed_tasks();
         while !is_stopping() {
-            let is_needed = || !self.queues[worker_index].is_empty() || is_stopping();
-            if self.work_signal.wait_until(self.get_spin_duration(), &mut cursor, is_needed) {
-                self.drain_queues(worker_index);
+            if has_foreground_tasks() {
+                self.foreground.run_tasks(worker_index, || false);
                 cursor.load_ranges(&self.lookaheads[worker_index]);
+            } else if has_background_tasks() {
+                self.background.run_tasks(worker_index, || is_reserved() || has_foreground_tasks());
             }
+            let is_needed = || has_foreground_tasks() || has_background_tasks() || is_stopping();
+            self.work_signal.wait_until(self.get_spin_duration(), &mut cursor, is_needed);
         }
-    }
-
-    /// Runs the tasks of this worker's queue from the front, then those of the other queues from the back.
-    fn drain_queues(&self, worker_index: usize) {
-        let abort_guard = AbortOnPanic;
-        let thread_count = self.queues.len();
-        for offset in 0..thread_count {
-            let queue = &self.queues[(worker_index + offset) % thread_count];
-            let mut completed_count = 0;
-            while let Some(task_index) = if offset == 0 { queue.pop_front() } else { queue.pop_back() } {
-                // SAFETY: this thread holds a task, so the cell is not written and its function is alive.
-                let function = unsafe { *self.function.get() }.expect("a function is set before its tasks");
-                function(task_index);
-                completed_count += 1;
-            }
-            if completed_count > 0
-                && self.pending_task_count.fetch_sub(completed_count, Ordering::AcqRel) == completed_count
-            {
-                self.completion_signal.notify_waiters();
-                break;
-            }
-        }
-        std::mem::forget(abort_guard);
-    }
-}
-
-/// Unwinding out of a task would free data that other threads still use, or leave the caller waiting forever.
-struct AbortOnPanic;
-
-impl Drop for AbortOnPanic {
-    fn drop(&mut self) {
-        std::process::abort();
     }
 }
 

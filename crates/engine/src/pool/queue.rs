@@ -24,8 +24,11 @@ impl TaskQueue {
         self.shrink_range(|word| word + 1).map(|tasks| tasks.start)
     }
 
-    pub fn pop_back(&self) -> Option<usize> {
-        self.shrink_range(|word| word - (1 << 32)).map(|tasks| tasks.end - 1)
+    /// Takes at least one task.
+    pub fn pop_back_half(&self) -> Option<Range<usize>> {
+        let count_half = |tasks: &Range<usize>| (tasks.len() / 2).max(1);
+        let tasks = self.shrink_range(|word| word - ((count_half(&decode_range(word)) as u64) << 32))?;
+        Some(tasks.end - count_half(&tasks)..tasks.end)
     }
 
     /// Returns the previous range, or `None` if it was empty.

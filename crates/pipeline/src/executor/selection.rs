@@ -1,67 +1,111 @@
 //! Which of a stage's jobs run next. Decode rows go first, and prompt rows get a share of the time beside them.
 //!
 //! A prompt chunk of a dense model joins decode rows at its layer, and shares their reads of the weights. A chunk of a
-//! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs by itself in short steps.
-//! See `journal/batching.md`.
+//! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs in the background.
+//! See `journal/batching.md` and `journal/background-prefill.md`.
 
-use super::{Executor, Job};
+use super::queue::{Job, JobQueue};
 use crate::{
     frame::{BatchPolicy, WorkKind},
     prompt_priority::PromptPriority,
 };
-use layerpool_types::MAX_PROMPT_TIME_SHARE;
+use layerpool_types::{MAX_PROMPT_TIME_SHARE, ModelProfile};
 use std::ops::Range;
 
-/// Decode rows that are not batched leave idle time, in which steps run for free. The share of steps therefore grows
+/// Decode rows that are not batched leave idle time, in which prompts run for free. Their share therefore grows
 /// with the batch limit, by this much for each row.
-const STEP_TIME_SHARE: f32 = 0.3;
+const BACKGROUND_TIME_SHARE: f32 = 0.3;
 
 /// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
 #[derive(Clone, Copy)]
 pub struct BatchLimits {
     pub prompt_rows: u32,
     pub decode_rows: u32,
-    pub runs_prompts_in_steps: bool,
+    pub runs_prompts_in_background: bool,
+    pub thread_count: usize,
+}
+
+impl BatchLimits {
+    pub fn from_profile(profile: &ModelProfile, slot_count: u32, thread_count: usize) -> Self {
+        Self {
+            prompt_rows: profile.get_max_prompt_rows(slot_count),
+            decode_rows: profile.get_max_decode_rows(slot_count),
+            runs_prompts_in_background: profile.expert_count > 0,
+            thread_count,
+        }
+    }
 }
 
 /// The front jobs of `slots`, which all enter `layer` next.
-pub(super) struct Batch {
+#[derive(Clone, Debug, PartialEq)]
+pub struct Batch {
     pub layer: u32,
     pub slots: Vec<usize>,
 }
 
-impl Executor {
+#[derive(Debug, PartialEq)]
+pub enum Step {
+    RunBatch(Batch),
+    /// The batch has been appended to `background_batches`.
+    StartBackground(Batch),
+    ContinueBackground,
+}
+
+/// The most rows that the engine accepts now.
+#[derive(Clone, Copy)]
+pub struct RowCapacity {
+    pub foreground_rows: u32,
+    pub background_rows: u32,
+}
+
+impl JobQueue {
     fn list_front_jobs(&self) -> impl Iterator<Item = (usize, &Job)> {
-        self.slots.iter().enumerate().filter_map(|(index, slot)| Some((index, slot.jobs.front()?)))
+        self.slots.iter().enumerate().filter_map(|(slot, jobs)| Some((slot, jobs.front()?)))
     }
 
     pub(super) fn has_decode_work(&self) -> bool {
         self.list_front_jobs().any(|(_, job)| job.work.is_decode())
     }
 
-    pub(super) fn select_batch(&mut self) -> Option<Batch> {
+    pub fn select_step(&mut self, capacity: RowCapacity) -> Option<Step> {
         let admits_prompts = self.prompt_credit_seconds > 0.0 || !self.has_decode_work();
-        if !self.batch_limits.runs_prompts_in_steps {
-            return self.gather_batch(|job| admits_prompts || job.work.is_decode());
+        if !self.limits.runs_prompts_in_background {
+            let is_eligible = |job: &Job| admits_prompts || job.work.is_decode();
+            return self.gather_batch(capacity.foreground_rows, is_eligible).map(Step::RunBatch);
         }
-        let prompts = admits_prompts
-            .then(|| self.suspended_batch.take().or_else(|| self.gather_batch(|job| !job.work.is_decode())));
-        prompts.flatten().or_else(|| self.gather_batch(|job| job.work.is_decode()))
+        if let Some(batch) = self.gather_background_batch(capacity.background_rows) {
+            self.background_batches.push(batch.clone());
+            return Some(Step::StartBackground(batch));
+        }
+        if admits_prompts && !self.background_batches.is_empty() {
+            return Some(Step::ContinueBackground);
+        }
+        self.gather_batch(capacity.foreground_rows, |job| job.work.is_decode()).map(Step::RunBatch)
+    }
+
+    /// A running batch is suspended only for prompts that precede all of its own.
+    fn gather_background_batch(&self, max_rows: u32) -> Option<Batch> {
+        let running_slots = || self.background_batches.iter().flat_map(|batch| &batch.slots);
+        let running_priority = running_slots().map(|&slot| self.get_priority(&self.slots[slot][0])).min();
+        self.gather_batch(max_rows, |job| {
+            !job.work.is_decode()
+                && job.work.row_count <= max_rows
+                && running_priority.is_none_or(|priority| self.get_priority(job) < priority)
+        })
+    }
+
+    fn get_priority(&self, job: &Job) -> PromptPriority {
+        PromptPriority::new(job.work.count_remaining_rows(), job.overtaking_batch_count, self.layers.len() as u32)
     }
 
     /// The oldest eligible decode job chooses the layer, or else the first prompt by `PromptPriority`. Whatever else
     /// waits at that layer joins it.
-    fn gather_batch(&self, is_eligible: impl Fn(&Job) -> bool) -> Option<Batch> {
+    fn gather_batch(&self, max_rows: u32, is_eligible: impl Fn(&Job) -> bool) -> Option<Batch> {
         let mut candidates: Vec<(usize, &Job)> = self.list_front_jobs().filter(|(_, job)| is_eligible(job)).collect();
-        candidates.sort_by_key(|(_, Job { work, overtaking_batch_count, received_at, .. })| {
-            let priority =
-                PromptPriority::new(work.count_remaining_rows(), *overtaking_batch_count, self.layers.len() as u32);
-            ((!work.is_decode()).then_some(priority), *received_at)
-        });
+        candidates.sort_by_key(|(_, job)| ((!job.work.is_decode()).then(|| self.get_priority(job)), job.received_at));
         let leader = &candidates.first()?.1.work;
         let mut layer = leader.next_layer;
-        let (mut free_rows, mut free_total_rows) =
-            (self.batch_limits, self.resources.model.get_max_batch_rows() as u32);
+        let (mut free_rows, mut free_total_rows) = (self.limits, max_rows);
         if let WorkKind::Decode { policy, .. } = leader.kind {
             free_rows.decode_rows = policy.row_limit.clamp(1, free_rows.decode_rows);
             let works = candidates.iter().map(|(_, job)| &job.work).filter(|work| work.is_decode());
@@ -82,14 +126,14 @@ impl Executor {
         Some(Batch { layer, slots: candidates.iter().map(|&(index, _)| index).collect() })
     }
 
-    pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, policy: BatchPolicy) {
-        let (share, accumulated_layer_count) = if self.batch_limits.runs_prompts_in_steps {
-            (MAX_PROMPT_TIME_SHARE.min(STEP_TIME_SHARE * policy.row_limit as f32), 1.0)
+    pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, background_share: f32, policy: BatchPolicy) {
+        let (share, accumulated_layer_count) = if self.limits.runs_prompts_in_background {
+            (MAX_PROMPT_TIME_SHARE.min(BACKGROUND_TIME_SHARE * policy.row_limit as f32), 1.0)
         } else {
             // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
             (MAX_PROMPT_TIME_SHARE, self.layers.len() as f32 / 2.0)
         };
-        let earned_seconds = share * decode_seconds;
+        let earned_seconds = (share - background_share).max(0.0) * decode_seconds;
         let credit_limit = earned_seconds * accumulated_layer_count;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
     }

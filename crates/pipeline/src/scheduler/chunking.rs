@@ -1,7 +1,18 @@
 //! The length of a prompt's next chunk.
 
+use super::SchedulerConfig;
+
 /// A shorter prompt would lose more by its extra chunks than it gains.
 const MIN_TAPERED_CHUNK_COUNT: u32 = 8;
+
+/// The longest chunk for a prompt of `prompt_rows`. Each chunk reads the weights anew, and each row of the first and the
+/// last chunk leaves the other stages idle. The result minimizes the sum of both losses.
+pub fn choose_chunk_limit(config: &SchedulerConfig, prompt_rows: u32, is_alone: bool) -> u32 {
+    let weight = if is_alone { 0.5 } else { 1.0 };
+    let idle_stage_count = config.session_chunk_count.saturating_sub(2).max(1) as f32;
+    let row_count = (weight * prompt_rows as f32 * config.base_chunk_rows as f32 / idle_stage_count).sqrt();
+    (row_count as u32).clamp(config.base_chunk_rows, config.chunk_rows)
+}
 
 /// Splits the `remaining_rows` after `issued_rows` into chunks of equal size, of at most `chunk_rows`.
 ///

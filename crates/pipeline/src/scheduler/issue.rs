@@ -1,6 +1,10 @@
 //! Which rows of the admitted sessions enter the chain next.
 
-use super::{Scheduler, Session, chunking::choose_chunk_rows, speculation::MAX_DRAFT_ROWS};
+use super::{
+    Scheduler, Session,
+    chunking::{choose_chunk_limit, choose_chunk_rows},
+    speculation::MAX_DRAFT_ROWS,
+};
 use crate::{
     frame::{BatchPolicy, WorkKind},
     prompt_priority::PromptPriority,
@@ -50,8 +54,9 @@ impl Scheduler {
             })
             .min()?;
         let issued_rows = self.slots[slot].as_ref().map(|session| session.issued_count - session.cached_tokens)? as u32;
-        let row_count =
-            choose_chunk_rows(issued_rows, remaining_rows, self.config.chunk_rows, self.count_running() == 1);
+        let is_alone = self.count_running() == 1;
+        let chunk_limit = choose_chunk_limit(&self.config, issued_rows + remaining_rows, is_alone);
+        let row_count = choose_chunk_rows(issued_rows, remaining_rows, chunk_limit, is_alone);
         (self.window_row_count + row_count <= self.config.window_rows).then_some((
             slot,
             row_count,

@@ -22,6 +22,7 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     context_tokens: 320,
     vocabulary_size: 4,
     chunk_rows: 40,
+    base_chunk_rows: 40,
     window_rows: 160,
     session_chunk_count: 3,
     decode_cost: DecodeCost { per_batch: 20.0, per_row: 1.0, per_row_and_position: 0.0 },

@@ -1,0 +1,88 @@
+//! The working memory of one batch's pass through layers.
+
+use crate::arena::{Arena, reserve_buffer};
+use crate::batch::{Batch, BatchLimits, BatchRow, Segment};
+use crate::kv_cache::LayerCache;
+use crate::layer::attention_plan::{AttentionPlan, count_partial_values};
+use crate::layer::rope::RopeTables;
+use crate::layer::{Layer, LayerContext};
+use crate::{ComputePool, EngineError, LoadedShard};
+use layerpool_model::ModelConfig;
+use layerpool_platform::HugePageBuffer;
+use std::sync::Arc;
+
+/// What all passes of a stage read.
+pub(crate) struct StageLayers {
+    pub config: ModelConfig,
+    pub layers: Vec<(Layer, Arc<LoadedShard>)>,
+    pub page_count: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct WorkspaceSize {
+    pub max_row_count: usize,
+    pub arena_bytes: usize,
+}
+
+impl WorkspaceSize {
+    pub fn count_row_table_bytes(&self, config: &ModelConfig) -> usize {
+        RopeTables::count_bytes(&config.rope, self.max_row_count) + self.max_row_count * size_of::<BatchRow>()
+    }
+}
+
+pub(crate) struct Workspace {
+    pub max_row_count: usize,
+    rope: RopeTables,
+    batch_rows: Vec<BatchRow>,
+    scratch: HugePageBuffer,
+}
+
+impl Workspace {
+    pub fn new(config: &ModelConfig, size: WorkspaceSize) -> Result<Self, EngineError> {
+        Ok(Self {
+            max_row_count: size.max_row_count,
+            rope: RopeTables::new(&config.rope, size.max_row_count),
+            batch_rows: Vec::with_capacity(size.max_row_count),
+            scratch: reserve_buffer(size.arena_bytes)?,
+        })
+    }
+
+    pub fn open_arena(&mut self) -> Arena<'_> {
+        Arena::new(&mut self.scratch)
+    }
+
+    /// `layer_index` counts from the stage's first layer, and `cache` is that layer's.
+    pub fn run_layer(
+        &mut self,
+        pool: &mut ComputePool,
+        stage: &StageLayers,
+        layer_index: usize,
+        cache: LayerCache,
+        segments: &mut [Segment],
+    ) -> Result<(), EngineError> {
+        let &StageLayers { ref config, ref layers, page_count } = stage;
+        let limits = BatchLimits { hidden_size: config.hidden_size, max_row_count: self.max_row_count, page_count };
+        let mut batch = Batch::new(segments, &limits, &mut self.batch_rows)?;
+        if batch.get_rows().is_empty() {
+            return Ok(());
+        }
+        self.rope.update_rows(pool.get_isa(), batch.get_rows());
+        let mut attention_plan = AttentionPlan::new(cache.geometry);
+        let max_partial_length = count_partial_values(&cache.geometry, config.context_limit);
+        attention_plan.add_spans(batch.list_spans(), pool.get_phase_thread_count(), max_partial_length);
+        let ((layer, shard), (next_layer, next_shard)) =
+            (&layers[layer_index], &layers[(layer_index + 1) % layers.len()]);
+        let mut context = LayerContext {
+            pool,
+            config,
+            weights: &shard.weights,
+            batch: &mut batch,
+            cache,
+            rope: &self.rope,
+            attention_plan: &attention_plan,
+            next_layer: (next_layer, &next_shard.weights),
+        };
+        layer.run_rows(&mut context, Arena::new(&mut self.scratch));
+        Ok(())
+    }
+}

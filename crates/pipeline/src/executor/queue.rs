@@ -1,0 +1,149 @@
+//! A stage's jobs and the time that they have taken. Performs no I/O and reads no clock.
+
+use super::{
+    selection::{Batch, BatchLimits},
+    thread_share::ThreadShare,
+};
+use crate::{
+    batch_sizing::PromptLoad,
+    frame::{Work, WorkKind},
+};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+pub struct Job {
+    pub work: Work,
+    /// Empty while the job runs in the background.
+    pub activations: Vec<f32>,
+    pub(super) received_at: Instant,
+    /// Of this stage alone.
+    compute_time: Duration,
+    wake_time: Duration,
+    /// Batches that ran other prompts' rows and not this job, since it became its slot's front job.
+    pub(super) overtaking_batch_count: u32,
+}
+
+impl Job {
+    pub fn new(work: Work, activations: Vec<f32>, received_at: Instant, wake_time: Duration) -> Self {
+        Self { work, activations, received_at, compute_time: Duration::ZERO, wake_time, overtaking_batch_count: 0 }
+    }
+}
+
+/// Call `select_step`, run the step, record its time, and call `finish_layer` for each batch that has passed a layer.
+pub struct JobQueue {
+    pub(super) layers: Range<u32>,
+    pub(super) limits: BatchLimits,
+    /// By slot. Only the front job runs, because each job reads the KV of those before it.
+    pub slots: Vec<VecDeque<Job>>,
+    /// Oldest first. Only the last advances.
+    pub background_batches: Vec<Batch>,
+    /// The time that prompt rows may still take from waiting decode rows.
+    pub(super) prompt_credit_seconds: f32,
+    /// A moving average of one layer's time for one decode row.
+    solo_layer_seconds: f32,
+    prompt_load: PromptLoad,
+    thread_share: ThreadShare,
+}
+
+impl JobQueue {
+    pub fn new(layers: Range<u32>, limits: BatchLimits, slot_count: u32, now: Instant) -> Self {
+        Self {
+            layers,
+            limits,
+            slots: (0..slot_count).map(|_| VecDeque::new()).collect(),
+            background_batches: Vec::new(),
+            prompt_credit_seconds: 0.0,
+            solo_layer_seconds: 0.0,
+            prompt_load: PromptLoad::new(now),
+            thread_share: ThreadShare::new(limits.thread_count),
+        }
+    }
+
+    pub fn clear_jobs(&mut self) {
+        self.slots.iter_mut().for_each(VecDeque::clear);
+        self.background_batches.clear();
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        self.slots.iter().any(|jobs| !jobs.is_empty())
+    }
+
+    /// The threads for the next foreground batch. The others continue the background batch.
+    pub fn get_foreground_thread_count(&self) -> usize {
+        if self.background_batches.is_empty() {
+            self.limits.thread_count
+        } else {
+            self.thread_share.get_decode_thread_count()
+        }
+    }
+
+    /// Measures the decode rows' own time on batches without prompt rows, and charges prompt rows for the rest.
+    pub fn record_batch_time(&mut self, batch: &Batch, elapsed: Duration, now: Instant) {
+        let background_share = 1.0 - self.get_foreground_thread_count() as f32 / self.limits.thread_count as f32;
+        let (mut decode_policy, mut decode_row_count) = (None, 0);
+        for &slot in &batch.slots {
+            let job = &mut self.slots[slot][0];
+            job.compute_time += elapsed;
+            if let WorkKind::Decode { policy, .. } = job.work.kind {
+                (decode_policy, decode_row_count) = (Some(policy), decode_row_count + job.work.row_count);
+            }
+        }
+        let time_factor = decode_policy.map_or(0.0, |policy| policy.get_time_factor(decode_row_count));
+        let decode_seconds = self.solo_layer_seconds * time_factor;
+        if self.has_prompt_rows(batch) {
+            self.record_prompt_time(elapsed.as_secs_f32() - decode_seconds, now);
+        } else {
+            self.solo_layer_seconds += 0.05 * (elapsed.as_secs_f32() / time_factor - self.solo_layer_seconds);
+            self.record_prompt_time(0.0, now);
+            if !self.background_batches.is_empty() {
+                self.thread_share.record_layer_time(elapsed.as_secs_f32() / time_factor);
+            }
+        }
+        if let Some(policy) = decode_policy {
+            self.earn_prompt_credit(decode_seconds, background_share, policy);
+        }
+    }
+
+    /// Records time in which no decode row could run.
+    pub fn record_prompt_time(&mut self, seconds: f32, now: Instant) {
+        if self.has_decode_work() {
+            self.prompt_credit_seconds -= seconds;
+        }
+        self.prompt_load.record_batch(seconds, now);
+    }
+
+    fn has_prompt_rows(&self, batch: &Batch) -> bool {
+        batch.slots.iter().any(|&slot| !self.slots[slot][0].work.is_decode())
+    }
+
+    /// Advances the jobs of `batch` by one layer. Returns them if it was the stage's last.
+    pub fn finish_layer(&mut self, batch: &Batch) -> Vec<Job> {
+        let has_prompt_rows = self.has_prompt_rows(batch);
+        for (slot, jobs) in self.slots.iter_mut().enumerate() {
+            match jobs.front_mut() {
+                Some(job) if batch.slots.contains(&slot) => job.work.next_layer += 1,
+                Some(job) => job.overtaking_batch_count += u32::from(has_prompt_rows),
+                None => {}
+            }
+        }
+        let finished_slots = batch.slots.iter().filter(|_| batch.layer + 1 == self.layers.end);
+        finished_slots.filter_map(|&slot| self.slots[slot].pop_front()).collect()
+    }
+
+    /// Adds this stage's times to a job that leaves it at `now`, after `head_time` in the output head.
+    pub fn record_timing(&self, job: &mut Job, head_time: Duration, now: Instant) {
+        let compute_time = job.compute_time + head_time;
+        let solo_time = Duration::from_secs_f32(self.solo_layer_seconds * self.layers.len() as f32) + head_time;
+        let queue_time = (now - job.received_at).saturating_sub(compute_time + job.wake_time);
+        let timing = &mut job.work.timing;
+        timing.compute_nanoseconds += compute_time.as_nanos() as u64;
+        timing.wake_nanoseconds += job.wake_time.as_nanos() as u64;
+        timing.queue_nanoseconds += queue_time.as_nanos() as u64;
+        timing.solo_nanoseconds += solo_time.as_nanos() as u64;
+        timing.slowest_solo_nanoseconds =
+            timing.slowest_solo_nanoseconds.max(self.prompt_load.stretch_time(solo_time).as_nanos() as u64);
+    }
+}
