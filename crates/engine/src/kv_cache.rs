@@ -26,14 +26,14 @@ pub(crate) struct KvGeometry {
 
 impl KvGeometry {
     pub fn from_config(config: &ModelConfig) -> Result<Self, EngineError> {
-        let (key_width, value_width) = match &config.latent_attention {
-            Some(latent) => (latent.kv_rank + 2 * config.rope.frequencies.len(), latent.kv_rank),
-            None => (config.key_size, config.value_size),
+        let shape = match &config.latent_attention {
+            Some(latent) => KvShape::with_latent_keys(latent.kv_rank, 2 * config.rope.frequencies.len())?,
+            None => KvShape::new(config.key_size, config.value_size)?,
         };
         Ok(Self {
-            shape: KvShape::new(key_width, value_width)?,
-            key_width,
-            value_width,
+            shape,
+            key_width: shape.get_key_width(),
+            value_width: shape.get_value_width(),
             kv_head_count: config.kv_head_count,
             heads_per_kv_head: config.head_count / config.kv_head_count,
         })

@@ -44,7 +44,7 @@ pub use self_test::{SelfTestError, run_self_test};
 pub use tensor_type::TensorType;
 
 /// Incremented whenever any result bit changes. All nodes of a cluster must have the same value.
-pub const NUMERICS_VERSION: u32 = 2;
+pub const NUMERICS_VERSION: u32 = 3;
 
 /// A tensor or head shape that the kernels do not support.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

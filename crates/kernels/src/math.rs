@@ -49,6 +49,19 @@ pub fn compute_exp<S: Simd>(simd: S, x: S::Floats) -> S::Floats {
 #[inline(always)]
 pub fn approximate_exp2<S: Simd, const N: usize>(simd: S, exponents: [S::Floats; N]) -> [S::Floats; N] {
     const CHEBYSHEV_FIT: [f32; 5] = [0.009_666_368, 0.055_921_976, 0.240_223_5, 0.693_121, 1.0];
+    evaluate_exp2(simd, &CHEBYSHEV_FIT, exponents)
+}
+
+/// `approximate_exp2` with a relative error below 2e-3, for results that are rounded to 7 bits.
+#[inline(always)]
+pub fn estimate_exp2<S: Simd, const N: usize>(simd: S, exponents: [S::Floats; N]) -> [S::Floats; N] {
+    const MINIMAX_FIT: [f32; 3] = [0.239_86, 0.702_94, 1.0];
+    evaluate_exp2(simd, &MINIMAX_FIT, exponents)
+}
+
+/// `coefficients` approximate `2^x` in `-0.5..=0.5`.
+#[inline(always)]
+fn evaluate_exp2<S: Simd, const N: usize>(simd: S, coefficients: &[f32], exponents: [S::Floats; N]) -> [S::Floats; N] {
     let (mut fractions, mut biased_exponents) = (exponents, exponents);
     for index in 0..N {
         let x = simd.select_maximum(simd.splat_floats(-127.0), exponents[index]);
@@ -56,7 +69,7 @@ pub fn approximate_exp2<S: Simd, const N: usize>(simd: S, exponents: [S::Floats;
         fractions[index] =
             simd.subtract_floats(x, simd.subtract_floats(biased_exponents[index], simd.splat_floats(EXPONENT_BIAS)));
     }
-    evaluate_scaled(simd, &CHEBYSHEV_FIT, fractions, biased_exponents)
+    evaluate_scaled(simd, coefficients, fractions, biased_exponents)
 }
 
 /// A sum or a maximum whose order of operations does not depend on the lane count: element `i` goes to partial

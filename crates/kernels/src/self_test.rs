@@ -37,7 +37,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0x1ba1e2df92cc24d7,
     0x6d31286fdfbbd753,
 ];
-const ATTENTION_HASH: u64 = 0xc5a40047f143b08b;
+const ATTENTION_HASH: u64 = 0x1e74e713045ecb74;
 const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -118,15 +118,21 @@ impl MatrixSample {
 }
 
 fn run_attention_kernels(isa: Isa) -> Vec<f32> {
-    let (key_width, value_width, row_count, head_count) = (48, 80, 4, 3);
-    let shape = KvShape::new(key_width, value_width).expect("both widths are multiples of 16");
-    let first_position = CHUNK_POSITIONS - 2;
+    let shapes = [KvShape::new(48, 80), KvShape::with_latent_keys(64, 16)];
+    shapes.map(|shape| attend_sample(isa, shape.expect("all widths are multiples of 16"))).concat()
+}
+
+/// The last rows have a distant chunk, and the last head is too large for the coarse keys.
+fn attend_sample(isa: Isa, shape: KvShape) -> Vec<f32> {
+    let (key_width, value_width, row_count, head_count) = (shape.get_key_width(), shape.get_value_width(), 4, 3);
+    let first_position = 2 * CHUNK_POSITIONS - 2;
     let mut generator = SampleGenerator::new(100);
     let memory = generator.generate_pages(isa, shape, first_position + row_count);
     let page_table: Vec<u32> = (0..(memory.len() / shape.get_page_bytes()) as u32).collect();
     let pages = KvPages { shape, memory: &memory, page_stride: shape.get_page_bytes(), page_table: &page_table };
     let row_stride = head_count * key_width;
-    let values = generator.generate_values(row_count * row_stride, 4.0);
+    let mut values = generator.generate_values(row_count * row_stride - key_width, 4.0);
+    values.extend(generator.generate_values(key_width, 40.0));
     let queries = AttentionQueries { values: &values, row_stride, row_count, head_count, first_position, scale: 0.25 };
     let mut results = vec![0.0; row_count * head_count * value_width];
     compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, head_count * value_width));

@@ -29,6 +29,10 @@ enum Request {
     Logits {
         tokens: Vec<u32>,
     },
+    Perplexity {
+        scored_text: String,
+        token_count: usize,
+    },
 }
 
 fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Request) -> anyhow::Result<Value> {
@@ -67,6 +71,17 @@ fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Reques
             let mut reference = Reference::load_model(model, tokens.len() as u32, 1, Isa::detect_best())?;
             reference.evaluate_tokens(&tokens, |position, logits| rows[position] = logits.to_vec())?;
             json!({"logits": rows})
+        }
+        Request::Perplexity { scored_text, token_count } => {
+            let tokens = tokenizer.encode_prompt(&scored_text);
+            anyhow::ensure!(tokens.len() > token_count, "scored_text has only {} tokens", tokens.len());
+            let (thread_count, mut losses) = (std::thread::available_parallelism()?.get(), Vec::new());
+            let mut reference = Reference::load_model(model, token_count as u32, thread_count, Isa::detect_best())?;
+            reference.evaluate_tokens(&tokens[..token_count], |position, logits| {
+                let expected = logits[tokens[position + 1] as usize];
+                losses.push(logits.iter().map(|logit| f64::from(logit - expected).exp()).sum::<f64>().ln());
+            })?;
+            json!({"perplexity": (losses.iter().sum::<f64>() / token_count as f64).exp()})
         }
     })
 }

@@ -6,16 +6,21 @@
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use super::lookahead::{Lookahead, TilePass};
-use super::operands::{PanelSums, ScoreRows, ValueRows};
-use super::page::{MIN_SCALE, PANEL_WIDTH};
-use super::products::PairProduct;
-use super::softmax::{ChunkValues, Softmaxes, compute_weights, mask_scores, quantize_weights};
-use super::{CHUNK_PAGES, KvPages, PAGE_POSITIONS, QueryBlock, TILE_QUERIES};
-use crate::math::Maximum;
-use crate::prefetch::prefetch_lines;
+use super::lookahead::{Lookahead, PageStream};
+use super::operands::{CoarseScoreRows, CoarseValueRows, PanelSums, ScoreRows, ValueRows};
+use super::page::{PANEL_WIDTH, SCALE_KIND_COUNT, ScaleKind, WIDENING_FACTOR, widen_values};
+use super::products::{PanelProduct, count_product_steps};
+use super::quantization::MIN_SCALE;
+use super::queries::{Query, QueryBlock};
+use super::softmax::{ChunkValues, Softmaxes, compute_weights, mask_scores, quantize_coarse_weights, quantize_weights};
+use super::{CHUNK_PAGES, CHUNK_POSITIONS, PAGE_POSITIONS, TILE_QUERIES};
+use crate::math::{Maximum, find_largest_magnitude};
 use crate::simd::Simd;
 use crate::tiling::{Aligned, zero_prefix};
+
+/// The largest product of a coarse query's scale, a key's scale and the root of their width, with which a score's
+/// standard error is about 0.08. Larger queries and keys, as in models with key biases, use the precise codes.
+const MAX_COARSE_STEP: f32 = 0.007;
 
 /// Stack memory for one tile.
 pub struct TileBuffers {
@@ -32,11 +37,17 @@ impl TileBuffers {
 
 /// One chunk of a sequence, and the weights of the current tile.
 pub struct Chunk<'a> {
-    kv: &'a KvPages<'a>,
+    stream: &'a PageStream<'a>,
     lookahead: Lookahead<'a>,
-    pass: TilePass,
-    key_scales: Aligned<ChunkValues>,
-    value_scales: Aligned<ChunkValues>,
+    query_count: usize,
+    first_page: usize,
+    /// The pages of the chunk that the tile sees.
+    page_count: usize,
+    is_distant: bool,
+    /// A query with a larger `coarse_scale` uses the precise keys.
+    max_coarse_scale: f32,
+    /// By [`ScaleKind`].
+    scales: Aligned<[ChunkValues; SCALE_KIND_COUNT]>,
     /// For each query its scores, then its weights, then their codes.
     scores: &'a mut [ChunkValues],
     sums: &'a mut [PanelSums],
@@ -44,14 +55,22 @@ pub struct Chunk<'a> {
 
 impl<'a> Chunk<'a> {
     #[inline(always)]
-    pub fn new(kv: &'a KvPages, lookahead: Lookahead<'a>, query_count: usize, buffers: &'a mut TileBuffers) -> Self {
+    pub fn new(
+        stream: &'a PageStream,
+        lookahead: Lookahead<'a>,
+        query_count: usize,
+        buffers: &'a mut TileBuffers,
+    ) -> Self {
         let row_count = query_count.min(TILE_QUERIES);
         Chunk {
-            kv,
+            stream,
             lookahead,
-            pass: TilePass::default(),
-            key_scales: Aligned([[0.0; _]; _]),
-            value_scales: Aligned([[0.0; _]; _]),
+            query_count,
+            first_page: 0,
+            page_count: 0,
+            is_distant: false,
+            max_coarse_scale: 0.0,
+            scales: Aligned([[[0.0; _]; _]; _]),
             scores: zero_prefix(&mut buffers.scores.0, row_count),
             sums: zero_prefix(&mut buffers.sums.0, row_count),
         }
@@ -60,56 +79,76 @@ impl<'a> Chunk<'a> {
     /// Moves to chunk `index`.
     #[inline(always)]
     pub fn load_scales<S: Simd>(&mut self, simd: S, index: usize) {
-        let shape = self.kv.shape;
-        let first_page = index * CHUNK_PAGES;
-        self.pass.first_page = first_page;
-        self.lookahead.prefetch_scales(first_page + CHUNK_PAGES);
-        for (slot, page) in (first_page..self.lookahead.pages.end).take(CHUNK_PAGES).enumerate() {
-            for (section_start, scales) in [
-                (shape.get_key_scale_section_start(), &mut self.key_scales.0[slot]),
-                (shape.get_value_scale_section_start(), &mut self.value_scales.0[slot]),
-            ] {
-                let section = &self.kv.get_page(page)[section_start..][..2 * PAGE_POSITIONS];
+        let PageStream { kv, pages, distant_chunks } = self.stream;
+        let shape = kv.shape;
+        (self.first_page, self.is_distant) = (index * CHUNK_PAGES, distant_chunks.contains(&index));
+        let panel_bytes = CHUNK_POSITIONS * (shape.key_width + shape.value_width) * if self.is_distant { 1 } else { 2 };
+        let step_count = count_product_steps::<S>(self.query_count, panel_bytes) + self.query_count * CHUNK_PAGES;
+        self.lookahead.start_chunk(index, step_count);
+        for (slot, page) in (self.first_page..pages.end).take(CHUNK_PAGES).enumerate() {
+            let sections = kv.get_page(page)[shape.get_scale_section_start()..].chunks_exact(2 * PAGE_POSITIONS);
+            for (section, scales) in sections.zip(&mut self.scales.0) {
                 for vector in 0..PAGE_POSITIONS / S::LANES {
                     let offset = vector * S::LANES;
                     // Unwritten positions hold any bits, and masking needs scales that are positive and finite.
                     let scale =
                         simd.select_maximum(simd.load_bf16(&section[2 * offset..]), simd.splat_floats(MIN_SCALE));
-                    simd.store_floats(simd.select_minimum(scale, simd.splat_floats(f32::MAX)), &mut scales[offset..]);
+                    simd.store_floats(
+                        simd.select_minimum(scale, simd.splat_floats(f32::MAX)),
+                        &mut scales[slot][offset..],
+                    );
                 }
             }
         }
+        if self.is_distant {
+            let key_scale = find_largest_magnitude(self.scales.0[ScaleKind::CoarseKey as usize].as_flattened());
+            self.max_coarse_scale = MAX_COARSE_STEP / (key_scale * (shape.key_width as f32).sqrt());
+        }
     }
 
-    /// Computes the weights of the queries in `tile`, the `tile_index`-th of the block. All of them see this chunk.
+    /// Depends on the query and the chunk alone, and so on no other query of the tile.
     #[inline(always)]
-    pub fn compute_softmax<S: Simd>(
-        &mut self,
-        simd: S,
-        queries: &QueryBlock,
-        tile_index: usize,
-        tile: Range<usize>,
-    ) -> Softmaxes {
-        let last_count = queries.position_counts[tile.end - 1];
-        self.pass.page_count = (last_count.div_ceil(PAGE_POSITIONS) - self.pass.first_page).min(CHUNK_PAGES);
-        self.pass.tile_index = tile_index;
-        let maximums = self.compute_scores(simd, queries, tile.clone());
+    fn uses_coarse_keys(&self, query: &Query) -> bool {
+        self.stream.kv.shape.is_latent || self.is_distant && query.coarse_scale <= self.max_coarse_scale
+    }
+
+    /// Computes the weights of the queries in `tile`, all of which see this chunk.
+    #[inline(always)]
+    pub fn compute_softmax<S: Simd>(&mut self, simd: S, block: &QueryBlock, tile: Range<usize>) -> Softmaxes {
+        let last_count = block.queries[tile.end - 1].position_count;
+        self.page_count = (last_count.div_ceil(PAGE_POSITIONS) - self.first_page).min(CHUNK_PAGES);
+        let maximums = self.compute_scores(simd, block, tile.clone());
         // One loop for each step, so that the CPU overlaps the reductions of one query with the next query.
-        let (rows, mut softmaxes) = (&mut self.scores[..tile.len()], Softmaxes::default());
-        for row in 0..rows.len() {
+        let mut softmaxes = Softmaxes::default();
+        for row in 0..tile.len() {
             softmaxes.maximums[row] = Maximum::reduce_vector(simd, maximums[row]);
         }
-        let (later_bytes, line_count) = self.lookahead.locate_softmax_lines(self.pass);
-        let row_lines = line_count.div_ceil(rows.len());
-        for (row, (scores, &scale)) in rows.iter_mut().zip(&queries.scales[tile]).enumerate() {
-            prefetch_lines(later_bytes, row * row_lines..(row + 1) * row_lines);
-            let (scores, maximum) = (&mut scores[..self.pass.page_count], softmaxes.maximums[row]);
-            (softmaxes.weight_sums[row], softmaxes.value_scales[row]) =
-                compute_weights(simd, scores, &self.value_scales.0, maximum, scale);
+        for (row, query) in block.queries[tile.clone()].iter().enumerate() {
+            let scale = if self.uses_coarse_keys(query) { query.coarse_scale } else { query.precise_scale };
+            let (scores, maximum) = (&mut self.scores[row], softmaxes.maximums[row]);
+            let prefetcher = self.lookahead.take_steps(self.page_count);
+            let value_scales = &self.scales.0[ScaleKind::Value as usize];
+            (softmaxes.weight_sums[row], softmaxes.value_scales[row]) = if self.is_distant {
+                compute_weights::<S, true>(simd, scores, value_scales, maximum, scale, prefetcher)
+            } else {
+                compute_weights::<S, false>(
+                    simd,
+                    &mut scores[..self.page_count],
+                    value_scales,
+                    maximum,
+                    scale,
+                    prefetcher,
+                )
+            };
             softmaxes.maximums[row] = maximum * scale;
         }
-        for (weights, &scale) in rows.iter_mut().zip(&softmaxes.value_scales) {
-            quantize_weights(simd, &mut weights[..self.pass.page_count], scale);
+        for (weights, scale) in self.scores[..tile.len()].iter_mut().zip(&mut softmaxes.value_scales) {
+            if self.is_distant {
+                quantize_coarse_weights(simd, weights, *scale);
+            } else {
+                quantize_weights(simd, &mut weights[..self.page_count], *scale);
+                *scale /= WIDENING_FACTOR as f32;
+            }
         }
         softmaxes
     }
@@ -119,27 +158,57 @@ impl<'a> Chunk<'a> {
     fn compute_scores<S: Simd>(
         &mut self,
         simd: S,
-        queries: &QueryBlock,
+        block: &QueryBlock,
         tile: Range<usize>,
     ) -> [S::Floats; TILE_QUERIES] {
-        let (line_count, position_counts) = (self.kv.shape.key_width / 2, &queries.position_counts[tile.clone()]);
-        let [mut maximums, mut unmasked_maximums] = [[simd.splat_floats(f32::NEG_INFINITY); TILE_QUERIES]; 2];
-        for slot in 0..self.pass.page_count {
-            let first_position = (self.pass.first_page + slot) * PAGE_POSITIONS;
-            let is_masked = position_counts[0] < first_position + PAGE_POSITIONS;
-            let product = self.create_product(tile.len(), slot, None);
-            let mut rows = ScoreRows::<S> {
-                pairs: &queries.pairs[tile.start * line_count..],
-                line_count,
+        let (shape, queries) = (self.stream.kv.shape, &block.queries[tile.clone()]);
+        let [precise_words, coarse_words] = shape.count_query_words();
+        let (mut coarse_mask, mut precise_factors) = (0, [0.0; TILE_QUERIES]);
+        for (row, query) in queries.iter().enumerate() {
+            coarse_mask |= u32::from(self.uses_coarse_keys(query)) << row;
+            if shape.is_latent {
+                precise_factors[row] = query.precise_scale / query.coarse_scale;
+            }
+        }
+        let precise_mask = if shape.is_latent { coarse_mask } else { coarse_mask ^ ((1 << tile.len()) - 1) };
+        let [mut maximums, mut unused_maximums] = [[simd.splat_floats(f32::NEG_INFINITY); TILE_QUERIES]; 2];
+        for slot in 0..self.page_count {
+            let page = self.stream.kv.get_page(self.first_page + slot);
+            let first_position = (self.first_page + slot) * PAGE_POSITIONS;
+            let is_masked = queries[0].position_count < first_position + PAGE_POSITIONS;
+            let mut precise_rows = ScoreRows::<S> {
+                codes: &block.precise_codes[tile.start * precise_words..],
+                line_count: precise_words,
                 slot,
-                key_scales: &self.key_scales.0[slot],
+                key_scales: &self.scales.0[ScaleKind::PreciseKey as usize][slot],
                 scores: self.scores,
-                maximums: if is_masked { &mut unmasked_maximums } else { &mut maximums },
+                maximums: if is_masked || shape.is_latent { &mut unused_maximums } else { &mut maximums },
             };
-            product.compute_products(simd, &mut rows);
+            for rows in list_bit_runs(precise_mask) {
+                let product = PanelProduct { rows, panels: [page], column_count: PAGE_POSITIONS };
+                product.compute_products(simd, &mut precise_rows, &mut self.lookahead);
+            }
+            let rows = ScoreRows::<S> {
+                codes: &block.coarse_codes[tile.start * coarse_words..],
+                line_count: coarse_words,
+                slot,
+                key_scales: &self.scales.0[ScaleKind::CoarseKey as usize][slot],
+                scores: self.scores,
+                maximums: if is_masked { &mut unused_maximums } else { &mut maximums },
+            };
+            let mut coarse_rows =
+                CoarseScoreRows { rows, queries, precise_factors: shape.is_latent.then_some(&precise_factors[..]) };
+            for rows in list_bit_runs(coarse_mask) {
+                let product = PanelProduct {
+                    rows,
+                    panels: [&page[shape.get_coarse_section_start()..]],
+                    column_count: PAGE_POSITIONS,
+                };
+                product.compute_products(simd, &mut coarse_rows, &mut self.lookahead);
+            }
             if is_masked {
-                for ((scores, maximum), count) in self.scores.iter_mut().zip(&mut maximums).zip(position_counts) {
-                    mask_scores(simd, &mut scores[slot], count.saturating_sub(first_position), maximum);
+                for ((scores, maximum), query) in self.scores.iter_mut().zip(&mut maximums).zip(queries) {
+                    mask_scores(simd, &mut scores[slot], query.position_count.saturating_sub(first_position), maximum);
                 }
             }
         }
@@ -149,27 +218,47 @@ impl<'a> Chunk<'a> {
     /// The weighted sums of values of the tile's `row_count` queries, in the panel that starts at `first_column`.
     #[inline(always)]
     pub fn sum_values<S: Simd>(&mut self, simd: S, row_count: usize, first_column: usize) -> &[PanelSums] {
-        for slot in 0..self.pass.page_count {
-            let product = self.create_product(row_count, slot, Some(first_column));
-            product.compute_products(simd, &mut ValueRows { weights: self.scores, slot, sums: self.sums });
+        let (kv, first_page) = (self.stream.kv, self.first_page);
+        let column_count = PANEL_WIDTH.min(kv.shape.value_width - first_column);
+        let panel_start = kv.shape.get_value_section_start() + PAGE_POSITIONS * first_column;
+        let get_panel = |slot: usize| &kv.get_page(first_page + slot)[panel_start..][..PAGE_POSITIONS * column_count];
+        if self.is_distant {
+            let mut panels = [&[][..]; CHUNK_PAGES];
+            for slot in 0..CHUNK_PAGES {
+                panels[slot] = get_panel(slot);
+            }
+            let product = PanelProduct { rows: 0..row_count, panels, column_count };
+            product.compute_products(
+                simd,
+                &mut CoarseValueRows { weights: self.scores, sums: self.sums },
+                &mut self.lookahead,
+            );
+        } else {
+            for slot in 0..self.page_count {
+                let mut buffer = Aligned([MaybeUninit::uninit(); 2 * PAGE_POSITIONS * PANEL_WIDTH]);
+                let product = PanelProduct {
+                    rows: 0..row_count,
+                    panels: [widen_values(simd, get_panel(slot), &mut buffer.0)],
+                    column_count,
+                };
+                product.compute_products(
+                    simd,
+                    &mut ValueRows { weights: self.scores, slot, sums: self.sums },
+                    &mut self.lookahead,
+                );
+            }
         }
         &self.sums[..row_count]
     }
+}
 
-    /// The product with the keys of the page in `slot`, or with its panel of values from `value_column`.
-    #[inline(always)]
-    fn create_product(&self, row_count: usize, slot: usize, value_column: Option<usize>) -> PairProduct<'a> {
-        let (shape, page) = (self.kv.shape, self.kv.get_page(self.pass.first_page + slot));
-        let offset = 2 * PAGE_POSITIONS * value_column.unwrap_or(0);
-        let (step, panel, column_count) = match value_column {
-            None => (slot, page, PAGE_POSITIONS),
-            Some(column) => (
-                self.pass.page_count + slot,
-                &page[shape.get_value_section_start() + offset..],
-                PANEL_WIDTH.min(shape.value_width - column),
-            ),
-        };
-        let later_bytes = self.lookahead.locate_step_bytes(self.pass, step, offset);
-        PairProduct { row_count, panel, column_count, later_bytes, prefetch_divisor: self.lookahead.get_divisor() }
-    }
+/// The ranges of consecutive set bits in `mask`, whose highest bit is clear.
+#[inline(always)]
+fn list_bit_runs(mut mask: u32) -> impl Iterator<Item = Range<usize>> {
+    std::iter::from_fn(move || {
+        let start = (mask != 0).then_some(mask.trailing_zeros())?;
+        let end = start + (mask >> start).trailing_ones();
+        mask = mask >> end << end;
+        Some(start as usize..end as usize)
+    })
 }

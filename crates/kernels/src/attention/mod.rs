@@ -1,4 +1,7 @@
 //! Causal attention of one KV head over a page table.
+//!
+//! The first chunk and the query's own hold the largest weights, and use 16-bit products. The *distant* chunks between
+//! them use 8-bit products. See `journal/attention-precision.md`.
 
 mod chunk;
 mod lookahead;
@@ -6,20 +9,21 @@ mod merge;
 mod operands;
 mod page;
 mod products;
+mod quantization;
+mod queries;
 mod softmax;
 
-use std::f32::consts::LOG2_E;
-use std::mem::MaybeUninit;
 use std::ops::Range;
 
 use self::chunk::{Chunk, TileBuffers};
-use self::lookahead::Lookahead;
+use self::lookahead::{Lookahead, PageStream};
 use self::merge::Totals;
 use self::page::PANEL_WIDTH;
 pub use self::page::store_position;
+use self::queries::{BLOCK_QUERY_WORDS, QueryBuffers};
 use self::softmax::Softmaxes;
 use crate::simd::{MAX_LANES, Simd, dispatch};
-use crate::tiling::{split_evenly, zero_prefix};
+use crate::tiling::split_evenly;
 use crate::{Isa, OutputRows, ShapeError};
 
 pub const PAGE_POSITIONS: usize = 64;
@@ -34,9 +38,8 @@ const TILE_QUERIES: usize = 24;
 
 const MAX_HEAD_WIDTH: usize = 1024;
 
-/// The most queries that share one pass over the pages, and the words that their codes may take on the stack.
+/// The most queries that share one pass over the pages.
 const BLOCK_QUERIES: usize = 4 * TILE_QUERIES;
-const BLOCK_QUERY_WORDS: usize = 6 * 1024;
 
 /// Elements before the sum of values in one head's partial result: its fields of [`Softmaxes`].
 const PARTIAL_HEADER_LENGTH: usize = 3;
@@ -46,6 +49,7 @@ const PARTIAL_HEADER_LENGTH: usize = 3;
 pub struct KvShape {
     key_width: usize,
     value_width: usize,
+    is_latent: bool,
 }
 
 impl KvShape {
@@ -55,7 +59,26 @@ impl KvShape {
                 return Err(ShapeError::HeadWidth { width });
             }
         }
-        Ok(KvShape { key_width, value_width })
+        Ok(KvShape { key_width, value_width, is_latent: false })
+    }
+
+    /// A key is a normalized latent vector, which is also the value, followed by a rotary part. Only the latter is
+    /// stored in 16 bits.
+    pub fn with_latent_keys(latent_width: usize, rotary_width: usize) -> Result<KvShape, ShapeError> {
+        Self::new(rotary_width, latent_width)?;
+        Ok(KvShape { is_latent: true, ..Self::new(latent_width + rotary_width, latent_width)? })
+    }
+
+    /// The dimensions of a key that have 16-bit codes.
+    #[inline(always)]
+    fn get_precise_dimensions(&self) -> Range<usize> {
+        (if self.is_latent { self.value_width } else { 0 })..self.key_width
+    }
+
+    /// The leading dimensions of a key that have 8-bit codes.
+    #[inline(always)]
+    fn get_coarse_width(&self) -> usize {
+        if self.is_latent { self.value_width } else { self.key_width }
     }
 
     pub fn get_key_width(&self) -> usize {
@@ -131,7 +154,11 @@ pub fn compute_attention(isa: Isa, pages: &KvPages<'_>, queries: &AttentionQueri
                         let sums = chunk.sum_values(simd, tile.len(), first_column);
                         for (query, &(row, column)) in head_starts[tile.clone()].iter().enumerate() {
                             let total_sums = output.get_columns(row, column + first_column, width);
-                            factors.merge_sums(simd, query, total_sums, &sums[query]);
+                            // A constant width unrolls the loop.
+                            match total_sums.first_chunk_mut::<PANEL_WIDTH>() {
+                                Some(panel) => factors.merge_sums(simd, query, panel, &sums[query]),
+                                None => factors.merge_sums(simd, query, total_sums, &sums[query]),
+                            }
                         }
                     }
                 },
@@ -228,14 +255,6 @@ impl AttentionQueries<'_> {
     }
 }
 
-/// Quantized queries in order of position.
-struct QueryBlock<'a> {
-    pairs: &'a [u32],
-    /// From the product of a key with the query's codes to a score in units of `ln 2`.
-    scales: &'a [f32],
-    position_counts: &'a [usize],
-}
-
 /// The weights of some queries of a block over one chunk.
 struct Tile {
     chunk_index: usize,
@@ -249,7 +268,7 @@ struct Tile {
 /// Splits the queries into blocks, in each of which all queries see the same chunks.
 #[inline(always)]
 fn split_queries(shape: KvShape, queries: &AttentionQueries) -> impl Iterator<Item = Range<usize>> {
-    let limit = BLOCK_QUERIES.min(BLOCK_QUERY_WORDS / (shape.key_width / 2));
+    let limit = BLOCK_QUERIES.min(BLOCK_QUERY_WORDS / shape.count_query_words().iter().sum::<usize>());
     let &AttentionQueries { first_position, row_count, head_count, .. } = queries;
     let get_first_query =
         move |chunk: usize| (chunk * CHUNK_POSITIONS).saturating_sub(first_position).min(row_count) * head_count;
@@ -270,33 +289,18 @@ fn attend_block<S: Simd>(
     mut consume: impl FnMut(&mut Chunk, Tile),
 ) {
     let end_page = (queries.get_position(block.end - 1) / PAGE_POSITIONS + 1).min(chunks.end * CHUNK_PAGES);
-    let lookahead = Lookahead::new(pages, chunks.start * CHUNK_PAGES..end_page, block.len());
-    lookahead.prefetch_start();
-
-    let key_width = pages.shape.key_width;
-    let mut pair_buffer = [MaybeUninit::uninit(); BLOCK_QUERY_WORDS];
-    let pairs = zero_prefix(&mut pair_buffer, block.len() * key_width / 2);
-    let (mut scales, mut position_counts) = ([0.0; BLOCK_QUERIES], [0; BLOCK_QUERIES]);
-    // Two loops, so that the CPU overlaps the square roots and divisions of different queries.
-    let mut starts = [0; BLOCK_QUERIES];
-    for (index, (row, head)) in queries.list_heads(block.clone()).enumerate() {
-        starts[index] = row * queries.row_stride + head * key_width;
-        scales[index] = page::choose_norm_scale(simd, &queries.values[starts[index]..][..key_width]);
-        position_counts[index] = queries.first_position + row + 1;
-    }
-    for (index, pairs) in pairs.chunks_exact_mut(key_width / 2).enumerate() {
-        page::quantize_pairs(simd, &queries.values[starts[index]..][..key_width], scales[index], pairs);
-        scales[index] *= queries.scale * LOG2_E;
-    }
-    let quantized =
-        QueryBlock { pairs, scales: &scales[..block.len()], position_counts: &position_counts[..block.len()] };
-
+    let distant_chunks = 1..queries.get_position(block.start) / CHUNK_POSITIONS;
+    let needs_coarse_codes = pages.shape.is_latent || !distant_chunks.is_empty();
+    let stream = PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page, distant_chunks };
+    let lookahead = Lookahead::start_stream(&stream);
+    let mut query_buffers = QueryBuffers::new();
+    let quantized = query_buffers.quantize_block(simd, pages.shape, queries, block.clone(), needs_coarse_codes);
     let mut buffers = TileBuffers::new();
-    let mut chunk = Chunk::new(pages, lookahead, block.len(), &mut buffers);
+    let mut chunk = Chunk::new(&stream, lookahead, block.len(), &mut buffers);
     for chunk_index in chunks {
         chunk.load_scales(simd, chunk_index);
         for (index, tile) in split_evenly(block.len(), TILE_QUERIES).enumerate() {
-            let softmaxes = chunk.compute_softmax(simd, &quantized, index, tile.clone());
+            let softmaxes = chunk.compute_softmax(simd, &quantized, tile.clone());
             consume(&mut chunk, Tile { chunk_index, index, queries: tile, softmaxes });
         }
     }

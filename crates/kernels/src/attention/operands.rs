@@ -1,15 +1,21 @@
-//! The rows of the two products of attention.
+//! The rows of the two products of attention, each with 16-bit and with 8-bit codes.
 
 use super::PAGE_POSITIONS;
 use super::page::PANEL_WIDTH;
 use super::products::ProductRows;
+use super::queries::Query;
 use super::softmax::{ChunkValues, PageValues};
-use crate::simd::Simd;
+use crate::simd::{CodeRange, Simd};
+
+const COARSE_KEY_CODES: CodeRange = CodeRange { bits: 8, offset: 128 };
+
+/// These use only 7 bits, so any two of their products with values fit 16.
+const COARSE_WEIGHT_CODES: CodeRange = CodeRange { bits: 8, offset: 0 };
 
 /// Queries times the keys of the page in `slot`, scaled to scores.
 pub struct ScoreRows<'a, S: Simd> {
     /// `line_count` words for each query.
-    pub pairs: &'a [u32],
+    pub codes: &'a [u32],
     pub line_count: usize,
     pub slot: usize,
     pub key_scales: &'a PageValues,
@@ -18,23 +24,16 @@ pub struct ScoreRows<'a, S: Simd> {
     pub maximums: &'a mut [S::Floats],
 }
 
-impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
+impl<S: Simd> ScoreRows<'_, S> {
+    /// `add_previous(row, score, previous score)` gives the score to store.
     #[inline(always)]
-    fn get_left<const ROWS: usize>(&self, first_row: usize) -> [&[u32]; ROWS] {
-        let (mut left, mut rest) = ([&[][..]; ROWS], &self.pairs[first_row * self.line_count..]);
-        for row in &mut left {
-            (*row, rest) = rest.split_at(self.line_count);
-        }
-        left
-    }
-
-    #[inline(always)]
-    fn write_results<const ROWS: usize, const VECTORS: usize>(
+    fn store_scores<const ROWS: usize, const VECTORS: usize>(
         &mut self,
         simd: S,
         first_row: usize,
         first_column: usize,
         results: [[S::Floats; VECTORS]; ROWS],
+        add_previous: impl Fn(usize, S::Floats, S::Floats) -> S::Floats,
     ) {
         let (slot, key_scales) = (self.slot, self.key_scales);
         let (scores, maximums) = (&mut self.scores[first_row..][..ROWS], &mut self.maximums[first_row..][..ROWS]);
@@ -45,8 +44,13 @@ impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
         for row in 0..ROWS {
             let mut maximum = maximums[row];
             for vector in 0..VECTORS {
-                let score = simd.multiply_floats(results[row][vector], scales[vector]);
-                simd.store_floats(score, &mut scores[row][slot][first_column + vector * S::LANES..]);
+                let lanes = &mut scores[row][slot][first_column + vector * S::LANES..];
+                let score = add_previous(
+                    row,
+                    simd.multiply_floats(results[row][vector], scales[vector]),
+                    simd.load_floats(lanes),
+                );
+                simd.store_floats(score, lanes);
                 maximum = simd.select_maximum(score, maximum);
             }
             maximums[row] = maximum;
@@ -54,26 +58,29 @@ impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
     }
 }
 
-/// Weights times one panel of the values of the page in `slot`, added to the sums of the pages before it.
-pub struct ValueRows<'a> {
-    /// As `quantize_weights` leaves them.
-    pub weights: &'a [ChunkValues],
-    pub slot: usize,
-    /// One row for each query.
-    pub sums: &'a mut [PanelSums],
+/// Implements the arithmetic of [`ProductRows`] for 16-bit codes.
+macro_rules! multiply_pairs {
+    () => {
+        type Sum = S::PairSum;
+
+        #[inline(always)]
+        fn add_products(simd: S, sum: S::PairSum, left: S::Words, right: S::Words) -> S::PairSum {
+            simd.add_pair_products(sum, left, right)
+        }
+
+        #[inline(always)]
+        fn finish_sum(&self, simd: S, _row: usize, sum: S::PairSum) -> S::Words {
+            simd.finish_pair_sum(sum)
+        }
+    };
 }
 
-/// The sums of values of one query in one panel, of which a narrow panel uses a prefix.
-pub type PanelSums = [f32; PANEL_WIDTH];
+impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
+    multiply_pairs!();
 
-impl<S: Simd> ProductRows<S> for ValueRows<'_> {
     #[inline(always)]
-    fn get_left<const ROWS: usize>(&self, first_row: usize) -> [&[u32]; ROWS] {
-        let (mut left, weights) = ([&[][..]; ROWS], &self.weights[first_row..][..ROWS]);
-        for row in 0..ROWS {
-            left[row] = bytemuck::cast_slice(&weights[row][self.slot][..PAGE_POSITIONS / 2]);
-        }
-        left
+    fn get_left(&self, row: usize, _panel_index: usize) -> &[u32] {
+        &self.codes[row * self.line_count..][..self.line_count]
     }
 
     #[inline(always)]
@@ -82,17 +89,158 @@ impl<S: Simd> ProductRows<S> for ValueRows<'_> {
         simd: S,
         first_row: usize,
         first_column: usize,
-        mut results: [[S::Floats; VECTORS]; ROWS],
+        results: [[S::Floats; VECTORS]; ROWS],
+    ) {
+        self.store_scores(
+            simd,
+            first_row,
+            first_column,
+            results,
+            #[inline(always)]
+            |_, score, _| score,
+        );
+    }
+}
+
+pub struct CoarseScoreRows<'a, S: Simd> {
+    pub rows: ScoreRows<'a, S>,
+    pub queries: &'a [Query],
+    /// For latent keys, the factor with which each query's precise scores are added.
+    pub precise_factors: Option<&'a [f32]>,
+}
+
+impl<S: Simd> ProductRows<S> for CoarseScoreRows<'_, S> {
+    type Sum = S::Words;
+
+    #[inline(always)]
+    fn get_left(&self, row: usize, panel_index: usize) -> &[u32] {
+        self.rows.get_left(row, panel_index)
+    }
+
+    #[inline(always)]
+    fn start_sum(&self, simd: S, row: usize) -> S::Words {
+        let (negated_sum, zero) = (simd.splat_word(self.queries[row].negated_sum as u32), simd.splat_word(0));
+        simd.start_code_sum(COARSE_KEY_CODES, negated_sum, zero, zero)
+    }
+
+    #[inline(always)]
+    fn add_products(simd: S, sum: S::Words, query: S::Words, keys: S::Words) -> S::Words {
+        simd.add_code_products(COARSE_KEY_CODES, sum, simd.prepare_codes(COARSE_KEY_CODES, keys), query)
+    }
+
+    #[inline(always)]
+    fn finish_sum(&self, simd: S, row: usize, sum: S::Words) -> S::Words {
+        simd.finish_code_sum(COARSE_KEY_CODES, sum, simd.splat_word(self.queries[row].negated_sum as u32))
+    }
+
+    #[inline(always)]
+    fn write_results<const ROWS: usize, const VECTORS: usize>(
+        &mut self,
+        simd: S,
+        first_row: usize,
+        first_column: usize,
+        results: [[S::Floats; VECTORS]; ROWS],
+    ) {
+        match self.precise_factors {
+            Some(factors) => {
+                let factors = &factors[first_row..][..ROWS];
+                self.rows.store_scores(
+                    simd,
+                    first_row,
+                    first_column,
+                    results,
+                    #[inline(always)]
+                    |row, score, precise| simd.multiply_add(precise, simd.splat_floats(factors[row]), score),
+                );
+            }
+            None => self.rows.write_results(simd, first_row, first_column, results),
+        }
+    }
+}
+
+/// The sums of values of one query in one panel, of which a narrow panel uses a prefix.
+pub type PanelSums = [f32; PANEL_WIDTH];
+
+/// Weights times one widened panel of the values of the page in `slot`, added to the sums of the pages before it.
+pub struct ValueRows<'a> {
+    /// As `quantize_weights` leaves them.
+    pub weights: &'a [ChunkValues],
+    pub slot: usize,
+    /// One row for each query.
+    pub sums: &'a mut [PanelSums],
+}
+
+impl<S: Simd> ProductRows<S> for ValueRows<'_> {
+    const HAS_NARROW_PANELS: bool = true;
+
+    multiply_pairs!();
+
+    #[inline(always)]
+    fn get_left(&self, row: usize, _panel_index: usize) -> &[u32] {
+        bytemuck::cast_slice(&self.weights[row][self.slot][..PAGE_POSITIONS / 2])
+    }
+
+    #[inline(always)]
+    fn write_results<const ROWS: usize, const VECTORS: usize>(
+        &mut self,
+        simd: S,
+        first_row: usize,
+        first_column: usize,
+        results: [[S::Floats; VECTORS]; ROWS],
     ) {
         let (is_added, sums) = (self.slot > 0, &mut self.sums[first_row..][..ROWS]);
         for row in 0..ROWS {
             for vector in 0..VECTORS {
-                if is_added {
-                    let previous = simd.load_floats(&sums[row][first_column + vector * S::LANES..]);
-                    results[row][vector] = simd.add_floats(previous, results[row][vector]);
-                }
-                simd.store_floats(results[row][vector], &mut sums[row][first_column + vector * S::LANES..]);
+                let (lanes, result) = (&mut sums[row][first_column + vector * S::LANES..], results[row][vector]);
+                simd.store_floats(
+                    if is_added { simd.add_floats(simd.load_floats(lanes), result) } else { result },
+                    lanes,
+                );
             }
         }
+    }
+}
+
+/// Weights times the same panel of all pages of a chunk.
+pub struct CoarseValueRows<'a> {
+    /// As `quantize_coarse_weights` leaves them.
+    pub weights: &'a [ChunkValues],
+    pub sums: &'a mut [PanelSums],
+}
+
+impl<S: Simd> ProductRows<S> for CoarseValueRows<'_> {
+    const HAS_NARROW_PANELS: bool = true;
+
+    type Sum = S::Words;
+
+    #[inline(always)]
+    fn get_left(&self, row: usize, slot: usize) -> &[u32] {
+        bytemuck::cast_slice(&self.weights[row][0][slot * PAGE_POSITIONS / 4..][..PAGE_POSITIONS / 4])
+    }
+
+    #[inline(always)]
+    fn add_products(simd: S, sum: S::Words, weights: S::Words, values: S::Words) -> S::Words {
+        simd.add_code_products(COARSE_WEIGHT_CODES, sum, weights, values)
+    }
+
+    #[inline(always)]
+    fn finish_sum(&self, simd: S, _row: usize, sum: S::Words) -> S::Words {
+        simd.finish_code_sum(COARSE_WEIGHT_CODES, sum, simd.splat_word(0))
+    }
+
+    #[inline(always)]
+    fn write_results<const ROWS: usize, const VECTORS: usize>(
+        &mut self,
+        simd: S,
+        first_row: usize,
+        first_column: usize,
+        results: [[S::Floats; VECTORS]; ROWS],
+    ) {
+        ValueRows { weights: self.weights, slot: 0, sums: self.sums }.write_results(
+            simd,
+            first_row,
+            first_column,
+            results,
+        );
     }
 }

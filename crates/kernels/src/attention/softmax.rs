@@ -1,15 +1,20 @@
-//! Converts one chunk's integer dot products to softmax weights, and those to 16-bit codes.
+//! Converts one chunk's integer dot products to softmax weights, and those to integer codes.
 
-use super::page::{MAX_VALUE_CODE, SPAN_POSITIONS};
+use super::lookahead::StepPrefetcher;
+use super::page::WIDENING_FACTOR;
+use super::quantization::MAX_BYTE_CODE;
 use super::{CHUNK_PAGES, CHUNK_POSITIONS, PAGE_POSITIONS, TILE_QUERIES};
-use crate::math::{Maximum, Sum, approximate_exp2, round_products};
+use crate::math::{Maximum, Sum, approximate_exp2, estimate_exp2, round_products};
 use crate::simd::{MAX_LANES, Simd, write_prefix};
 
 /// The weight codes of a chunk sum to at most this before rounding, so a weighted sum of value codes fits 31 bits.
-const MAX_WEIGHT_CODE_SUM: f32 = (i32::MAX / MAX_VALUE_CODE - CHUNK_POSITIONS as i32) as f32;
+const MAX_WEIGHT_CODE_SUM: f32 = (i32::MAX / (MAX_BYTE_CODE * WIDENING_FACTOR) - CHUNK_POSITIONS as i32) as f32;
 
 /// Vectors that are computed together to hide latency: the same lanes of every `MAX_LANES` positions of a page.
 const INTERLEAVED: usize = PAGE_POSITIONS / MAX_LANES;
+
+/// A widened value panel pairs positions within spans of this many.
+const SPAN_POSITIONS: usize = 2 * MAX_LANES;
 
 /// One value for each position of a page.
 pub type PageValues = [f32; PAGE_POSITIONS];
@@ -44,17 +49,19 @@ pub fn mask_scores<S: Simd>(simd: S, scores: &mut PageValues, visible_count: usi
 }
 
 /// Replaces `scores` with their weights times `value_scales`. A score of negative infinity changes no bit of the result.
-/// Returns the sum of the unscaled weights, and the scale for `quantize_weights`.
+/// Returns the sum of the unscaled weights, and the scale of their codes.
 #[inline(always)]
-pub fn compute_weights<S: Simd>(
+pub fn compute_weights<S: Simd, const IS_COARSE: bool>(
     simd: S,
     scores: &mut [PageValues],
     value_scales: &[PageValues],
     maximum: f32,
     query_scale: f32,
+    mut prefetcher: StepPrefetcher,
 ) -> (f32, f32) {
     let (mut weight_sum, mut scaled_sum, mut scaled_maximum) = (Sum::new(simd), Sum::new(simd), Maximum::new(simd));
     for (scores, scales) in scores.iter_mut().zip(value_scales) {
+        prefetcher.prefetch_step();
         for vector in 0..MAX_LANES / S::LANES {
             let mut exponents = load_vectors(simd, scores, vector);
             for exponent in &mut exponents {
@@ -63,7 +70,7 @@ pub fn compute_weights<S: Simd>(
                     simd.splat_floats(query_scale),
                 );
             }
-            let weights = approximate_exp2(simd, exponents);
+            let weights = if IS_COARSE { estimate_exp2(simd, exponents) } else { approximate_exp2(simd, exponents) };
             weight_sum.include_four(vector, weights);
             let scaled = multiply_vectors(simd, weights, scales, vector);
             scaled_sum.include_four(vector, scaled);
@@ -71,13 +78,16 @@ pub fn compute_weights<S: Simd>(
             store_vectors(simd, scaled, scores, vector);
         }
     }
+    if IS_COARSE {
+        return (weight_sum.finish_reduction(), scaled_maximum.finish_reduction() * (1.0 / MAX_BYTE_CODE as f32));
+    }
     let scale_for_maximum = scaled_maximum.finish_reduction() * (1.0 / f32::from(i16::MAX));
     let value_scale = scale_for_maximum.max(scaled_sum.finish_reduction() * (1.0 / MAX_WEIGHT_CODE_SUM));
     (weight_sum.finish_reduction(), value_scale)
 }
 
-/// Quantizes `weights` in place: the first half of each page receives words that pair the positions as a value panel
-/// does.
+/// Quantizes `weights` in place: the first half of each page receives words that pair the positions as a widened
+/// value panel does.
 #[inline(always)]
 pub fn quantize_weights<S: Simd>(simd: S, weights: &mut [PageValues], scale: f32) {
     let factor = simd.splat_floats(1.0 / scale);
@@ -91,6 +101,24 @@ pub fn quantize_weights<S: Simd>(simd: S, weights: &mut [PageValues], scale: f32
                 let pairs = simd.or_words(simd.mask_words(low, 0xFFFF), simd.shift_left(high, 16));
                 write_prefix(pairs, &mut weights[span * MAX_LANES + offset..]);
             }
+        }
+    }
+}
+
+/// Quantizes `weights` in place: the first page receives the words of all pages, which group the positions as a value
+/// panel does.
+#[inline(always)]
+pub fn quantize_coarse_weights<S: Simd>(simd: S, weights: &mut ChunkValues, scale: f32) {
+    let factor = simd.splat_floats(1.0 / scale);
+    for slot in 0..CHUNK_PAGES {
+        for vector in 0..MAX_LANES / S::LANES {
+            let (values, mut codes) = (load_vectors(simd, &weights[slot], vector), [simd.splat_word(0); INTERLEAVED]);
+            for index in 0..INTERLEAVED {
+                codes[index] = round_products(simd, values[index], factor);
+            }
+            let low = simd.mask_words(simd.or_words(codes[0], simd.shift_left(codes[2], 8)), 0xFFFF);
+            let high = simd.or_words(simd.shift_left(codes[1], 16), simd.shift_left(codes[3], 24));
+            write_prefix(simd.or_words(low, high), &mut weights[0][slot * MAX_LANES + vector * S::LANES..]);
         }
     }
 }

@@ -35,7 +35,13 @@ impl Sequence {
         let mut generate_rows = |width| (0..position_count).map(|_| generator.generate_values(width, 1.0)).collect();
         let (keys, values) = (generate_rows(widths.0), generate_rows(widths.1));
         let queries = generator.generate_values(row_count * head_count * widths.0, 10.0);
-        Sequence { shape: KvShape::new(widths.0, widths.1).unwrap(), keys, values, queries, row_count, head_count }
+        // A key that exceeds its value by 64 dimensions stands for a latent one.
+        let shape = if widths.0 == widths.1 + 64 {
+            KvShape::with_latent_keys(widths.1, 64)
+        } else {
+            KvShape::new(widths.0, widths.1)
+        };
+        Sequence { shape: shape.unwrap(), keys, values, queries, row_count, head_count }
     }
 
     /// Stores `position_count` positions in pages of reverse order, whose other bytes are `stale_byte`.
@@ -101,15 +107,24 @@ impl Sequence {
 
 #[test]
 fn attention_matches_double_precision() {
-    for (widths, position_count) in [((64, 64), 5), ((128, 128), 3000), ((80, 80), 258), ((576, 512), 300)] {
-        let relative_error = Sequence::generate_random(widths, position_count, 4, 3).assert_accurate(3e-3);
-        assert!(relative_error < 1e-3, "widths {widths:?} have relative error {relative_error}");
+    for (widths, position_count, max_error) in
+        [((64, 64), 5, 5e-3), ((80, 80), 258, 5e-3), ((128, 128), 3000, 4e-2), ((576, 512), 900, 4e-2)]
+    {
+        let relative_error = Sequence::generate_random(widths, position_count, 4, 3).assert_accurate(2.0 * max_error);
+        assert!(relative_error < max_error, "widths {widths:?} have relative error {relative_error}");
     }
 }
 
 #[test]
+fn large_key_biases_stay_accurate_in_distant_chunks() {
+    let mut sequence = Sequence::generate_random((128, 128), 3000, 2, 4);
+    sequence.keys.iter_mut().for_each(|key| key[3] += 300.0);
+    assert!(sequence.assert_accurate(4e-2) < 4e-2);
+}
+
+#[test]
 fn heads_in_several_blocks_match_double_precision() {
-    assert!(Sequence::generate_random((64, 64), CHUNK_POSITIONS + 1, 2, 130).assert_accurate(3e-3) < 1e-3);
+    assert!(Sequence::generate_random((64, 64), CHUNK_POSITIONS + 1, 2, 130).assert_accurate(5e-3) < 5e-3);
 }
 
 #[test]
@@ -119,7 +134,7 @@ fn outlier_channels_and_a_dominant_position_stay_accurate() {
     sequence.queries.chunks_mut(128).for_each(|query| query[3] = 10.0);
     sequence.keys[0][3] += 12.0;
     sequence.values[0].iter_mut().for_each(|value| *value *= 0.01);
-    assert!(sequence.assert_accurate(1e-2) < 5e-3);
+    assert!(sequence.assert_accurate(1e-2) < 2e-2);
 }
 
 #[test]
@@ -128,7 +143,7 @@ fn extreme_codes_do_not_overflow() {
         let mut sequence = Sequence::generate_random((1024, 16), 2 * CHUNK_POSITIONS, 1, 1);
         sequence.keys.iter_mut().chain(&mut sequence.values).for_each(|row| row.fill(fill_value));
         sequence.queries.fill(fill_value);
-        sequence.assert_accurate(1e-3);
+        sequence.assert_accurate(5e-3);
     }
 }
 
@@ -145,13 +160,15 @@ proptest! {
 
     #[test]
     fn bits_do_not_depend_on_instruction_set_batch_split_or_stale_bytes(
-        widths in prop::sample::select(vec![(16, 16), (64, 64), (48, 80), (128, 128), (576, 32)]),
+        widths in prop::sample::select(vec![(16, 16), (64, 64), (48, 80), (128, 128), (576, 32), (96, 32)]),
         first_position in prop_oneof![0usize..800, 240usize..260, 1500usize..1600],
         // The second case has more heads than a tile or a block has queries.
         (row_count, head_count) in prop_oneof![3 => (1usize..24, 1usize..14), 1 => (1usize..3, 40usize..160)],
         stale_byte in prop::sample::select(vec![0x7F, 0x80, 0xFF]),
     ) {
-        let sequence = Sequence::generate_random(widths, first_position + row_count, row_count, head_count);
+        let mut sequence = Sequence::generate_random(widths, first_position + row_count, row_count, head_count);
+        // These queries use the precise keys, beside others that use the coarse ones.
+        sequence.queries.chunks_mut(widths.0).step_by(5).flatten().for_each(|value| *value *= 8.0);
         let expected = sequence.attend_all(Isa::Scalar);
         for isa in Isa::list_supported() {
             prop_assert_eq!(get_bits(&sequence.attend_all(isa)), get_bits(&expected), "{}", isa);
