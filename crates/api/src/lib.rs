@@ -8,6 +8,7 @@ mod activity;
 mod admin;
 mod backend;
 mod caller;
+mod capacity;
 mod cluster;
 mod dashboard;
 mod error;

@@ -2,8 +2,9 @@
 
 use crate::access::Exposure;
 use crate::activity::Activity;
+use crate::capacity::Capacity;
 use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME};
-use crate::intake::BodyPermits;
+use crate::intake::BodyQueues;
 use crate::listener::{ConnectionTable, Listener};
 use crate::sharing::{self, SharedListeners};
 use crate::{AccessPolicy, Backend, Cluster, OpenRequests};
@@ -13,11 +14,6 @@ use std::sync::Arc;
 use std::{io, path::Path};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-
-/// For the cluster: a full queue of other nodes' requests, chain links, shard transfers and files.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 192;
-const MIN_CONNECTION_COUNT: u64 = 16;
-const MAX_CONNECTION_COUNT: u64 = 1280;
 
 /// A running API. Dropping it closes its listeners.
 pub struct ApiServer {
@@ -53,9 +49,8 @@ async fn start_server(
     cluster: Option<Arc<dyn Cluster>>,
 ) -> io::Result<ApiServer> {
     let files = ApiFiles(data_directory.map(Path::to_owned));
-    let descriptor_count = layerpool_platform::raise_descriptor_limit()?.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
-    // A request needs a second descriptor, for the connection to its first stage.
-    let max_connection_count = (descriptor_count / 2).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT) as usize;
+    let headroom_bytes = cluster.as_ref().map_or(u64::MAX, |cluster| cluster.get_headroom_bytes());
+    let capacity = Capacity::new(layerpool_platform::raise_descriptor_limit()?, headroom_bytes);
     let state = Arc::new(ApiState {
         backend,
         policy: cluster.as_ref().map_or_else(|| watch::Sender::default().subscribe(), |cluster| cluster.watch_policy()),
@@ -64,10 +59,9 @@ async fn start_server(
         admin_key: files.load_key(ADMIN_KEY_FILE_NAME)?,
         chat_key: Mutex::new(files.load_key(CHAT_KEY_FILE_NAME)?),
         activity: Arc::default(),
-        // The remaining connections serve status, administration and refusals.
-        max_request_count: max_connection_count * 4 / 5,
-        body_permits: BodyPermits::default(),
-        connections: Arc::new(ConnectionTable::new(max_connection_count)),
+        capacity,
+        body_queues: BodyQueues::default(),
+        connections: Arc::new(ConnectionTable::new(capacity.connection_count)),
         shared_listeners: tokio::sync::Mutex::default(),
         shutdown: CancellationToken::new(),
         files,
@@ -128,8 +122,8 @@ pub struct ApiState {
     pub chat_key: Mutex<String>,
     pub activity: Arc<Activity>,
     pub open_requests: Arc<OpenRequests>,
-    pub max_request_count: usize,
-    pub body_permits: BodyPermits,
+    pub capacity: Capacity,
+    pub body_queues: BodyQueues,
     pub connections: Arc<ConnectionTable>,
     pub shared_listeners: tokio::sync::Mutex<SharedListeners>,
     pub shutdown: CancellationToken,

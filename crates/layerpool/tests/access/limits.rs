@@ -1,6 +1,7 @@
 //! One client with too many connections, requests or bytes.
 
 use crate::*;
+use layerpool_platform::FIXED_OVERHEAD_BYTES;
 use layerpool_testbed::load::Outcome;
 use std::{fs, os::unix::fs::PermissionsExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -67,5 +68,38 @@ async fn script_that_fills_the_queue_loses_its_excess_to_others() -> Result<()> 
     wait_for_requests(&person, is_next).await?;
     let outcome = script_requests.join_next().await.unwrap()?.outcome;
     assert!(matches!(&outcome, Outcome::ErrorEvent(message) if message.contains("queue is full")), "{outcome:?}");
+    Ok(())
+}
+
+/// `LAYERPOOL_TEST_BODY_COUNT=1000` gives the figure in docs/limits.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_large_bodies_fit_the_fixed_overhead() -> Result<()> {
+    layerpool_platform::raise_descriptor_limit()?;
+    let body_count = std::env::var("LAYERPOOL_TEST_BODY_COUNT").map_or(Ok(100), |text| text.parse())?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
+    let testbed = Testbed::create_uniform(1, "120 MB", Isolation::Loopback)?;
+    let mut cluster = start_nodes(Cluster::prepare_nodes(&testbed, &options, [0])?).await?;
+    let node = &mut cluster.nodes[0];
+    request_answer(&node.endpoint).await?;
+    let initial_bytes = node.measure_resources()?.anonymous_bytes;
+    let body = create_single_turn_request(1_900_000, 1, 1).to_string();
+    let request = format!(
+        "POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let (endpoint, person) = (node.endpoint.clone(), attach_key(&node.endpoint, &create_key(node, "Ana")?));
+    let uploads = futures::future::try_join_all((0..body_count).map(|_| send_bytes(&endpoint, &request)));
+    let mut requests = std::pin::pin!(futures::future::try_join(uploads, request_answer(&person)));
+    let (mut samples, mut peak_bytes) = (tokio::time::interval(Duration::from_millis(5)), initial_bytes);
+    let (responses, answer) = loop {
+        tokio::select! {
+            result = &mut requests => break result?,
+            _ = samples.tick() => peak_bytes = peak_bytes.max(node.measure_resources()?.anonymous_bytes),
+        }
+    };
+    assert!(responses.iter().all(|(status, _)| ["400", "429"].contains(&status.as_str())));
+    let seconds = answer.end_time - answer.start_time;
+    println!("resident bytes grew from {initial_bytes} to {peak_bytes}, and a short chat took {seconds:.2} s");
+    assert!(peak_bytes - initial_bytes < FIXED_OVERHEAD_BYTES);
     Ok(())
 }

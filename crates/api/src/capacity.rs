@@ -1,0 +1,43 @@
+//! How many connections and requests fit the node's descriptors and memory.
+
+/// For the cluster: a full queue of other nodes' requests, chain links, shard transfers and files.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 192;
+const MIN_CONNECTION_COUNT: u64 = 16;
+const MAX_CONNECTION_COUNT: u64 = 1280;
+/// Measured for a connection that is uploading.
+const CONNECTION_BYTES: u64 = 56 << 10;
+/// The parts of the process's fixed overhead that connections and prompts may use.
+const CONNECTION_OVERHEAD_BYTES: u64 = 24 << 20;
+const PROMPT_OVERHEAD_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Capacity {
+    pub connection_count: usize,
+    pub request_count: usize,
+    pub prompt_bytes: u64,
+}
+
+impl Capacity {
+    /// Connections and prompts each get half of `headroom_bytes`, the part of the budget that no plan may assign.
+    pub fn new(descriptor_limit: u64, headroom_bytes: u64) -> Self {
+        // A request needs a second descriptor, for the connection to its first stage.
+        let count_by_descriptors = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / 2;
+        let count_by_memory = (CONNECTION_OVERHEAD_BYTES + headroom_bytes / 2) / CONNECTION_BYTES;
+        let connection_count =
+            count_by_descriptors.min(count_by_memory).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT) as usize;
+        // The remaining connections serve status, administration and refusals.
+        let request_count = connection_count * 4 / 5;
+        Self { connection_count, request_count, prompt_bytes: PROMPT_OVERHEAD_BYTES + headroom_bytes / 2 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_scarcer_resource_limits_the_requests() {
+        let limits = [(65_536, 100 << 20), (65_536, 0), (256, u64::MAX)];
+        assert_eq!(limits.map(|(descriptors, bytes)| Capacity::new(descriptors, bytes).request_count), [1024, 350, 25]);
+    }
+}

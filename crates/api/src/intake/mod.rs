@@ -1,0 +1,96 @@
+//! Admits a generation request of any protocol, and reads and parses its body within the node's limits.
+
+mod body;
+
+pub use body::BodyQueues;
+
+use crate::ServedModel;
+use crate::activity::RequestTracker;
+use crate::caller::Caller;
+use crate::error::ApiError;
+use crate::routes::convert_failure;
+use crate::server::ApiState;
+use axum::body::{Body, HttpBody};
+use body::{BodyPermit, read_body};
+use layerpool_types::{GenerationError, GenerationRequest};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A body may have this many bytes for each token of the context, and at least `MIN_BODY_LIMIT_BYTES`.
+const BODY_BYTES_PER_TOKEN: usize = 64;
+const MIN_BODY_LIMIT_BYTES: usize = 2 << 20;
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// The API, the router and the first stage each keep a request.
+const REQUEST_COPY_COUNT: usize = 3;
+
+/// What a parsed request keeps in memory.
+#[derive(Default)]
+pub struct RequestSize {
+    prompt_tokens: u32,
+    byte_count: u64,
+}
+
+impl RequestSize {
+    /// `local_bytes` are kept by the API alone.
+    pub fn new(request: &GenerationRequest, local_bytes: usize) -> Result<Self, ApiError> {
+        let sampling_bytes = postcard::experimental::serialized_size(&request.sampling).map_err(convert_failure)?;
+        let byte_count = REQUEST_COPY_COUNT * (size_of_val(&request.prompt[..]) + sampling_bytes) + local_bytes;
+        Ok(Self { prompt_tokens: request.prompt.len() as u32, byte_count: byte_count as u64 })
+    }
+}
+
+/// `parse_body` validates and tokenizes, on a thread that may block.
+pub async fn receive_request<T: Send + 'static>(
+    state: &ApiState,
+    caller: &Caller,
+    body: Body,
+    parse_body: impl FnOnce(&[u8], Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
+) -> Result<(T, RequestTracker), ApiError> {
+    let (mut tracker, permit) = match admit_request(state, caller, body.size_hint().exact()).await {
+        Ok(admission) => admission,
+        Err(error) => {
+            _ = timeout(DISCARD_TIMEOUT, read_body(body, 0)).await;
+            return Err(error);
+        }
+    };
+    let read_request = async {
+        let model = state.backend.get_model();
+        let context_tokens = model.as_ref().map_or(0, |model| model.context_tokens as usize);
+        let limit_bytes = MIN_BODY_LIMIT_BYTES.max(context_tokens * BODY_BYTES_PER_TOKEN);
+        // The body is read even without a model, since a client that is still sending would miss the 503.
+        let body = read_body(body, limit_bytes).await?;
+        let (model, caller) = (model.map_err(GenerationError::Unavailable)?, caller.clone());
+        let (request, size) =
+            permit.run_parser(body, limit_bytes, move |body| parse_body(body, model, &caller)).await?;
+        let max_bytes = state.capacity.prompt_bytes;
+        state.open_requests.charge_request(&tracker.request, size.prompt_tokens, size.byte_count, max_bytes)?;
+        Ok::<_, ApiError>(request)
+    };
+    let request = read_request.await.inspect_err(|error| tracker.outcome = error.code)?;
+    Ok((request, tracker))
+}
+
+/// Opens the request, and waits for the permit to read a body of `body_bytes`.
+async fn admit_request<'a>(
+    state: &'a ApiState,
+    caller: &Caller,
+    body_bytes: Option<u64>,
+) -> Result<(RequestTracker, BodyPermit<'a>), ApiError> {
+    let mut tracker =
+        state.activity.track_request(state.open_requests.open_request(caller, state.capacity.request_count)?);
+    confirm_key(state, caller).await.inspect_err(|error| tracker.outcome = error.code)?;
+    let permit = state.body_queues.acquire_permit(caller.get_queue_key(), body_bytes).await;
+    let permit = permit.inspect_err(|error| tracker.outcome = error.code)?;
+    Ok((tracker, permit))
+}
+
+/// A restarted node generates nothing for a key until it knows whether that key was revoked meanwhile.
+async fn confirm_key(state: &ApiState, caller: &Caller) -> Result<(), ApiError> {
+    let Some(key_id) = caller.key_id else { return Ok(()) };
+    match timeout(CONFIRMATION_TIMEOUT, state.policy.clone().wait_for(|policy| !policy.is_unconfirmed)).await {
+        Ok(Ok(policy)) => policy.keys.get(&key_id).map_or(Ok(()), |key| key.check_validity()),
+        _ => Err(GenerationError::Unavailable(state.backend.get_status().explanation).into()),
+    }
+}
