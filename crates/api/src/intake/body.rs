@@ -18,6 +18,8 @@ const MAX_SMALL_BODY_BYTES: usize = 192 << 10;
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 /// For a body's turn to be read, and again for its transfer.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause after which a refused upload no longer keeps its connection.
+const DISCARD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A parsed JSON value takes about 100 bytes, however short its text is.
 const LIMIT_BYTES_PER_VALUE: usize = 16;
 
@@ -152,6 +154,13 @@ pub async fn read_body(body: Body, limit_bytes: usize) -> Result<Vec<u8>, ApiErr
         Err(_) => (StatusCode::REQUEST_TIMEOUT, "body_timeout", format!("did not arrive within {BODY_TIMEOUT:?}")),
     };
     Err(ApiError::new(status, code, format!("the request body {reason}")))
+}
+
+/// Reads the body of a refused request, for the same reason.
+pub async fn discard_body(body: Body) {
+    let mut chunks = body.into_data_stream();
+    let read_chunks = async { while let Ok(Ok(Some(_))) = timeout(DISCARD_IDLE_TIMEOUT, chunks.try_next()).await {} };
+    _ = timeout(BODY_TIMEOUT, read_chunks).await;
 }
 
 #[cfg(test)]

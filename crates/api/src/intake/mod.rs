@@ -11,7 +11,7 @@ use crate::error::ApiError;
 use crate::routes::convert_failure;
 use crate::server::ApiState;
 use axum::body::{Body, HttpBody};
-use body::{BodyPermit, read_body};
+use body::{BodyPermit, discard_body, read_body};
 use layerpool_types::{GenerationError, GenerationRequest};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,6 @@ use tokio::time::timeout;
 /// A body may have this many bytes for each token of the context, and at least `MIN_BODY_LIMIT_BYTES`.
 const BODY_BYTES_PER_TOKEN: usize = 64;
 const MIN_BODY_LIMIT_BYTES: usize = 2 << 20;
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// The API, the router and the first stage each keep a request.
 const REQUEST_COPY_COUNT: usize = 3;
@@ -51,7 +50,7 @@ pub async fn receive_request<T: Send + 'static>(
     let (mut tracker, permit) = match admit_request(state, caller, body.size_hint().exact()).await {
         Ok(admission) => admission,
         Err(error) => {
-            _ = timeout(DISCARD_TIMEOUT, read_body(body, 0)).await;
+            discard_body(body).await;
             return Err(error);
         }
     };
