@@ -23,8 +23,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// For a request's header, counted from the connection's start or its previous response.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A connection that has been idle for less may be about to send its request, and is not evicted.
-const MIN_IDLE_TIME: Duration = Duration::from_millis(250);
+/// A connection may be about to send its request, so it is evicted only after this idle time for each entry of the
+/// table. A table of any size that is full of idle connections then admits 125 new ones a second.
+const MIN_IDLE_TIME_PER_ENTRY: Duration = Duration::from_millis(8);
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Limits each connection's buffers, and therefore the size of a header.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
@@ -62,6 +64,7 @@ impl Listener {
 /// The open connections of all listeners.
 pub struct ConnectionTable {
     permits: Arc<Semaphore>,
+    min_idle_time: Duration,
     connections: Mutex<Vec<Weak<Connection>>>,
 }
 
@@ -74,7 +77,11 @@ struct Connection {
 
 impl ConnectionTable {
     pub fn new(max_connection_count: usize) -> Self {
-        Self { permits: Arc::new(Semaphore::new(max_connection_count)), connections: Mutex::default() }
+        Self {
+            permits: Arc::new(Semaphore::new(max_connection_count)),
+            min_idle_time: MIN_IDLE_TIME_PER_ENTRY * max_connection_count as u32,
+            connections: Mutex::default(),
+        }
     }
 
     /// Waits while the table is full of connections that have a request.
@@ -97,7 +104,7 @@ impl ConnectionTable {
     fn evict_idle_connection(&self) {
         let connections = self.connections.lock();
         let candidates = connections.iter().filter_map(Weak::upgrade).filter_map(|connection| {
-            let idle_since = connection.idle_since.lock().filter(|time| time.elapsed() >= MIN_IDLE_TIME)?;
+            let idle_since = connection.idle_since.lock().filter(|time| time.elapsed() >= self.min_idle_time)?;
             (!connection.shutdown.is_cancelled()).then_some((idle_since, connection))
         });
         if let Some((_, connection)) = candidates.min_by_key(|(idle_since, _)| *idle_since) {
@@ -171,7 +178,7 @@ async fn serve_connection(
     if connection.shutdown.run_until_cancelled(http.as_mut()).await.is_none() {
         http.as_mut().graceful_shutdown();
         // hyper would wait for the rest of a partial header.
-        while timeout(MIN_IDLE_TIME, http.as_mut()).await.is_err() && connection.idle_since.lock().is_none() {}
+        while timeout(CLOSE_TIMEOUT, http.as_mut()).await.is_err() && connection.idle_since.lock().is_none() {}
     }
     Ok(())
 }
