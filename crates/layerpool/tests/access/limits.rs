@@ -1,9 +1,10 @@
 //! One client with too many connections, requests or bytes.
 
 use crate::*;
+use futures::future::{try_join, try_join_all};
 use layerpool_platform::FIXED_OVERHEAD_BYTES;
 use layerpool_testbed::load::Outcome;
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -88,8 +89,13 @@ async fn many_large_bodies_fit_the_fixed_overhead() -> Result<()> {
         body.len()
     );
     let (endpoint, person) = (node.endpoint.clone(), attach_key(&node.endpoint, &create_key(node, "Ana")?));
-    let uploads = futures::future::try_join_all((0..body_count).map(|_| send_bytes(&endpoint, &request)));
-    let mut requests = std::pin::pin!(futures::future::try_join(uploads, request_answer(&person)));
+    // Each client has its own task, so that it sends its request as soon as it has connected.
+    let upload = Arc::new((endpoint, request));
+    let start_upload =
+        |upload: Arc<(Endpoint, String)>| tokio::spawn(async move { send_bytes(&upload.0, &upload.1).await });
+    let uploads = try_join_all(std::iter::repeat_n(upload, body_count).map(async |upload| start_upload(upload).await?));
+    let answer = async { tokio::spawn(async move { request_answer(&person).await }).await? };
+    let mut requests = std::pin::pin!(try_join(uploads, answer));
     let (mut samples, mut peak_bytes) = (tokio::time::interval(Duration::from_millis(5)), initial_bytes);
     let (responses, answer) = loop {
         tokio::select! {
