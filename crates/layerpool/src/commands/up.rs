@@ -8,7 +8,7 @@ use super::{
     values::{parse_listen_address, parse_token_count, parse_words, read_option_file},
 };
 use crate::node::{
-    Node, NodeBackend,
+    Node,
     data_directory::{DataDirectory, ModelRequest, Settings},
     defaults::{DEFAULT_SESSION_COUNT, check_memory_budget},
     source::format_absolute_source,
@@ -20,7 +20,7 @@ use layerpool_model::ModelSource;
 use layerpool_planner::ForcedStage;
 use layerpool_transport::{ClusterCredentials, JoinCode};
 use layerpool_types::parse_budget;
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, path::PathBuf};
 
 /// Network tasks need little CPU time. A second thread keeps heartbeats going while the first encrypts shards.
 const RUNTIME_THREAD_COUNT: usize = 2;
@@ -181,24 +181,24 @@ async fn run_node(
     let settings = directory.get_settings();
     let api_listen = settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?;
     let node = Node::start_services(directory, credentials, isa).await?;
-    let backend = Arc::new(NodeBackend(node.clone()));
-    let server = layerpool_api::start_cluster_api(api_listen, node.data_directory.get_path(), backend.clone()).await;
+    let server =
+        layerpool_api::start_cluster_api(api_listen, node.context.data_directory.get_path(), node.clone()).await;
     let server = server.with_context(|| format!("cannot serve the API on {api_listen}; pass another --api-listen"))?;
     if settings.is_creator {
         // The code holds the cluster's secret, which stays out of log files.
         let is_terminal = std::io::IsTerminal::is_terminal(&std::io::stdout());
         let code = if is_terminal {
-            node.transport.create_join_code().to_string()
+            node.context.transport.create_join_code().to_string()
         } else {
             "CODE    (`layerpool invite` prints CODE)".into()
         };
         write_output(&format!("On each other machine, run:\n\n  layerpool up --join {code}\n\n"));
     }
     tokio::select! {
-        result = run_foreground(&*backend, &server) => result,
-        Err(error) = node.clone().resume_source(request) => Err(error),
-        () = node.wait_for_departure() => Ok(()),
-        error = node.membership.wait_for_duplicate() => Err(error.into()),
+        result = run_foreground(&*node, &server) => result,
+        Err(error) = node.shards.clone().resume_source(request) => Err(error),
+        () = node.plan_commands.wait_for_departure() => Ok(()),
+        error = node.context.membership.wait_for_duplicate() => Err(error.into()),
     }
 }
 

@@ -1,82 +1,113 @@
 //! Presents the node to the HTTP API.
 
-use super::{Node, admin::convert_error, status::DisplayNames};
+use super::{Node, admin, doctor, names::DisplayNames};
 use layerpool_api::{
     AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, LocalSharing, OpenRequests, PlanRecord,
     RequestSummary, ServedModel,
 };
-use layerpool_control::{ChainView, ClusterCondition};
+use layerpool_control::{ChainView, ClusterCondition, ControlError};
 use layerpool_types::{ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest, KeyId};
 use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 
-pub struct NodeBackend(pub Arc<Node>);
-
 #[async_trait::async_trait]
-impl Backend for NodeBackend {
+impl Backend for Node {
     fn get_model(&self) -> Result<Arc<ServedModel>, String> {
-        self.0.served_model.lock().clone()
+        self.served_model.borrow().clone()
     }
 
     fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
-        self.0.router.start_request(model, request)
+        self.router.start_request(model, request)
     }
 
     fn is_serving(&self) -> bool {
-        let view = self.0.get_view();
+        let view = self.context.get_view();
         let is_usable = |chain: &ChainView| {
             // The committed state lags behind this node's own stages, most of all after a restart.
-            let is_linked =
-                matches!(self.0.reports.borrow().get(&chain.id), Some(ChainReport::Loaded { is_linked: true, .. }));
-            let is_member = self.0.list_own_stages(&chain.chain).next().is_some();
+            let is_linked = matches!(
+                self.worker.reports.borrow().get(&chain.id),
+                Some(ChainReport::Loaded { is_linked: true, .. })
+            );
+            let is_member = self.context.list_own_stages(&chain.chain).next().is_some();
             chain.phase == ChainPhase::Active && !chain.is_broken && (is_linked || !is_member)
         };
         view.condition == ClusterCondition::Serving && view.chains.iter().any(is_usable) && self.get_model().is_ok()
     }
 
     fn get_status(&self) -> ClusterStatus {
-        self.0.build_status()
+        self.status.build_status()
     }
 
     fn list_plans(&self) -> Vec<PlanRecord> {
-        self.0.list_plans()
+        self.status.list_plans()
     }
 
     async fn run_command(&self, command: AdminCommand) -> Result<String, AdminError> {
-        self.0.run_command(command).await
+        let result = match command {
+            AdminCommand::Invite => Ok(self.context.transport.create_join_code().to_string()),
+            AdminCommand::SetModel { source, sessions, context_tokens } => {
+                self.plan_commands.change_model(source, sessions, context_tokens).await
+            }
+            AdminCommand::Pause { duration_seconds, handover: true } => {
+                self.plan_commands.hand_over_and_pause(duration_seconds).await
+            }
+            AdminCommand::Pause { duration_seconds, handover: false } => self.owner.pause_node(duration_seconds).await,
+            AdminCommand::Resume => self.owner.resume_node(),
+            AdminCommand::SetMemory { budget_bytes } => self.owner.set_memory_budget(budget_bytes),
+            AdminCommand::Drain => self.plan_commands.drain_node().await,
+            AdminCommand::Leave => self.plan_commands.leave_cluster().await,
+            AdminCommand::Remove { node, force } => admin::remove_member(&self.context, &node, force).await,
+            AdminCommand::Recover => admin::recover_quorum(&self.context).await,
+            AdminCommand::Approve { code } => admin::approve_machine(&self.context, &code).await,
+            AdminCommand::RevokeKey { key } => self.access.revoke_key(&key).await,
+            AdminCommand::CancelRequest { id } => self.requests.cancel_request(&id).await,
+            AdminCommand::ShowCache => {
+                serde_json::to_string(&self.page_cache.list_member_caches().await).map_err(Into::into)
+            }
+            AdminCommand::ClearCache => self.page_cache.clear_cache().await,
+            AdminCommand::Doctor => Ok(doctor::run_doctor(&self.context).await),
+        };
+        result.map_err(convert_error)
     }
 }
 
 #[async_trait::async_trait]
-impl Cluster for NodeBackend {
+impl Cluster for Node {
     fn watch_policy(&self) -> watch::Receiver<AccessPolicy> {
-        self.0.access.watch_policy()
+        self.access.watch_policy()
     }
 
     fn publish_sharing(&self, sharing: LocalSharing) {
-        self.0.access.publish_sharing(sharing);
+        self.access.publish_sharing(sharing);
     }
 
     async fn add_personal_key(&self, name: &str, id: KeyId) -> Result<(), AdminError> {
-        self.0.access.add_personal_key(name, id).await.map_err(convert_error)
+        self.access.add_personal_key(name, id).await.map_err(convert_error)
     }
 
     async fn revoke_links(&self) -> Option<String> {
-        self.0.access.revoke_links().await
+        self.access.revoke_links().await
     }
 
     fn get_open_requests(&self) -> Arc<OpenRequests> {
-        self.0.requests.open_requests.clone()
+        self.requests.open_requests.clone()
     }
 
     async fn list_peer_requests(&self) -> Option<Vec<(String, Vec<RequestSummary>)>> {
-        let requests = self.0.requests.list_peer_requests().await?;
-        let names = DisplayNames::new(&self.0.get_view(), &self.0.membership.watch_members().borrow());
+        let requests = self.requests.list_peer_requests().await?;
+        let names = DisplayNames::new(&self.context.get_view(), &self.context.get_members());
         Some(requests.into_iter().map(|(node, summaries)| (names.get_name(&node), summaries)).collect())
     }
 
     fn get_headroom_bytes(&self) -> u64 {
-        let budget_bytes = self.0.limits.borrow().budget_bytes;
+        let budget_bytes = self.owner.watch_limits().borrow().budget_bytes;
         budget_bytes - layerpool_planner::get_usable_bytes(budget_bytes)
+    }
+}
+
+fn convert_error(error: anyhow::Error) -> AdminError {
+    match error.downcast_ref() {
+        Some(ControlError::Unavailable(_)) => AdminError::Unavailable(format!("{error:#}")),
+        _ => AdminError::Refused(format!("{error:#}")),
     }
 }

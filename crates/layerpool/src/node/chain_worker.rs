@@ -1,9 +1,10 @@
 //! This node's part of one chain: fetch, reserve, load, run, and report each step to the leader.
 
 use super::{
-    Limits, Node,
+    fetch_check::find_fetch_problem,
     ledger::{Reservation, ResidentShard},
-    metadata::fetch_metadata,
+    owner::Limits,
+    worker::Worker,
 };
 use anyhow::Context;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::select_all};
@@ -34,7 +35,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 const FETCH_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 pub struct ChainWorker {
-    node: Arc<Node>,
+    worker: Arc<Worker>,
     id: ChainId,
     chain: Arc<Chain>,
     profile: Arc<ModelProfile>,
@@ -48,15 +49,15 @@ pub struct ChainWorker {
 
 impl ChainWorker {
     pub fn new(
-        node: Arc<Node>,
+        worker: Arc<Worker>,
         view: &ChainView,
         profile: Arc<ModelProfile>,
         phases: watch::Receiver<ChainPhase>,
     ) -> Self {
-        let keys = node.list_own_shards(&view.chain);
-        let inherited_shards = node.ledger.find_resident_shards(view.chain.model, &keys);
+        let keys = worker.context.list_own_shards(&view.chain);
+        let inherited_shards = worker.ledger.find_resident_shards(view.chain.model, &keys);
         Self {
-            node,
+            worker,
             id: view.id,
             chain: view.chain.clone(),
             profile,
@@ -69,7 +70,7 @@ impl ChainWorker {
 
     /// Runs until dropped, which frees the chain's memory.
     pub async fn run_chain(mut self) {
-        let mut limits = self.node.limits.subscribe();
+        let mut limits = self.worker.limits.clone();
         loop {
             let refusal = self.find_refusal(&limits.borrow_and_update());
             if let Some(reason) = refusal {
@@ -96,14 +97,15 @@ impl ChainWorker {
         if let Some(reason) = describe_withdrawal(limits.availability) {
             return Some(reason.into());
         }
-        let view = self.node.get_view();
+        let view = self.worker.context.get_view();
         let is_active = *self.phases.borrow() == ChainPhase::Active;
         let others = self
-            .node
+            .worker
+            .context
             .list_own_chains(&view)
             .filter(|other| is_active && other.phase == ChainPhase::Active && other.id != self.id);
         let chains: Vec<&Chain> = others.map(|other| &*other.chain).chain([&*self.chain]).collect();
-        let assigned_bytes = compute_node_bytes(&self.profile, &chains, self.node.get_id());
+        let assigned_bytes = compute_node_bytes(&self.profile, &chains, self.worker.context.get_id());
         (assigned_bytes > get_usable_bytes(limits.budget_bytes)).then(|| {
             let (assigned, budget) = (format_size(assigned_bytes), format_size(limits.budget_bytes));
             format!("its assignment of {assigned} does not fit its budget of {budget}")
@@ -118,7 +120,7 @@ impl ChainWorker {
         let shards = self.load_shards(&header, &reservation).await?;
 
         let mut stages = Vec::new();
-        for (stage_index, stage) in self.node.list_own_stages(&self.chain) {
+        for (stage_index, stage) in self.worker.context.list_own_stages(&self.chain) {
             let (header, shards, reservation) = (header.clone(), shards.clone(), reservation.clone());
             let (layers, page_count) = (stage.get_layers(), self.chain.get_page_count());
             let vocabulary = vocabulary.clone();
@@ -126,7 +128,7 @@ impl ChainWorker {
                 let model = StageModel::new(&header, layers, shards, page_count)?.with_vocabulary(&vocabulary)?;
                 Ok(StageResources { model, reservation })
             });
-            let stage = self.node.host.start_stage(self.chain.clone(), stage_index, resources.await?, &self.profile);
+            let stage = self.worker.host.start_stage(self.chain.clone(), stage_index, resources.await?, &self.profile);
             stages.push((stage_index, stage));
         }
         drop((shards, reservation, vocabulary));
@@ -144,8 +146,9 @@ impl ChainWorker {
         };
         let fetch = async {
             report_progress(0, 0);
-            let metadata = fetch_metadata(&self.node, self.chain.model).await?;
-            self.node
+            let metadata = self.worker.shards.fetch_metadata(self.chain.model).await?;
+            self.worker
+                .shards
                 .exchange
                 .fetch_shards(self.chain.model, &self.keys, Priority::Foreground, report_progress)
                 .await?;
@@ -158,7 +161,7 @@ impl ChainWorker {
                     + MIN_PATH_BITS_PER_SECOND / 8 * FETCH_CHECK_INTERVAL.as_secs();
                 tokio::time::sleep(FETCH_CHECK_INTERVAL).await;
                 let problem = match fetched_bytes.load(Ordering::Relaxed) < expected_bytes {
-                    true => self.node.find_fetch_problem(self.chain.model, &self.keys).await,
+                    true => find_fetch_problem(&self.worker.context, self.chain.model, &self.keys).await,
                     false => None,
                 };
                 // By the second check, gossip has shown whether the holder itself has failed.
@@ -176,9 +179,9 @@ impl ChainWorker {
     }
 
     async fn reserve_memory(&self) -> anyhow::Result<Reservation> {
-        let own_stages = self.node.list_own_stages(&self.chain);
+        let own_stages = self.worker.context.list_own_stages(&self.chain);
         let stage_bytes = own_stages.map(|(_, stage)| stage.memory.cache_bytes + stage.memory.scratch_bytes).sum();
-        let (mut charged_bytes, mut limits) = (self.node.ledger.watch_charged_bytes(), self.node.limits.subscribe());
+        let (mut charged_bytes, mut limits) = (self.worker.ledger.watch_charged_bytes(), self.worker.limits.clone());
         loop {
             let limits_now = *limits.borrow_and_update();
             if let Some(reason) = self.find_refusal(&limits_now) {
@@ -186,7 +189,7 @@ impl ChainWorker {
             }
             let model = (self.chain.model, &*self.profile);
             if let Some(reservation) =
-                self.node.ledger.try_reserve(limits_now.budget_bytes, model, &self.keys, stage_bytes).await
+                self.worker.ledger.try_reserve(limits_now.budget_bytes, model, &self.keys, stage_bytes).await
             {
                 return Ok(reservation);
             }
@@ -207,19 +210,19 @@ impl ChainWorker {
         let mut done_bytes = 0;
         self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
         let load_resident = |shard: Arc<ResidentShard>| {
-            let (node, header, model) = (self.node.clone(), header.clone(), self.chain.model);
+            let (worker, header, model) = (self.worker.clone(), header.clone(), self.chain.model);
             run_at_lowest_priority(move || {
                 let mut weights = shard.weights.lock();
                 if weights.is_none() {
-                    let mut reader = node.store.open_shard(model, shard.key)?;
-                    *weights = Some(Arc::new(load_shard(&header, shard.key, node.isa, &mut reader)?));
+                    let mut reader = worker.shards.store.open_shard(model, shard.key)?;
+                    *weights = Some(Arc::new(load_shard(&header, shard.key, worker.isa, &mut reader)?));
                 }
                 weights.clone().context("the shard was loaded")
             })
         };
         futures::stream::iter(reservation.shards.clone())
             .map(load_resident)
-            .buffer_unordered(self.node.load_thread_count)
+            .buffer_unordered(self.worker.load_thread_count)
             .inspect_ok(|shard| {
                 done_bytes += get_shard_disk_bytes(&self.profile, shard.get_key());
                 self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
@@ -245,7 +248,7 @@ impl ChainWorker {
                 stages.iter().zip(&statuses).map(|((index, _), status)| (*index, *status.borrow())).collect();
             // The answers that ran when the ring broke are those that wait for it.
             if let Some((0, status)) = current.first().filter(|(_, status)| status.is_linked) {
-                self.node.control.set_answer_start_time(self.id, status.oldest_start_time);
+                self.worker.context.control.set_answer_start_time(self.id, status.oldest_start_time);
             }
             let get_next_node = |index: usize| self.chain.stages[(index + 1) % self.chain.stages.len()].node;
             self.publish_report(ChainReport::Loaded {
@@ -259,7 +262,7 @@ impl ChainWorker {
 
     /// Does nothing once the chain has left the plan.
     fn publish_report(&self, report: ChainReport) {
-        self.node.reports.send_if_modified(|reports| {
+        self.worker.reports.send_if_modified(|reports| {
             reports.get_mut(&self.id).is_some_and(|current| std::mem::replace(current, report.clone()) != report)
         });
     }

@@ -1,11 +1,8 @@
 //! Tells the planner when the machine's owner has kept its cores busy for a while. `journal/busy-owner.md` has the reasons.
 
-use super::Node;
+use super::context::NodeContext;
 use layerpool_platform::CpuShareSampler;
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 /// Each change is gossiped to every member, so a large cluster samples less often.
@@ -55,15 +52,13 @@ impl ShortageDetector {
     }
 }
 
-impl Node {
-    pub(super) async fn publish_cpu_shortages(self: Arc<Self>, thread_count: usize) {
-        let (mut sampler, mut detector) = (CpuShareSampler::new(thread_count), ShortageDetector::new());
-        loop {
-            let member_count = self.membership.watch_members().borrow().len() as u32;
-            tokio::time::sleep(MIN_SAMPLE_INTERVAL.max(SAMPLE_INTERVAL_PER_MEMBER * member_count)).await;
-            let percent = detector.record_sample(Instant::now(), sampler.sample_share().unwrap_or(1.0));
-            self.membership.update_facts(|facts| facts.cpu_share_percent = percent);
-        }
+pub async fn publish_cpu_shortages(context: NodeContext, thread_count: usize) {
+    let (mut sampler, mut detector) = (CpuShareSampler::new(thread_count), ShortageDetector::new());
+    loop {
+        let member_count = context.get_members().len() as u32;
+        tokio::time::sleep(MIN_SAMPLE_INTERVAL.max(SAMPLE_INTERVAL_PER_MEMBER * member_count)).await;
+        let percent = detector.record_sample(Instant::now(), sampler.sample_share().unwrap_or(1.0));
+        context.membership.update_facts(|facts| facts.cpu_share_percent = percent);
     }
 }
 

@@ -1,6 +1,6 @@
 //! `layerpool doctor`, and the warnings of the status.
 
-use super::{Node, status::DisplayNames};
+use super::{context::NodeContext, names::DisplayNames};
 use layerpool_control::ControlView;
 use layerpool_membership::{Member, MemberMap, MemberState, Reachability};
 use layerpool_transport::Incompatibility;
@@ -27,7 +27,7 @@ fn format_names(names: &[String]) -> String {
 }
 
 /// Names the machines whose owners slow a chain.
-pub(super) fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, names: &DisplayNames) -> Option<String> {
+pub fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, names: &DisplayNames) -> Option<String> {
     let nodes: BTreeSet<NodeId> =
         view.chains.iter().flat_map(|view| &view.chain.stages).map(|stage| stage.node).collect();
     let describe_node = |id| Some(format!("{} ({}%)", names.get_name(id), members.get(id)?.facts.cpu_share_percent?));
@@ -36,7 +36,7 @@ pub(super) fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, na
         .then(|| format!("other programs have left little CPU time on {}, and tokens wait there", format_names(&busy)))
 }
 
-pub(super) fn describe_full_disks(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
+pub fn describe_full_disks(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
     let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
     let problems = live_members.filter_map(|(id, member)| Some((id, member.facts.storage.disk_problem.as_ref()?)));
     problems.take(MAX_LISTED_NAME_COUNT).map(|(id, problem)| format!("on {}, {problem}", names.get_name(id))).collect()
@@ -98,90 +98,87 @@ fn list_failures(result: &std::io::Result<Reachability>) -> Vec<&'static str> {
     checks.into_iter().filter(|(has_passed, _)| !has_passed).map(|(_, failure)| failure).collect()
 }
 
-impl Node {
-    /// Problems that gossip already shows.
-    pub(super) fn list_network_warnings(&self, members: &MemberMap, names: &DisplayNames) -> Vec<String> {
-        let peers = self.transport.list_incompatible_peers().into_iter();
-        let mut warnings: Vec<_> = peers
-            .filter(|(_, reason)| !matches!(reason, Incompatibility::Cluster(_)))
-            .map(|(address, reason)| format!("cannot use the node at {address}: {reason}"))
-            .collect();
-        let is_blocked = |member: &Member| member.link.is_inbound_blocked && member.state != MemberState::Dead;
-        let blocked: Vec<_> =
-            members.iter().filter(|(_, member)| is_blocked(member)).map(|(id, _)| names.get_name(id)).collect();
-        if !blocked.is_empty() {
-            let names = format_names(&blocked);
-            warnings.push(format!(
-                "inbound connections to {names} are blocked, and outbound ones work; check the firewall there"
-            ));
+/// Problems that gossip already shows.
+pub fn list_network_warnings(context: &NodeContext, members: &MemberMap, names: &DisplayNames) -> Vec<String> {
+    let peers = context.transport.list_incompatible_peers().into_iter();
+    let mut warnings: Vec<_> = peers
+        .filter(|(_, reason)| !matches!(reason, Incompatibility::Cluster(_)))
+        .map(|(address, reason)| format!("cannot use the node at {address}: {reason}"))
+        .collect();
+    let is_blocked = |member: &Member| member.link.is_inbound_blocked && member.state != MemberState::Dead;
+    let blocked: Vec<_> =
+        members.iter().filter(|(_, member)| is_blocked(member)).map(|(id, _)| names.get_name(id)).collect();
+    if !blocked.is_empty() {
+        let names = format_names(&blocked);
+        warnings.push(format!(
+            "inbound connections to {names} are blocked, and outbound ones work; check the firewall there"
+        ));
+    }
+    warnings.extend(describe_failed_paths(context.get_view().failed_paths.clone(), names));
+    warnings.extend(
+        context.membership.get_contact_error().map(|error| format!("no other member has been reached: {error}")),
+    );
+    warnings
+}
+
+pub async fn run_doctor(context: &NodeContext) -> String {
+    let members = context.get_members();
+    let names = DisplayNames::new(&context.get_view(), &members);
+    let mut peers: Vec<NodeId> = members.keys().copied().filter(|id| *id != context.get_id()).collect();
+    peers.sort_by_key(|id| members[id].state);
+    peers.truncate(MAX_TESTED_PEER_COUNT);
+    let tests = futures::future::join_all(peers.iter().map(|peer| context.membership.test_reachability(*peer)));
+    let swap = tokio::task::spawn_blocking(|| layerpool_platform::measure_swap_activity(SWAP_SAMPLE_TIME));
+    let (results, swap) = tokio::join!(tests, swap);
+
+    let mut failures = BTreeMap::<_, Vec<_>>::new();
+    for (peer, result) in peers.iter().zip(&results) {
+        list_failures(result)
+            .into_iter()
+            .for_each(|failure| failures.entry(failure).or_default().push(names.get_name(peer)));
+    }
+    let mut problems: Vec<_> =
+        failures.iter().map(|(failure, names)| format!("{failure} {}", format_names(names))).collect();
+    problems.extend(
+        list_network_warnings(context, &members, &names).into_iter().map(|warning| format!("Network: {warning}")),
+    );
+    problems.extend(describe_cpu_shortages(&context.get_view(), &members, &names).map(|text| format!("CPU: {text}")));
+    problems.extend(describe_full_disks(&members, &names).into_iter().map(|text| format!("Disk: {text}")));
+    problems.extend(context.get_view().placement_problem.as_ref().map(|text| format!("Placement: {text}")));
+    let slow_members = members.iter().filter(|(_, member)| {
+        member.state != MemberState::Dead && [member.link.uplink, member.link.downlink].iter().flatten().any(is_slow)
+    });
+    let slow_links =
+        slow_members.filter_map(|(id, member)| Some(format!("{} ({})", names.get_name(id), describe_link(member)?)));
+    let slow_links: Vec<_> = slow_links.collect();
+    if !slow_links.is_empty() {
+        problems.push(format!("Slow link: {}", format_names(&slow_links)));
+    }
+    if let Ok(byte_count @ 1..) = swap {
+        problems.push(format!(
+            "Swapping: {} in {SWAP_SAMPLE_TIME:?}; close programs or lower `layerpool memory`",
+            format_size(byte_count)
+        ));
+    }
+    for (address, reason) in context.transport.list_incompatible_peers() {
+        if let Incompatibility::Cluster(id) = reason {
+            problems.push(format!("Another cluster is on the LAN, and stays apart: {id:.8}, at {address}"));
         }
-        warnings.extend(describe_failed_paths(self.get_view().failed_paths.clone(), names));
-        warnings.extend(
-            self.membership.get_contact_error().map(|error| format!("no other member has been reached: {error}")),
-        );
-        warnings
     }
 
-    pub(super) async fn run_doctor(&self) -> String {
-        let members = self.membership.watch_members().borrow().clone();
-        let names = DisplayNames::new(&self.get_view(), &members);
-        let mut peers: Vec<NodeId> = members.keys().copied().filter(|id| *id != self.get_id()).collect();
-        peers.sort_by_key(|id| members[id].state);
-        peers.truncate(MAX_TESTED_PEER_COUNT);
-        let tests = futures::future::join_all(peers.iter().map(|peer| self.membership.test_reachability(*peer)));
-        let swap = tokio::task::spawn_blocking(|| layerpool_platform::measure_swap_activity(SWAP_SAMPLE_TIME));
-        let (results, swap) = tokio::join!(tests, swap);
-
-        let mut failures = BTreeMap::<_, Vec<_>>::new();
-        for (peer, result) in peers.iter().zip(&results) {
-            list_failures(result)
-                .into_iter()
-                .for_each(|failure| failures.entry(failure).or_default().push(names.get_name(peer)));
-        }
-        let mut problems: Vec<_> =
-            failures.iter().map(|(failure, names)| format!("{failure} {}", format_names(names))).collect();
-        problems.extend(
-            self.list_network_warnings(&members, &names).into_iter().map(|warning| format!("Network: {warning}")),
-        );
-        problems.extend(describe_cpu_shortages(&self.get_view(), &members, &names).map(|text| format!("CPU: {text}")));
-        problems.extend(describe_full_disks(&members, &names).into_iter().map(|text| format!("Disk: {text}")));
-        problems.extend(self.get_view().placement_problem.as_ref().map(|text| format!("Placement: {text}")));
-        let slow_members = members.iter().filter(|(_, member)| {
-            member.state != MemberState::Dead
-                && [member.link.uplink, member.link.downlink].iter().flatten().any(is_slow)
-        });
-        let slow_links = slow_members
-            .filter_map(|(id, member)| Some(format!("{} ({})", names.get_name(id), describe_link(member)?)));
-        let slow_links: Vec<_> = slow_links.collect();
-        if !slow_links.is_empty() {
-            problems.push(format!("Slow link: {}", format_names(&slow_links)));
-        }
-        if let Ok(byte_count @ 1..) = swap {
-            problems.push(format!(
-                "Swapping: {} in {SWAP_SAMPLE_TIME:?}; close programs or lower `layerpool memory`",
-                format_size(byte_count)
-            ));
-        }
-        for (address, reason) in self.transport.list_incompatible_peers() {
-            if let Incompatibility::Cluster(id) = reason {
-                problems.push(format!("Another cluster is on the LAN, and stays apart: {id:.8}, at {address}"));
-            }
-        }
-
-        let addresses: Vec<_> = self.transport.list_local_addresses().iter().map(ToString::to_string).collect();
-        let mut lines = vec![
-            format!("Addresses (TCP and UDP): {}", addresses.join(", ")),
-            format!("Link: {}", members.get(&self.get_id()).and_then(describe_link).unwrap_or("not measured".into())),
-            format!(
-                "Tested TCP, UDP and multicast in both directions with {} of {} other members.",
-                peers.len(),
-                members.len() - 1
-            ),
-        ];
-        if problems.is_empty() {
-            lines.push("No problem found.".into());
-        }
-        lines.extend(problems.into_iter().map(|problem| format!("! {problem}")));
-        lines.join("\n")
+    let addresses: Vec<_> = context.transport.list_local_addresses().iter().map(ToString::to_string).collect();
+    let mut lines = vec![
+        format!("Addresses (TCP and UDP): {}", addresses.join(", ")),
+        format!("Link: {}", members.get(&context.get_id()).and_then(describe_link).unwrap_or("not measured".into())),
+        format!(
+            "Tested TCP, UDP and multicast in both directions with {} of {} other members.",
+            peers.len(),
+            members.len() - 1
+        ),
+    ];
+    if problems.is_empty() {
+        lines.push("No problem found.".into());
     }
+    lines.extend(problems.into_iter().map(|problem| format!("! {problem}")));
+    lines.join("\n")
 }

@@ -14,12 +14,12 @@ use tokio::sync::watch;
 pub struct MemoryLedger {
     charged_bytes: watch::Sender<u64>,
     shards: Mutex<HashMap<(ContentHash, ShardKey), Weak<ResidentShard>>>,
-    /// Held while the uncharged part of the budget is lent.
-    loan_lock: tokio::sync::Mutex<()>,
+    /// Held while the uncharged part of the budget is in temporary use.
+    free_memory_lock: tokio::sync::Mutex<()>,
 }
 
 /// Brief use of the resident shards and the uncharged memory. Reservations wait for its end, instead of failing.
-pub struct MemoryLoan<'a> {
+pub struct FreeMemoryGuard<'a> {
     pub free_bytes: u64,
     pub shards: Vec<Arc<ResidentShard>>,
     _guard: tokio::sync::MutexGuard<'a, ()>,
@@ -61,11 +61,11 @@ impl MemoryLedger {
         keys.iter().filter_map(|&key| shards.get(&(model, key))?.upgrade()).collect()
     }
 
-    pub async fn lend_memory(&self, budget_bytes: u64) -> MemoryLoan<'_> {
-        let _guard = self.loan_lock.lock().await;
+    pub async fn lock_free_memory(&self, budget_bytes: u64) -> FreeMemoryGuard<'_> {
+        let _guard = self.free_memory_lock.lock().await;
         let shards = self.shards.lock().values().filter_map(Weak::upgrade).collect();
         let free_bytes = get_usable_bytes(budget_bytes).saturating_sub(*self.charged_bytes.borrow());
-        MemoryLoan { free_bytes, shards, _guard }
+        FreeMemoryGuard { free_bytes, shards, _guard }
     }
 
     /// Charges `stage_bytes` and the shards of `keys` that are not resident, or nothing if that exceeds the budget.
@@ -76,7 +76,7 @@ impl MemoryLedger {
         keys: &ShardSet,
         stage_bytes: u64,
     ) -> Option<Reservation> {
-        let _guard = self.loan_lock.lock().await;
+        let _guard = self.free_memory_lock.lock().await;
         let mut index = self.shards.lock();
         index.retain(|_, shard| shard.strong_count() > 0);
         let residents: Vec<_> =
@@ -127,15 +127,15 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn reservation_waits_for_a_loan_and_then_succeeds() {
+    async fn reservation_waits_for_a_guard_and_then_succeeds() {
         let (ledger, profile, keys) = (MemoryLedger::default(), ModelProfile::default(), ShardSet::new());
         let reserve_bytes = |byte_count| ledger.try_reserve(1000, (ContentHash([0; 32]), &profile), &keys, byte_count);
         let _first = reserve_bytes(300).await;
-        let loan = ledger.lend_memory(1000).await;
-        assert_eq!(loan.free_bytes, 670);
+        let guard = ledger.lock_free_memory(1000).await;
+        assert_eq!(guard.free_bytes, 670);
         let mut second = std::pin::pin!(reserve_bytes(670));
         assert!(futures::poll!(&mut second).is_pending());
-        drop(loan);
+        drop(guard);
         assert!(second.await.is_some());
     }
 }

@@ -1,20 +1,29 @@
 //! The owner comes first: pauses, the memory limit, the power source and memory pressure decide what the node offers.
 
-use super::{Node, data_directory::Settings};
+use super::{context::NodeContext, data_directory::Settings, ledger::MemoryLedger};
 use layerpool_api::get_unix_seconds;
 use layerpool_platform::{IdleSleepBlock, MemoryPressureMonitor};
 use layerpool_types::{Availability, format_size};
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
+use tokio::sync::watch;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Reading a battery's firmware is slow.
 const SAMPLES_PER_BATTERY_CHECK: u64 = 15;
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What the machine's owner allows now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub budget_bytes: u64,
+    pub availability: Availability,
+}
+
 /// The causes of the node's availability, apart from a pause, which is stored in the settings.
 #[derive(Default)]
-pub struct Conditions {
-    pub is_draining: bool,
+struct Conditions {
+    is_draining: bool,
     is_on_battery: bool,
     has_memory_pressure: bool,
 }
@@ -31,23 +40,63 @@ impl Conditions {
     }
 }
 
-impl Node {
+pub struct OwnerControls {
+    context: NodeContext,
+    ledger: Arc<MemoryLedger>,
+    limits: watch::Sender<Limits>,
+    conditions: Mutex<Conditions>,
+}
+
+impl OwnerControls {
+    pub fn start_service(context: NodeContext, ledger: Arc<MemoryLedger>, budget_bytes: u64) -> Arc<Self> {
+        let limits = watch::Sender::new(Limits { budget_bytes, availability: Availability::Available });
+        let controls = Arc::new(Self { context, ledger, limits, conditions: Mutex::default() });
+        // A stored pause takes effect before any chain can load.
+        controls.update_conditions(|_| {});
+        tokio::spawn(controls.clone().monitor_machine());
+        tokio::spawn(controls.clone().publish_limits());
+        controls
+    }
+
+    pub fn watch_limits(&self) -> watch::Receiver<Limits> {
+        self.limits.subscribe()
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.conditions.lock().is_draining
+    }
+
+    pub fn set_draining(&self, is_draining: bool) {
+        self.update_conditions(|conditions| conditions.is_draining = is_draining);
+    }
+
+    async fn publish_limits(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+        let mut limits = self.watch_limits();
+        loop {
+            let Limits { budget_bytes, availability } = *limits.borrow_and_update();
+            self.context
+                .membership
+                .update_facts(|facts| (facts.budget_bytes, facts.availability) = (budget_bytes, availability));
+            limits.changed().await?;
+        }
+    }
+
     /// The only writer of `Limits::availability`.
-    pub(super) fn update_conditions(&self, update: impl FnOnce(&mut Conditions)) {
+    fn update_conditions(&self, update: impl FnOnce(&mut Conditions)) {
         let mut conditions = self.conditions.lock();
         update(&mut conditions);
-        let pause_end = self.data_directory.get_settings().pause_end_unix_seconds;
+        let pause_end = self.context.data_directory.get_settings().pause_end_unix_seconds;
         let availability = conditions.select_availability(pause_end.is_some_and(|end| get_unix_seconds() < end));
         self.limits
             .send_if_modified(|limits| std::mem::replace(&mut limits.availability, availability) != availability);
     }
 
     /// Samples the machine, ends a pause when it is due, and keeps a chain member on mains power awake.
-    pub(super) async fn monitor_machine(self: Arc<Self>) {
+    async fn monitor_machine(self: Arc<Self>) {
         let mut pressure_monitor = MemoryPressureMonitor::default();
         let (mut is_on_battery, mut sleep_block) = (false, None);
         // No other machine can depend on a node that listens on loopback.
-        let is_networked = !self.transport.get_local_address().ip().is_loopback();
+        let is_networked = !self.context.transport.get_local_address().ip().is_loopback();
         for sample_index in 0u64.. {
             if sample_index % SAMPLES_PER_BATTERY_CHECK == 0 {
                 is_on_battery = tokio::task::spawn_blocking(layerpool_platform::is_on_battery).await.unwrap_or(false);
@@ -56,7 +105,6 @@ impl Node {
             self.update_conditions(|conditions| {
                 (conditions.is_on_battery, conditions.has_memory_pressure) = (is_on_battery, has_memory_pressure);
             });
-            self.publish_model_preparation();
             if is_networked && !is_on_battery && self.has_own_layers() {
                 // A failure is kept too, so that it is not repeated at every sample.
                 sleep_block.get_or_insert_with(|| {
@@ -66,18 +114,18 @@ impl Node {
             } else {
                 sleep_block = None;
             }
-            self.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
+            self.context.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
         }
     }
 
     /// Whether a chain names this node, and its owner lets it run.
-    pub(super) fn has_own_layers(&self) -> bool {
+    pub fn has_own_layers(&self) -> bool {
         self.limits.borrow().availability != Availability::Paused
-            && self.list_own_chains(&self.get_view()).next().is_some()
+            && self.context.list_own_chains(&self.context.get_view()).next().is_some()
     }
 
     /// The pause outlasts a restart, and its time runs on while the machine sleeps.
-    pub(super) async fn pause_node(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
+    pub async fn pause_node(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
         let end = duration_seconds.map_or(u64::MAX, |seconds| seconds.saturating_add(get_unix_seconds() + 1));
         let mut charged_bytes = self.ledger.watch_charged_bytes();
         let size = format_size(*charged_bytes.borrow());
@@ -91,24 +139,13 @@ impl Node {
         Ok(format!("Paused {period}. {verb} {size} of memory; the shards stay on disk.{warning}"))
     }
 
-    /// Pauses once other nodes serve this one's layers. If they cannot, the node serves on as before.
-    pub(super) async fn hand_over_and_pause(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
-        let was_draining = self.conditions.lock().is_draining;
-        let result = match self.drain_node().await {
-            Ok(_) => self.pause_node(duration_seconds).await,
-            Err(error) => Err(error.context("this machine was not paused")),
-        };
-        self.update_conditions(|conditions| conditions.is_draining &= was_draining);
-        result
-    }
-
-    pub(super) fn resume_node(&self) -> anyhow::Result<String> {
+    pub fn resume_node(&self) -> anyhow::Result<String> {
         let warning = self.change_setting(|settings| settings.pause_end_unix_seconds = None);
-        self.update_conditions(|conditions| conditions.is_draining = false);
+        self.set_draining(false);
         Ok(format!("Resumed. The cluster may use this machine again.{warning}"))
     }
 
-    pub(super) fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
+    pub fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
         super::defaults::check_memory_budget(budget_bytes)?;
         let warning = self.change_setting(|settings| settings.memory_bytes = Some(budget_bytes));
         self.limits.send_modify(|limits| limits.budget_bytes = budget_bytes);
@@ -124,7 +161,7 @@ impl Node {
 
     /// An owner's command takes effect whatever the state of the disk. Returns a warning, or an empty string.
     fn change_setting(&self, update: impl FnOnce(&mut Settings)) -> String {
-        let error = self.data_directory.update_settings(update).err();
+        let error = self.context.data_directory.update_settings(update).err();
         error.map_or(String::new(), |error| {
             format!("\nWarning: a restart undoes this, since it cannot be stored: {error:#}")
         })

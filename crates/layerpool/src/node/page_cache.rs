@@ -1,12 +1,12 @@
 //! This node's stored KV pages: where they are copied from, and the commands that show and clear them.
 
-use super::{Node, status::DisplayNames};
+use super::{context::NodeContext, names::DisplayNames};
 use futures::StreamExt;
 use layerpool_api::MemberCache;
 use layerpool_control::ControlView;
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_page_store::{CopyPurpose, PageSources, PageStore};
-use layerpool_pipeline::get_page_format;
+use layerpool_page_store::{CopyPurpose, PageService, PageSources, PageStore};
+use layerpool_pipeline::{Router, StageHost, get_page_format};
 use layerpool_store::DiskCache;
 use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey};
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
@@ -33,25 +33,45 @@ impl DiskCache for PageDisk {
     }
 }
 
-impl Node {
-    pub(super) async fn follow_cache_generation(self: Arc<Self>) {
+pub struct PageCache {
+    context: NodeContext,
+    pub pages: Arc<PageService>,
+    host: Arc<StageHost>,
+    router: Router,
+}
+
+impl PageCache {
+    pub fn start_service(
+        context: NodeContext,
+        pages: Arc<PageService>,
+        host: Arc<StageHost>,
+        router: Router,
+    ) -> Arc<Self> {
+        let cache = Arc::new(Self { context, pages, host, router });
+        tokio::spawn(cache.clone().follow_cache_generation());
+        tokio::spawn(cache.clone().follow_page_sources());
+        cache
+    }
+
+    async fn follow_cache_generation(self: Arc<Self>) {
         let select_generation = |view: &ControlView| {
             let generation = view.access.cache_generation;
             (view.is_confirmed || generation > self.pages.get_store().get_generation()).then_some(generation)
         };
-        self.follow_view(select_generation, async |generation| {
-            if generation != self.pages.get_store().get_generation() {
-                self.host.clear_cache();
-                self.router.clear_cache();
-                self.pages.run_blocking(move |store| store.set_generation(generation)).await;
-            }
-            Ok(())
-        })
-        .await;
+        self.context
+            .follow_view(select_generation, async |generation| {
+                if generation != self.pages.get_store().get_generation() {
+                    self.host.clear_cache();
+                    self.router.clear_cache();
+                    self.pages.run_blocking(move |store| store.set_generation(generation)).await;
+                }
+                Ok(())
+            })
+            .await;
     }
 
-    pub(super) async fn follow_page_sources(self: Arc<Self>) {
-        let mut views = self.control.watch_view();
+    async fn follow_page_sources(self: Arc<Self>) {
+        let mut views = self.context.control.watch_view();
         loop {
             let view = views.borrow_and_update().clone();
             self.update_page_sources(&view);
@@ -61,9 +81,9 @@ impl Node {
         }
     }
 
-    pub(super) async fn list_member_caches(&self) -> Vec<MemberCache> {
-        let view = self.get_view();
-        let names = &DisplayNames::new(&view, &self.membership.watch_members().borrow());
+    pub async fn list_member_caches(&self) -> Vec<MemberCache> {
+        let view = self.context.get_view();
+        let names = &DisplayNames::new(&view, &self.context.get_members());
         let ids: Vec<_> = view.nodes.iter().filter(|(_, record)| !record.is_removed).map(|(&id, _)| id).collect();
         let fetch_cache = |id| async move {
             MemberCache { name: names.get_name(&id), cache: self.pages.fetch_status(id).await.ok() }
@@ -71,16 +91,16 @@ impl Node {
         futures::stream::iter(ids).map(fetch_cache).buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).collect().await
     }
 
-    pub(super) async fn clear_cache(&self) -> anyhow::Result<String> {
-        self.control.clear_cache().await?;
+    pub async fn clear_cache(&self) -> anyhow::Result<String> {
+        self.context.control.clear_cache().await?;
         Ok("Cleared the cache. A machine that is off deletes its part when it returns.".into())
     }
 
     fn update_page_sources(&self, view: &ControlView) {
         let Some(workload) = view.workload.as_ref().filter(|_| view.is_confirmed) else { return };
-        let (model, members) = (workload.model, self.membership.watch_members().borrow().clone());
+        let (model, members) = (workload.model, self.context.get_members());
         let chains = view.chains.iter().filter(|chain| chain.chain.model == model);
-        let own_stages = chains.clone().flat_map(|chain| self.list_own_stages(&chain.chain));
+        let own_stages = chains.clone().flat_map(|chain| self.context.list_own_stages(&chain.chain));
         let own_layers: BTreeSet<u32> = own_stages.flat_map(|(_, stage)| stage.get_layers()).collect();
         let (mut sources, mut token_bytes) = (PageSources::new(), 0);
         for (profile, layer) in workload.profile.layers.iter().zip(0..) {
@@ -114,7 +134,7 @@ impl Node {
         let replicas: BTreeSet<_> =
             active_chains.filter(|_| has_replicas).filter_map(|chain| find_layer_node(&chain.chain, layer)).collect();
         let is_candidate = |node: &NodeId| {
-            *node != self.get_id()
+            *node != self.context.get_id()
                 && !replicas.contains(node)
                 && members.get(node).is_some_and(|member| member.state != MemberState::Dead)
         };

@@ -2,16 +2,18 @@
 //!
 //! An empty datagram is a query, and any other is a reply. Progress changes too often for gossip or the committed state.
 
-use super::Node;
+use super::context::NodeContext;
 use layerpool_api::Progress;
 use layerpool_control::ControlView;
 use layerpool_transport::Service;
-use layerpool_types::{ChainId, ChainPhase, ChainReport, NodeId};
+use layerpool_types::{ChainId, ChainPhase, ChainReport, NodeId, WorkerReport};
+use parking_lot::Mutex;
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::watch;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(250);
 const REPLY_LIFETIME: Duration = Duration::from_secs(10);
@@ -23,18 +25,30 @@ const MAX_REPORT_COUNT: usize = 8;
 type ProgressReports = Vec<(ChainId, Progress)>;
 
 #[derive(Default)]
-pub struct PeerProgress {
+struct PeerProgress {
     replies: HashMap<NodeId, (Instant, ProgressReports)>,
     query_time: Option<Instant>,
 }
 
-impl Node {
-    pub(super) async fn exchange_progress(self: Arc<Self>) {
-        let mut datagrams = self.transport.listen_datagrams(Service::Status);
+pub struct LoadProgress {
+    context: NodeContext,
+    reports: watch::Receiver<WorkerReport>,
+    peer_progress: Mutex<PeerProgress>,
+}
+
+impl LoadProgress {
+    pub fn start_service(context: NodeContext, reports: watch::Receiver<WorkerReport>) -> Arc<Self> {
+        let progress = Arc::new(Self { context, reports, peer_progress: Mutex::default() });
+        tokio::spawn(progress.clone().exchange_progress());
+        progress
+    }
+
+    async fn exchange_progress(self: Arc<Self>) {
+        let mut datagrams = self.context.transport.listen_datagrams(Service::Status);
         while let Some(datagram) = datagrams.recv().await {
             if datagram.payload.is_empty() {
                 let reply = postcard::to_stdvec(&self.list_own_progress()).expect("plain data always serializes");
-                self.transport.send_datagram(datagram.sender, Service::Status, &reply);
+                self.context.transport.send_datagram(datagram.sender, Service::Status, &reply);
             } else if let Ok(reports) = postcard::from_bytes(&datagram.payload) {
                 self.peer_progress.lock().replies.insert(datagram.sender, (Instant::now(), reports));
             }
@@ -42,7 +56,7 @@ impl Node {
     }
 
     /// The replies appear in the next status.
-    pub(super) fn request_progress(&self, view: &ControlView) {
+    pub fn request_progress(&self, view: &ControlView) {
         let mut progress = self.peer_progress.lock();
         if progress.query_time.is_some_and(|time| time.elapsed() < QUERY_INTERVAL) {
             return;
@@ -51,13 +65,13 @@ impl Node {
         progress.replies.retain(|_, (time, _)| time.elapsed() < REPLY_LIFETIME);
         let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Pending || chain.is_broken);
         let nodes = chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node).take(MAX_QUERY_COUNT);
-        for node in nodes.filter(|&node| node != self.get_id()).collect::<BTreeSet<_>>() {
-            self.transport.send_datagram(node, Service::Status, &[]);
+        for node in nodes.filter(|&node| node != self.context.get_id()).collect::<BTreeSet<_>>() {
+            self.context.transport.send_datagram(node, Service::Status, &[]);
         }
     }
 
-    pub(super) fn find_progress(&self, node: NodeId, chain: ChainId) -> Option<Progress> {
-        let reports = match node == self.get_id() {
+    pub fn find_progress(&self, node: NodeId, chain: ChainId) -> Option<Progress> {
+        let reports = match node == self.context.get_id() {
             true => self.list_own_progress(),
             false => self.peer_progress.lock().replies.get(&node)?.1.clone(),
         };

@@ -1,10 +1,13 @@
 //! Commands that take effect through a new plan: drain, leave and a change of model.
 
 use super::{
-    Node,
-    admin::format_loss_warning,
+    admin::{describe_shard_loss, format_loss_warning},
+    context::NodeContext,
     data_directory::{ModelRequest, Settings},
     defaults::{DEFAULT_SESSION_COUNT, check_session_count, resolve_context_tokens},
+    owner::OwnerControls,
+    page_cache::PageCache,
+    source::ShardSupply,
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_control::{ControlView, Workload};
@@ -13,6 +16,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::Notify;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A shortfall or a missing quorum is final once it has lasted this long: longer than a new plan or an election takes.
@@ -26,32 +30,59 @@ const PAGE_COPY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Lets the reply to `leave` reach its caller before the process exits.
 const EXIT_DELAY: Duration = Duration::from_millis(500);
 
-impl Node {
+pub struct PlanCommands {
+    context: NodeContext,
+    owner: Arc<OwnerControls>,
+    shards: Arc<ShardSupply>,
+    page_cache: Arc<PageCache>,
+    departure: Notify,
+}
+
+impl PlanCommands {
+    pub(super) fn new(
+        context: NodeContext,
+        owner: Arc<OwnerControls>,
+        shards: Arc<ShardSupply>,
+        page_cache: Arc<PageCache>,
+    ) -> Self {
+        Self { context, owner, shards, page_cache, departure: Notify::new() }
+    }
+
     /// A drain that is not possible yet stays in force, and takes place when a machine with room arrives.
     pub(super) async fn drain_node(&self) -> anyhow::Result<String> {
-        self.update_conditions(|conditions| conditions.is_draining = true);
-        let is_cancelled = || !self.conditions.lock().is_draining;
-        let is_alone = self.get_view().nodes.values().filter(|record| !record.is_removed).count() == 1;
-        ensure!(!(is_alone && self.has_own_layers()), "the cluster has no other machine to take this one's layers");
-        self.wait_for_plan(|_| is_cancelled() || !self.has_own_layers())
+        self.owner.set_draining(true);
+        let is_cancelled = || !self.owner.is_draining();
+        let is_alone = self.context.get_view().nodes.values().filter(|record| !record.is_removed).count() == 1;
+        ensure!(
+            !(is_alone && self.owner.has_own_layers()),
+            "the cluster has no other machine to take this one's layers"
+        );
+        self.wait_for_plan(|_| is_cancelled() || !self.owner.has_own_layers())
             .await
             .context("the other machines cannot take this one's layers now, so service needs it")?;
         ensure!(!is_cancelled(), "`layerpool resume` cancelled the drain");
-        _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.pages.wait_until_copied()).await;
+        _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()).await;
         Ok("Drained. This machine holds no layers.".to_owned())
     }
 
-    pub(super) async fn leave_cluster(self: &Arc<Self>) -> anyhow::Result<String> {
+    /// Pauses once other nodes serve this one's layers. If they cannot, the node serves on as before.
+    pub(super) async fn hand_over_and_pause(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
+        let was_draining = self.owner.is_draining();
+        let result = match self.drain_node().await {
+            Ok(_) => self.owner.pause_node(duration_seconds).await,
+            Err(error) => Err(error.context("this machine was not paused")),
+        };
+        self.owner.set_draining(was_draining && self.owner.is_draining());
+        result
+    }
+
+    pub(super) async fn leave_cluster(&self) -> anyhow::Result<String> {
         self.drain_node().await.context("cannot leave without stopping service (to leave regardless, pause first)")?;
-        let warning = format_loss_warning(self.describe_shard_loss(self.get_id()));
-        self.control.remove_node(self.get_id()).await?;
-        self.data_directory.update_settings(|settings| settings.has_left = true)?;
-        let node = self.clone();
-        tokio::spawn(async move {
-            tokio::time::sleep(EXIT_DELAY).await;
-            node.departure.notify_one();
-        });
-        let path = self.data_directory.get_path().display();
+        let warning = format_loss_warning(describe_shard_loss(&self.context, self.context.get_id()));
+        self.context.control.remove_node(self.context.get_id()).await?;
+        self.context.data_directory.update_settings(|settings| settings.has_left = true)?;
+        self.departure.notify_one();
+        let path = self.context.data_directory.get_path().display();
         Ok(format!(
             "This machine has left the cluster. Delete {path} to free its disk space, or to join again.{warning}"
         ))
@@ -60,35 +91,36 @@ impl Node {
     /// Returns once this node has left the cluster.
     pub async fn wait_for_departure(&self) {
         self.departure.notified().await;
+        tokio::time::sleep(EXIT_DELAY).await;
     }
 
     /// If the change cannot be placed, the earlier workload is requested again, so that a machine which joins later
     /// does not trigger a change that was reported as refused.
     pub(super) async fn change_model(
-        self: &Arc<Self>,
+        &self,
         source: Option<String>,
         session_count: Option<u32>,
         context_tokens: Option<u32>,
     ) -> anyhow::Result<String> {
-        let view = self.get_view();
+        let view = self.context.get_view();
         let (workload, request) = self.build_workload(&view, source, session_count, context_tokens).await?;
-        self.control.set_model(workload.clone()).await?;
-        let old_settings = self.data_directory.get_settings();
+        self.context.control.set_model(workload.clone()).await?;
+        let old_settings = self.context.data_directory.get_settings();
         if let Some(request) = request {
-            self.data_directory.update_settings(|settings| replace_source(settings, request))?;
+            self.context.data_directory.update_settings(|settings| replace_source(settings, request))?;
         }
 
         let is_replaced = |view: &ControlView| view.requested_workload.as_deref() != Some(&workload);
         let result = self.wait_for_plan(|view| is_replaced(view) || is_serving_in_full(view, &workload)).await;
-        ensure!(!is_replaced(&self.get_view()), "a later `layerpool model set` replaced this change");
+        ensure!(!is_replaced(&self.context.get_view()), "a later `layerpool model set` replaced this change");
         let Workload { profile, session_count, context_tokens, .. } = &workload;
         let description = format!("{} for {session_count} sessions of {context_tokens} tokens", profile.name);
         match (result, view.workload.as_ref().filter(|_| view.active_epoch > 0)) {
             (Ok(()), _) => Ok(format!("Serving {description}.")),
             (Err(error), None) => Ok(format!("The cluster will serve {description} as soon as it can. {error}.")),
             (Err(error), Some(old_workload)) => {
-                self.control.set_model(Workload::clone(old_workload)).await?;
-                self.data_directory.update_settings(|settings| {
+                self.context.control.set_model(Workload::clone(old_workload)).await?;
+                self.context.data_directory.update_settings(|settings| {
                     (settings.model, settings.replaced_model) = (old_settings.model, old_settings.replaced_model);
                 })?;
                 Err(error.context(format!("cannot serve {description}, so nothing was changed")))
@@ -98,7 +130,7 @@ impl Node {
 
     /// Also returns the request under which a new source is opened again after a restart.
     async fn build_workload(
-        self: &Arc<Self>,
+        &self,
         view: &ControlView,
         source: Option<String>,
         session_count: Option<u32>,
@@ -110,7 +142,7 @@ impl Node {
         let (workload, request) = match source {
             Some(source) => {
                 let request = ModelRequest { source, session_count, context_tokens, forced_placement: None };
-                let workload = self.open_source(request.clone()).await;
+                let workload = self.shards.open_source(request.clone()).await;
                 (workload.with_context(|| format!("cannot open {}", request.source))?, Some(request))
             }
             None => (current.context("the cluster has no model yet; name one")?.clone(), None),
@@ -126,7 +158,7 @@ impl Node {
     async fn wait_for_plan(&self, is_done: impl Fn(&ControlView) -> bool) -> anyhow::Result<()> {
         let [mut change_time, mut unblocked_time, mut problem_free_time] = [Instant::now(); 3];
         loop {
-            let view = self.get_view();
+            let view = self.context.get_view();
             if is_done(&view) {
                 return Ok(());
             }

@@ -3,11 +3,11 @@
 //! A node that has requests sends their summaries to one collector each second. A node that is asked for the list
 //! fetches it from the collector. The cost follows the number of requests and viewers, and an idle cluster has none.
 
+use super::context::NodeContext;
 use anyhow::{Context, ensure};
 use layerpool_api::{OpenRequests, RequestSummary};
-use layerpool_control::Control;
-use layerpool_membership::{MemberState, Membership};
-use layerpool_transport::{Connection, Service, Transport, read_message, write_message};
+use layerpool_membership::MemberState;
+use layerpool_transport::{Connection, Service, read_message, write_message};
 use layerpool_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -50,18 +50,16 @@ struct CollectedReports(BTreeMap<NodeId, BTreeMap<usize, (Instant, Report)>>);
 
 pub struct RequestDirectory {
     pub open_requests: Arc<OpenRequests>,
-    control: Control,
-    membership: Membership,
-    transport: Transport,
+    context: NodeContext,
     collected: Mutex<CollectedReports>,
     /// Locked during a fetch, so that concurrent viewers share it.
     cached_list: tokio::sync::Mutex<Option<(Instant, Option<RequestsByNode>)>>,
 }
 
 impl RequestDirectory {
-    pub fn start_service(control: Control, membership: Membership, transport: Transport) -> Arc<Self> {
+    pub fn start_service(context: NodeContext) -> Arc<Self> {
         let (open_requests, collected, cached_list) = Default::default();
-        let directory = Arc::new(Self { open_requests, control, membership, transport, collected, cached_list });
+        let directory = Arc::new(Self { open_requests, context, collected, cached_list });
         tokio::spawn(directory.clone().send_reports());
         tokio::spawn(directory.clone().serve_peers());
         directory
@@ -69,18 +67,18 @@ impl RequestDirectory {
 
     /// `None` if the collector does not answer.
     pub async fn list_peer_requests(&self) -> Option<RequestsByNode> {
-        let member_count = self.membership.watch_members().borrow().len() as u32;
+        let member_count = self.context.get_members().len() as u32;
         let cache_time = MIN_CACHE_TIME + CACHE_TIME_PER_MEMBER * member_count;
         let mut cached_list = self.cached_list.lock().await;
         if cached_list.as_ref().is_none_or(|(time, _)| time.elapsed() >= cache_time) {
             let list = match self.select_collector() {
-                collector if collector == self.transport.get_node_id() => Some(self.list_collected_requests()),
+                collector if collector == self.context.get_id() => Some(self.list_collected_requests()),
                 collector => self.send_query(collector, Query::List).await.ok(),
             };
             *cached_list = Some((Instant::now(), list));
         }
         let mut list = cached_list.as_ref()?.1.clone()?;
-        list.remove(&self.transport.get_node_id());
+        list.remove(&self.context.get_id());
         Some(list)
     }
 
@@ -99,17 +97,16 @@ impl RequestDirectory {
 
     /// The first live voter, or else the first live member, so that nodes agree on it without a quorum.
     fn select_collector(&self) -> NodeId {
-        let (view, members) =
-            (self.control.watch_view().borrow().clone(), self.membership.watch_members().borrow().clone());
+        let (view, members) = (self.context.get_view(), self.context.get_members());
         let is_reachable = |node: &&NodeId| {
             members.get(node).is_some_and(|member| member.state != MemberState::Dead && !member.link.is_inbound_blocked)
         };
-        view.voters.iter().chain(members.keys()).find(is_reachable).copied().unwrap_or(self.transport.get_node_id())
+        view.voters.iter().chain(members.keys()).find(is_reachable).copied().unwrap_or(self.context.get_id())
     }
 
     fn list_collected_requests(&self) -> RequestsByNode {
         let mut list = self.collected.lock().list_requests();
-        list.insert(self.transport.get_node_id(), self.open_requests.list_summaries());
+        list.insert(self.context.get_id(), self.open_requests.list_summaries());
         list
     }
 
@@ -120,9 +117,10 @@ impl RequestDirectory {
             while has_requests {
                 let (summaries, collector) = (self.open_requests.list_summaries(), self.select_collector());
                 has_requests = !summaries.is_empty();
-                if collector != self.transport.get_node_id() {
-                    encode_reports(&summaries)
-                        .for_each(|bytes| self.transport.send_datagram(collector, Service::RequestList, &bytes));
+                if collector != self.context.get_id() {
+                    encode_reports(&summaries).for_each(|bytes| {
+                        self.context.transport.send_datagram(collector, Service::RequestList, &bytes)
+                    });
                 }
                 sleep(REPORT_INTERVAL).await;
             }
@@ -130,8 +128,8 @@ impl RequestDirectory {
     }
 
     async fn serve_peers(self: Arc<Self>) {
-        let mut datagrams = self.transport.listen_datagrams(Service::RequestList);
-        let mut connections = self.transport.listen_for_service(Service::RequestList);
+        let mut datagrams = self.context.transport.listen_datagrams(Service::RequestList);
+        let mut connections = self.context.transport.listen_for_service(Service::RequestList);
         loop {
             tokio::select! {
                 Some(datagram) = datagrams.recv() => self.collected.lock().handle_report(datagram.sender, &datagram.payload),
@@ -152,7 +150,7 @@ impl RequestDirectory {
 
     async fn send_query<T: DeserializeOwned>(&self, node: NodeId, query: Query) -> anyhow::Result<T> {
         let exchange = async {
-            let mut connection = self.transport.connect_to_node(node, Service::RequestList).await?;
+            let mut connection = self.context.transport.connect_to_node(node, Service::RequestList).await?;
             write_message(&mut connection, &query).await?;
             Ok(read_message(&mut connection, MAX_MESSAGE_BYTES).await?)
         };

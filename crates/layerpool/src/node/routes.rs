@@ -1,26 +1,23 @@
 //! Tells the router which chains take requests, and which may still return to their streams.
 
-use super::Node;
+use super::context::NodeContext;
 use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_pipeline::{ResumableChain, Route, RoutingTable};
 use layerpool_types::{ChainPhase, Stage};
-use std::sync::Arc;
 use tokio::{sync::watch, time::Instant};
 
-impl Node {
-    pub(super) async fn publish_routes(
-        self: Arc<Self>,
-        table: watch::Sender<RoutingTable>,
-    ) -> Result<(), watch::error::RecvError> {
-        let (mut views, mut members) = (self.control.watch_view(), self.membership.watch_members());
-        loop {
-            let (view, member_map) = (views.borrow_and_update().clone(), members.borrow_and_update().clone());
-            table.send_if_modified(|table| std::mem::replace(table, build_table(&view, &member_map, table)) != *table);
-            tokio::select! {
-                result = views.changed() => result?,
-                result = members.changed(), if view.chains.iter().any(|chain| chain.is_broken) => result?,
-            }
+pub async fn publish_routes(
+    context: NodeContext,
+    table: watch::Sender<RoutingTable>,
+) -> Result<(), watch::error::RecvError> {
+    let (mut views, mut members) = (context.control.watch_view(), context.membership.watch_members());
+    loop {
+        let (view, member_map) = (views.borrow_and_update().clone(), members.borrow_and_update().clone());
+        table.send_if_modified(|table| std::mem::replace(table, build_table(&view, &member_map, table)) != *table);
+        tokio::select! {
+            result = views.changed() => result?,
+            result = members.changed(), if view.chains.iter().any(|chain| chain.is_broken) => result?,
         }
     }
 }

@@ -1,22 +1,31 @@
-//! A model source on this machine: opening it, serving its shards and requesting it of the cluster.
+//! Where this node's shards come from: peers, or a model source that it opens, serves and requests of the cluster.
+
+mod download_check;
+mod local_copy;
+mod preparation;
+mod storage_facts;
 
 use super::{
-    Node,
+    context::NodeContext,
     data_directory::ModelRequest,
     defaults::{check_session_count, resolve_cache_directory, resolve_context_tokens},
 };
 use anyhow::{Context, bail, ensure};
+use download_check::DownloadShortfall;
 use layerpool_api::Progress;
-use layerpool_control::ControlError;
+use layerpool_control::{ControlError, ControlView};
 use layerpool_engine::build_profile;
-use layerpool_model::{Activity, ModelCache, ModelHeader, ModelSource, inspect_model, open_model};
+use layerpool_model::{Activity, ModelCache, ModelHeader, ModelMetadata, ModelSource, inspect_model, open_model};
 use layerpool_planner::Workload;
 use layerpool_platform::IdleSleepBlock;
-use layerpool_types::ContentHash;
-use std::{sync::Arc, time::Duration};
+use layerpool_store::{Priority, ShardExchange, Store};
+use layerpool_types::{ContentHash, ShardKey};
+use parking_lot::Mutex;
+use std::{io::Read, sync::Arc, time::Duration};
+use tokio::{sync::watch, time::Instant};
 
 /// How long after its start a node waits for its own source, before it fetches that source's shards from peers.
-pub(super) const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
+const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A download takes hours and is left unattended, so it outlasts a night without a connection.
 const HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -87,7 +96,88 @@ pub fn convert_progress(progress: layerpool_model::Progress) -> Progress {
     Progress { activity: activity.to_owned(), done_bytes: progress.done_bytes, total_bytes: progress.total_bytes }
 }
 
-impl Node {
+pub struct ShardSupply {
+    context: NodeContext,
+    pub store: Store,
+    pub exchange: ShardExchange,
+    disk_budget_bytes: u64,
+    source_progress: Mutex<Option<Progress>>,
+    /// Until then, or until it is `None`, the source of an earlier run may still appear in the store.
+    source_deadline: watch::Sender<Option<Instant>>,
+    download_shortfall: Mutex<Option<DownloadShortfall>>,
+}
+
+impl ShardSupply {
+    pub fn start_service(
+        context: NodeContext,
+        store: Store,
+        exchange: ShardExchange,
+        disk_budget_bytes: u64,
+    ) -> Arc<Self> {
+        let supply = Arc::new(Self {
+            context,
+            store,
+            exchange,
+            disk_budget_bytes,
+            source_progress: Mutex::default(),
+            source_deadline: watch::Sender::new(Some(Instant::now() + REOPEN_TIMEOUT)),
+            download_shortfall: Mutex::default(),
+        });
+        tokio::spawn(supply.clone().publish_holdings());
+        tokio::spawn(supply.clone().publish_storage_facts());
+        tokio::spawn(supply.clone().publish_model_preparation());
+        tokio::spawn(supply.clone().copy_backup_shards());
+        supply
+    }
+
+    pub fn get_source_progress(&self) -> Option<Progress> {
+        self.source_progress.lock().clone()
+    }
+
+    pub fn get_download_shortfall(&self) -> Option<DownloadShortfall> {
+        self.download_shortfall.lock().clone()
+    }
+
+    pub async fn fetch_metadata(&self, model: ContentHash) -> anyhow::Result<ModelMetadata> {
+        self.wait_for_source().await;
+        loop {
+            self.exchange.fetch_shards(model, &[ShardKey::Metadata].into(), Priority::Foreground, |_, _| {}).await?;
+            let mut reader = self.store.open_shard(model, ShardKey::Metadata)?;
+            let read_bytes = move || {
+                let mut bytes = Vec::new();
+                reader.read_to_end(&mut bytes).map(|_| bytes)
+            };
+            match tokio::task::spawn_blocking(read_bytes).await? {
+                // The store has dropped the corrupt shard.
+                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => continue,
+                bytes => return Ok(ModelMetadata::decode_bytes(&bytes?)?),
+            }
+        }
+    }
+
+    async fn publish_holdings(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+        let mut holdings = self.store.watch_holdings();
+        loop {
+            self.context.membership.update_facts(|facts| facts.holdings = holdings.borrow_and_update().clone());
+            holdings.changed().await?;
+        }
+    }
+
+    async fn copy_backup_shards(self: Arc<Self>) {
+        let select_shards = |view: &ControlView| {
+            Some((view.workload.as_ref().filter(|_| view.is_confirmed)?.model, view.backup_shards.clone()))
+        };
+        self.wait_for_source().await;
+        self.context
+            .follow_view(select_shards, async |(model, keys)| {
+                self.exchange
+                    .fetch_shards(model, &keys, Priority::Background, |_, _| {})
+                    .await
+                    .context("cannot copy backup shards")
+            })
+            .await;
+    }
+
     /// Opens a source for a change of model. A hub model that the pool cannot hold is refused before its download.
     pub async fn open_source(self: &Arc<Self>, request: ModelRequest) -> anyhow::Result<Workload> {
         let (workload, is_remote) = request.clone().read_workload(ModelCache::new(resolve_cache_directory()?)).await?;
@@ -104,7 +194,7 @@ impl Node {
         if is_remote && (is_new || !self.check_for_model().await?) {
             if !self.check_for_model().await? {
                 // `layerpool up` alone, as the service runs it, then resumes an interrupted download.
-                self.data_directory.update_settings(|settings| settings.model = Some(request.clone()))?;
+                self.context.data_directory.update_settings(|settings| settings.model = Some(request.clone()))?;
             }
             self.wait_for_capacity(&workload).await;
         }
@@ -115,7 +205,7 @@ impl Node {
     }
 
     /// Waits until the source is open again, has failed to open, or is overdue.
-    pub(super) async fn wait_for_source(&self) {
+    async fn wait_for_source(&self) {
         let mut deadlines = self.source_deadline.subscribe();
         let Some(deadline) = *deadlines.borrow() else { return };
         _ = tokio::time::timeout_at(deadline, deadlines.wait_for(Option::is_none)).await.is_ok();
@@ -123,15 +213,15 @@ impl Node {
 
     /// Waits for the confirmed state, and returns whether the cluster has been asked for a model.
     async fn check_for_model(&self) -> anyhow::Result<bool> {
-        Ok(self.control.watch_view().wait_for(|view| view.is_confirmed).await?.requested_workload.is_some())
+        Ok(self.context.control.watch_view().wait_for(|view| view.is_confirmed).await?.requested_workload.is_some())
     }
 
     /// Downloads the model if it fits this node's disk budget, hashes it, and lets peers fetch its shards from this node.
     async fn serve_source(self: &Arc<Self>, request: &ModelRequest, workload: Workload) -> anyhow::Result<Workload> {
-        let (node, source) = (self.clone(), request.source.parse()?);
+        let (supply, source) = (self.clone(), request.source.parse()?);
         let open_blocking = move || {
-            let report_progress = |progress| *node.source_progress.lock() = Some(convert_progress(progress));
-            let download_limit_bytes = node.disk_budget_bytes.saturating_sub(node.store.get_used_bytes());
+            let report_progress = |progress| *supply.source_progress.lock() = Some(convert_progress(progress));
+            let download_limit_bytes = supply.disk_budget_bytes.saturating_sub(supply.store.get_used_bytes());
             let cache = ModelCache { download_limit_bytes, ..build_unattended_cache()? };
             let _sleep_block = matches!(source, ModelSource::Hub { .. }).then(|| {
                 IdleSleepBlock::acquire_block().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
@@ -142,7 +232,7 @@ impl Node {
             }
             let manifest = Arc::new(model.compute_manifest(&report_progress)?);
             let workload = Workload { model: manifest.compute_hash(), ..workload };
-            node.store.add_source(manifest, Arc::new(model))?;
+            supply.store.add_source(manifest, Arc::new(model))?;
             anyhow::Ok(workload)
         };
         let result = tokio::task::spawn_blocking(open_blocking).await?;
@@ -154,7 +244,7 @@ impl Node {
     /// Serves the source that `layerpool up` was given, or else the stored one. The cluster is asked for it only if the
     /// request is new or the cluster has no model: repeating the first command must not undo a later change of model.
     pub async fn resume_source(self: Arc<Self>, new_request: Option<ModelRequest>) -> anyhow::Result<()> {
-        let stored_request = self.data_directory.get_settings().model;
+        let stored_request = self.context.data_directory.get_settings().model;
         let Some(request) = new_request.or(stored_request.clone()) else {
             self.source_deadline.send_replace(None);
             return Ok(());
@@ -172,9 +262,9 @@ impl Node {
             }
             let Ok(workload) = &opened else { return opened.map(drop) };
             let is_copy = stored_request.is_none() && self.is_local_copy(&request, workload.model);
-            match if is_copy { Ok(()) } else { self.control.set_model(workload.clone()).await } {
+            match if is_copy { Ok(()) } else { self.context.control.set_model(workload.clone()).await } {
                 Ok(()) => {
-                    return self.data_directory.update_settings(|settings| {
+                    return self.context.data_directory.update_settings(|settings| {
                         (settings.model, settings.replaced_model) = (Some(request), None);
                     });
                 }

@@ -1,8 +1,9 @@
 //! Checks this machine's kernels, measures their speed, and repeats the measurement while the node is idle.
 
 use super::{
-    Limits, Node,
+    owner::Limits,
     speed_history::{SPEED_LIFETIME, SpeedHistory, is_significant_change},
+    worker::Worker,
 };
 use layerpool_engine::{Isa, measure_speed};
 use layerpool_kernels::{NUMERICS_VERSION, run_self_test};
@@ -68,7 +69,7 @@ impl SpeedMonitor {
         ComputeSpeed { hardware_class, ..self.published_speed }
     }
 
-    pub async fn repeat_measurements(mut self, node: Arc<Node>) {
+    pub async fn repeat_measurements(mut self, worker: Arc<Worker>) {
         loop {
             // Nodes that share a machine and started together must not measure together.
             let jitter_factor = rand::random_range(0.5..1.5);
@@ -76,24 +77,24 @@ impl SpeedMonitor {
             // A node that has just joined knows few members, so the count is read again after each wait.
             let mut awaited_count = 0;
             loop {
-                let member_count = node.membership.watch_members().borrow().len();
+                let member_count = worker.context.get_members().len();
                 if member_count <= SMALL_CLUSTER_SIZE.max(awaited_count) {
                     break;
                 }
                 sleep((LARGE_CLUSTER_INTERVAL * (member_count - awaited_count) as u32).mul_f64(jitter_factor)).await;
                 awaited_count = member_count;
             }
-            let budget_bytes = node.wait_until_idle().await.budget_bytes;
-            let loan = node.ledger.lend_memory(budget_bytes).await;
-            let shards: Vec<_> = loan.shards.iter().filter_map(|shard| shard.weights.try_lock()?.clone()).collect();
-            let free_bytes = loan.free_bytes;
+            let budget_bytes = wait_until_idle(&worker).await.budget_bytes;
+            let guard = worker.ledger.lock_free_memory(budget_bytes).await;
+            let shards: Vec<_> = guard.shards.iter().filter_map(|shard| shard.weights.try_lock()?.clone()).collect();
+            let free_bytes = guard.free_bytes;
             let result = self.compute.run_task(move |pool| measure_speed(pool, free_bytes, &shards)).await;
-            drop(loan);
+            drop(guard);
             tracing::debug!(?result, "measured the compute speed");
             let speed = self.history.record_measurement(Instant::now(), result.ok());
             if is_significant_change(&self.published_speed, &speed) {
                 self.published_speed = speed;
-                node.membership.update_facts(|facts| facts.speed = Some(self.get_speed()));
+                worker.context.membership.update_facts(|facts| facts.speed = Some(self.get_speed()));
                 self.store_speed();
             }
         }
@@ -107,19 +108,16 @@ impl SpeedMonitor {
     }
 }
 
-impl Node {
-    /// Waits until the owner allows work and no request is running. Returns the limits at that time.
-    async fn wait_until_idle(&self) -> Limits {
-        let mut busy_nanoseconds = 0;
-        loop {
-            let limits = *self.limits.borrow();
-            let earlier_nanoseconds =
-                std::mem::replace(&mut busy_nanoseconds, self.host.get_counters().busy_nanoseconds);
-            if busy_nanoseconds == earlier_nanoseconds && limits.availability == Availability::Available {
-                return limits;
-            }
-            sleep(IDLE_PERIOD).await;
+/// Waits until the owner allows work and no request is running. Returns the limits at that time.
+async fn wait_until_idle(worker: &Worker) -> Limits {
+    let mut busy_nanoseconds = 0;
+    loop {
+        let limits = *worker.limits.borrow();
+        let earlier_nanoseconds = std::mem::replace(&mut busy_nanoseconds, worker.host.get_counters().busy_nanoseconds);
+        if busy_nanoseconds == earlier_nanoseconds && limits.availability == Availability::Available {
+            return limits;
         }
+        sleep(IDLE_PERIOD).await;
     }
 }
 

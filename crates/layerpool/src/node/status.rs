@@ -1,67 +1,52 @@
 //! Builds `/cluster/status` and `/cluster/plans` from gossip and the committed state.
 
 use super::{
-    Node,
-    doctor::{describe_cpu_shortages, describe_full_disks},
+    context::NodeContext,
+    doctor::{describe_cpu_shortages, describe_full_disks, list_network_warnings},
+    names::{DisplayNames, is_removed},
+    page_cache::PageCache,
+    progress::LoadProgress,
+    source::ShardSupply,
 };
 use layerpool_api as api;
 use layerpool_control::{ChainView, ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
+use layerpool_pipeline::StageHost;
 use layerpool_planner::{compute_node_bytes, sum_model_disk_bytes};
 use layerpool_transport::Incompatibility;
 use layerpool_types::{Availability, Chain, ChainPhase, NodeId};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
-/// Each node's name, followed by the start of its id where several nodes have that name.
-pub struct DisplayNames(BTreeMap<NodeId, String>);
-
-impl DisplayNames {
-    pub fn new(view: &ControlView, members: &MemberMap) -> Self {
-        let records = view.nodes.iter().map(|(&id, record)| (id, record.name.as_str()));
-        let names: BTreeMap<NodeId, &str> =
-            records.chain(members.iter().map(|(&id, member)| (id, member.facts.name.as_str()))).collect();
-        let mut name_counts: HashMap<&str, usize> = HashMap::new();
-        names
-            .iter()
-            .filter(|(id, _)| !is_removed(view, id))
-            .for_each(|(_, name)| *name_counts.entry(name).or_default() += 1);
-        let format_name = |id: NodeId, name: &str| match name_counts.get(name) {
-            Some(2..) => format!("{name}-{id:.6}"),
-            _ => name.to_owned(),
-        };
-        Self(names.iter().map(|(&id, name)| (id, format_name(id, name))).collect())
-    }
-
-    pub fn get_name(&self, id: &NodeId) -> String {
-        self.0.get(id).cloned().unwrap_or_else(|| format!("{id:.8}"))
-    }
+pub struct StatusBuilder {
+    pub context: NodeContext,
+    pub shards: Arc<ShardSupply>,
+    pub page_cache: Arc<PageCache>,
+    pub progress: Arc<LoadProgress>,
+    pub host: Arc<StageHost>,
 }
 
-pub(super) fn is_removed(view: &ControlView, id: &NodeId) -> bool {
-    view.nodes.get(id).is_some_and(|record| record.is_removed)
-}
-
-impl Node {
-    pub(super) fn build_status(&self) -> api::ClusterStatus {
-        let (view, members) = (self.get_view(), self.membership.watch_members().borrow().clone());
+impl StatusBuilder {
+    pub fn build_status(&self) -> api::ClusterStatus {
+        let (view, members) = (self.context.get_view(), self.context.get_members());
         let names = DisplayNames::new(&view, &members);
-        self.request_progress(&view);
+        self.progress.request_progress(&view);
         let describe_chains = |is_pending| {
             let chains = view.chains.iter().filter(|chain| (chain.phase == ChainPhase::Pending) == is_pending);
             chains.map(|chain| self.describe_current_chain(chain, &members, &names)).collect()
         };
-        let incompatible_peers = self.transport.list_incompatible_peers();
+        let incompatible_peers = self.context.transport.list_incompatible_peers();
         let get_cluster = |(_, reason): &(_, Incompatibility)| match reason {
             Incompatibility::Cluster(id) => Some(id.to_string()),
             _ => None,
         };
-        let counters = self.membership.get_counters();
-        let download = self.download_shortfall.lock().clone().filter(|_| view.requested_workload.is_none());
-        let model_preparation = self.find_model_preparation(&members, &names);
+        let counters = self.context.membership.get_counters();
+        let download = self.shards.get_download_shortfall().filter(|_| view.requested_workload.is_none());
+        let model_preparation = self.shards.find_model_preparation(&members, &names);
         let (state, explanation) = describe_state(&view, model_preparation.as_ref());
         let member_statuses = describe_members(&view, &members, &names);
         api::ClusterStatus {
-            cluster_id: self.transport.get_cluster_id().to_string(),
+            cluster_id: self.context.transport.get_cluster_id().to_string(),
             state,
             pooled_bytes: member_statuses.iter().map(get_pooled_bytes).sum(),
             shortfall_bytes: download.as_ref().map_or(view.shortfall_bytes, |download| download.memory_bytes),
@@ -87,27 +72,27 @@ impl Node {
                 .collect::<BTreeSet<_>>()
                 .into_iter()
                 .collect(),
-            pairing_requests: self.membership.list_pairing_requests(),
-            warnings: (self.list_network_warnings(&members, &names).into_iter())
+            pairing_requests: self.context.membership.list_pairing_requests(),
+            warnings: (list_network_warnings(&self.context, &members, &names).into_iter())
                 .chain(describe_cpu_shortages(&view, &members, &names))
                 .chain(describe_full_disks(&members, &names))
                 .collect(),
             local: api::LocalStatus {
-                name: names.get_name(&self.get_id()),
+                name: names.get_name(&self.context.get_id()),
                 probe_count: counters.probe_count,
                 probe_bytes_sent: counters.probe_bytes_sent,
                 gossip_bytes_sent: counters.gossip_bytes_sent,
-                shard_bytes_received: self.store.get_received_bytes(),
-                shard_bytes_sent: self.transport.get_traffic(layerpool_transport::Service::Shards).sent_bytes,
-                progress: self.source_progress.lock().clone(),
-                cache: self.pages.get_status(),
+                shard_bytes_received: self.shards.store.get_received_bytes(),
+                shard_bytes_sent: self.context.transport.get_traffic(layerpool_transport::Service::Shards).sent_bytes,
+                progress: self.shards.get_source_progress(),
+                cache: self.page_cache.pages.get_status(),
                 pipeline: self.host.get_counters(),
             },
         }
     }
 
-    pub(super) fn list_plans(&self) -> Vec<api::PlanRecord> {
-        let (view, members) = (self.get_view(), self.membership.watch_members().borrow().clone());
+    pub fn list_plans(&self) -> Vec<api::PlanRecord> {
+        let (view, members) = (self.context.get_view(), self.context.get_members());
         let names = DisplayNames::new(&view, &members);
         let describe_created = |chain: &Chain| match view.chains.iter().find(|current| *current.chain == *chain) {
             Some(current) => self.describe_current_chain(current, &members, &names),
@@ -133,7 +118,7 @@ impl Node {
         let may_be_loading = matches!(state, api::ChainState::Loading | api::ChainState::Broken);
         for (index, (stage_status, stage)) in status.stages.iter_mut().zip(&view.chain.stages).enumerate() {
             stage_status.link = view.hops.get(index).copied().flatten();
-            stage_status.progress = may_be_loading.then(|| self.find_progress(stage.node, view.id)).flatten();
+            stage_status.progress = may_be_loading.then(|| self.progress.find_progress(stage.node, view.id)).flatten();
             stage_status.state = describe_stage_state(
                 state,
                 members.get(&stage.node).map(|member| (member.state, member.facts.availability)),

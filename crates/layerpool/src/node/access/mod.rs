@@ -5,12 +5,10 @@
 
 mod policy;
 
-use super::data_directory::DataDirectory;
+use super::context::NodeContext;
 use anyhow::{bail, ensure};
 use layerpool_api::{AccessPolicy, KeyStatus, KeyType, LocalSharing, get_unix_seconds};
-use layerpool_control::{Control, ControlView};
-use layerpool_membership::Membership;
-use layerpool_transport::Transport;
+use layerpool_control::ControlView;
 use layerpool_types::{KeyId, KeyKind, KeyRecord};
 use policy::PolicyInputs;
 use std::{sync::Arc, time::Duration};
@@ -25,10 +23,7 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct AccessManager {
-    control: Control,
-    membership: Membership,
-    transport: Transport,
-    data_directory: Arc<DataDirectory>,
+    context: NodeContext,
     policy: watch::Sender<AccessPolicy>,
     /// `None` until the API has started.
     local_sharing: watch::Sender<Option<LocalSharing>>,
@@ -37,20 +32,12 @@ pub struct AccessManager {
 }
 
 impl AccessManager {
-    pub fn start_service(
-        control: Control,
-        membership: Membership,
-        transport: Transport,
-        data_directory: Arc<DataDirectory>,
-    ) -> Arc<Self> {
+    pub fn start_service(context: NodeContext) -> Arc<Self> {
         let manager = Arc::new(Self {
-            pending_revocations: watch::Sender::new(data_directory.get_settings().pending_revocations),
+            pending_revocations: watch::Sender::new(context.data_directory.get_settings().pending_revocations),
             policy: watch::Sender::new(AccessPolicy { is_unconfirmed: true, ..AccessPolicy::default() }),
             local_sharing: watch::Sender::default(),
-            control,
-            membership,
-            transport,
-            data_directory,
+            context,
         });
         tokio::spawn(manager.clone().publish_policies());
         tokio::spawn(manager.clone().commit_local_changes());
@@ -63,7 +50,7 @@ impl AccessManager {
 
     pub fn publish_sharing(&self, sharing: LocalSharing) {
         if send_if_changed(&self.local_sharing, Some(sharing)) {
-            self.membership.update_facts(|facts| facts.gateway_port = sharing.gateway_port);
+            self.context.membership.update_facts(|facts| facts.gateway_port = sharing.gateway_port);
         }
     }
 
@@ -77,7 +64,7 @@ impl AccessManager {
             "{name:?} already has a key; revoke it first, or choose another name"
         );
         ensure!(self.find_valid_keys(|_| true).len() < MAX_KEY_COUNT, "the cluster already has {MAX_KEY_COUNT} keys");
-        self.control.store_key(id, build_record(KeyKind::Personal { name: name.to_owned() })).await?;
+        self.context.control.store_key(id, build_record(KeyKind::Personal { name: name.to_owned() })).await?;
         self.watch_policy().wait_for(|policy| policy.keys.contains_key(&id)).await?;
         Ok(())
     }
@@ -124,25 +111,25 @@ impl AccessManager {
 
     /// The change takes effect even if the error says that it was not stored.
     fn update_revocations(&self, update: impl FnOnce(&mut Vec<KeyId>)) -> anyhow::Result<()> {
-        self.data_directory.update_settings(|settings| {
+        self.context.data_directory.update_settings(|settings| {
             update(&mut settings.pending_revocations);
             send_if_changed(&self.pending_revocations, settings.pending_revocations.clone());
         })
     }
 
     async fn publish_policies(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
-        let (mut views, mut members) = (self.control.watch_view(), self.membership.watch_members());
+        let (mut views, mut members) = (self.context.control.watch_view(), self.context.membership.watch_members());
         let (mut revocations, mut local_sharing) =
             (self.pending_revocations.subscribe(), self.local_sharing.subscribe());
-        let host_name = format!("layerpool-{:.6}.local", self.transport.get_cluster_id());
+        let host_name = format!("layerpool-{:.6}.local", self.context.transport.get_cluster_id());
         let name_rank = watch::Sender::new(None);
-        let has_name = self.membership.serve_host_name(host_name.clone(), name_rank.subscribe());
+        let has_name = self.context.membership.serve_host_name(host_name.clone(), name_rank.subscribe());
         revocations.mark_changed();
         loop {
             let inputs = PolicyInputs {
-                node: self.transport.get_node_id(),
-                cluster_id: self.transport.get_cluster_id(),
-                listen_address: self.transport.get_local_address().ip(),
+                node: self.context.get_id(),
+                cluster_id: self.context.transport.get_cluster_id(),
+                listen_address: self.context.transport.get_local_address().ip(),
                 host_name: has_name.then_some(&host_name),
                 view: views.borrow_and_update().clone(),
                 members: members.borrow_and_update().clone(),
@@ -158,7 +145,7 @@ impl AccessManager {
                 result = revocations.changed() => {
                     result?;
                     let newest = revocations.borrow().iter().rev().take(MAX_GOSSIPED_REVOCATION_COUNT).copied().collect();
-                    self.membership.update_facts(|facts| facts.revoked_keys = newest);
+                    self.context.membership.update_facts(|facts| facts.revoked_keys = newest);
                 }
             }
         }
@@ -166,7 +153,7 @@ impl AccessManager {
 
     /// Makes the committed state agree with this node's link and its pending revocations.
     async fn commit_local_changes(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
-        let mut views = self.control.watch_view();
+        let mut views = self.context.control.watch_view();
         let (mut revocations, mut local_sharing) =
             (self.pending_revocations.subscribe(), self.local_sharing.subscribe());
         loop {
@@ -193,21 +180,21 @@ impl AccessManager {
         sharing: LocalSharing,
         mut revoked_ids: Vec<KeyId>,
     ) -> anyhow::Result<()> {
-        let (own_node, keys) = (self.transport.get_node_id(), &view.access.keys);
+        let (own_node, keys) = (self.context.get_id(), &view.access.keys);
         let is_own_link = |record: &KeyRecord| {
             !record.is_revoked && matches!(record.kind, KeyKind::Link { node, .. } if node == own_node)
         };
         let own_ids = keys.iter().filter(|(_, record)| is_own_link(record)).map(|(id, _)| *id);
         revoked_ids.extend(own_ids.filter(|id| sharing.link.is_none_or(|(link_id, _)| link_id != *id)));
         if !revoked_ids.is_empty() {
-            self.control.revoke_keys(revoked_ids.clone()).await?;
+            self.context.control.revoke_keys(revoked_ids.clone()).await?;
             self.update_revocations(|pending| pending.retain(|id| !revoked_ids.contains(id)))?;
         }
         if let Some((id, listen)) = sharing.link {
             let kind = KeyKind::Link { node: own_node, listen };
             // Owners may have written the same key to the files of several nodes.
             if keys.get(&id).is_none_or(|record| is_own_link(record) && record.kind != kind) {
-                self.control.store_key(id, build_record(kind)).await?;
+                self.context.control.store_key(id, build_record(kind)).await?;
             }
         }
         Ok(())

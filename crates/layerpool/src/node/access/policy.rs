@@ -2,7 +2,7 @@
 //!
 //! A gateway is a machine that listens on the port of the cluster's share link.
 
-use crate::node::status::{DisplayNames, is_removed};
+use crate::node::names::{DisplayNames, is_removed};
 use layerpool_api::{AccessPolicy, KeyStatus, KeyType, SharingStatus};
 use layerpool_control::{ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};

@@ -1,6 +1,6 @@
 //! Checks that the pool can hold a hub model before any of its weights are downloaded.
 
-use super::Node;
+use super::ShardSupply;
 use layerpool_membership::{Member, MemberState};
 use layerpool_planner::{Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode, Workload};
 use std::time::Duration;
@@ -15,7 +15,7 @@ pub struct DownloadShortfall {
     pub memory_bytes: u64,
 }
 
-impl Node {
+impl ShardSupply {
     /// Returns once the machines that have joined can hold `workload`, and shows the shortfall in status until then.
     pub(super) async fn wait_for_capacity(&self, workload: &Workload) {
         loop {
@@ -30,14 +30,14 @@ impl Node {
 
     /// Runs the planner on the live members' budgets, with this node as the model's source.
     pub(super) async fn find_download_shortfall(&self, workload: &Workload) -> Option<DownloadShortfall> {
-        let members = self.membership.watch_members().borrow().clone();
+        let members = self.context.get_members();
         let convert_member = |member: &Member| {
             let links = (member.link.uplink, member.link.downlink);
             PoolNode::from_facts(&member.facts, workload.model, member.state != MemberState::Dead, links)
         };
         let nodes = members.iter().map(|(&id, member)| (id, convert_member(member))).collect();
         let mut pool = Pool::from_measurements(nodes, Default::default());
-        pool.set_source(self.get_id(), workload);
+        pool.set_source(self.context.get_id(), workload);
         let workload = Workload { forced_placement: None, ..workload.clone() };
         let name = workload.profile.name.clone();
         let decide = move || {

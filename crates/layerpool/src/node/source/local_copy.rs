@@ -1,10 +1,9 @@
 //! A joining machine's own copy of the cluster's model, from which it reads its shards instead of fetching them.
 
-use super::{
-    Node,
+use super::{REOPEN_TIMEOUT, ShardSupply};
+use crate::node::{
     data_directory::ModelRequest,
     defaults::{DEFAULT_SESSION_COUNT, resolve_cache_directory},
-    source::REOPEN_TIMEOUT,
 };
 use layerpool_model::{ModelCache, ModelSource, open_model};
 use layerpool_store::Priority;
@@ -12,7 +11,7 @@ use layerpool_types::{ContentHash, ShardSet};
 use std::sync::Arc;
 use tokio::time::{Instant, timeout};
 
-impl Node {
+impl ShardSupply {
     /// Serves the source of `request` under a manifest that the cluster has already, if one matches, and returns that
     /// model's hash. This saves hashing the whole source: each shard is verified when it is read.
     pub(super) async fn serve_local_copy(
@@ -20,19 +19,19 @@ impl Node {
         request: &ModelRequest,
         is_new: bool,
     ) -> anyhow::Result<Option<ContentHash>> {
-        if self.data_directory.get_settings().is_creator {
+        if self.context.data_directory.get_settings().is_creator {
             return Ok(None);
         }
         if is_new {
             self.fetch_requested_manifest().await?;
         }
-        let (node, source) = (self.clone(), request.source.parse::<ModelSource>()?);
+        let (supply, source) = (self.clone(), request.source.parse::<ModelSource>()?);
         let open_blocking = move || {
             let cache = ModelCache { download_limit_bytes: 0, ..ModelCache::new(resolve_cache_directory()?) };
             let model = open_model(&source, &cache, &|_| {})?;
-            for (hash, manifest) in node.store.list_manifests() {
+            for (hash, manifest) in supply.store.list_manifests() {
                 if model.matches_manifest(&manifest)? {
-                    node.store.add_source(manifest, Arc::new(model))?;
+                    supply.store.add_source(manifest, Arc::new(model))?;
                     return Ok(Some(hash));
                 }
             }
@@ -45,7 +44,7 @@ impl Node {
 
     /// Does nothing if the cluster has no model, or if no holder of the manifest answers within `REOPEN_TIMEOUT`.
     async fn fetch_requested_manifest(&self) -> anyhow::Result<()> {
-        self.control.watch_view().wait_for(|view| view.is_confirmed).await?;
+        self.context.control.watch_view().wait_for(|view| view.is_confirmed).await?;
         let Some(model) = self.get_requested_model() else { return Ok(()) };
         self.source_deadline.send_replace(Some(Instant::now() + REOPEN_TIMEOUT));
         let no_shards = ShardSet::new();
@@ -63,6 +62,6 @@ impl Node {
     }
 
     fn get_requested_model(&self) -> Option<ContentHash> {
-        self.get_view().requested_workload.as_ref().map(|workload| workload.model)
+        self.context.get_view().requested_workload.as_ref().map(|workload| workload.model)
     }
 }

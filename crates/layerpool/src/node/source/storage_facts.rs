@@ -1,6 +1,6 @@
 //! Tells the cluster about a full disk and about a model file that no longer supplies the model.
 
-use super::Node;
+use super::ShardSupply;
 use layerpool_model::ModelSource;
 use layerpool_types::{ContentHash, StorageFacts, format_size};
 use std::{sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ fn round_capacity(byte_count: u64) -> u64 {
     byte_count >> shift << shift
 }
 
-impl Node {
+impl ShardSupply {
     pub(super) async fn publish_storage_facts(self: Arc<Self>) {
         let mut published = None;
         loop {
@@ -25,28 +25,28 @@ impl Node {
             let (budget, source_models) = (self.store.get_disk_budget(), self.store.list_source_models());
             let capacity_bytes = budget.capacity_bytes.map(round_capacity);
             let disk_problem = capacity_bytes.map(|byte_count| {
-                let (directory, size) = (self.data_directory.get_path().display(), format_size(byte_count));
+                let (directory, size) = (self.context.data_directory.get_path().display(), format_size(byte_count));
                 format!("the disk of {directory} filled up and holds only {size} of shards; free space there")
             });
             let source_problem = self.find_source_problem(&source_models).await;
             let storage = StorageFacts { source_models, source_problem, disk_problem };
             let current = (capacity_bytes.unwrap_or(budget.configured_bytes), storage);
             if published.replace(current.clone()).as_ref() != Some(&current) {
-                self.membership.update_facts(|facts| (facts.disk_budget_bytes, facts.storage) = current);
+                self.context.membership.update_facts(|facts| (facts.disk_budget_bytes, facts.storage) = current);
             }
-            self.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
+            self.context.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
         }
     }
 
     /// The leader shows this only while a shard has no source.
     async fn find_source_problem(&self, source_models: &[ContentHash]) -> Option<String> {
-        let view = self.get_view();
+        let view = self.context.get_view();
         let is_opening = self.source_deadline.borrow().is_some() || self.source_progress.lock().is_some();
         let model = view.requested_workload.as_ref()?.model;
         if view.placement_problem.is_none() || is_opening || source_models.contains(&model) {
             return None;
         }
-        let source = self.data_directory.get_settings().model?.source;
+        let source = self.context.data_directory.get_settings().model?.source;
         let cause = match source.parse().ok()? {
             ModelSource::Path(path) => match tokio::fs::metadata(path).await {
                 Ok(_) => format!("{source} has changed or is unreadable"),

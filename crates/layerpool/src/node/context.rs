@@ -1,0 +1,100 @@
+//! The handles that every part of a node shares: its settings, its connections and its view of the cluster.
+
+use super::data_directory::DataDirectory;
+use anyhow::Context;
+use layerpool_control::{ChainView, Control, ControlView, StoredState};
+use layerpool_membership::{MemberMap, Membership, MembershipConfig};
+use layerpool_transport::{ClusterCredentials, Identity, Transport};
+use layerpool_types::{Chain, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::watch;
+
+/// The delay after a background task has failed for a local reason, such as a full disk.
+const RETRY_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct NodeContext {
+    pub data_directory: Arc<DataDirectory>,
+    pub transport: Transport,
+    pub membership: Membership,
+    pub control: Control,
+}
+
+impl NodeContext {
+    /// Starts the transport, gossip with `facts`, and the control plane, which sends `reports` to the leader.
+    pub async fn connect_to_cluster(
+        data_directory: DataDirectory,
+        credentials: ClusterCredentials,
+        facts: NodeFacts,
+        reports: watch::Receiver<WorkerReport>,
+    ) -> anyhow::Result<Self> {
+        let (path, settings) = (data_directory.get_path().to_owned(), data_directory.get_settings());
+        let listen = settings.get_listen_address();
+        let identity = Identity::load_or_create(&path)?;
+        let stored_state = StoredState::load_or_create(&path, settings.is_creator.then(|| identity.get_node_id()))?;
+        let admission = stored_state.build_admission(credentials.secret);
+        let transport = Transport::bind_address(identity, credentials.cluster_id, admission, listen).await;
+        let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
+        let config = MembershipConfig {
+            is_discovery_enabled: settings.uses_discovery(),
+            is_founder: settings.is_creator,
+            peers: settings.peers,
+            hints: settings.hints,
+            data_directory: Some(path),
+        };
+        let membership = Membership::start_service(transport.clone(), config, facts)?;
+        let control = Control::start_service(transport.clone(), membership.clone(), stored_state, reports);
+        Ok(Self { data_directory: Arc::new(data_directory), transport, membership, control })
+    }
+
+    pub fn get_members(&self) -> Arc<MemberMap> {
+        self.membership.watch_members().borrow().clone()
+    }
+
+    pub fn get_id(&self) -> NodeId {
+        self.transport.get_node_id()
+    }
+
+    pub fn get_view(&self) -> Arc<ControlView> {
+        self.control.watch_view().borrow().clone()
+    }
+
+    pub fn list_own_chains<'a>(&'a self, view: &'a ControlView) -> impl Iterator<Item = &'a ChainView> {
+        view.chains.iter().filter(|chain| self.list_own_stages(&chain.chain).next().is_some())
+    }
+
+    pub fn list_own_stages<'a>(&self, chain: &'a Chain) -> impl Iterator<Item = (usize, &'a Stage)> + use<'a> {
+        let id = self.get_id();
+        chain.stages.iter().enumerate().filter(move |(_, stage)| stage.node == id)
+    }
+
+    pub fn list_own_shards(&self, chain: &Chain) -> ShardSet {
+        self.list_own_stages(chain).flat_map(|(_, stage)| stage.list_shards(chain.get_layer_count())).collect()
+    }
+
+    /// Runs `apply_value` for each new value that `select_value` finds in the view. A newer value cancels the run, and a
+    /// failed run is repeated.
+    pub async fn follow_view<T: Clone + PartialEq, F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        select_value: impl Fn(&ControlView) -> Option<T>,
+        apply_value: impl Fn(T) -> F,
+    ) {
+        let mut views = self.control.watch_view();
+        loop {
+            let value = select_value(&views.borrow_and_update());
+            let apply_until_done = async {
+                while let Some(value) = value.clone()
+                    && let Err(error) = apply_value(value).await
+                {
+                    tracing::warn!("{error:#}");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = apply_until_done => {}
+                result = views.wait_for(|view| select_value(view) != value) => if result.is_err() { return },
+            }
+        }
+    }
+}
