@@ -3,6 +3,7 @@
 //! `fixtures/data-directory-1` holds a cluster of one node whose keys protect nothing, and `data-directory-1-shared`
 //! one that has also removed a machine and printed a share link. They must never be regenerated: a release that
 //! changes a format migrates them, and adds a fixture of its own.
+#![cfg(target_os = "linux")]
 
 use anyhow::Result;
 use layerpool_testbed::{

@@ -1,4 +1,5 @@
 //! Disk budgets, full disks and model files that change: the cluster serves or says why not, and plans do not loop.
+#![cfg(target_os = "linux")]
 
 use anyhow::{Result, ensure};
 use layerpool_testbed::{

@@ -1,4 +1,5 @@
 //! Real and unusual model sources on real processes over loopback.
+#![cfg(target_os = "linux")]
 
 use anyhow::Result;
 use layerpool_model::SyntheticSpec;
@@ -26,6 +27,8 @@ fn prepare_cluster(source: &str, node_count: usize, budget: &str) -> Result<(Arc
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..node_count)?;
     let cache_directory = cluster.nodes[0].host_directory.join("cache");
     cluster.nodes[0].environment.push(("LAYERPOOL_CACHE_DIR".into(), cache_directory.display().to_string()));
+    // A copy in the user's Hugging Face cache would replace the download.
+    cluster.nodes[0].environment.push(("HF_HUB_CACHE".into(), cache_directory.join("empty").display().to_string()));
     Ok((testbed, cluster))
 }
 

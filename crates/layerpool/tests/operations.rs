@@ -1,4 +1,5 @@
 //! What owners do to a running cluster, through the command line: pause, drain, leave, remove, change the model.
+#![cfg(target_os = "linux")]
 
 use anyhow::{Context, Result, ensure};
 use layerpool_testbed::{

@@ -3,6 +3,7 @@
 //! A [`Testbed`] turns a fleet into hosts. A [`Cluster`] runs one [`Node`] on each of them. [`load`] sends and records
 //! chat requests, and a [`Reference`] checks the records. Dropping the testbed, or killing its process, ends every
 //! process and removes every namespace, mount, cgroup and file that it created.
+#![cfg(target_os = "linux")]
 
 pub mod bench;
 mod cgroup;

@@ -1,10 +1,13 @@
 //! The command line of the testbed.
 
+#[cfg(target_os = "linux")]
 mod commands;
 
+#[cfg(target_os = "linux")]
 use clap::Parser;
 
 /// Runs layerpool on emulated fleets: clusters, load, faults and benchmarks.
+#[cfg(target_os = "linux")]
 #[derive(Parser)]
 #[command(name = "testbed")]
 enum Command {
@@ -40,6 +43,12 @@ enum Command {
     Record(commands::record::RecordOptions),
 }
 
+#[cfg(not(target_os = "linux"))]
+fn main() -> anyhow::Result<()> {
+    anyhow::bail!("the testbed needs Linux's namespaces and control groups")
+}
+
+#[cfg(target_os = "linux")]
 #[tokio::main(worker_threads = 2)]
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {

@@ -1,3 +1,5 @@
+#![cfg(target_os = "linux")]
+
 use layerpool_fleet::Fleet;
 use layerpool_testbed::{Isolation, Network, Testbed, TestbedOptions, skip_unless_root, wait_until};
 use std::net::UdpSocket;
