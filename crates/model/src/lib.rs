@@ -6,6 +6,7 @@
 mod architecture;
 mod assembly;
 mod bytes;
+mod cache_file;
 mod chat;
 mod config;
 mod error;

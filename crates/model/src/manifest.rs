@@ -1,7 +1,7 @@
 //! Hashing a model into a manifest.
 
 use crate::bytes::{Extent, FileRange};
-use crate::file_set::{read_checked_value, write_checked_value};
+use crate::cache_file::{read_checked_value, write_checked_value};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::{Activity, ModelError, ProgressCallback, Result};
 use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest};

@@ -4,7 +4,7 @@ use super::HubFile;
 use super::checksum::Verifier;
 use super::hugging_face::find_blob_checksum;
 use crate::bytes::{ReadAt, for_each_piece, open_file};
-use crate::file_set::{get_partial_path, lock_path, write_file_atomically};
+use crate::cache_file::{get_partial_path, lock_path, write_file_atomically};
 use crate::progress::ProgressCounter;
 use crate::{ModelError, Result};
 use std::fs::{self, File};

@@ -17,7 +17,8 @@ mod retry;
 mod scan;
 
 use crate::bytes::{Extent, FileRange, open_file};
-use crate::file_set::{FileSet, create_parent_directory, write_file_atomically};
+use crate::cache_file::{create_parent_directory, write_file_atomically};
+use crate::file_set::FileSet;
 use crate::manifest::KnownHashes;
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::{Activity, ModelCache, ModelError, ModelFile, ModelHeader, ProgressCallback, Result};

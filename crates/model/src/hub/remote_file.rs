@@ -27,7 +27,7 @@ impl RemoteFile {
 
     /// The request is sent by the first read.
     pub fn open_stream(&self, range: Range<u64>) -> RangeStream {
-        RangeStream { file: self.clone(), range, response: None }
+        RangeStream { file: self.clone(), range, response: None, has_received_bytes: false }
     }
 
     /// The checksum in the file's entity tag, for a mirror whose file list has none. The file is not empty.
@@ -91,6 +91,8 @@ pub struct RangeStream {
     /// The bytes that have not been read.
     range: Range<u64>,
     response: Option<Response>,
+    /// From then on the name and the token are known to be valid, so a refusal counts as an outage.
+    has_received_bytes: bool,
 }
 
 impl RangeStream {
@@ -102,13 +104,18 @@ impl RangeStream {
     pub fn fill_buffer(&mut self, mut buffer: &mut [u8], report_wait: &dyn Fn()) -> io::Result<()> {
         while !buffer.is_empty() {
             let (response, byte_count) = self.file.retry_request(report_wait, || {
-                let mut response = self.response.take().map_or_else(|| self.file.request_range(&self.range), Ok)?;
+                let response = self.response.take().map_or_else(|| self.file.request_range(&self.range), Ok);
+                let mut response = response.map_err(|failure| match failure.kind {
+                    FailureKind::Refusal if self.has_received_bytes => Failure { kind: FailureKind::OUTAGE, ..failure },
+                    _ => failure,
+                })?;
                 match response.read(buffer) {
                     Ok(0) => Err(Failure { message: "the response ended early".to_owned(), kind: FailureKind::OUTAGE }),
                     Ok(byte_count) => Ok((response, byte_count)),
                     Err(error) => Err(Failure::from_error(error, FailureKind::OUTAGE)),
                 }
             })?;
+            self.has_received_bytes = true;
             self.range.start += byte_count as u64;
             self.response = Some(response).filter(|_| !self.range.is_empty());
             buffer = &mut buffer[byte_count..];

@@ -6,7 +6,7 @@
 use super::HubFile;
 use super::checksum::Verifier;
 use crate::bytes::ReadAt;
-use crate::file_set::{lock_path, read_checked_value, write_checked_value};
+use crate::cache_file::{lock_path, read_checked_value, write_checked_value};
 use crate::progress::ProgressCounter;
 use layerpool_types::ContentHash;
 use serde::{Deserialize, Serialize};

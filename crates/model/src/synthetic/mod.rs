@@ -14,7 +14,7 @@ pub use variant::PresetVariant;
 use crate::architecture::{Architecture, find_architecture};
 use crate::assembly::{StoredTensor, assemble_model};
 use crate::bytes::Extent;
-use crate::file_set::{create_parent_directory, get_partial_path};
+use crate::cache_file::{create_parent_directory, get_partial_path};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::properties::{Properties, Property};
 use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};

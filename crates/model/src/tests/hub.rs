@@ -92,7 +92,7 @@ fn header_needs_no_weights_and_pins_the_revision() {
 fn partial_download_is_resumed_after_transient_errors() {
     let fixture = Fixture::start_with_splits();
     let partial_path = fixture.get_cached_path(&format!("{FIRST_SPLIT}.partial"));
-    crate::file_set::write_file_atomically(&partial_path, &fixture.files[FIRST_SPLIT][..2_000_000]).unwrap();
+    crate::cache_file::write_file_atomically(&partial_path, &fixture.files[FIRST_SPLIT][..2_000_000]).unwrap();
     fixture.hub.lock_state().failures = vec![503, 429];
     assert_weights(fixture.open_model("hf:owner/model"), 0);
     assert_eq!(fixture.hub.lock_state().served_bytes, 2 * HEADER_BYTES + fixture.count_file_bytes() - 2_000_000);

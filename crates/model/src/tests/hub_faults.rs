@@ -149,6 +149,20 @@ fn sporadic_refusal_is_retried() {
 }
 
 #[test]
+fn repeated_refusal_during_a_download_is_an_outage() {
+    let fixture = Fixture::start_hub(write_splits(&build_spec(0), "m", 1));
+    fixture.hub.lock_state().max_body_bytes = Some(4 << 20);
+    let start_refusing = |_| {
+        let mut state = fixture.hub.lock_state();
+        if state.signature == 0 {
+            (state.signature, state.failures) = (1, vec![403; 5]);
+        }
+    };
+    assert_weights(open_model(&SOURCE.parse().unwrap(), &fixture.cache, &start_refusing), 0);
+    assert!(fixture.hub.lock_state().failures.is_empty());
+}
+
+#[test]
 fn url_that_is_bound_to_a_range_costs_one_more_resolve_for_each_file() {
     for download_limit_bytes in DOWNLOAD_LIMITS {
         let fixture = start_fixture(download_limit_bytes);
