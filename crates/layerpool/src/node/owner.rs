@@ -3,7 +3,7 @@
 use super::{context::NodeContext, data_directory::Settings, ledger::MemoryLedger};
 use layerpool_api::get_unix_seconds;
 use layerpool_platform::{IdleSleepBlock, MemoryPressureMonitor};
-use layerpool_types::{Availability, format_size};
+use layerpool_types::{Availability, ChainPhase, format_size};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::watch;
@@ -91,7 +91,7 @@ impl OwnerControls {
             .send_if_modified(|limits| std::mem::replace(&mut limits.availability, availability) != availability);
     }
 
-    /// Samples the machine, ends a pause when it is due, and keeps a chain member on mains power awake.
+    /// Samples the machine, ends a pause when it is due, and keeps a chain member or source on mains power awake.
     async fn monitor_machine(self: Arc<Self>) {
         let mut pressure_monitor = MemoryPressureMonitor::default();
         let (mut is_on_battery, mut sleep_block) = (false, None);
@@ -105,7 +105,7 @@ impl OwnerControls {
             self.update_conditions(|conditions| {
                 (conditions.is_on_battery, conditions.has_memory_pressure) = (is_on_battery, has_memory_pressure);
             });
-            if is_networked && !is_on_battery && self.has_own_layers() {
+            if is_networked && !is_on_battery && (self.has_own_layers() || self.is_supplying_shards()) {
                 // A failure is kept too, so that it is not repeated at every sample.
                 sleep_block.get_or_insert_with(|| {
                     IdleSleepBlock::acquire_block()
@@ -116,6 +116,12 @@ impl OwnerControls {
             }
             self.context.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
         }
+    }
+
+    /// Whether a pending chain may be fetching from a model source on this node.
+    fn is_supplying_shards(&self) -> bool {
+        self.context.get_view().chains.iter().any(|chain| chain.phase == ChainPhase::Pending)
+            && self.context.data_directory.get_settings().model.is_some()
     }
 
     /// Whether a chain names this node, and its owner lets it run.
