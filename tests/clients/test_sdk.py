@@ -158,7 +158,7 @@ def test_metrics_parse_with_the_prometheus_client():
     assert values["layerpool_output_tokens_total"] >= 40
 
 
-@pytest.mark.skipif("REAL_MODEL_URL" not in os.environ, reason="CHAT_MODEL names no real model")
+@pytest.mark.skipif(not os.environ.get("CHAT_MODEL"), reason="the default model is too small to decide on a call")
 def test_real_model_calls_a_tool_and_uses_its_result():
     client = create_client("REAL_MODEL_URL")
     options = {"tools": [WEATHER_TOOL], "temperature": 0, "max_tokens": 400, "reasoning_effort": "none"}

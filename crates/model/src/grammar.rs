@@ -14,8 +14,13 @@ use std::sync::{Arc, OnceLock};
 pub(crate) const MAX_GRAMMAR_BYTES: usize = 256 << 10;
 /// A state takes 1 to 2 kB.
 const MAX_LEXER_STATE_COUNT: usize = 50_000;
-/// Most tokens are valid inside any JSON string. They are allowed as one set, without a walk of the token trie.
-const STRING_TOKEN_PATTERN: &str = r#"[^"\\\x00-\x1F\x7F]+"#;
+/// An optional property takes four items.
+const MAX_ROW_ITEM_COUNT: usize = 8192;
+/// llguidance recurses along chains of references, which overflows a default stack well within `MAX_GRAMMAR_BYTES`.
+const COMPILER_STACK_BYTES: usize = 256 << 20;
+/// Most tokens are valid inside a JSON string. They are allowed as one set, without a walk of the token trie. The
+/// bound on their length makes that hold for strings with a `maxLength` too.
+const STRING_TOKEN_PATTERN: &str = r#"[^"\\\x00-\x1F\x7F]{1,30}"#;
 
 /// The grammar is malformed, unsatisfiable or too complex.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -47,10 +52,17 @@ impl GrammarCompiler {
             )));
         }
         let factory = self.factory.get_or_init(|| self.build_factory()).as_ref().map_err(Clone::clone)?;
-        let parser = factory.create_parser(TopLevelGrammar::from_lark(grammar.to_owned())).map_err(convert_error)?;
-        let mut matcher = Matcher::new(Ok(parser));
-        matcher.compute_mask_or_eos().map_err(convert_error)?;
-        Ok(GrammarMatcher(matcher))
+        let build_matcher = || {
+            let parser = factory.create_parser(TopLevelGrammar::from_lark(grammar.to_owned()));
+            let mut matcher = Matcher::new(parser);
+            matcher.compute_mask_or_eos().map_err(convert_error)?;
+            Ok(GrammarMatcher(matcher))
+        };
+        std::thread::scope(|scope| {
+            let builder = std::thread::Builder::new().name("grammar".to_owned()).stack_size(COMPILER_STACK_BYTES);
+            let thread = builder.spawn_scoped(scope, build_matcher).map_err(convert_error)?;
+            thread.join().map_err(|_| convert_error("the compiler panicked"))?
+        })
     }
 
     fn build_factory(&self) -> Result<ParserFactory, GrammarError> {
@@ -68,8 +80,12 @@ impl GrammarCompiler {
         let slices = [STRING_TOKEN_PATTERN.to_owned()];
         let mut factory =
             ParserFactory::new(&environment, InferenceCapabilities::default(), &slices).map_err(convert_error)?;
-        *factory.quiet().limits_mut() =
-            ParserLimits { max_lexer_states: MAX_LEXER_STATE_COUNT, verbose_errors: false, ..ParserLimits::default() };
+        *factory.quiet().limits_mut() = ParserLimits {
+            max_lexer_states: MAX_LEXER_STATE_COUNT,
+            max_items_in_row: MAX_ROW_ITEM_COUNT,
+            verbose_errors: false,
+            ..ParserLimits::default()
+        };
         Ok(factory)
     }
 }

@@ -387,6 +387,18 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
     }
 }
 
+#[test]
+fn long_chain_of_references_does_not_overflow_the_stack() {
+    let links = (0..4000)
+        .map(|index| (index.to_string(), json!({"type": "array", "items": {"$ref": format!("#/d/{}", index + 1)}})));
+    let links: Value = links.chain([("4000".to_owned(), json!({}))]).collect();
+    let response_schema = Some(ResponseSchema { schema: json!({"$ref": "#/d/0", "d": links}), is_strict: true });
+    let input = ChatInput { response_schema, ..Default::default() };
+    let grammar = ChatTemplate::new("", None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().grammar.unwrap();
+    let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(&grammar).unwrap();
+    assert!(TOKENIZER.encode_text("[[]]").into_iter().all(|id| matcher.accept_token(id).is_ok()));
+}
+
 const OUTPUT_PATTERN: &str = r#"(<think>|</think>|<tool_call>|</tool_call>|<\|python_tag\|>|<\|tool_call\|>|<｜tool▁calls▁(begin|end)｜>|<function=a>|</function>|\{"name":"find"\}|[ \n<{é]){1,10}"#;
 
 proptest! {

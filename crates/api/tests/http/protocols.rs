@@ -136,6 +136,8 @@ async fn impossible_unsupported_and_huge_schemas_are_refused() {
         json!({"enum": []}),
         json!({"type": "array", "uniqueItems": true}),
         json!({"type": "string", "pattern": "("}),
+        json!({"type": "string", "pattern": "a?".repeat(2000)}),
+        json!({"properties": (0..1001).map(|index| (index.to_string(), true)).collect::<Value>()}),
         json!({"$ref": "#"}),
         json!({"type": "object", "properties": {"next": {"$ref": "#"}}, "required": ["next"]}),
         json!({"$ref": "#/$defs/absent"}),

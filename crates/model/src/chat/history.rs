@@ -98,7 +98,11 @@ pub fn describe_tools(messages: &mut Vec<Value>, tools: &Value, format: &ToolFor
 /// gets it, so that the cached prefix does not depend on the schema.
 pub fn describe_response_schema(messages: &mut [Value], schema: &Value) {
     if let Some(message) = messages.iter_mut().rfind(|message| message["role"] == "user") {
-        append_content(message, "\n\n", &format!("Answer in JSON that matches this schema: {}", format_json(schema)));
+        let instruction = match *schema == json!({"type": "object"}) {
+            true => "Answer with a JSON object.".to_owned(),
+            false => format!("Answer in JSON that matches this schema: {}", format_json(schema)),
+        };
+        append_content(message, "\n\n", &instruction);
     }
 }
 

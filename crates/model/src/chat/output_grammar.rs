@@ -53,6 +53,9 @@ impl GrammarBuilder<'_> {
 
     /// The JSON is on one line: free whitespace costs tokens, and lets a model loop.
     fn add_json(&mut self, schema: &Value, is_strict: bool) -> Result<String, ChatError> {
+        if let Some(reason) = schema::find_oversized_part(schema) {
+            return Err(ChatError::Schema(reason));
+        }
         if schema::is_infinite(schema) {
             return Err(ChatError::Schema(
                 "no finite value matches it, since a required part refers to itself".to_owned(),

@@ -1,10 +1,13 @@
 //! What the parser and the grammar need to know about a tool's JSON schema.
 
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 /// Bounds the walk of a schema whose references form a cycle.
 const MAX_VISITED_SCHEMA_COUNT: usize = 4096;
 const MAX_SCHEMA_DEPTH: usize = 64;
+/// The time and memory to compile an object or a pattern are quadratic in its size.
+const MAX_PROPERTY_COUNT: usize = 1000;
+const MAX_PATTERN_BYTES: usize = 2048;
 /// Keywords that restrict no value.
 const ANNOTATIONS: [&str; 10] =
     ["title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id", "$defs", "definitions"];
@@ -53,6 +56,21 @@ fn has_only_cyclic_paths<'a>(
     let result = required_parts.any(&mut is_cyclic) || unions.any(|members| members.iter().all(&mut is_cyclic));
     ancestors.pop();
     result
+}
+
+/// Explains why some part of `schema` is too large to compile.
+pub fn find_oversized_part(schema: &Value) -> Option<String> {
+    let property_count = schema["properties"].as_object().map_or(0, Map::len);
+    if property_count > MAX_PROPERTY_COUNT {
+        return Some(format!("an object has {property_count} properties; the limit is {MAX_PROPERTY_COUNT}"));
+    }
+    let name_patterns = schema["patternProperties"].as_object().into_iter().flat_map(Map::keys);
+    let pattern_bytes: usize = name_patterns.map(String::len).chain(schema["pattern"].as_str().map(str::len)).sum();
+    if pattern_bytes > MAX_PATTERN_BYTES {
+        return Some(format!("a pattern has {pattern_bytes} bytes; the limit is {MAX_PATTERN_BYTES}"));
+    }
+    let fields = schema.as_object().into_iter().flat_map(Map::values);
+    fields.chain(schema.as_array().into_iter().flatten()).find_map(find_oversized_part)
 }
 
 /// Expands references and unions. A value that matches one of the results matches `schema`.

@@ -121,5 +121,9 @@ pub fn build_error_body(error: &ApiError) -> Value {
         status if status.is_server_error() => "api_error".into(),
         _ => body["error"]["type"].take(),
     };
+    // On this code, the SDK's tool runner repeats the request without a server-side thread.
+    if error.parameter.as_deref() == Some("thread") {
+        body["error"]["details"] = json!({"error_code": "thread_unsupported_request"});
+    }
     body
 }
