@@ -21,6 +21,7 @@ the day; `docs/` has the current ones.
 ## Models
 
 - [One description for every model format](model-formats.md)
+- [Verifying and transferring a hub's files](hub-transfers.md)
 - [Synthetic models that behave like real ones](synthetic-models.md)
 - [Tokenizer, chat templates and output parsing](tokenizer-and-chat.md)
 
@@ -65,6 +66,7 @@ the day; `docs/` has the current ones.
 - [The dashboard and the chat page](dashboard.md)
 - [Pause, drain and changes of model](owner-controls.md)
 - [Input as people type it](input.md)
+- [macOS and Windows without such a machine](other-systems.md)
 
 ## Testing
 

@@ -38,3 +38,14 @@ A shortage that may have moved layers is withdrawn only after ten better minutes
 The case first ran its loops in the node's session, and missed its five minutes there: the old chain's streams need minutes to finish at that
 speed. Applications run in other sessions, so the case now does too. It then still missed, and the delay before publishing was cut. The margin is thin: the trial
 takes 150 s, the wait for a search up to 30, and the drain as long as the longest running answer.
+
+## Long steps
+
+The throttle's pause was capped at 1 s, so a real-size step of 390 ms took 28% of a busy machine instead of 6%. Removing the cap
+alone would block the compute thread's commands for 6 s, and keep it asleep after the owner had finished. The pause is now
+taken in slices of 250 ms, each with a new sample. A sample that includes the step sees the owner at half of the core and
+allows 40%, so those ticks are discarded.
+
+A simulated core gives 5.8 to 6.2% for steps of 1 ms to 3 s. With steps of 390 ms beside a busy loop, on a core that other jobs
+used too, three alternating runs gave 15.2, 10.5 and 20.8% before, and 8.5, 6.4 and 6.6% after. An earlier attempt with the loop in
+another session was discarded: it gave 0.9 to 47% before and 2.2 to 99% after, for a cause that was not found.
