@@ -49,7 +49,7 @@ impl Pool {
             };
             (build_node_id(index), node)
         };
-        Self { nodes: fleet.machines.iter().enumerate().map(build_node).collect(), hops: Default::default() }
+        Self { nodes: fleet.machines.iter().enumerate().map(build_node).collect(), ..Self::default() }
     }
 
     /// Gives the model's file to the node `id`.

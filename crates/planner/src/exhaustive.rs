@@ -238,7 +238,7 @@ fn the_search_is_within_two_percent_of_exhaustive_search() {
             search_single_chain(context, context.list_hosts(|_| true), case.workload.session_count, 0)
         };
         let plan_from = |hops| {
-            let pool = &mut Pool { hops, nodes: case.pool.nodes.clone() };
+            let pool = &mut Pool { hops, ..case.pool.clone() };
             plan_formation(&case.workload, pool, |hop| case.pool.hops[&hop].link)
                 .ok()
                 .map(|mut change| change.added.remove(0))

@@ -85,12 +85,14 @@ pub type Hop = (NodeId, NodeId);
 pub struct Pool {
     pub nodes: BTreeMap<NodeId, PoolNode>,
     pub hops: BTreeMap<Hop, HopMeasurement>,
+    /// Why each of these nodes is not present although it runs, such as a pause that gossip has not delivered yet.
+    pub exclusions: BTreeMap<NodeId, String>,
 }
 
 impl Pool {
     /// A pool of measured nodes, with the known errors of their measurements corrected.
     pub fn from_measurements(nodes: BTreeMap<NodeId, PoolNode>, hops: BTreeMap<Hop, HopMeasurement>) -> Self {
-        let mut pool = Self { nodes, hops };
+        let mut pool = Self { nodes, hops, exclusions: BTreeMap::new() };
         pool.correct_access_links();
         pool.average_similar_speeds();
         pool

@@ -334,7 +334,10 @@ fn describe_repair_cause(context: &Context, layout: &ChainLayout) -> String {
         Some(node) if node.is_present && is_over_budget(&layout.stages, id, node.budget_bytes) => {
             Some(format!("{} lowered its budget", node.name))
         }
-        Some(node) => Some(format!("{} {}", node.name, node.describe_unavailability()?)),
+        Some(node) => Some(match context.pool.exclusions.get(&id) {
+            Some(reason) => format!("{} gave up its layers, because {reason}", node.name),
+            None => format!("{} {}", node.name, node.describe_unavailability()?),
+        }),
     };
     let causes: BTreeSet<String> = layout.stages.iter().filter_map(|stage| describe_node(stage.node)).collect();
     match causes.is_empty() {

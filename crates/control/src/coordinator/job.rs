@@ -170,6 +170,7 @@ impl PlanJob {
             (id, convert_facts(&member.facts, (member.link.uplink, member.link.downlink)))
         });
         let mut pool = Pool::from_measurements(nodes.collect(), self.hops.clone());
+        pool.exclusions.clone_from(&self.exclusions);
         for other in self.preconditions.workloads.iter().filter(|other| other.model != workload.model) {
             self.charge_pinned_shards(&mut pool, other);
         }
