@@ -24,6 +24,7 @@ fn text_that_only_resembles_markdown_is_unchanged() {
         "2*3*4",
         "2 * 3 * 4 and 2 *3*4",
         "(a+b)*(c+d)*(e+f) = π*r*r, 5%*2*3",
+        "长*宽*高, 5!*(a)*(b), x^* and y^*",
         "a**2+b**2 and 2**3**4",
         "src/**/*.js and lib/**/*.ts",
         "*.png,*.jpg and .*foo.*",

@@ -12,7 +12,7 @@ const MAX_DEPTH: usize = 32;
 const LINK_SCHEMES: [&str; 3] = ["http://", "https://", "mailto:"];
 /// A backslash before any other character belongs to a path, a pattern or a formula.
 const ESCAPABLE_CHARACTERS: [char; 7] = ['*', '_', '`', '|', '#', '~', '$'];
-/// Scripts from Thai on may have no spaces between words, so emphasis starts directly after a letter there.
+/// Scripts from Thai on may have no spaces between words, so bold text starts directly after a letter there.
 const FIRST_UNSPACED_CHARACTER: char = '\u{e00}';
 
 #[derive(Debug, Serialize)]
@@ -117,11 +117,13 @@ impl TreeBuilder<'_> {
     /// Delimiters are text where they are operators (`2*3*4`, `a**2+b**2`), wildcards (`src/**/*`), ranges (`1~2`) or
     /// part of a name (`__init__`).
     fn select_span_conversion(&self, tag: &'static str, delimiter_length: usize, range: &Range<usize>) -> Conversion {
-        let is_word_character = |character: char| character.is_alphanumeric() && character < FIRST_UNSPACED_CHARACTER;
+        let is_word_character = |character: char| {
+            character.is_alphanumeric() && (delimiter_length == 1 || character < FIRST_UNSPACED_CHARACTER)
+        };
         let (before, after) = (&self.source[..range.start], &self.source[range.end..]);
         let (delimiter, content) = self.source[range.clone()].split_at(delimiter_length);
         let is_literal = matches!(delimiter, "__" | "~")
-            || before.ends_with(|character| is_word_character(character) || ")]}%/.".contains(character))
+            || before.ends_with(|character| is_word_character(character) || ")]}%/.!^°".contains(character))
             || (delimiter_length == 1 && (after.starts_with(is_word_character) || content.starts_with(['.', '/'])));
         match is_literal {
             true => Conversion::LiteralDelimiters { delimiter_length },
