@@ -11,7 +11,7 @@ use crate::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{ChainId, ContentHash, GenerationError, GenerationEvent, GenerationRequest, NodeId};
+use layerpool_types::{ChainId, ContentHash, GenerationError, GenerationEvent, GenerationRequest, NodeId, WaitReason};
 use relay::Relay;
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
 use tokio::{
@@ -144,6 +144,7 @@ impl Router {
                 loading_seen_at = Instant::now();
                 if !std::mem::replace(&mut has_reported_wait, true) {
                     _ = relay.client.send(GenerationEvent::Queued { position: 0 }).await;
+                    _ = relay.client.send(GenerationEvent::Waiting(WaitReason::ModelLoading)).await;
                 }
             }
             let waiting_since = relay.outage_start.borrow().unwrap_or(arrival_time);

@@ -123,6 +123,8 @@ pub struct PrefillProgress {
 /// Why an accepted request makes no progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WaitReason {
+    /// No chain serves yet, and one is loading.
+    ModelLoading,
     /// A machine of the request's chain is unreachable or restarting.
     StageUnavailable,
     /// The request's KV pages are being read from disk or from another machine.
@@ -137,6 +139,7 @@ impl WaitReason {
     /// The stable identifier that clients see.
     pub fn get_code(self) -> &'static str {
         match self {
+            Self::ModelLoading => "model-loading",
             Self::StageUnavailable => "stage-unavailable",
             Self::ReadingPages => "reading-pages",
             Self::Preempted => "preempted",

@@ -49,7 +49,7 @@ testPage("a long prompt shows its progress and the expected wait", async (page) 
   await page.goto(SCRIPTED_CHAT_URL);
   await sendMessage(page, `[wait 2] [prefill 1200] ${"word ".repeat(6000)}[[Late]]`);
   await page.getByText("2 ahead of you").waitFor();
-  await page.getByText(/Reading your conversation: \d+ of 30,0\d\d tokens. About \d\d minutes left/).waitFor();
+  await page.getByText(/Reading your conversation: \d\d+ of 30,0\d\d tokens. About \d\d minutes left/).waitFor();
   assert.ok(await page.getByRole("progressbar").evaluate((bar) => bar.value > 0));
 });
 

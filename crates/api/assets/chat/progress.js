@@ -5,6 +5,7 @@ import { formatCount, formatRoundedDuration } from "../format.js";
 /** @import {StreamEvent} from "./stream.js" */
 
 const WAIT_NOTICES = new Map([
+  ["model-loading", "The model is loading, which can take several minutes. The answer starts by itself."],
   ["stage-unavailable", "A machine that the model needs is not responding. The answer continues by itself."],
   ["reading-pages", "Recalling this conversation…"],
   ["resuming", "Resuming the answer…"],
@@ -21,7 +22,8 @@ export class ProgressTracker {
    */
   describeEvent({ name, value }) {
     if (name === "queue-position") {
-      const text = value ? `Waiting in the queue, with ${value} ahead of you.` : "You are next, once another answer ends.";
+      if (value === 0) return { notice: "Starting…", progress: null };
+      const text = value > 1 ? `Waiting in the queue, with ${value} ahead of you.` : "You are next, once another answer ends.";
       return { notice: text + describeRemainder(this.#estimateQueueSeconds(value)), progress: null };
     }
     if (name === "prefill") {
@@ -39,7 +41,7 @@ export class ProgressTracker {
     const time = performance.now() / 1000;
     this.#queueStart ??= { time, position };
     const advanceCount = this.#queueStart.position - position;
-    return advanceCount > 0 ? ((position + 1) * (time - this.#queueStart.time)) / advanceCount : null;
+    return advanceCount > 0 ? (position * (time - this.#queueStart.time)) / advanceCount : null;
   }
 }
 

@@ -300,6 +300,7 @@ async fn waiting_request_fails_when_another_model_activates() {
     cluster.table.send_modify(|table| table.loading_models.push(MODEL_HASH));
     let mut events = cluster.submit_request(0, &make_request(&mut random, &[], 10, 5));
     assert_eq!(events.recv().await, Some(GenerationEvent::Queued { position: 0 }));
+    assert_eq!(events.recv().await, Some(GenerationEvent::Waiting(layerpool_types::WaitReason::ModelLoading)));
 
     let chain = cluster.build_chain(1, &[(0, 0)]);
     let first_node = chain.stages[0].node;
