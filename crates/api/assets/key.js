@@ -45,14 +45,16 @@ function askForKey(reason) {
   const field = Object.assign(createElement("input"), { type: "password", required: true, pattern: "[ -~]+" });
   const label = createElement("label", "", "Enter the key that you were given.", field);
   const notice = getKey() && createElement("p", "notice error", reason);
-  const form = createElement("form", "", notice, label, createElement("button", "primary", "Continue"));
+  const buttons = [createButton("quiet", "Close", () => dialog.close()), createElement("button", "primary", "Continue")];
+  const form = createElement("form", "", notice, label, createElement("footer", "", buttons));
   form.onsubmit = (event) => {
     event.preventDefault();
     // People also paste the whole link.
     localStorage.setItem("key", field.value.replace(/^.*#key=/, "").trim());
     location.reload();
   };
-  openDialog(form).addEventListener("close", () => (isDialogDismissed = true));
+  const dialog = openDialog(form);
+  dialog.addEventListener("close", () => (isDialogDismissed = true));
 }
 
 /**

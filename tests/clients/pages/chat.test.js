@@ -97,7 +97,7 @@ testPage("text files are attached in any Unicode encoding, and other files are r
     "logo.png": Buffer.from([0x89, 0x50, 0x4e, 0x47, 0]),
     "huge.txt": Buffer.alloc(3_000_000, "a"),
   };
-  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Attach a text file")]);
+  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Attach file")]);
   await chooser.setFiles(Object.entries(files).map(([name, buffer]) => ({ name, buffer, mimeType: "text/plain" })));
   await page.getByText(/logo.png” is not plain text.*huge.txt” has 3 MB, and a file may have 2 MB/).waitFor();
   await page.reload();

@@ -154,6 +154,7 @@ testPage("a handover pauses without an outage, and is not offered where it canno
   await page.locator("#machines li", { hasText: "this machine" }).getByText("indispensable").waitFor();
   await assert.rejects(neededNode.runCli("pause", "--handover"), /was not paused/);
   await page.locator("#local-state").getByText("available").waitFor();
+  await page.locator("#notices:empty").waitFor({ state: "attached" });
   await clickButton(page, "Pause");
   await page.getByText("nobody gets an answer until it resumes").waitFor();
   assert.deepEqual(await page.locator("dialog button").allTextContents(), ["Cancel", "Pause now"]);

@@ -29,7 +29,7 @@ export class Editor {
     const { field, element } = this;
     const fileInput = Object.assign(createElement("input"), { type: "file", multiple: true, hidden: true });
     fileInput.onchange = () => this.attachFiles([...(fileInput.files ?? [])]).then(() => (fileInput.value = ""));
-    const attachButton = createButton("quiet", "Attach a text file", () => fileInput.click());
+    const attachButton = Object.assign(createButton("quiet", "Attach file", () => fileInput.click()), { title: "A plain text file" });
     element.append(this.#attachmentList, field, this.#problem, createElement("footer", "", fileInput, attachButton, controls));
     element.onsubmit = (event) => {
       event.preventDefault();

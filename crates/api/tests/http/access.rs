@@ -52,7 +52,7 @@ async fn shared_listener_needs_the_chat_key_and_cannot_administer() {
         assert_eq!(fetch_status_code(build_shared(Method::GET, path).bearer_auth(&reply.chat_key)).await, 200);
     }
     assert_eq!(fetch_status_code(build_shared(Method::POST, CHAT_PATH)).await, 401);
-    for path in ["/", "/chat", "/assets/chat.js", "/health"] {
+    for path in ["/", "/chat", "/assets/chat/main.js", "/health"] {
         assert_eq!(fetch_status_code(build_shared(Method::GET, path)).await, 200, "{path}");
     }
     let request = build_shared(Method::GET, "/admin/access").bearer_auth(fixture.server.get_admin_key());
