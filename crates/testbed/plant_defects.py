@@ -41,9 +41,10 @@ DEFECTS = {
     # A stream whose chain fails accepts the frames of the next epoch's chain. The router and the API both prevent it.
     "foreign-epoch": Defect(
         [
-            Edit("crates/pipeline/src/router.rs", "is_final || relay.has_started ||", "is_final ||"),
-            Edit("crates/api/src/openai/completion.rs", "{ position } if !is_started", "{ position }"),
-            Edit("crates/api/src/openai/completion.rs", "cached_tokens } if !is_started", "cached_tokens }"),
+            Edit("crates/pipeline/src/router.rs", ".filter(|_| !relay.output.tokens.is_empty())", ".filter(|_| false)"),
+            Edit("crates/pipeline/src/router/relay.rs", "self.output.tokens.clone()", "Vec::new()"),
+            Edit("crates/api/src/generation/completion.rs", "{ position } if !is_started", "{ position }"),
+            Edit("crates/api/src/generation/completion.rs", "cached_tokens } if !is_started", "cached_tokens }"),
         ],
         "empty-disk",
         "SingleEpoch",
@@ -60,7 +61,7 @@ DEFECTS = {
         "ExactOutput",
     ),
     "dropped-final-event": Defect(
-        [Edit("crates/api/src/openai/response.rs", "(encode_event(error.build_body()), true)", "(keep_alive(), true)")],
+        [Edit("crates/api/src/generation/response.rs", "(encoder.encode_error(completion, &error), true)", "(String::new(), true)")],
         "kill",
         "ExplicitEnd",
     ),
@@ -68,6 +69,18 @@ DEFECTS = {
         [Edit("crates/control/src/storage.rs", "pub struct Storage {", SKIPPED_SYNC + "pub struct Storage {")],
         "blackout",
         "DurablePlan",
+    ),
+    # A stage accepts the stored KV of other tokens.
+    "stale-page": Defect(
+        [
+            Edit(
+                "crates/page-store/src/key.rs",
+                '"layerpool page encryption", &self.chained_hash',
+                '"layerpool page encryption", &[]',
+            )
+        ],
+        "corrupt-pages",
+        "ExactOutput",
     ),
     "uncounted-cache": Defect(
         [Edit("crates/planner/src/memory.rs", "sum::<u64>() * cached_tokens", "sum::<u64>() * cached_tokens.min(1)")],

@@ -56,7 +56,7 @@ pub async fn run_durability(options: DurabilityOptions) -> Result<()> {
         experiment.run_scenario(scenario).await?;
     }
     let record_path = testbed.get_log_path("requests").with_extension("jsonl");
-    write_json_lines(&record_path, &experiment.records)?;
+    write_json_lines(&record_path, &experiment.into_answers())?;
     drop(cluster);
     let mut command = Command::new(&cluster_options.binary);
     print!("{}", run_to_completion(command.args(["reference", &model_argument, "--check"]).arg(record_path))?);

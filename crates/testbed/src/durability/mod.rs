@@ -55,7 +55,7 @@ pub struct Experiment<'a> {
     cluster: &'a mut Cluster,
     sizes: ScenarioSizes,
     last_seed: u32,
-    pub records: Vec<RequestRecord>,
+    records: Vec<RequestRecord>,
 }
 
 struct OpenStream {
@@ -86,6 +86,15 @@ impl<'a> Experiment<'a> {
             Scenario::Preemption => self.time_preemption().await,
             Scenario::WorkingDay => self.run_working_day().await,
         }
+    }
+
+    /// The output of an unfinished stream becomes the answer to the same request with a lower `max_tokens`.
+    pub fn into_answers(mut self) -> Vec<RequestRecord> {
+        self.records.retain(|record| !record.logprobs.is_empty());
+        for record in self.records.iter_mut().filter(|record| record.finish_reason.is_none()) {
+            (record.request["max_tokens"], record.finish_reason) = (record.logprobs.len().into(), Some("length".into()));
+        }
+        self.records
     }
 
     fn create_client(&self) -> ChatClient {

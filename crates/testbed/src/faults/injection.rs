@@ -1,6 +1,6 @@
 //! The faults, and how each is undone.
 
-use super::disk::{copy_directory, list_shard_files};
+use super::disk::{copy_directory, list_page_files, list_shard_files};
 use super::harness::Harness;
 use crate::{Network, Node, run_to_completion};
 use anyhow::{Context, Result, ensure};
@@ -41,6 +41,8 @@ pub enum FaultKind {
     FullDisk,
     /// A restart with damaged shard files
     CorruptShard,
+    /// A restart with damaged and swapped files of KV pages
+    CorruptPages,
     /// The wall clock jumps by up to a year, and back
     ClockJump,
     /// A copy of the data directory runs on another host
@@ -61,7 +63,15 @@ pub struct ActiveFault {
 impl FaultKind {
     /// Whether the node keeps answering with a current view of the cluster.
     pub fn leaves_node_reachable(self) -> bool {
-        matches!(self, Self::FullDisk | Self::ClockJump | Self::HopCut | Self::SmallerMemory | Self::CorruptShard)
+        matches!(
+            self,
+            Self::FullDisk
+                | Self::ClockJump
+                | Self::HopCut
+                | Self::SmallerMemory
+                | Self::CorruptShard
+                | Self::CorruptPages
+        )
     }
 }
 
@@ -133,6 +143,14 @@ impl Harness {
                 self.corrupt_shards(node_index)?;
                 self.start_nodes(&[node_index]).await?;
             }
+            FaultKind::CorruptPages => {
+                // The node is frozen and not killed meanwhile, so that its outage is short enough to keep its plan.
+                self.pause_node(node_index)?;
+                self.corrupt_pages(node_index)?;
+                self.resume_node(node_index)?;
+                self.kill_node(node_index);
+                self.start_nodes(&[node_index]).await?;
+            }
             FaultKind::ClockJump => {
                 let offset_seconds = *CLOCK_OFFSETS_SECONDS.choose(&mut self.random).expect("not empty");
                 set_clock_offset(&self.cluster.nodes[node_index], offset_seconds)?;
@@ -165,7 +183,7 @@ impl Harness {
             FaultKind::Partition | FaultKind::OutboundLoss | FaultKind::InboundLoss | FaultKind::HopCut => {
                 self.testbed.get_network()?.heal_partitions()
             }
-            FaultKind::AddressChange | FaultKind::CorruptShard => Ok(()),
+            FaultKind::AddressChange | FaultKind::CorruptShard | FaultKind::CorruptPages => Ok(()),
             FaultKind::FullDisk => self.get_disk(node_index).free_space(),
             FaultKind::ClockJump => set_clock_offset(&self.cluster.nodes[node_index], 0),
             FaultKind::CopiedDirectory => {
@@ -210,6 +228,24 @@ impl Harness {
                 _ => bytes.iter_mut().skip(offset).take(1).for_each(|byte| *byte ^= 0x40),
             }
             std::fs::write(path, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Damages every page file: with a flipped bit, a torn write, or the intact contents of the previous file.
+    fn corrupt_pages(&mut self, node_index: usize) -> Result<()> {
+        let mut previous_bytes = Vec::new();
+        for (index, path) in list_page_files(&self.cluster.nodes[node_index].data_directory).iter().enumerate() {
+            let original_bytes = std::fs::read(path)?;
+            let (mut bytes, offset) = (original_bytes.clone(), original_bytes.len() / 2);
+            match index % 16 {
+                0 => bytes.truncate(offset),
+                1 => bytes[offset..].fill(0),
+                2 => bytes.iter_mut().skip(offset).take(1).for_each(|byte| *byte ^= 0x40),
+                _ => bytes = previous_bytes,
+            }
+            std::fs::write(path, bytes)?;
+            previous_bytes = original_bytes;
         }
         Ok(())
     }

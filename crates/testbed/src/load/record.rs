@@ -3,12 +3,13 @@
 use crate::Endpoint;
 use anyhow::{Result, ensure};
 use eventsource_stream::{EventStreamError, Eventsource};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
@@ -61,6 +62,8 @@ pub struct RequestRecord {
     pub outcome: Outcome,
     /// The arrival of each chunk that carried text.
     pub chunk_times: Vec<f64>,
+    /// The arrival of the first comment that says that a stage is unavailable.
+    pub outage_notice_time: Option<f64>,
     pub text: String,
     pub logprobs: Vec<Value>,
     /// Every distinct `system_fingerprint`. A chunk without one adds the empty string.
@@ -141,7 +144,13 @@ impl ChatClient {
                 Err(_) => Outcome::TimedOut,
             };
         }
-        let mut events = response.into_body().into_data_stream().eventsource();
+        let notice_time = OnceLock::new();
+        let body = response.into_body().into_data_stream().inspect_ok(|bytes| {
+            if String::from_utf8_lossy(bytes).lines().any(|line| line.starts_with(": waiting") && line.contains("stage-unavailable")) {
+                notice_time.get_or_init(get_unix_time);
+            }
+        });
+        let mut events = body.eventsource();
         let mut outcome = Outcome::Truncated;
         loop {
             let data = match tokio::time::timeout(self.event_timeout, events.next()).await {
@@ -151,6 +160,7 @@ impl ChatClient {
                 Ok(Some(Err(error))) => return Outcome::Malformed(error.to_string()),
                 Err(_) => return Outcome::TimedOut,
             };
+            record.outage_notice_time = notice_time.get().copied();
             let chunk_count = record.chunk_times.len();
             if let Err(error) = record.apply_event(&data, &mut outcome) {
                 return Outcome::Malformed(format!("{error}: {data}"));

@@ -2,6 +2,7 @@
 
 mod clients;
 mod disks;
+mod durability;
 mod isolation;
 mod maintenance;
 mod outages;
@@ -21,12 +22,20 @@ const SETTLE_DURATION: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Case {
-    /// Streams fail within 1 s of the death of a stage, and other chains are untouched
+    /// Streams are told within 1 s of the death of a stage, and fail when its repair is committed
     KilledStage,
-    /// Streams fail within 6 s when a stage is paused
+    /// The same within 6 s when a stage stays paused
     PausedStage,
-    /// Streams fail within 6 s when a stage is cut off
+    /// The same within 6 s when a stage stays cut off
     CutOffStage,
+    /// No stream fails when a stage is paused for 30 s beside a ready spare
+    ShortPause,
+    /// The same when it is cut off
+    ShortCutOff,
+    /// No stream fails when a stage loses power and restarts
+    ShortPowerLoss,
+    /// A conversation stays cached through a power cut, damage, a drain and a lost stage, until it is cleared
+    StoredPages,
     /// A spare that has the layers on disk takes over within detection + load time + 2 s
     SpareTakeover,
     /// The same when the dead stage was the leader
@@ -77,6 +86,8 @@ impl Case {
     pub fn get_topology(self) -> Topology {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
+            Self::ShortPause | Self::ShortCutOff | Self::StoredPages => Topology::Triple,
+            Self::ShortPowerLoss => Topology::Tight,
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
             Self::SpareTakeover | Self::LeaderTakeover | Self::CorruptLastCopy => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
@@ -96,6 +107,10 @@ impl Case {
             Self::KilledStage => stage_failures::time_stream_errors(harness, FaultKind::Kill, 1.0).await,
             Self::PausedStage => stage_failures::time_stream_errors(harness, FaultKind::Pause, 6.0).await,
             Self::CutOffStage => stage_failures::time_stream_errors(harness, FaultKind::OutboundLoss, 6.0).await,
+            Self::ShortPause => durability::outlast_outages(harness, FaultKind::Pause, 30).await,
+            Self::ShortCutOff => durability::outlast_outages(harness, FaultKind::OutboundLoss, 30).await,
+            Self::ShortPowerLoss => durability::outlast_outages(harness, FaultKind::PowerLoss, 3).await,
+            Self::StoredPages => durability::follow_stored_pages(harness).await,
             Self::SpareTakeover => stage_failures::time_spare_takeover(harness, false).await,
             Self::LeaderTakeover => stage_failures::time_spare_takeover(harness, true).await,
             Self::CorruptLastCopy => stage_failures::corrupt_last_copies(harness).await,

@@ -16,12 +16,15 @@ use std::time::{Duration, Instant};
 
 /// The limit on detecting a killed stage.
 const DETECTION_SECONDS: f64 = 1.0;
+/// How long a stream may wait for an absent stage that is not replaced.
+const ABSENCE_TIMEOUT_SECONDS: f64 = 60.0;
 const TAKEOVER_MARGIN_SECONDS: f64 = 2.0;
 
 /// Fails a first, a middle and a last stage in turn while every slot streams.
 pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_seconds: f64) -> Result<String> {
     harness.form_cluster().await?;
     let (mut longest_seconds, mut failed_count, mut untouched_count) = (0.0f64, 0, 0);
+    let mut latest_error_seconds = 0.0f64;
     for position_share in [0.0, 0.5, 0.99] {
         let status = harness.wait_until_settled().await?;
         let stage_nodes = harness.list_stage_nodes(status.chains.first())?;
@@ -47,21 +50,39 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
         let failed: Vec<_> = records.iter().filter(|record| record.has_failed()).collect();
         ensure!(failed.len() == affected_slots as usize, "{} streams failed, expected {affected_slots}", failed.len());
         for record in &failed {
-            let seconds = record.end_time - fault_time;
+            let seconds = record.outage_notice_time.unwrap_or(record.end_time) - fault_time;
             ensure!(matches!(record.outcome, Outcome::ErrorEvent(_)), "a stream ended with {:?}", record.outcome);
             ensure!(
                 seconds <= limit_seconds,
-                "a stream got its error after {seconds:.2} s, expected {limit_seconds} s at most"
+                "a stream was told of the outage after {seconds:.2} s, expected {limit_seconds} s at most"
             );
             longest_seconds = longest_seconds.max(seconds);
+            let timeout_time = fault_time + seconds + ABSENCE_TIMEOUT_SECONDS;
+            let decision_time = find_repair_time(harness, &status, &record.node, fault_time)
+                .map_or(timeout_time, |time| time.min(timeout_time));
+            let delay_seconds = record.end_time - decision_time;
+            ensure!(
+                delay_seconds <= 1.0,
+                "a stream got its error {delay_seconds:.2} s after the repair or the timeout, expected 1 s at most"
+            );
+            latest_error_seconds = latest_error_seconds.max(record.end_time - fault_time);
         }
         (failed_count, untouched_count) = (failed_count + failed.len(), untouched_count + open_count - failed.len());
         harness.undo_fault(fault).await?;
     }
     ensure!(untouched_count > 0, "the case needs a plan with several chains");
     Ok(format!(
-        "{failed_count} streams got their error within {longest_seconds:.3} s; {untouched_count} on other chains completed"
+        "{failed_count} streams were told within {longest_seconds:.3} s and failed within {latest_error_seconds:.1} s; \
+         {untouched_count} on other chains completed"
     ))
+}
+
+/// When `host` first reported a chain that is newer than those of `earlier`.
+fn find_repair_time(harness: &Harness, earlier: &ClusterStatus, host: &str, fault_time: f64) -> Option<f64> {
+    let history = harness.recorder.lock();
+    let mut observations = history.observations.iter().filter(|entry| entry.host == host && entry.time > fault_time);
+    let has_repair = |status: &ClusterStatus| status.epoch > earlier.epoch || !status.pending_chains.is_empty();
+    observations.find(|entry| has_repair(&entry.status)).map(|entry| entry.time)
 }
 
 /// Node 2 joins last, so that the creator is the leader and a stage. Returns when background copying has finished.

@@ -1,0 +1,139 @@
+//! Cases in which streams outlast an outage, and conversations outlast the memory that held them.
+
+use super::check_same_plan;
+use crate::durability::{Conversation, wait_until_copied};
+use crate::faults::harness::{HANG_TIMEOUT, RECOVERY_TIMEOUT};
+use crate::faults::{FaultKind, Harness, list_page_files};
+use crate::load::{ChatClient, get_unix_time};
+use crate::wait_until;
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use std::time::Duration;
+
+/// From the end of an outage until tokens flow.
+const RESUMPTION_SECONDS: f64 = 3.0;
+
+/// Fails each stage in turn for `outage_seconds` while every slot streams, and with a request in the queue.
+pub async fn outlast_outages(harness: &mut Harness, kind: FaultKind, outage_seconds: u64) -> Result<String> {
+    let status = harness.form_settled_cluster().await?;
+    let (mut longest_seconds, mut stream_count) = (0.0f64, 0);
+    for target in harness.list_stage_nodes(&status.chains)? {
+        let client_index = harness.list_other_nodes(&[target])[0];
+        let mut streams: Vec<_> =
+            (0..harness.get_session_count()).map(|_| harness.send_request(client_index, 200, 200)).collect();
+        try_join_all(streams.iter_mut().map(|progress| progress.changed())).await?;
+        harness.send_request(client_index, 200, 4);
+        let fault_time = get_unix_time();
+        let fault = harness.inject_fault(kind, target, target).await?;
+        harness.monitor_nodes(Duration::from_secs(outage_seconds)).await?;
+        harness.undo_fault(fault).await?;
+        let return_time = get_unix_time();
+        harness.check_no_request_failed(fault_time).await?;
+        let records = harness.collect_requests(return_time).await;
+        let open_records: Vec<_> = records.iter().filter(|record| record.chunk_times[0] < fault_time).collect();
+        ensure!(
+            open_records.len() == streams.len(),
+            "{} streams spanned the outage, expected {}",
+            open_records.len(),
+            streams.len()
+        );
+        for record in open_records {
+            let seconds = record.measure_resumption(return_time).context("a stream has no token after the outage")?;
+            ensure!(
+                seconds <= RESUMPTION_SECONDS,
+                "a stream resumed after {seconds:.2} s, expected {RESUMPTION_SECONDS} s at most"
+            );
+            (longest_seconds, stream_count) = (longest_seconds.max(seconds), stream_count + 1);
+        }
+        check_same_plan(&harness.wait_until_recovered().await?, &status)?;
+    }
+    Ok(format!("{stream_count} streams resumed within {longest_seconds:.2} s of an outage of {outage_seconds} s"))
+}
+
+/// One conversation continues through faults, each of which must keep or lose its pages as stated.
+pub async fn follow_stored_pages(harness: &mut Harness) -> Result<String> {
+    let status = harness.form_settled_cluster().await?;
+    harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
+    let mut conversation = Conversation::new(1);
+    send_turn(harness, &mut conversation, 300).await?;
+    let mut stranger = Conversation { seed: 2, turns: conversation.turns.clone() };
+    check_follow_up(harness, &mut stranger, "another scope's turn", false).await?;
+    check_disks_have_no_text(harness, &conversation)?;
+
+    let select_stage = |harness: &Harness, chains| {
+        harness.list_stage_nodes(chains)?.into_iter().find(|&index| index != 0).context("node 0 is the only stage")
+    };
+    let stage = select_stage(harness, &status.chains)?;
+    wait_until_copied(&harness.cluster.list_endpoints()).await?;
+    let fault = harness.inject_fault(FaultKind::Blackout, 0, 0).await?;
+    harness.undo_fault(fault).await?;
+    check_follow_up(harness, &mut conversation, "a power cut", true).await?;
+
+    wait_until_copied(&harness.cluster.list_endpoints()).await?;
+    harness.inject_fault(FaultKind::CorruptPages, stage, stage).await?;
+    check_follow_up(harness, &mut conversation, "damage to one stage's pages", true).await?;
+
+    let status = harness.wait_until_recovered().await?;
+    let stage = select_stage(harness, &status.chains)?;
+    harness.cluster.nodes[stage].run_cli(&["drain"])?;
+    check_follow_up(harness, &mut conversation, "a drain", true).await?;
+    harness.cluster.nodes[stage].run_cli(&["resume"])?;
+
+    let status = harness.wait_until_settled().await?;
+    wait_until_copied(&harness.cluster.list_endpoints()).await?;
+    let stage = select_stage(harness, &status.chains)?;
+    let fault = harness.inject_fault(FaultKind::Kill, stage, stage).await?;
+    check_follow_up(harness, &mut conversation, "the loss of a stage", true).await?;
+
+    harness.cluster.nodes[0].run_cli(&["cache", "clear"])?;
+    let table = harness.cluster.nodes[0].run_cli(&["cache"])?;
+    ensure!(table.contains("no answer"), "`layerpool cache` does not mark the absent node: {table}");
+    ensure!(!list_page_files(&harness.cluster.nodes[stage].data_directory).is_empty(), "the absent node has no pages");
+    harness.undo_fault(fault).await?;
+    let check_empty = async || {
+        let file_count = harness.cluster.nodes.iter().flat_map(|node| list_page_files(&node.data_directory)).count();
+        ensure!(file_count == 0, "{file_count} page files remain");
+        Ok(())
+    };
+    wait_until("every disk is cleared", RECOVERY_TIMEOUT, check_empty).await?;
+    for index in harness.list_started_nodes() {
+        harness.get_disk(index).fill_space()?;
+    }
+    check_follow_up(harness, &mut conversation, "`layerpool cache clear`", false).await?;
+    check_follow_up(harness, &mut conversation, "a turn with full disks", true).await?;
+    Ok("a conversation stayed cached through a power cut, damaged pages, a drain and a lost stage, until it was cleared".into())
+}
+
+async fn send_turn(harness: &mut Harness, conversation: &mut Conversation, byte_count: usize) -> Result<()> {
+    harness.wait_until_recovered().await?;
+    conversation
+        .send_message(&ChatClient::new(&harness.cluster.nodes[0].endpoint, HANG_TIMEOUT), byte_count, 8)
+        .await?;
+    harness.recorder.lock().requests.extend(conversation.turns.last().cloned());
+    Ok(())
+}
+
+async fn check_follow_up(
+    harness: &mut Harness,
+    conversation: &mut Conversation,
+    event: &str,
+    is_hit: bool,
+) -> Result<()> {
+    send_turn(harness, conversation, 20).await?;
+    let (cached_count, computed_count) = conversation.list_hits().next_back().context("the answer has no usage")?;
+    let expected_count = if is_hit { computed_count } else { 0 };
+    ensure!(
+        cached_count == expected_count,
+        "after {event}, {cached_count} tokens were cached, expected {expected_count}"
+    );
+    Ok(())
+}
+
+fn check_disks_have_no_text(harness: &Harness, conversation: &Conversation) -> Result<()> {
+    let text = conversation.turns[0].request["messages"][0]["content"].as_str().context("the message has no text")?;
+    let mut command = std::process::Command::new("grep");
+    command.args(["-rlF", &text[..40]]).args(harness.cluster.nodes.iter().map(|node| &node.data_directory));
+    let paths = command.output()?.stdout;
+    ensure!(paths.is_empty(), "the prompt is in {}", String::from_utf8_lossy(&paths));
+    Ok(())
+}
