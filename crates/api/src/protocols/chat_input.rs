@@ -141,6 +141,27 @@ pub fn take_text(fields: &mut Fields, name: &str) -> Result<Option<String>, ApiE
     }
 }
 
+/// Takes a tool's result. Nothing is refused, since the user cannot remove a result from the conversation: other JSON
+/// becomes text, and the model is told of each image or file that it cannot see.
+pub fn take_result_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
+    const MEDIA_TYPES: [&str; 8] =
+        ["image", "image_url", "input_image", "input_audio", "audio", "file", "input_file", "document"];
+    let is_part =
+        |part: &Value| part["type"].as_str().is_some_and(|name| name.ends_with("text") || MEDIA_TYPES.contains(&name));
+    let convert_part = |part: &Value| match part["text"].as_str() {
+        Some(text) => text.to_owned(),
+        None => format!("[Content of type {} is omitted, because this model reads only text.]", part["type"]),
+    };
+    Ok(match fields.take_optional(name)? {
+        None => String::new(),
+        Some(Value::String(text)) => text,
+        Some(Value::Array(parts)) if parts.iter().any(is_part) => {
+            parts.iter().map(convert_part).collect::<Vec<_>>().join("\n")
+        }
+        Some(value) => value.to_string(),
+    })
+}
+
 fn convert_text_part(mut fields: Fields) -> Result<String, ApiError> {
     match fields.take_required::<String>("type")?.as_str() {
         "text" | "input_text" | "output_text" | "summary_text" | "reasoning_text" => fields.take_required("text"),

@@ -87,6 +87,20 @@ async fn final_assistant_message_is_continued_unless_a_new_one_is_requested() {
 }
 
 #[tokio::test]
+async fn no_tool_result_blocks_a_conversation() {
+    let mut fixture = Fixture::start_server(None).await;
+    for (content, expected) in [
+        (json!(null), "tool\n<|im_end|>"),
+        (json!([{"type": "cat"}]), r#"[{"type":"cat"}]"#),
+        (json!([{"type": "text", "text": "a"}, {"type": "image_url"}]), "a\n[Content of type \"image_url\" is omitted"),
+    ] {
+        let body = json!({"messages": [{"role": "tool", "content": content}]});
+        let prompt = fixture.start_job(CHAT_PATH, body).await.0.get_prompt_text();
+        assert!(prompt.contains(expected), "{prompt}");
+    }
+}
+
+#[tokio::test]
 async fn half_of_a_surrogate_pair_becomes_a_replacement_character() {
     let mut fixture = Fixture::start_server(None).await;
     let body = r#"{"prompt": "\ud83d\ude42 \\ud83d \uD83D\ud83d\ude42 \ude42\ud83d"}"#;

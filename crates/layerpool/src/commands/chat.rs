@@ -105,6 +105,7 @@ async fn stream_answer(client: &ApiClient, options: &ChatOptions, messages: &[Va
     let stream = client.stream_chat(body, |event| match event {
         ChatEvent::Queued { position: 0 } => {}
         ChatEvent::Queued { position } => print_notice(&format!("(waiting behind {position} in the queue)\n")),
+        ChatEvent::Waiting => print_notice("(waiting for the cluster)\n"),
         ChatEvent::Chunk(chunk) => {
             let choice = &chunk["choices"][0];
             print_notice(choice["delta"]["reasoning_content"].as_str().unwrap_or_default());

@@ -53,6 +53,7 @@ pub struct ReplyError {
 
 pub enum ChatEvent<'a> {
     Queued { position: u32 },
+    Waiting,
     Chunk(&'a Value),
 }
 
@@ -114,6 +115,8 @@ impl ApiClient {
             let line = line.context("the connection to the node broke")?.context("the stream ended without [DONE]")?;
             if let Some(position) = line.strip_prefix(": queue-position ") {
                 handle_event(ChatEvent::Queued { position: position.parse()? });
+            } else if line.starts_with(": waiting ") {
+                handle_event(ChatEvent::Waiting);
             } else if line == "data: [DONE]" {
                 return Ok(());
             } else if let Some(data) = line.strip_prefix("data: ") {

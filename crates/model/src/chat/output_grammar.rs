@@ -20,6 +20,12 @@ pub fn build_grammar(
     if !input.has_forced_format() && input.tools.iter().all(|tool| tool["function"]["strict"] != true) {
         return Ok(None);
     }
+    let tool_schemas = input.tools.iter().map(|tool| &tool["function"]["parameters"]);
+    let schemas = tool_schemas.chain(input.response_schema.iter().map(|response| &response.schema));
+    check_byte_count(schemas.clone().map(|schema| schema.to_string().len()).sum())?;
+    if let Some(reason) = schemas.into_iter().find_map(schema::find_oversized_part) {
+        return Err(ChatError::Schema(reason));
+    }
     let mut builder = GrammarBuilder { input, format, rules: COMMON_TERMINALS.to_owned(), rule_count: 0 };
     let reasoning_rule = builder.add_reasoning(reasoning)?;
     let answer_rule = builder.add_answer()?;
@@ -38,11 +44,7 @@ impl GrammarBuilder<'_> {
     fn add_rule(&mut self, attributes: &str, expression: &str) -> Result<String, ChatError> {
         self.rule_count += 1;
         self.rules += &format!("rule{}{attributes}: {expression}\n", self.rule_count);
-        if self.rules.len() > MAX_GRAMMAR_BYTES {
-            return Err(ChatError::Schema(format!(
-                "the schemas need a grammar of more than {MAX_GRAMMAR_BYTES} bytes"
-            )));
-        }
+        check_byte_count(self.rules.len())?;
         Ok(format!("rule{}", self.rule_count))
     }
 
@@ -53,9 +55,6 @@ impl GrammarBuilder<'_> {
 
     /// The JSON is on one line: free whitespace costs tokens, and lets a model loop.
     fn add_json(&mut self, schema: &Value, is_strict: bool) -> Result<String, ChatError> {
-        if let Some(reason) = schema::find_oversized_part(schema) {
-            return Err(ChatError::Schema(reason));
-        }
         if schema::is_infinite(schema) {
             return Err(ChatError::Schema(
                 "no finite value matches it, since a required part refers to itself".to_owned(),
@@ -222,6 +221,13 @@ impl GrammarBuilder<'_> {
         let choices: String =
             constants.map(|constant| format!("{} | ", quote_text(&format!("{constant}{end}")))).collect();
         self.add_rule("", &format!("{choices}{json} {}", quote_text(end)))
+    }
+}
+
+fn check_byte_count(byte_count: usize) -> Result<(), ChatError> {
+    match byte_count {
+        ..=MAX_GRAMMAR_BYTES => Ok(()),
+        _ => Err(ChatError::Schema(format!("the schemas need a grammar of more than {MAX_GRAMMAR_BYTES} bytes"))),
     }
 }
 

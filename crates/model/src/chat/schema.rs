@@ -1,6 +1,7 @@
 //! What the parser and the grammar need to know about a tool's JSON schema.
 
 use serde_json::{Map, Value};
+use std::collections::HashSet;
 
 /// Bounds the walk of a schema whose references form a cycle.
 const MAX_VISITED_SCHEMA_COUNT: usize = 4096;
@@ -75,9 +76,11 @@ pub fn find_oversized_part(schema: &Value) -> Option<String> {
 
 /// Expands references and unions. A value that matches one of the results matches `schema`.
 pub fn list_alternatives<'a>(schema: &'a Value, root: &'a Value) -> Vec<&'a Value> {
-    let (mut pending, mut alternatives) = (vec![schema], Vec::new());
-    for _ in 0..MAX_VISITED_SCHEMA_COUNT {
-        let Some(schema) = pending.pop().map(|schema| resolve_reference(schema, root)) else { break };
+    let (mut pending, mut visited, mut alternatives) = (vec![schema], HashSet::new(), Vec::new());
+    while let Some(schema) = pending.pop().map(|schema| resolve_reference(schema, root)) {
+        if !visited.insert(std::ptr::from_ref(schema)) {
+            continue;
+        }
         let find_members =
             |keyword| schema[keyword].as_array().filter(|_| find_other_keyword(schema, &[keyword]).is_none());
         match find_members("anyOf").or(find_members("oneOf")) {

@@ -96,11 +96,11 @@ fn take_chat_input(fields: &mut Fields) -> Result<Input, ApiError> {
 /// Fields that are not read here are left out: clients send responses back whole, with `annotations` and the like.
 fn convert_message(mut fields: Fields) -> Result<Value, ApiError> {
     let role = chat_input::take_role(&mut fields, &["system", "developer", "user", "assistant", "tool"])?;
-    let content = match chat_input::take_text(&mut fields, "content")? {
-        None if matches!(role, "system" | "user") => {
-            return Err(fields.build_error("content", "this field is required"));
-        }
-        content => content.unwrap_or_default(),
+    let content = match role {
+        "tool" => chat_input::take_result_text(&mut fields, "content")?,
+        "assistant" => chat_input::take_text(&mut fields, "content")?.unwrap_or_default(),
+        _ => chat_input::take_text(&mut fields, "content")?
+            .ok_or_else(|| fields.build_error("content", "this field is required"))?,
     };
     fields.require_neutral("function_call", &Value::Null)?;
     let mut message = json!({"role": role, "content": content});

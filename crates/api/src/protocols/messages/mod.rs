@@ -82,7 +82,7 @@ fn convert_message(mut fields: Fields) -> Result<Vec<Value>, ApiError> {
             }
             "tool_result" => {
                 let prefix = if block.take_optional("is_error")? == Some(true) { "Error: " } else { "" };
-                let content = prefix.to_owned() + &chat_input::take_text(&mut block, "content")?.unwrap_or_default();
+                let content = prefix.to_owned() + &chat_input::take_result_text(&mut block, "content")?;
                 let id: String = block.take_required("tool_use_id")?;
                 messages.push(json!({"role": "tool", "content": content, "tool_call_id": id}));
             }

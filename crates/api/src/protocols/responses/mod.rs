@@ -136,7 +136,7 @@ fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiErr
             }
         }
         _ => {
-            let content = chat_input::take_text(&mut item, "output")?.unwrap_or_default();
+            let content = chat_input::take_result_text(&mut item, "output")?;
             let id: String = item.take_required("call_id")?;
             messages.push(json!({"role": "tool", "content": content, "tool_call_id": id}));
         }
