@@ -63,6 +63,8 @@ the day; `docs/` has the current ones.
 ## Users
 
 - [The HTTP edge: ending streams, slow clients and long waits](http-edge.md)
+- [Three protocols, and histories that templates refuse](protocols-and-histories.md)
+- [Constrained decoding](constrained-decoding.md)
 - [The dashboard and the chat page](dashboard.md)
 - [Pause, drain and changes of model](owner-controls.md)
 - [Input as people type it](input.md)
