@@ -23,8 +23,8 @@ const MAX_DISK_THREAD_COUNT: usize = 12;
 /// Reads that are answered at once, each with one buffer.
 const MAX_UPLOAD_COUNT: usize = 4;
 /// A power cut loses the pages of at most this long, plus `SYNC_TIMEOUT`.
-const SYNC_INTERVAL: Duration = Duration::from_secs(4);
-const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The path from a peer to this node, or `None` if the peer is absent.

@@ -26,9 +26,9 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a request waits for a chain at all. Time in a chain's queue does not count. It covers a drain of 30
 /// minutes that must precede the loading.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(45 * 60);
-/// How long a request waits for a broken chain while one of its nodes is absent.
+/// How long a request waits for a broken chain while one of its nodes is absent, or if it has no work to lose.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same while all of its nodes are present. A restarted workstation needs minutes to load its layers.
+/// How long it waits otherwise. A restarted workstation needs minutes to load its layers.
 const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// How long the other estimates of a round are awaited after the first.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -148,10 +148,9 @@ impl Router {
                 }
             }
             let waiting_since = relay.outage_start.borrow().unwrap_or(arrival_time);
-            let may_return = |chain: &ResumableChain| {
-                let outage_start =
-                    if relay.chain == Some(chain.chain) { Some(waiting_since) } else { chain.broken_since };
-                outage_start.is_some_and(|start| start.elapsed() < chain.get_outage_timeout())
+            let may_return = |chain: &ResumableChain| match relay.chain == Some(chain.chain) {
+                true => waiting_since.elapsed() < chain.get_outage_timeout(),
+                false => chain.broken_since.is_some_and(|start| start.elapsed() < ABSENCE_TIMEOUT),
             };
             let is_unavailable = loading_seen_at.max(waiting_since).elapsed() > UNAVAILABLE_TIMEOUT
                 && !table.resumable_chains.iter().any(may_return);

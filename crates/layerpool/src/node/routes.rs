@@ -4,7 +4,7 @@ use super::context::NodeContext;
 use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_pipeline::{ResumableChain, Route, RoutingTable};
-use layerpool_types::{ChainPhase, Stage};
+use layerpool_types::{Availability, ChainPhase, Stage};
 use tokio::{sync::watch, time::Instant};
 
 pub async fn publish_routes(
@@ -30,7 +30,12 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
         first_node: chain.stages[0].node,
         is_broken: *is_broken,
     };
-    let is_absent = |stage: &Stage| members.get(&stage.node).is_none_or(|member| member.state == MemberState::Dead);
+    let is_absent = |stage: &Stage| {
+        members.get(&stage.node).is_none_or(|member| {
+            member.state == MemberState::Dead
+                || matches!(member.facts.availability, Availability::Paused | Availability::MemoryPressure)
+        })
+    };
     let build_resumable = |ChainView { id, chain, is_broken, .. }: &ChainView| {
         let earlier_time = || previous.find_resumable(*id)?.broken_since;
         ResumableChain {

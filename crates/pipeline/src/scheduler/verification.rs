@@ -3,14 +3,12 @@
 //! The last stage samples every row of such a chunk until a draft is rejected. Each chunk's first row is a draft too,
 //! which `Session::deliver_token` compares with the previous chunk's last sample.
 
-use super::{Scheduler, session::Session};
+use super::{Scheduler, chunking::choose_chunk_limit, session::Session};
 use crate::frame::WorkKind;
 use std::time::Instant;
 
 /// Fewer drafts are left to decode steps, which do not queue behind prompts.
 const MIN_DRAFT_COUNT: usize = 8;
-/// Shorter chunks would share too few reads of the weights.
-const MIN_CHUNK_ROWS: usize = 32;
 
 impl Session {
     pub(super) fn is_verifying(&self) -> bool {
@@ -46,10 +44,7 @@ impl Scheduler {
         let (prompt, drafts) = (&session.request.prompt, &session.stream.draft_tokens);
         let start_position = session.in_flight.back().map_or(session.issued_count, |work| work.end_position);
         let total_rows = prompt.len() + drafts.len() - session.prompt_length;
-        let chunk_rows = total_rows
-            .div_ceil(self.config.session_chunk_count)
-            .max(MIN_CHUNK_ROWS)
-            .min(self.config.chunk_rows as usize);
+        let chunk_rows = choose_chunk_limit(&self.config, total_rows as u32, false) as usize;
         // Only the first chunk may take the room that prompts need, so that neither starves the other.
         let free_rows = self.config.window_rows.saturating_sub(self.window_row_count) as usize;
         if !session.in_flight.is_empty() && free_rows < chunk_rows + self.config.chunk_rows as usize {

@@ -1,14 +1,14 @@
 //! Streams and conversations across restarts, new cuts and damaged disks.
 
 use super::*;
-use layerpool_page_store::CopyPurpose;
+use layerpool_page_store::{CopyPurpose, PageKey};
 use layerpool_pipeline::get_page_format;
 
 const PLACEMENT: [(usize, u32); 3] = [(0, 0), (1, 3), (2, 6)];
 
 impl Cluster {
     /// Waits until every stage of `chain` has stored the page that ends with the last of `tokens`.
-    async fn wait_until_stored(&self, chain: &Chain, tokens: &[u32]) {
+    async fn wait_until_stored(&self, chain: &Chain, tokens: &[u32]) -> PageKey {
         let root_key = get_page_format(MODEL_HASH).derive_root_key(CacheScope::default());
         let key = tokens.chunks(PAGE_TOKENS as usize).fold(root_key, |key, tokens| key.derive_child(tokens));
         for stage in &chain.stages {
@@ -20,6 +20,7 @@ impl Cluster {
             };
             tokio::time::timeout(Duration::from_secs(60), wait_for_page).await.expect("the page was not stored");
         }
+        key
     }
 }
 
@@ -100,4 +101,51 @@ async fn restarted_stage_serves_intact_pages_and_recomputes_swapped_ones() {
         let outcome = collect_outcome(cluster.submit_request(3, &request)).await;
         assert_eq!((outcome.cached_tokens, outcome.tokens), (expected_count, cluster.generate_expected(&request)));
     }
+}
+
+/// Opening a FIFO blocks for ever, like a read from a disk that has hung.
+#[cfg(unix)]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_on_a_hung_disk_are_recomputed() {
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let chain = cluster.build_chain(1, &PLACEMENT);
+    let mut stages = cluster.start_chain(&chain);
+    let request = make_request(&mut random, &[], 200, 1);
+    collect_outcome(cluster.submit_request(3, &request)).await;
+    cluster.wait_until_stored(&chain, &request.prompt).await;
+    stages.remove(1);
+    for entry in Vec::from_iter(std::fs::read_dir(cluster.directory.path().join("1/0")).unwrap()) {
+        let path = entry.unwrap().path();
+        std::fs::remove_file(&path).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+    }
+    stages.insert(1, cluster.start_stage(&chain, 1));
+    let outcome = collect_outcome(cluster.submit_request(3, &request)).await;
+    assert!(outcome.wait_reasons.contains(&WaitReason::ReadingPages));
+    assert_eq!((outcome.cached_tokens, outcome.tokens), (0, cluster.generate_expected(&request)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn partial_page_on_disk_holds_nothing_of_the_scope_that_used_its_memory_before() {
+    let mut stored_pages = Vec::new();
+    for other_request_count in [0, 4] {
+        let mut random = ChaCha8Rng::seed_from_u64(4);
+        let cluster = Cluster::start_nodes("llama", &mut random).await;
+        let chain = Arc::new(Chain { context_tokens: 128, ..Chain::clone(&cluster.build_chain(1, &[(0, 0)])) });
+        let _stages = cluster.start_chain(&chain);
+        let request = make_request(&mut random, &[], 70, 1);
+        for _ in 0..other_request_count {
+            let other =
+                GenerationRequest { cache_scope: CacheScope([1; 32]), ..make_request(&mut random, &[], 127, 1) };
+            collect_outcome(cluster.submit_request(0, &other)).await;
+        }
+        collect_outcome(cluster.submit_request(0, &request)).await;
+        let key = cluster.wait_until_stored(&chain, &request.prompt).await;
+        let model = StageModel::new(cluster.model.get_header(), 0..1, cluster.shards.clone(), 1).unwrap();
+        let mut bytes = vec![0; model.get_layer_page_bytes()];
+        assert!(cluster.page_services[0].get_store().read_page(&key, 0..1, &mut bytes).is_empty());
+        stored_pages.push(bytes);
+    }
+    assert!(stored_pages[0] == stored_pages[1]);
 }

@@ -92,7 +92,8 @@ impl<'a> Experiment<'a> {
     pub fn into_answers(mut self) -> Vec<RequestRecord> {
         self.records.retain(|record| !record.logprobs.is_empty());
         for record in self.records.iter_mut().filter(|record| record.finish_reason.is_none()) {
-            (record.request["max_tokens"], record.finish_reason) = (record.logprobs.len().into(), Some("length".into()));
+            (record.request["max_tokens"], record.finish_reason) =
+                (record.logprobs.len().into(), Some("length".into()));
         }
         self.records
     }

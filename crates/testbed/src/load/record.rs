@@ -146,7 +146,10 @@ impl ChatClient {
         }
         let notice_time = OnceLock::new();
         let body = response.into_body().into_data_stream().inspect_ok(|bytes| {
-            if String::from_utf8_lossy(bytes).lines().any(|line| line.starts_with(": waiting") && line.contains("stage-unavailable")) {
+            if String::from_utf8_lossy(bytes)
+                .lines()
+                .any(|line| line.starts_with(": waiting") && line.contains("stage-unavailable"))
+            {
                 notice_time.get_or_init(get_unix_time);
             }
         });
