@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// Marks the ends of the list of symbols.
-const NO_INDEX: usize = usize::MAX;
+const NO_INDEX: u32 = u32::MAX;
 
 /// The rank and the result of each pair.
 pub struct MergeTable(FxHashMap<(u32, u32), (u32, u32)>);
@@ -20,9 +20,9 @@ impl MergeTable {
 
 struct Symbol {
     id: u32,
-    previous: usize,
+    previous: u32,
     /// `NO_INDEX` also once the symbol has been merged into its predecessor.
-    next: usize,
+    next: u32,
 }
 
 /// Buffers that are reused from word to word.
@@ -30,18 +30,18 @@ struct Symbol {
 pub struct Merger {
     symbols: Vec<Symbol>,
     /// The rank of a merge and the index of its left symbol.
-    candidates: BinaryHeap<Reverse<(u32, usize)>>,
+    candidates: BinaryHeap<Reverse<(u32, u32)>>,
 }
 
 impl Merger {
     /// Merges `tokens[start..]` in place.
     pub fn merge_tail(&mut self, table: &MergeTable, tokens: &mut Vec<u32>, start: usize) {
-        let count = tokens.len() - start;
+        let count = u32::try_from(tokens.len() - start).expect("a word is shorter than 4 GiB");
         if count < 2 {
             return;
         }
         self.symbols.clear();
-        self.symbols.extend(tokens.drain(start..).enumerate().map(|(index, id)| Symbol {
+        self.symbols.extend((0..count).zip(tokens.drain(start..)).map(|(index, id)| Symbol {
             id,
             previous: index.checked_sub(1).unwrap_or(NO_INDEX),
             next: if index + 1 < count { index + 1 } else { NO_INDEX },
@@ -50,26 +50,27 @@ impl Merger {
         while let Some(Reverse((rank, index))) = self.candidates.pop() {
             // An earlier merge may have changed either symbol.
             let Some((_, result)) = self.find_merge(table, index).filter(|merge| merge.0 == rank) else { continue };
-            let right = self.symbols[index].next;
-            let next = std::mem::replace(&mut self.symbols[right].next, NO_INDEX);
-            (self.symbols[index].id, self.symbols[index].next) = (result, next);
-            if let Some(symbol) = self.symbols.get_mut(next) {
+            let right = self.symbols[index as usize].next;
+            let next = std::mem::replace(&mut self.symbols[right as usize].next, NO_INDEX);
+            let left = &mut self.symbols[index as usize];
+(left.id, left.next) = (result, next);
+            if let Some(symbol) = self.symbols.get_mut(next as usize) {
                 symbol.previous = index;
             }
-            self.add_candidate(table, self.symbols[index].previous);
+            self.add_candidate(table, self.symbols[index as usize].previous);
             self.add_candidate(table, index);
         }
         tokens.extend(
-            std::iter::successors(self.symbols.first(), |symbol| self.symbols.get(symbol.next)).map(|symbol| symbol.id),
+            std::iter::successors(self.symbols.first(), |symbol| self.symbols.get(symbol.next as usize)).map(|symbol| symbol.id),
         );
     }
 
-    fn find_merge(&self, table: &MergeTable, index: usize) -> Option<(u32, u32)> {
-        let left = self.symbols.get(index)?;
-        table.0.get(&(left.id, self.symbols.get(left.next)?.id)).copied()
+    fn find_merge(&self, table: &MergeTable, index: u32) -> Option<(u32, u32)> {
+        let left = self.symbols.get(index as usize)?;
+        table.0.get(&(left.id, self.symbols.get(left.next as usize)?.id)).copied()
     }
 
-    fn add_candidate(&mut self, table: &MergeTable, index: usize) {
+    fn add_candidate(&mut self, table: &MergeTable, index: u32) {
         if let Some((rank, _)) = self.find_merge(table, index) {
             self.candidates.push(Reverse((rank, index)));
         }
