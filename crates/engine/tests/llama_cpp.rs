@@ -38,6 +38,16 @@ fn get_variable_or_skip(name: &str) -> Option<PathBuf> {
     value.map(PathBuf::from)
 }
 
+fn run_command(command: &mut Command) {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn write_random_text(path: &Path) {
+    let text = Alphanumeric.sample_string(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), 4 * CONTEXT_TOKENS);
+    std::fs::write(path, text).unwrap();
+}
+
 /// Returns the peer's log-probability file.
 fn run_peer(peer_directory: &Path, model_path: &Path, text_path: &Path, chunk_count: usize) -> Vec<u8> {
     let logprob_file = tempfile::NamedTempFile::new().unwrap();
@@ -48,8 +58,7 @@ fn run_peer(peer_directory: &Path, model_path: &Path, text_path: &Path, chunk_co
         command.args([option, &value.to_string()]);
     }
     command.arg("-m").arg(model_path).arg("-f").arg(text_path).arg("--kl-divergence-base").arg(logprob_file.path());
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "llama-perplexity failed:\n{}", String::from_utf8_lossy(&output.stderr));
+    run_command(&mut command);
     std::fs::read(logprob_file.path()).unwrap()
 }
 
@@ -105,8 +114,7 @@ fn synthetic_models_agree_with_llama_cpp() {
     let Some(peer_directory) = get_variable_or_skip("LLAMA_CPP_DIRECTORY") else { return };
     let directory = tempfile::tempdir().unwrap();
     let (model_path, text_path) = (directory.path().join("model.gguf"), directory.path().join("text.txt"));
-    let text = Alphanumeric.sample_string(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), 4 * CONTEXT_TOKENS);
-    std::fs::write(&text_path, text).unwrap();
+    write_random_text(&text_path);
     let architectures =
         ["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2", "glm4moe", "minimax-m2", "smollm3"];
     let mut failures = Vec::new();
@@ -126,6 +134,31 @@ fn synthetic_models_agree_with_llama_cpp() {
         }
     }
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn types_that_llama_cpp_quantizes_agree_with_it() {
+    use TensorType::*;
+    let Some(peer_directory) = get_variable_or_skip("LLAMA_CPP_DIRECTORY") else { return };
+    let directory = tempfile::tempdir().unwrap();
+    let [source_path, importance_path, model_path, text_path] =
+        ["source.gguf", "importance.gguf", "model.gguf", "text.txt"].map(|name| directory.path().join(name));
+    write_random_text(&text_path);
+    let spec = SyntheticSpec { hidden_size: 256, feed_forward_size: 256, ..SyntheticSpec::build_small("llama") };
+    SyntheticSpec { tensor_type: F32, layer_count: 1, ..spec }.write_file(&source_path, &|_| {}).unwrap();
+    let mut command = Command::new(peer_directory.join("llama-imatrix"));
+    command.args(["-t", "1", "--chunks", "1", "-m"]).arg(&source_path);
+    run_command(command.arg("-f").arg(&text_path).arg("-o").arg(&importance_path));
+    for tensor_type in [MXFP4, IQ1_S, IQ1_M, IQ2_XXS, IQ2_XS, IQ2_S, IQ3_XXS, IQ3_S] {
+        let mut command = Command::new(peer_directory.join("llama-quantize"));
+        command.args(["--tensor-type", &format!("blk={tensor_type}"), "--imatrix"]);
+        run_command(command.args([&importance_path, &source_path, &model_path]).args(["Q8_0", "1"]));
+        let header = ModelFile::open_path(&model_path).unwrap().get_header().clone();
+        assert_eq!(header.shards.values().flatten().filter(|tensor| tensor.tensor_type == tensor_type).count(), 7);
+        let comparison = compare_with_peer(&peer_directory, &model_path, &text_path, 1);
+        println!("{tensor_type}: {comparison:?}");
+        assert!(comparison.mean_divergence < 2e-3, "{tensor_type}: {comparison:?}");
+    }
 }
 
 #[test]

@@ -144,7 +144,19 @@ def compare_tokens(options: argparse.Namespace) -> Outcomes:
         yield repr(text[:60]), describe_difference(answer, encode_text(text))
 
 
-def compare_logits(_options: argparse.Namespace) -> Outcomes:
+def convert_to_gguf(converter_path: Path, directory: Path) -> Path:
+    """The converter recognizes only published vocabularies, so it is given the name of the pre-tokenizer."""
+    script = (
+        "import conversion.base, runpy, sys; conversion.base.TextModel.get_vocab_base_pre = lambda *_: 'gpt-2';"
+        "runpy.run_path(sys.argv.pop(1), run_name='__main__')"
+    )
+    output_path = directory / "model.gguf"
+    arguments = [str(converter_path), str(directory), "--outtype", "f32", "--outfile", str(output_path)]
+    subprocess.run([sys.executable, "-c", script, *arguments], check=True)
+    return output_path
+
+
+def compare_logits(options: argparse.Namespace) -> Outcomes:
     """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
     import tokenizers
     import torch
@@ -153,8 +165,9 @@ def compare_logits(_options: argparse.Namespace) -> Outcomes:
     tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE({text: index for index, text in enumerate(alphabet)}, []))
     tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.ByteLevel(add_prefix_space=False)
     minimal_models = {f"{model_type} defaults": settings for model_type, settings in MINIMAL_MODELS.items()}
-    for case_name, settings in (MODELS | minimal_models).items():
-        model_type = case_name.split()[0]
+    cases = MODELS | minimal_models
+    for case_name in options.cases or cases:
+        model_type, settings = case_name.split()[0], cases[case_name]
         torch.manual_seed(0)
         if "rope_parameters" in settings:
             rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
@@ -169,7 +182,8 @@ def compare_logits(_options: argparse.Namespace) -> Outcomes:
             tokenizer.save(f"{directory}/tokenizer.json")
             if case_name in minimal_models:
                 Path(directory, "config.json").write_text(json.dumps({"model_type": model_type} | SIZES | settings))
-            [answer] = evaluate_requests(Path(directory), [{"tokens": tokens[0].tolist()}])
+            model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
+            [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
             expected = model(tokens).logits[0]
         if "error" in answer:
             yield case_name, answer["error"]
@@ -211,7 +225,10 @@ def main() -> int:
     speed.add_argument("model", type=Path)
     speed.add_argument("text", type=Path)
     speed.set_defaults(compare=measure_speed)
-    commands.add_parser("logits", help="random models of every architecture").set_defaults(compare=compare_logits)
+    logits = commands.add_parser("logits", help="random models of every architecture")
+    logits.add_argument("cases", nargs="*", help="names in MODELS [default: all]")
+    logits.add_argument("--converter", type=Path, help="llama.cpp's convert_hf_to_gguf.py, to run each model as GGUF")
+    logits.set_defaults(compare=compare_logits)
     options = parser.parse_args()
     return report_outcomes(options.compare(options))
 
