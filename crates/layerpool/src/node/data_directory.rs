@@ -36,6 +36,8 @@ pub struct Settings {
     pub model: Option<ModelRequest>,
     /// The request of `layerpool up` that `layerpool model set` replaced. Repeating that command does not undo the change.
     pub replaced_model: Option<ModelRequest>,
+    /// The hash of the source of `model` has changed, and the cluster has not yet been asked to follow.
+    pub has_changed_source: bool,
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,
     pub has_left: bool,

@@ -2,6 +2,7 @@
 
 mod download_check;
 mod local_copy;
+mod metadata_change;
 mod preparation;
 mod storage_facts;
 
@@ -250,9 +251,13 @@ impl ShardSupply {
             return Ok(());
         };
         let is_new = stored_request.as_ref() != Some(&request);
+        let earlier_manifests = self.store.list_manifests();
         let opened =
             self.reopen_source(&request, is_new).await.with_context(|| format!("cannot open {}", request.source));
         self.source_deadline.send_replace(None);
+        if let Some(workload) = opened.as_ref().ok().filter(|_| !is_new) {
+            metadata_change::request_changed_metadata(&self, workload, &earlier_manifests).await?;
+        }
         loop {
             if self.check_for_model().await? && !is_new {
                 if let Err(error) = opened {

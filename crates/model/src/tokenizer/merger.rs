@@ -53,7 +53,7 @@ impl Merger {
             let right = self.symbols[index as usize].next;
             let next = std::mem::replace(&mut self.symbols[right as usize].next, NO_INDEX);
             let left = &mut self.symbols[index as usize];
-(left.id, left.next) = (result, next);
+            (left.id, left.next) = (result, next);
             if let Some(symbol) = self.symbols.get_mut(next as usize) {
                 symbol.previous = index;
             }
@@ -61,7 +61,8 @@ impl Merger {
             self.add_candidate(table, index);
         }
         tokens.extend(
-            std::iter::successors(self.symbols.first(), |symbol| self.symbols.get(symbol.next as usize)).map(|symbol| symbol.id),
+            std::iter::successors(self.symbols.first(), |symbol| self.symbols.get(symbol.next as usize))
+                .map(|symbol| symbol.id),
         );
     }
 

@@ -1,0 +1,66 @@
+//! Every architecture, and a change of a model's metadata, on real processes over loopback.
+#![cfg(target_os = "linux")]
+
+use anyhow::Result;
+use layerpool_model::SyntheticSpec;
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Reference, Testbed,
+    load::{ChatClient, create_single_turn_request},
+    status::ClusterStatus,
+};
+use std::{path::Path, time::Duration};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const NODE_COUNT: usize = 3;
+
+/// Each node gets two layers.
+async fn start_cluster(spec: &SyntheticSpec, model_path: &Path) -> Result<Cluster> {
+    spec.write_file(model_path, &|_| {})?;
+    let testbed = Testbed::create_uniform(NODE_COUNT, "100 MB", Isolation::Loopback)?;
+    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), model_path.display().to_string(), 2, 512);
+    options.creator_arguments.push(testbed.write_placement((0..NODE_COUNT).map(|node| (format!("node-{node}"), 2)))?);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..NODE_COUNT)?;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.chains[0].stages.len(), NODE_COUNT);
+    Ok(cluster)
+}
+
+fn build_spec(architecture: &str) -> SyntheticSpec {
+    SyntheticSpec { layer_count: 2 * NODE_COUNT, ..SyntheticSpec::build_small(architecture) }
+}
+
+async fn compare_with_reference(cluster: &Cluster) -> Result<()> {
+    let client = ChatClient::new(&cluster.nodes[NODE_COUNT - 1].endpoint, TIMEOUT);
+    let (first, second) = tokio::try_join!(
+        client.complete_request(create_single_turn_request(300, 16, 1)),
+        client.complete_request(create_single_turn_request(40, 32, 2))
+    )?;
+    Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?.verify_records(&[first, second]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_model_architectures_equal_the_reference() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let serve_model = async |architecture: &str| {
+        let model_path = directory.path().join(format!("{architecture}.gguf"));
+        compare_with_reference(&start_cluster(&build_spec(architecture), &model_path).await?).await
+    };
+    futures::future::try_join_all(["deepseek2", "glm4moe", "minimax-m2", "smollm3"].map(serve_model)).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_adopts_the_changed_metadata_of_its_source() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (spec, model_path) = (build_spec("qwen3"), directory.path().join("model.gguf"));
+    let mut cluster = start_cluster(&spec, &model_path).await?;
+    let first_epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
+    cluster.nodes[0].kill_process();
+    // This changes the output and no weight.
+    SyntheticSpec { has_rope_scaling: false, ..spec }.write_file(&model_path, &|_| {})?;
+    cluster.nodes[0].start_process()?;
+    let is_changed = |status: &ClusterStatus| status.state == "serving" && status.chains[0].epoch > first_epoch;
+    cluster.wait_for_status("the changed model is served", TIMEOUT, is_changed).await?;
+    compare_with_reference(&cluster).await
+}
