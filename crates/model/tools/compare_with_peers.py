@@ -85,7 +85,7 @@ MINIMAL_MODELS: dict[str, Json] = {
     "qwen3_moe": {"num_experts": 8},
 }
 SIZES = {
-    "vocab_size": 256,
+    "vocab_size": 272,
     "hidden_size": 256,
     "intermediate_size": 128,
     "num_hidden_layers": 4,
@@ -162,7 +162,10 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
     import torch
 
     alphabet = sorted(tokenizers.pre_tokenizers.ByteLevel.alphabet())
-    tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE({text: index for index, text in enumerate(alphabet)}, []))
+    # The converter requires a merge, and GLM's control tokens.
+    token_ids = {text: index for index, text in enumerate([*alphabet, "ab"])}
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE(token_ids, [("a", "b")]))
+    tokenizer.add_special_tokens(["<|endoftext|>", "[gMASK]", "<|user|>", "<|observation|>"])
     tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.ByteLevel(add_prefix_space=False)
     minimal_models = {f"{model_type} defaults": settings for model_type, settings in MINIMAL_MODELS.items()}
     cases = MODELS | minimal_models
@@ -181,7 +184,8 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
             model.save_pretrained(directory, max_shard_size="1MB")
             tokenizer.save(f"{directory}/tokenizer.json")
             if case_name in minimal_models:
-                Path(directory, "config.json").write_text(json.dumps({"model_type": model_type} | SIZES | settings))
+                names = {"model_type": model_type, "architectures": [type(model).__name__]}
+                Path(directory, "config.json").write_text(json.dumps(names | SIZES | settings))
             model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
             [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
             expected = model(tokens).logits[0]

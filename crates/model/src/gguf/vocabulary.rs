@@ -32,6 +32,9 @@ pub fn read_vocabulary(properties: &Properties) -> Result<Vocabulary> {
                 &properties.get_optional("tokenizer.ggml.pre")?.unwrap_or("default".to_owned()),
                 &mut options,
             )?;
+            // The converter labels SmolLM3's tokenizer `smaug-bpe`, which differs from it in this option.
+            options.prefers_whole_words |=
+                properties.get_optional::<String>("general.architecture")?.as_deref() == Some("smollm3");
             let merges = properties.get_texts("tokenizer.ggml.merges")?;
             MergeSource::Pairs(Box::new(merges.iter_texts().map(split_merge)))
         }

@@ -3,6 +3,7 @@
 use super::gguf::open_edited;
 use super::*;
 use crate::bytes::Extent;
+use crate::properties::Property;
 use crate::{ExpertGating, ModelMetadata, SamplingDefaults};
 
 fn open_deepseek(expert_count: usize, edit: impl FnOnce(&mut Properties)) -> ModelMetadata {
@@ -87,6 +88,18 @@ fn prediction_layers_are_omitted_with_or_without_their_tensors() {
     // Here `block_count` excludes the declared layer, so the last block is an ordinary one.
     assert_same_model("deepseek2", |keys, _| keys.set_value("deepseek2.nextn_predict_layers", 1));
     assert_error(open_edited("glm4moe", |keys, _| keys.set_value("glm4moe.block_count", 5)), "blk.4.attn_norm");
+}
+
+#[test]
+fn smollm3_uses_a_word_that_no_merge_produces() {
+    for (architecture, expected_count) in [("smollm3", 1), ("llama", 2)] {
+        let edit = |keys: &mut Properties, _: &mut NamedTensors| {
+            keys.set_value("tokenizer.ggml.pre", "smaug-bpe".to_owned());
+            keys.0.insert("tokenizer.ggml.merges".to_owned(), Property::Texts(["a b".to_owned()].iter().collect()));
+        };
+        let tokenizer = Tokenizer::new(&open_edited(architecture, edit).unwrap().get_metadata().vocabulary).unwrap();
+        assert_eq!(tokenizer.encode_text("é").len(), expected_count, "{architecture}");
+    }
 }
 
 #[test]
