@@ -133,6 +133,12 @@ pub fn find_architecture(name: &str) -> Result<&'static Architecture> {
     architecture.ok_or_else(|| ModelError::refuse_feature("architecture", name))
 }
 
+/// `key` names the length of keys or of values. With latent attention, this is the decompressed length.
+pub fn read_head_size(properties: &Properties, key: &str) -> Result<usize> {
+    let default_size = properties.get_size("embedding_length")? / properties.get_size("attention.head_count")?;
+    Ok(properties.get_optional(&format!("{key}_mla"))?.or(properties.get_optional(key)?).unwrap_or(default_size))
+}
+
 impl Architecture {
     /// `properties` has GGUF keys without the architecture prefix. `rope_divisors` is `rope_freqs.weight`.
     pub fn read_config(
@@ -151,12 +157,8 @@ impl Architecture {
         require!(layer_count <= MAX_LAYER_COUNT, "block_count is {layer_count}; the limit is {MAX_LAYER_COUNT}");
         let hidden_size = properties.get_size("embedding_length")?;
         let head_count = properties.get_size("attention.head_count")?;
-        let read_head_size = |key: &str| -> Result<usize> {
-            let decompressed_size = properties.get_optional(&format!("{key}_mla"))?;
-            Ok(decompressed_size.or(properties.get_optional(key)?).unwrap_or(hidden_size / head_count))
-        };
-        let (key_size, value_size) =
-            (read_head_size("attention.key_length")?, read_head_size("attention.value_length")?);
+        let key_size = read_head_size(properties, "attention.key_length")?;
+        let value_size = read_head_size(properties, "attention.value_length")?;
         let rotary_size = properties.get_optional("rope.dimension_count")?.unwrap_or(key_size);
         require!(
             rotary_size > 0 && rotary_size % 2 == 0 && rotary_size <= key_size.min(1024),

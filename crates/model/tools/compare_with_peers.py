@@ -181,6 +181,9 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
             for name, tensor in model.state_dict().items():
                 tensor.normal_(float("norm" in name), 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.08)
+                if "q_proj" in name:
+                    # Granite's default multiplier of 1 would give scores 8 times as large as the other cases'.
+                    tensor /= max(1.0, 8 * getattr(config, "attention_multiplier", 0.0))
             model.save_pretrained(directory, max_shard_size="1MB")
             tokenizer.save(f"{directory}/tokenizer.json")
             if case_name in minimal_models:

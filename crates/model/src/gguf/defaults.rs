@@ -1,7 +1,7 @@
 //! The values of keys that GGUF converters omit, where the model's own value is not the general default.
 
 use crate::Result;
-use crate::architecture::Architecture;
+use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
 use crate::properties::Properties;
 
@@ -18,8 +18,7 @@ pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, proper
             properties.set_default("rope.scaling.yarn_beta_fast", 1.0);
         }
         "glm4moe" => {
-            let head_size = properties.get_size("attention.key_length")?;
-            properties.set_default("rope.dimension_count", head_size / 2);
+            properties.set_default("rope.dimension_count", read_head_size(properties, "attention.key_length")? / 2);
         }
         _ => {}
     }

@@ -1,6 +1,6 @@
 //! Translates `config.json` to GGUF's hyperparameter keys.
 
-use crate::architecture::Architecture;
+use crate::architecture::{Architecture, read_head_size};
 use crate::properties::{Properties, Property};
 use crate::rope::compute_yarn_gain;
 use crate::{ModelError, Result};
@@ -133,9 +133,7 @@ fn translate_rope(config: &Value, architecture: &Architecture, properties: &mut 
     if matches!(architecture.name, "glm4moe" | "minimax-m2") {
         copy_keys(config, &[("rotary_dim", "rope.dimension_count")], properties);
         if let Some(fraction) = fraction_source["partial_rotary_factor"].as_f64() {
-            let default_size =
-                properties.get_size("embedding_length")? / properties.get_size("attention.head_count")?;
-            let head_size = properties.get_optional("attention.key_length")?.unwrap_or(default_size);
+            let head_size = read_head_size(properties, "attention.key_length")?;
             properties.set_value("rope.dimension_count", (head_size as f64 * fraction) as usize);
         }
     } else {
