@@ -185,7 +185,7 @@ impl ShardSupply {
         if is_remote && let Some(shortfall) = self.find_download_shortfall(&workload).await {
             bail!("{}", shortfall.explanation);
         }
-        self.serve_source(&request, workload).await
+        self.serve_source(request).await
     }
 
     /// Opens a source at start-up. The download of a hub model waits until enough machines have joined, unless the
@@ -202,7 +202,7 @@ impl ShardSupply {
         if !is_remote && let Some(model) = self.serve_local_copy(request, is_new).await? {
             return Ok(Workload { model, ..workload });
         }
-        self.serve_source(request, workload).await
+        self.serve_source(request.clone()).await
     }
 
     /// Waits until the source is open again, has failed to open, or is overdue.
@@ -218,7 +218,7 @@ impl ShardSupply {
     }
 
     /// Downloads the model if it fits this node's disk budget, hashes it, and lets peers fetch its shards from this node.
-    async fn serve_source(self: &Arc<Self>, request: &ModelRequest, workload: Workload) -> anyhow::Result<Workload> {
+    async fn serve_source(self: &Arc<Self>, request: ModelRequest) -> anyhow::Result<Workload> {
         let (supply, source) = (self.clone(), request.source.parse()?);
         let open_blocking = move || {
             let report_progress = |progress| *supply.source_progress.lock() = Some(convert_progress(progress));
@@ -232,7 +232,8 @@ impl ShardSupply {
                 tracing::info!("{source} does not fit this machine's disk, so its shards are read from the hub");
             }
             let manifest = Arc::new(model.compute_manifest(&report_progress)?);
-            let workload = Workload { model: manifest.compute_hash(), ..workload };
+            // Unlike the header that `inspect_model` read from a hub, this one is verified.
+            let workload = Workload { model: manifest.compute_hash(), ..request.build_workload(model.get_header())? };
             supply.store.add_source(manifest, Arc::new(model))?;
             anyhow::Ok(workload)
         };
