@@ -264,6 +264,7 @@ def time_recovery() -> str:
 def time_fixed_inputs(node: Path) -> None:
     print("\n| Request or command | Time |\n| --- | --- |")
     paths = ["/health", "/v1/models", "/v1/models/synthetic-micro", "/metrics", "/", "/chat"]
+    paths += ["/cluster/requests", "/cluster/sharing", "/admin/keys"]
     for path in [*paths, "/cluster/status", "/cluster/plans", "/cluster/activity"]:
         print_row(f"`GET {path}`", measure_median(partial(send_request, node, path)))
     print_row("`GET /admin/access`", measure_median(partial(send_request, node, "/admin/access", None, 204)))
@@ -281,6 +282,15 @@ def time_fixed_inputs(node: Path) -> None:
         print_row("`remove`", measure_median(partial(run_on_node, node, "remove", "removed"), 1))
     print_row("`recover`", time_recovery())
     print_row("`demo`", measure_median(partial(run_command, "demo"), 1))
+
+
+def time_keys(node: Path) -> None:
+    """Times the commands with ten times a studio's 40 keys."""
+    names = [f"person-{index}" for index in range(400)]
+    created_names, revoked_names = iter(names), iter(names)
+    print_row("`keys create`", measure_median(lambda: run_on_node(node, "keys", "create", next(created_names)), 400))
+    print_row("`keys list`", measure_median(partial(run_on_node, node, "keys", "list")))
+    print_row("`keys revoke`", measure_median(lambda: run_on_node(node, "keys", "revoke", next(revoked_names))))
 
 
 def time_refusals(node: Path) -> None:
@@ -323,4 +333,5 @@ if __name__ == "__main__":
     with run_node("micro", "--new", "--model=synthetic:micro", "--sessions=2", "--memory=2GB") as micro_node:
         time_requests(micro_node)
         time_fixed_inputs(micro_node)
+        time_keys(micro_node)
         time_refusals(micro_node)

@@ -23,9 +23,11 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// For a request's header, counted from the connection's start or its previous response.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A connection may be about to send its request, so it is evicted only after this idle time for each entry of the
-/// table. A table of any size that is full of idle connections then admits 125 new ones a second.
-const MIN_IDLE_TIME_PER_ENTRY: Duration = Duration::from_millis(8);
+/// After a response, a connection is exempt from eviction for this time.
+const MIN_IDLE_TIME: Duration = Duration::from_millis(250);
+/// Clients do not retry on a new connection, so it gets this time for each entry of the table to send its request.
+/// A table of any size that is full of silent connections then admits 125 new ones a second.
+const FIRST_REQUEST_TIME_PER_ENTRY: Duration = Duration::from_millis(8);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Limits each connection's buffers, and therefore the size of a header.
@@ -64,13 +66,13 @@ impl Listener {
 /// The open connections of all listeners.
 pub struct ConnectionTable {
     permits: Arc<Semaphore>,
-    min_idle_time: Duration,
+    first_request_time: Duration,
     connections: Mutex<Vec<Weak<Connection>>>,
 }
 
 struct Connection {
-    /// `None` during a request.
-    idle_since: Mutex<Option<Instant>>,
+    /// The time from which it may be evicted; `None` during a request.
+    eviction_time: Mutex<Option<Instant>>,
     shutdown: CancellationToken,
     _permit: OwnedSemaphorePermit,
 }
@@ -79,7 +81,7 @@ impl ConnectionTable {
     pub fn new(max_connection_count: usize) -> Self {
         Self {
             permits: Arc::new(Semaphore::new(max_connection_count)),
-            min_idle_time: MIN_IDLE_TIME_PER_ENTRY * max_connection_count as u32,
+            first_request_time: FIRST_REQUEST_TIME_PER_ENTRY * max_connection_count as u32,
             connections: Mutex::default(),
         }
     }
@@ -94,7 +96,11 @@ impl ConnectionTable {
                 break permit;
             }
         };
-        let connection = Arc::new(Connection { idle_since: Mutex::new(Some(Instant::now())), shutdown, _permit });
+        let connection = Arc::new(Connection {
+            eviction_time: Mutex::new(Some(Instant::now() + self.first_request_time)),
+            shutdown,
+            _permit,
+        });
         let mut connections = self.connections.lock();
         connections.retain(|each| each.strong_count() > 0);
         connections.push(Arc::downgrade(&connection));
@@ -104,10 +110,10 @@ impl ConnectionTable {
     fn evict_idle_connection(&self) {
         let connections = self.connections.lock();
         let candidates = connections.iter().filter_map(Weak::upgrade).filter_map(|connection| {
-            let idle_since = connection.idle_since.lock().filter(|time| time.elapsed() >= self.min_idle_time)?;
-            (!connection.shutdown.is_cancelled()).then_some((idle_since, connection))
+            let eviction_time = connection.eviction_time.lock().filter(|time| *time <= Instant::now())?;
+            (!connection.shutdown.is_cancelled()).then_some((eviction_time, connection))
         });
-        if let Some((_, connection)) = candidates.min_by_key(|(idle_since, _)| *idle_since) {
+        if let Some((_, connection)) = candidates.min_by_key(|(eviction_time, _)| *eviction_time) {
             connection.shutdown.cancel();
         }
     }
@@ -118,7 +124,7 @@ struct BusyGuard(Arc<Connection>);
 
 impl BusyGuard {
     fn new(connection: Arc<Connection>) -> Self {
-        *connection.idle_since.lock() = None;
+        *connection.eviction_time.lock() = None;
         Self(connection)
     }
 
@@ -133,7 +139,7 @@ impl BusyGuard {
 
 impl Drop for BusyGuard {
     fn drop(&mut self) {
-        *self.0.idle_since.lock() = Some(Instant::now());
+        *self.0.eviction_time.lock() = Some(Instant::now() + MIN_IDLE_TIME);
     }
 }
 
@@ -178,7 +184,7 @@ async fn serve_connection(
     if connection.shutdown.run_until_cancelled(http.as_mut()).await.is_none() {
         http.as_mut().graceful_shutdown();
         // hyper would wait for the rest of a partial header.
-        while timeout(CLOSE_TIMEOUT, http.as_mut()).await.is_err() && connection.idle_since.lock().is_none() {}
+        while timeout(CLOSE_TIMEOUT, http.as_mut()).await.is_err() && connection.eviction_time.lock().is_none() {}
     }
     Ok(())
 }

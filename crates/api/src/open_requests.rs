@@ -79,7 +79,8 @@ impl OpenRequests {
 
     /// Ends request `id` with an error. Returns whether it was open.
     pub fn cancel_request(&self, id: u64) -> bool {
-        let error = ApiError::new(StatusCode::CONFLICT, "request_cancelled", "an administrator cancelled this request");
+        // Not 409, on which the OpenAI SDKs retry.
+        let error = ApiError::new(StatusCode::GONE, "request_cancelled", "an administrator cancelled this request");
         self.list_requests().iter().find(|request| request.id == id).map(|each| each.cancellation.set(error)).is_some()
     }
 

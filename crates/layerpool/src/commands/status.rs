@@ -18,7 +18,7 @@ const MAX_REQUEST_ROW_COUNT: usize = 20;
 pub struct StatusOptions {
     #[command(flatten)]
     client: ClientOptions,
-    /// Print the JSON of /cluster/status
+    /// Print the JSON of /cluster/status, with that of /cluster/requests as its field "requests"
     #[arg(long)]
     json: bool,
     /// List every request, and the serving chains and available machines of a cluster of more than 64
@@ -29,7 +29,9 @@ pub struct StatusOptions {
 pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
     let client = options.client.build_client()?;
     if options.json {
-        write_output(&format!("{:#}\n", client.fetch_json::<serde_json::Value>("/cluster/status").await?));
+        let mut status: serde_json::Value = client.fetch_json("/cluster/status").await?;
+        status["requests"] = client.fetch_json("/cluster/requests").await?;
+        write_output(&format!("{status:#}\n"));
         return Ok(());
     }
     write_output(&format_status(&client.fetch_status().await?, options.all));

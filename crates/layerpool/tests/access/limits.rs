@@ -78,7 +78,8 @@ async fn many_large_bodies_fit_the_fixed_overhead() -> Result<()> {
     layerpool_platform::raise_descriptor_limit()?;
     let body_count = std::env::var("LAYERPOOL_TEST_BODY_COUNT").map_or(Ok(100), |text| text.parse())?;
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
-    let testbed = Testbed::create_uniform(1, "120 MB", Isolation::Loopback)?;
+    // The model and its cache fill this budget.
+    let testbed = Testbed::create_uniform(1, "20 MB", Isolation::Loopback)?;
     let mut cluster = start_nodes(Cluster::prepare_nodes(&testbed, &options, [0])?).await?;
     let node = &mut cluster.nodes[0];
     request_answer(&node.endpoint).await?;
@@ -106,6 +107,6 @@ async fn many_large_bodies_fit_the_fixed_overhead() -> Result<()> {
     assert!(responses.iter().all(|(status, _)| ["400", "429"].contains(&status.as_str())));
     let seconds = answer.end_time - answer.start_time;
     println!("resident bytes grew from {initial_bytes} to {peak_bytes}, and a short chat took {seconds:.2} s");
-    assert!(peak_bytes - initial_bytes < FIXED_OVERHEAD_BYTES);
+    assert!(peak_bytes < node.budget_bytes + FIXED_OVERHEAD_BYTES);
     Ok(())
 }

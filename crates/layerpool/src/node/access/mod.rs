@@ -85,14 +85,20 @@ impl AccessManager {
         Ok(format!("Revoked the key {name:?}, and ended its requests.{}", warning.unwrap_or_default()))
     }
 
+    /// Includes the links of removed machines, which keep the gateways open for personal keys.
     pub async fn revoke_links(&self) -> Option<String> {
-        self.revoke_keys(self.find_valid_keys(|key| key.kind == KeyType::Link).into_iter().map(|(id, _)| id).collect())
+        let view = self.context.get_view();
+        let is_link = |record: &KeyRecord| !record.is_revoked && matches!(record.kind, KeyKind::Link { .. });
+        self.revoke_keys(view.access.keys.iter().filter(|(_, record)| is_link(record)).map(|(id, _)| *id).collect())
             .await
     }
 
     /// Returns a warning if the revocation is not yet committed.
     async fn revoke_keys(&self, ids: Vec<KeyId>) -> Option<String> {
-        let storage_result = self.update_revocations(|pending| pending.extend(&ids));
+        let storage_result = self.update_revocations(|pending| {
+            pending.retain(|id| !ids.contains(id));
+            pending.extend(&ids);
+        });
         let (mut policy, mut pending) = (self.watch_policy(), self.pending_revocations.subscribe());
         _ = policy.wait_for(|policy| ids.iter().all(|id| policy.keys.get(id).is_none_or(|key| key.is_revoked))).await;
         timeout(COMMIT_TIMEOUT, pending.wait_for(|pending| !ids.iter().any(|id| pending.contains(id)))).await.err()?;

@@ -58,9 +58,12 @@ impl PolicyInputs<'_> {
         Some((offset + gateways.iter().position(|node| *node == self.node)?) as u32)
     }
 
+    fn list_uncommitted_revocations(&self) -> BTreeSet<&KeyId> {
+        self.members.values().flat_map(|member| &member.facts.revoked_keys).chain(&self.pending_revocations).collect()
+    }
+
     fn describe_keys(&self, names: &DisplayNames) -> BTreeMap<KeyId, KeyStatus> {
-        let gossiped_ids = self.members.values().flat_map(|member| &member.facts.revoked_keys);
-        let revoked_ids: BTreeSet<_> = gossiped_ids.chain(&self.pending_revocations).collect();
+        let revoked_ids = self.list_uncommitted_revocations();
         let keys = self.view.access.keys.iter().map(|(id, record)| {
             let (kind, name, is_exposed) = match &record.kind {
                 KeyKind::Personal { name } => (KeyType::Personal, name.clone(), false),
@@ -87,8 +90,10 @@ impl PolicyInputs<'_> {
     /// The port of the oldest link that listens on all addresses, and the live machines that serve it: the voters,
     /// which are chosen for staying on, the link's own machine, and others if those are too few.
     fn select_gateways(&self) -> Option<(u16, Vec<NodeId>)> {
-        let links = self.view.access.keys.values().filter_map(|record| match record.kind {
-            KeyKind::Link { node, listen } if !record.is_revoked && listen.ip().is_unspecified() => {
+        let revoked_ids = self.list_uncommitted_revocations();
+        let keys = self.view.access.keys.iter().filter(|(id, record)| !record.is_revoked && !revoked_ids.contains(id));
+        let links = keys.filter_map(|(_, record)| match record.kind {
+            KeyKind::Link { node, listen } if listen.ip().is_unspecified() => {
                 Some((record.created_unix_seconds, node, listen.port()))
             }
             _ => None,
@@ -117,5 +122,63 @@ impl PolicyInputs<'_> {
 
     fn find_gateway_port(&self, node: &NodeId) -> Option<u16> {
         if *node == self.node { self.gateway_port } else { self.members.get(node)?.facts.gateway_port }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_control::NodeRecord;
+    use layerpool_membership::Member;
+    use layerpool_types::KeyRecord;
+
+    const LINK_ID: KeyId = KeyId([1; 16]);
+    const ORIGIN: NodeId = NodeId([9; 32]);
+
+    /// Ten live nodes. Node 5, whose inputs these are, is the only voter.
+    fn build_inputs() -> PolicyInputs<'static> {
+        let (node, mut view, mut members) = (NodeId([5; 32]), ControlView::default(), MemberMap::new());
+        for id in (0..10).map(|index| NodeId([index; 32])) {
+            let (start_id, facts, addresses, link) = Default::default();
+            members.insert(id, Member { state: MemberState::Alive, start_id, facts, addresses, link });
+            view.nodes.insert(id, Arc::default());
+        }
+        let kind = KeyKind::Link { node: ORIGIN, listen: ([0; 4], 7182).into() };
+        view.access.keys.insert(LINK_ID, KeyRecord { kind, created_unix_seconds: 0, is_revoked: false }.into());
+        view.voters.push(node);
+        PolicyInputs {
+            node,
+            cluster_id: ClusterId([0; 16]),
+            listen_address: [127, 0, 0, 1].into(),
+            host_name: None,
+            view: view.into(),
+            members: members.into(),
+            pending_revocations: Vec::new(),
+            gateway_port: None,
+        }
+    }
+
+    #[test]
+    fn dead_gateway_is_replaced() {
+        let mut inputs = build_inputs();
+        let list_gateways =
+            |inputs: &PolicyInputs| Vec::from_iter(inputs.select_gateways().unwrap().1.iter().map(|id| id.0[0]));
+        assert_eq!(list_gateways(&inputs), [5, 9, 0]);
+        Arc::make_mut(&mut inputs.members).get_mut(&ORIGIN).unwrap().state = MemberState::Dead;
+        assert_eq!(list_gateways(&inputs), [5, 0, 1]);
+    }
+
+    #[test]
+    fn removal_of_the_origin_revokes_its_link_and_only_a_revocation_closes_the_gateways() {
+        let mut inputs = build_inputs();
+        assert!(!inputs.build_policy().keys[&LINK_ID].is_revoked);
+        Arc::make_mut(&mut inputs.view)
+            .nodes
+            .insert(ORIGIN, NodeRecord { is_removed: true, ..Default::default() }.into());
+        let policy = inputs.build_policy();
+        assert!(policy.keys[&LINK_ID].is_revoked);
+        assert_eq!(policy.gateway_listen, Some(([127, 0, 0, 1], 7182).into()));
+        inputs.pending_revocations.push(LINK_ID);
+        assert_eq!(inputs.build_policy().gateway_listen, None);
     }
 }
