@@ -7,7 +7,7 @@ mod policy;
 
 use super::context::NodeContext;
 use anyhow::{bail, ensure};
-use layerpool_api::{AccessPolicy, KeyStatus, KeyType, LocalSharing, get_unix_seconds};
+use layerpool_api::{AccessPolicy, KeyStatus, LocalSharing, get_unix_seconds};
 use layerpool_control::ControlView;
 use layerpool_types::{KeyId, KeyKind, KeyRecord};
 use policy::PolicyInputs;
