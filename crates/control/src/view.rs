@@ -75,7 +75,7 @@ pub enum ClusterCondition {
     /// There is no model, too little memory or no quorum, or an absent node may still return.
     #[default]
     Waiting,
-    /// The first plan, a requested change, or the same plan after a restart.
+    /// The first plan, or a requested change.
     Loading,
     /// At least one active chain is intact.
     Serving,
@@ -208,7 +208,7 @@ fn describe_activity(view: &ControlView, state: &State, members: &Members) -> (C
     let is_blocked = view.placement_problem.is_some()
         || state.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());
     let can_load = |node: &NodeId| is_alive(members, node) && !members[node].facts.availability.has_freed_memory();
-    let is_reloading = view.chains.iter().any(|chain| chain.chain.stages.iter().all(|stage| can_load(&stage.node)));
+    let can_reconnect = view.chains.iter().any(|chain| chain.chain.stages.iter().all(|stage| can_load(&stage.node)));
     match (&view.workload, pending_epoch) {
         _ if state.version.index == 0 => (ClusterCondition::Waiting, "Looking for the cluster's other machines".into()),
         (Some(workload), _) if slot_count > 0 && view.is_confirmed => {
@@ -220,10 +220,9 @@ fn describe_activity(view: &ControlView, state: &State, members: &Members) -> (C
         (None, _) => (ClusterCondition::Waiting, "Waiting for a model".into()),
         (_, Some(epoch)) if is_repair => (ClusterCondition::Repairing, format!("Loading plan {epoch}")),
         (_, Some(epoch)) => (ClusterCondition::Loading, format!("Loading plan {epoch}")),
-        _ if is_reloading && !is_blocked => (
-            ClusterCondition::Loading,
-            format!("Reloading and reconnecting the machines of plan {}", view.active_epoch),
-        ),
+        _ if can_reconnect && !is_blocked => {
+            (ClusterCondition::Waiting, format!("Waiting for the machines of plan {} to reconnect", view.active_epoch))
+        }
         _ if has_served && !is_blocked => (ClusterCondition::Repairing, "No chain is complete".into()),
         _ if has_served => (ClusterCondition::Waiting, "No chain is complete".into()),
         _ if view.placement_problem.is_some() => (ClusterCondition::Waiting, "Waiting for more machines".into()),

@@ -10,7 +10,7 @@ import { promisify } from "node:util";
 const { LAYERPOOL, WORK_DIRECTORY } = process.env;
 const TIMEOUT_MILLISECONDS = 60_000;
 
-export const MODEL_ARGUMENTS = ["--model", "synthetic:micro", "--context", "8192", "--sessions", "1"];
+const MODEL_ARGUMENTS = ["--model", "synthetic:micro", "--context", "8192", "--sessions", "1"];
 
 /** @type {import("node:child_process").ChildProcess[]} */
 const processes = [];
@@ -113,7 +113,7 @@ export function runIpCommands(commands, commandPrefix = []) {
 
 /**
  * @param {ClusterNode[]} nodes
- * @param {string} memory Of each node. The model needs about 220 MB.
+ * @param {string} memory Of each node. The model needs about 210 MB.
  * @returns {Promise<void>} Resolves once every node serves.
  */
 export async function startCluster(nodes, memory) {

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import { DEVICES, MARKUP, openTab, testPage } from "./browser.js";
 import { clickButton, readMessages, recordRequests, sendMessage, waitForState } from "./chat_page.js";
-import { ClusterNode, MODEL_ARGUMENTS, startCluster, waitUntil, waitUntilServing } from "./cluster.js";
+import { ClusterNode, startCluster, waitUntil, waitUntilServing } from "./cluster.js";
 
 const nodes = ["node-0", "node-1", MARKUP].map((name) => new ClusterNode(name));
 before(() => startCluster(nodes, "150MB"));
@@ -177,7 +177,7 @@ testPage("a dead stage is marked, and its own dashboard does not look live", asy
 test("reading a model and reloading it are called loading on every node", async () => {
   nodes.forEach((node) => node.process.kill("SIGKILL"));
   const [source, other] = ["source", "other"].map((name) => new ClusterNode(name));
-  await source.startProcess("--new", "--memory=300MB");
+  await source.startProcess("--new", "--memory=600MB");
   await other.startProcess("--memory=0", `--join=${await source.runCli("invite")}`);
   // This model takes minutes to hash, and the process ends long before that.
   const change = assert.rejects(source.runCli("model", "set", "synthetic:studio"));
@@ -186,7 +186,7 @@ test("reading a model and reloading it are called loading on every node", async 
   await source.killProcess();
   await change;
 
-  await source.startProcess(...MODEL_ARGUMENTS);
+  await source.startProcess("--model=synthetic:tiny", "--context=64");
   await waitUntilServing([source]);
   await source.killProcess();
   await source.startProcess();

@@ -43,7 +43,8 @@ impl StatusBuilder {
         let counters = self.context.membership.get_counters();
         let download = self.shards.get_download_shortfall().filter(|_| view.requested_workload.is_none());
         let model_preparation = self.shards.find_model_preparation(&members, &names);
-        let (state, explanation) = describe_state(&view, model_preparation.as_ref());
+        let chains: Vec<_> = describe_chains(false);
+        let (state, explanation) = describe_state(&view, &chains, model_preparation.as_ref());
         let member_statuses = describe_members(&view, &members, &names);
         api::ClusterStatus {
             cluster_id: self.context.transport.get_cluster_id().to_string(),
@@ -63,7 +64,7 @@ impl StatusBuilder {
             }),
             model_preparation,
             members: member_statuses,
-            chains: describe_chains(false),
+            chains,
             pending_chains: describe_chains(true),
             indispensable_nodes: view.indispensable_nodes.iter().map(|id| names.get_name(id)).collect(),
             foreign_clusters: incompatible_peers
@@ -129,14 +130,27 @@ impl StatusBuilder {
     }
 }
 
-/// The committed state knows nothing of a model until its source has been read.
-fn describe_state(view: &ControlView, preparation: Option<&api::PreparationStatus>) -> (api::ClusterState, String) {
+/// The committed state knows nothing of a model until its source has been read, nor of a restarted node's reload.
+fn describe_state(
+    view: &ControlView,
+    chains: &[api::ChainStatus],
+    preparation: Option<&api::PreparationStatus>,
+) -> (api::ClusterState, String) {
     let state = match view.condition {
         ClusterCondition::Waiting => api::ClusterState::Waiting,
         ClusterCondition::Loading => api::ClusterState::Loading,
         ClusterCondition::Serving => api::ClusterState::Serving,
         ClusterCondition::Repairing => api::ClusterState::Repairing,
     };
+    let is_reloading = |chain: &&api::ChainStatus| {
+        let mut stages = chain.stages.iter().filter(|stage| stage.state != api::StageState::Idle).peekable();
+        stages.peek().is_some() && stages.all(|stage| stage.state == api::StageState::Loading)
+    };
+    if let (api::ClusterState::Waiting, None, Some(chain)) =
+        (state, &view.placement_problem, chains.iter().find(is_reloading))
+    {
+        return (api::ClusterState::Loading, format!("Reloading plan {}", chain.epoch));
+    }
     match preparation.filter(|_| view.workload.is_none()) {
         Some(api::PreparationStatus { node, progress: Some(progress) }) => {
             (api::ClusterState::Loading, format!("{node} is getting the model ({})", progress.activity))
