@@ -65,7 +65,8 @@ the day; `docs/` has the current ones.
 - [The HTTP edge: ending streams, slow clients and long waits](http-edge.md)
 - [Three protocols, and histories that templates refuse](protocols-and-histories.md)
 - [Constrained decoding](constrained-decoding.md)
-- [The dashboard and the chat page](dashboard.md)
+- [The dashboard](dashboard.md)
+- [A chat page that loses no text](chat-page.md)
 - [Pause, drain and changes of model](owner-controls.md)
 - [Input as people type it](input.md)
 - [macOS and Windows without such a machine](other-systems.md)

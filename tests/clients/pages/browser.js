@@ -14,7 +14,7 @@ export const DEVICES = [
   ["a phone", { viewport: { width: 360, height: 740 }, hasTouch: true, colorScheme: "dark" }],
 ];
 /** Exists only inside the network namespaces of sharing.test.js. */
-export const TEST_SUBNET = "10.77.0.";
+export const TEST_SUBNET = "10.78.0.";
 
 const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),

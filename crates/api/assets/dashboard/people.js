@@ -34,7 +34,8 @@ export function showPeople(keys, sharing) {
   getElement("sharing-state").textContent = url ? `Shared at ${url} by ${formatCount(sharing.urls.length, "machine")}.` : "Sharing is off.";
   getElement("start-sharing").hidden = Boolean(url);
   getElement("stop-sharing").hidden = !url;
-  updateChildren("keys", keys.filter((key) => key.kind === "personal").map(createRow));
+  const personalKeys = keys.filter((key) => key.kind === "personal");
+  updateChildren("keys", personalKeys.sort((a, b) => a.name.localeCompare(b.name)).map(createRow));
 }
 
 /**
