@@ -11,6 +11,8 @@ mod election;
 mod leader_check;
 mod replication;
 #[cfg(test)]
+mod rule_tests;
+#[cfg(test)]
 mod tests;
 
 use crate::{
