@@ -54,6 +54,9 @@ async fn model_change_is_refused_if_disks_cannot_hold_both_models() -> Result<()
     let message = String::from_utf8(output??.stderr)?;
     assert!(message.contains("disks are") && message.contains("--disk"), "{message}");
     assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.chains, before.chains);
+    // This is the remedy that the message names.
+    cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro"])?;
+    assert!(cluster.nodes[0].run_cli(&["model", "set", &other_path])?.starts_with("Serving"));
     Ok(())
 }
 

@@ -182,6 +182,15 @@ fn follower_acknowledges_an_entry_once_synced_and_leaves_its_commit_to_the_leade
 }
 
 #[test]
+fn commit_of_another_entry_does_not_commit_the_accepted_one() {
+    let mut voter = Voter::new(true, &[]);
+    let (old_version, other_version) = (voter.consensus.get_committed().version, voter.build_entry(2).version);
+    voter.append_entry(&voter.build_entry(1));
+    voter.deliver_message(SECOND, Append { round: 0, accepted: other_version, committed: other_version, entry: None });
+    assert_eq!(voter.consensus.get_committed().version, old_version);
+}
+
+#[test]
 fn entry_of_a_deposed_leader_or_a_delayed_message_is_not_accepted() {
     let mut voter = Voter::new(true, &[]);
     let older = voter.build_entry(1);

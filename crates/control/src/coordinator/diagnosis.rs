@@ -35,6 +35,8 @@ pub(super) struct Diagnosis {
     pub is_interrupted: bool,
     /// Since when the chain has not been linked.
     pub interruption_time: Option<Duration>,
+    /// Since when the chain has been faulty.
+    pub fault_time: Option<Duration>,
     /// Nodes that do not answer, and may return.
     pub silent_nodes: Vec<NodeId>,
     /// A stage's process has exited, as opposed to being suspended or cut off.
@@ -99,10 +101,17 @@ impl Diagnoses {
                 hop_faults.extend(failed.map(|hop| (hop, HopFault::Degraded)));
             }
             diagnosis.evaluate_reports(step, health, chain, &nodes, &hop_faults);
+            // A stage that cannot reach the leader cannot report the fault of its own hop.
+            if let Some(leader) =
+                state.header.leader.filter(|_| hop_faults.is_empty() && status.phase != ChainPhase::Pending)
+            {
+                hop_faults.extend(diagnosis.silent_nodes.iter().map(|node| ((leader, *node), HopFault::Silent)));
+            }
             diagnosis.update_failed_hops(step, health, &hop_faults);
             let find_refusal = |node: &NodeId| Some((*node, diagnosis.check_refusal(step, health, id, chain, *node)?));
             diagnosis.refusals = nodes.iter().filter_map(find_refusal).collect();
             diagnosis.check_progress(step, health, id, chain, &nodes);
+            diagnosis.fault_time = diagnosis.is_faulty().then(|| diagnosis.fault_time.unwrap_or(step.now));
             diagnosis.answer_age =
                 diagnosis.interruption_time.and_then(|time| answers.find_age(&chain.stages.first()?.node, &id, time));
         }

@@ -35,7 +35,9 @@ pub(super) fn compute_repair_time(diagnosis: &Diagnosis, transfer_seconds: Optio
     transfer_seconds.and_then(compute_transfer_deadline).max(compute_answer_deadline(diagnosis))
 }
 
+/// A reload can outlast `grace`, and a node that misses a few pings meanwhile must not cost the plan.
 fn compute_grace_end(diagnosis: &Diagnosis, grace: Duration) -> Option<Duration> {
-    let end_time = diagnosis.interruption_time? + grace.min(MAX_GRACE);
+    let end_time =
+        (diagnosis.interruption_time? + grace.min(MAX_GRACE)).max(diagnosis.fault_time? + MIN_RESTART_DURATION);
     Some(diagnosis.hop_fault_time.map_or(end_time, |time| end_time.min(time + MAX_HOP_GRACE)))
 }

@@ -217,7 +217,11 @@ impl PlanJob {
             _ => None,
         };
         if let Some(cause) = storage_cause {
-            return (format!("{error}, and {cause}"), 0);
+            let absent_nodes = helpful_nodes.iter().filter(|id| !self.exclusions.contains_key(id));
+            return match self.state.join_node_names(absent_nodes) {
+                names if names.is_empty() => (format!("{error}, and {cause}"), 0),
+                names => (format!("{error}, and {cause}; or else switch on or resume {names}"), 0),
+            };
         }
         let mut exclusions = self.exclusions.iter().filter(|(id, _)| helpful_nodes.contains(id));
         if let Some(cause) = format_causes(&mut exclusions, "is needed and cannot take layers") {

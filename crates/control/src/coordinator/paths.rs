@@ -71,9 +71,10 @@ impl Paths {
     pub fn handle_check_result(&mut self, hop: Hop, result: Result<(), HopError>) {
         let key = sort_hop(hop);
         self.running.remove(&key);
+        let is_flapping = [hop.0, hop.1].iter().any(|node| self.return_times.contains_key(node));
         match (result, self.paths.get_mut(&key)) {
             (Err(HopError::Blocked(_)), Some(path)) => path.failure_count += 1,
-            (Err(HopError::NotMeasured(_)), Some(path)) if path.failure_count > 0 => {}
+            (Err(HopError::NotMeasured(_)), Some(path)) if path.failure_count > 0 || is_flapping => {}
             _ => _ = self.paths.remove(&key),
         }
     }
@@ -177,7 +178,10 @@ impl Paths {
                 let is_peer =
                     |id: &&NodeId| **id != node && is_alive(step.members, id) && !health.is_silent(step.now, id);
                 for peer in step.members.keys().filter(is_peer).take(CHECKED_PEER_COUNT) {
-                    self.schedule_check((*peer, node), step.now);
+                    let path = self.schedule_check((*peer, node), step.now);
+                    if path.failure_count == 0 {
+                        path.check_due = step.now;
+                    }
                 }
             }
         }

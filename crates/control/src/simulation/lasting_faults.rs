@@ -124,7 +124,8 @@ fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
         world.answer_start_time = Some(Duration::ZERO);
         world.run_seconds(2);
         assert_eq!(world.checker.newest.header.leader, Some(world.machines[0].id));
-        let target = world.find_target();
+        let target =
+            world.list_stage_machines().into_iter().filter(|index| *index != 0).nth(seed as usize % 2).unwrap();
         world.blocked_pairs.extend([(0, target), (target, 0)]);
         world.wait_until(30, |world| world.get_epoch() == 2);
         assert_eq!(world.checker.newest.list_failed_paths().count(), 1);

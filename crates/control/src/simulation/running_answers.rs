@@ -68,6 +68,22 @@ fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
 }
 
 #[test]
+fn short_silence_during_a_long_reload_keeps_the_plan() {
+    let mut world = World::start_answering(1, 90);
+    let stages = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));
+    world.ticks_per_shard = 250;
+    world.machines[stages[0]].shards.clear();
+    world.start_process(stages[0]);
+    world.run_seconds(65);
+    assert!(!world.is_fully_serving());
+    world.get_process(stages[1]).held_inputs = Some(Vec::new());
+    world.run_seconds(4);
+    world.resume_process(stages[1]);
+    world.wait_until(120, World::is_fully_serving);
+    assert_eq!(world.get_epoch(), 1);
+}
+
+#[test]
 fn every_node_learns_within_a_second_that_a_chain_is_replaced() {
     let mut world = World::start_serving(2, &WIRED_FLEET, false);
     let (old_id, target) = (world.list_chain_ids()[0], world.find_target());

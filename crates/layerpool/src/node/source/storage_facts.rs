@@ -49,7 +49,7 @@ impl ShardSupply {
         let source = self.context.data_directory.get_settings().model?.source;
         let cause = match source.parse().ok()? {
             ModelSource::Path(path) => match tokio::fs::metadata(path).await {
-                Ok(_) => format!("{source} has changed or is unreadable"),
+                Ok(_) => format!("{source} has changed, is unreadable or holds another model"),
                 Err(error) => format!("cannot open {source}: {error}"),
             },
             _ => format!("{source} does not supply the model"),
