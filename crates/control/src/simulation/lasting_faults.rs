@@ -124,8 +124,10 @@ fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
         world.answer_start_time = Some(Duration::ZERO);
         world.run_seconds(2);
         assert_eq!(world.checker.newest.header.leader, Some(world.machines[0].id));
-        let target =
-            world.list_stage_machines().into_iter().filter(|index| *index != 0).nth(seed as usize % 2).unwrap();
+        let mut stages = world.list_stage_machines();
+        let leader_position = stages.iter().position(|index| *index == 0).unwrap();
+        stages.rotate_left(leader_position);
+        let target = if seed % 2 == 0 { stages[1] } else { stages[stages.len() - 1] };
         world.blocked_pairs.extend([(0, target), (target, 0)]);
         world.wait_until(30, |world| world.get_epoch() == 2);
         assert_eq!(world.checker.newest.list_failed_paths().count(), 1);

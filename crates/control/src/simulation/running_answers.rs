@@ -71,7 +71,7 @@ fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
 fn short_silence_during_a_long_reload_keeps_the_plan() {
     let mut world = World::start_answering(1, 90);
     let stages = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));
-    world.ticks_per_shard = 250;
+    world.ticks_per_shard = u32::MAX;
     world.machines[stages[0]].shards.clear();
     world.start_process(stages[0]);
     world.run_seconds(65);
@@ -79,7 +79,8 @@ fn short_silence_during_a_long_reload_keeps_the_plan() {
     world.get_process(stages[1]).held_inputs = Some(Vec::new());
     world.run_seconds(4);
     world.resume_process(stages[1]);
-    world.wait_until(120, World::is_fully_serving);
+    world.ticks_per_shard = 1;
+    world.wait_until(10, World::is_fully_serving);
     assert_eq!(world.get_epoch(), 1);
 }
 
