@@ -47,7 +47,7 @@ pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> io::Res
     let commit = policy.wait_for(|policy| {
         policy.keys.contains_key(&id) && !(address.ip().is_unspecified() && policy.sharing.urls.is_empty())
     });
-    let is_late = timeout(COMMIT_TIMEOUT, commit).await.is_err();
+    let is_late = timeout(COMMIT_TIMEOUT, commit).await.is_err() && !state.policy.borrow().keys.contains_key(&id);
     let warning = is_late.then(|| "the link works only on this machine until the voters commit its key".to_owned());
     Ok(build_reply(state, Some(address), warning))
 }

@@ -89,8 +89,9 @@ impl AccessManager {
     pub async fn revoke_links(&self) -> Option<String> {
         let view = self.context.get_view();
         let is_link = |record: &KeyRecord| !record.is_revoked && matches!(record.kind, KeyKind::Link { .. });
-        self.revoke_keys(view.access.keys.iter().filter(|(_, record)| is_link(record)).map(|(id, _)| *id).collect())
-            .await
+        let ids = view.access.keys.iter().filter(|(_, record)| is_link(record)).map(|(id, _)| *id).collect();
+        let stale_warning = "this machine reaches no leader, so links that it does not know of still work";
+        self.revoke_keys(ids).await.or(view.leader.is_none().then(|| stale_warning.to_owned()))
     }
 
     /// Returns a warning if the revocation is not yet committed.
