@@ -72,6 +72,10 @@ the day; `docs/` has the current ones.
 - [The dashboard](dashboard.md)
 - [A chat page that loses no text](chat-page.md)
 - [Pause, drain and changes of model](owner-controls.md)
+- [Keys, cache scopes, and revocation on a full disk](keys.md)
+- [One address and one request list for the cluster](sharing.md)
+- [One client must not stop the others](client-limits.md)
+- [Response times at `55df319`](response-times.md)
 - [Input as people type it](input.md)
 - [macOS and Windows without such a machine](other-systems.md)
 
