@@ -60,6 +60,11 @@ impl WorkspaceSizes {
     }
 }
 
+/// The most rows of a stage's foreground batch, and then of each background layer that it can hold at a time.
+pub fn list_workspace_rows(header: &ModelHeader) -> Vec<usize> {
+    WorkspaceSizes::new(header).0.iter().map(|size| size.max_row_count).collect()
+}
+
 /// Fails for a model that the engine cannot run.
 pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> {
     let config = &header.config;

@@ -4,7 +4,8 @@ mod queue;
 mod selection;
 mod thread_share;
 
-pub use selection::BatchLimits;
+pub use queue::{Job, JobQueue};
+pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 
 use crate::{
     frame::{Audit, Completion, Fence, Frame, Work},
@@ -13,8 +14,6 @@ use crate::{
 };
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Sampler, Segment, StageModel};
 use layerpool_types::{Chain, SampledToken};
-use queue::{Job, JobQueue};
-use selection::{Batch, RowCapacity, Step};
 use std::{
     ops::{Range, RangeInclusive},
     sync::Arc,

@@ -1,7 +1,6 @@
 //! The stages that run on this node, and the listeners through which peers reach them.
 
 use crate::{
-    batch_sizing::DecodeCost,
     compute::{Command, ComputeThread, ExecutorId},
     coordinator::{Coordinator, CoordinatorCommand},
     datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
@@ -11,16 +10,14 @@ use crate::{
     link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
     request_server::serve_request,
     retry_drafts::RetryDrafts,
-    scheduler::{PromptCost, SchedulerConfig},
+    scheduler::SchedulerConfig,
     stage::{StageChannels, StageCommand, StageDriver, StageStatus},
     stage_pages::StagePages,
     statistics::Statistics,
 };
 use layerpool_page_store::{PageFormat, PageService};
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{
-    Chain, ChainPhase, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters, WINDOW_BATCH_COUNT,
-};
+use layerpool_types::{Chain, ChainPhase, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -130,24 +127,8 @@ impl StageHost {
         let next_address = StageAddress { stage_index: (stage_index + 1) % stage_count, ..address };
         let limits = BatchLimits::from_profile(profile, chain.slot_count, self.compute.thread_count);
         let coordinator = (stage_index == 0).then(|| {
-            Coordinator::new(SchedulerConfig {
-                epoch: chain.epoch,
-                page_format: get_page_format(chain.model),
-                first_page_version: rand::random(),
-                slot_count: chain.slot_count,
-                max_session_count: chain.get_max_session_count(),
-                context_tokens: chain.context_tokens,
-                vocabulary_size: resources.model.get_vocabulary_size() as u32,
-                chunk_rows: limits.prompt_rows,
-                base_chunk_rows: profile.get_base_chunk_rows(chain.slot_count),
-                window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows)
-                    .saturating_sub(chain.slot_count)
-                    .max(limits.prompt_rows),
-                session_chunk_count: stage_count + 1,
-                decode_cost: DecodeCost::from_profile(profile),
-                prompt_cost: PromptCost::from_profile(profile),
-                is_speculation_enabled: self.is_speculation_enabled,
-            })
+            let config = SchedulerConfig::new(&chain, profile, resources.model.get_vocabulary_size() as u32);
+            Coordinator::new(SchedulerConfig { is_speculation_enabled: self.is_speculation_enabled, ..config })
         });
 
         let next_node = chain.stages[next_address.stage_index].node;

@@ -34,3 +34,10 @@ pub use executor::StageResources;
 pub use host::{RunningStage, StageHost, get_page_format};
 pub use router::{ResumableChain, Route, Router, RoutingTable};
 pub use stage::StageStatus;
+
+/// A chain's decisions, which perform no I/O and read no clock, for callers that run them in virtual time.
+pub mod scheduling {
+    pub use crate::executor::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
+    pub use crate::frame::{Completion, Work};
+    pub use crate::scheduler::{Output, RequestId, Scheduler, SchedulerConfig};
+}

@@ -22,7 +22,9 @@ use crate::{
     statistics::DecodeStep,
 };
 use layerpool_page_store::{PageFormat, PageKey};
-use layerpool_types::{CacheHits, CacheScope, GenerationEvent, GenerationRequest, count_pages};
+use layerpool_types::{
+    CacheHits, CacheScope, Chain, GenerationEvent, GenerationRequest, ModelProfile, WINDOW_BATCH_COUNT, count_pages,
+};
 use progress::PrefillRate;
 use reuse::RecentConversations;
 use serde::{Deserialize, Serialize};
@@ -56,6 +58,29 @@ pub struct SchedulerConfig {
     pub decode_cost: DecodeCost,
     pub prompt_cost: PromptCost,
     pub is_speculation_enabled: bool,
+}
+
+impl SchedulerConfig {
+    /// Speculation is disabled.
+    pub fn new(chain: &Chain, profile: &ModelProfile, vocabulary_size: u32) -> Self {
+        let chunk_rows = profile.get_max_prompt_rows(chain.slot_count);
+        Self {
+            epoch: chain.epoch,
+            page_format: crate::get_page_format(chain.model),
+            first_page_version: rand::random(),
+            slot_count: chain.slot_count,
+            max_session_count: chain.get_max_session_count(),
+            context_tokens: chain.context_tokens,
+            vocabulary_size,
+            chunk_rows,
+            base_chunk_rows: profile.get_base_chunk_rows(chain.slot_count),
+            window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows).saturating_sub(chain.slot_count).max(chunk_rows),
+            session_chunk_count: chain.stages.len() + 1,
+            decode_cost: DecodeCost::from_profile(profile),
+            prompt_cost: PromptCost::from_profile(profile),
+            is_speculation_enabled: false,
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -47,6 +47,13 @@ impl Scenario {
     /// The scenarios that suit a scaled-down model.
     pub const SCALED: [Self; 6] =
         [Self::Chat, Self::DecodeOne, Self::DecodeAll, Self::Prefill, Self::Interference, Self::FollowUp];
+
+    /// The generator of this scenario's requests.
+    pub fn create_random(self, seed: u64) -> ChaCha8Rng {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        random.set_stream(self as u64);
+        random
+    }
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -113,8 +120,7 @@ impl ScenarioTarget<'_> {
 
     /// Fails if a request failed.
     pub async fn run_scenario(&self, scenario: Scenario) -> Result<ScenarioResult> {
-        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
-        random.set_stream(scenario as u64);
+        let random = scenario.create_random(self.seed);
         let mut runner = ScenarioRunner { target: self, random, start_times: self.fetch_stage_times().await? };
         let (mut values, records) = match scenario {
             Scenario::Chat => runner.measure_chat().await?,

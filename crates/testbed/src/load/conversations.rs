@@ -17,17 +17,45 @@ use std::time::Duration;
 /// Two unrelated texts may begin with this many equal bytes.
 const MAX_COMMON_PREFIX_BYTES: usize = 64;
 
-pub struct ConversationLoad {
+/// Hands out a schedule's turns, at most one at a time for each conversation.
+pub struct TurnQueue {
     schedule: TurnSchedule,
-    options: ScheduleOptions,
-    seed: u64,
-    clients: Vec<ChatClient>,
-    messages: BTreeMap<usize, Vec<Value>>,
     /// The conversations that have a request in flight.
     busy_indices: BTreeSet<usize>,
     /// Turns that are drawn and not sent, each with its index in the schedule.
     waiting_turns: Vec<(u64, Turn)>,
     drawn_count: u64,
+}
+
+impl TurnQueue {
+    pub fn new(schedule: TurnSchedule) -> Self {
+        Self { schedule, busy_indices: BTreeSet::new(), waiting_turns: Vec::new(), drawn_count: 0 }
+    }
+
+    /// The earliest unsent turn whose conversation has no request in flight, with its index in the schedule.
+    pub fn take_ready_turn(&mut self) -> (u64, Turn) {
+        loop {
+            let is_ready = |(_, turn): &(u64, Turn)| !self.busy_indices.contains(&turn.conversation_index);
+            if let Some(position) = self.waiting_turns.iter().position(is_ready) {
+                self.busy_indices.insert(self.waiting_turns[position].1.conversation_index);
+                return self.waiting_turns.remove(position);
+            }
+            self.waiting_turns.push((self.drawn_count, self.schedule.draw_turn()));
+            self.drawn_count += 1;
+        }
+    }
+
+    pub fn finish_turn(&mut self, turn: &Turn) {
+        self.busy_indices.remove(&turn.conversation_index);
+    }
+}
+
+pub struct ConversationLoad {
+    turns: TurnQueue,
+    options: ScheduleOptions,
+    seed: u64,
+    clients: Vec<ChatClient>,
+    messages: BTreeMap<usize, Vec<Value>>,
 }
 
 impl ConversationLoad {
@@ -40,20 +68,17 @@ impl ConversationLoad {
         event_timeout: Duration,
     ) -> Self {
         Self {
-            schedule,
+            turns: TurnQueue::new(schedule),
             options: options.clone(),
             seed: random.random(),
             clients: endpoints.iter().map(|endpoint| ChatClient::new(endpoint, event_timeout)).collect(),
             messages: BTreeMap::new(),
-            busy_indices: BTreeSet::new(),
-            waiting_turns: Vec::new(),
-            drawn_count: 0,
         }
     }
 
     /// Brings the conversations that are open at the start into the server's cache.
     pub async fn send_histories(&mut self) -> Result<()> {
-        let turns = self.schedule.history_turns.clone();
+        let turns = self.turns.schedule.history_turns.clone();
         let requests: Vec<_> =
             (0..).zip(&turns).map(|(index, &turn)| self.start_turn(self.seed, index, turn)).collect();
         for (turn, record) in turns.iter().zip(try_join_all(requests).await?) {
@@ -64,12 +89,12 @@ impl ConversationLoad {
 
     /// Returns the timed requests, in the order of the schedule.
     pub async fn run_timed_turns(mut self) -> Result<Vec<RequestRecord>> {
-        let (request_count, user_count) = (self.options.request_count, self.schedule.history_turns.len());
+        let (request_count, user_count) = (self.options.request_count, self.turns.schedule.history_turns.len());
         let text_seed = !self.seed ^ self.options.text_seed;
         let (mut in_flight, mut records) = (FuturesUnordered::new(), BTreeMap::new());
         while records.len() < request_count.into() {
             while in_flight.len() < user_count {
-                let (index, turn) = self.take_ready_turn();
+                let (index, turn) = self.turns.take_ready_turn();
                 let request = self.start_turn(text_seed, index, turn);
                 in_flight.push(async move { anyhow::Ok((index, turn, request.await?)) });
             }
@@ -83,18 +108,6 @@ impl ConversationLoad {
         Ok(records.into_values().collect())
     }
 
-    /// The earliest unsent turn whose conversation has no request in flight.
-    fn take_ready_turn(&mut self) -> (u64, Turn) {
-        loop {
-            let is_ready = |(_, turn): &(u64, Turn)| !self.busy_indices.contains(&turn.conversation_index);
-            if let Some(position) = self.waiting_turns.iter().position(is_ready) {
-                return self.waiting_turns.remove(position);
-            }
-            self.waiting_turns.push((self.drawn_count, self.schedule.draw_turn()));
-            self.drawn_count += 1;
-        }
-    }
-
     /// The text depends on `text_seed` and `index`, and not on the order in which turns are sent.
     fn start_turn(
         &mut self,
@@ -104,7 +117,6 @@ impl ConversationLoad {
     ) -> impl Future<Output = Result<RequestRecord>> + use<> {
         let mut random = ChaCha8Rng::seed_from_u64(text_seed);
         random.set_stream(index);
-        self.busy_indices.insert(turn.conversation_index);
         let messages = self.messages.entry(turn.conversation_index).or_default();
         if turn.system_tokens > 0 {
             messages.push(create_message("system", &generate_text(&mut random, turn.system_tokens)));
@@ -118,7 +130,7 @@ impl ConversationLoad {
     }
 
     fn finish_turn(&mut self, turn: &Turn, record: &RequestRecord) {
-        self.busy_indices.remove(&turn.conversation_index);
+        self.turns.finish_turn(turn);
         self.messages.entry(turn.conversation_index).or_default().push(create_message("assistant", &record.text));
     }
 }

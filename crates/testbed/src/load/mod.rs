@@ -20,9 +20,9 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-pub use conversations::ConversationLoad;
+pub use conversations::{ConversationLoad, TurnQueue};
 pub use record::{ChatClient, Outcome, RequestRecord, TurnKind, Usage, get_unix_time};
-pub use schedule::{ScheduleOptions, TurnSchedule};
+pub use schedule::{ScheduleOptions, Turn, TurnSchedule};
 pub use script::ChatScript;
 pub use summary::{Distribution, LoadSummary};
 pub use traffic::{ChatUser, create_chat_request, create_message, create_single_turn_request, generate_text};

@@ -1,0 +1,140 @@
+//! The product's `Scheduler`, and the ring of stages and links that its work travels around.
+
+use crate::layout::{Layout, StageHost};
+use crate::stage::{SimulatedStage, draw_noise_factor};
+use anyhow::{Context, Result};
+use layerpool_pipeline::scheduling::{Completion, Output, RequestId, Scheduler, SchedulerConfig, Work};
+use layerpool_types::{GenerationEvent, GenerationRequest, SampledToken};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+pub const VOCABULARY_SIZE: u32 = 1 << 16;
+
+pub struct Ring<'a> {
+    layout: &'a Layout,
+    scheduler: Scheduler,
+    stages: Vec<SimulatedStage<'a>>,
+    /// When each stage must be advanced next.
+    wake_times: Vec<Option<Instant>>,
+    /// When each link has sent the prompt chunks that it was given, and when the last of them arrives.
+    bulk_times: Vec<(Instant, Instant)>,
+    /// By arrival time and serial number, with the index of the receiver. The index after the last is the scheduler.
+    frames: BTreeMap<(Instant, u64), (usize, Work)>,
+    frame_count: u64,
+    start_time: Instant,
+    now: Instant,
+    random: SmallRng,
+}
+
+impl<'a> Ring<'a> {
+    pub fn new(layout: &'a Layout, seed: u64) -> Self {
+        let Layout { profile, workspace_rows, chain, hosts } = layout;
+        // Only the origin of the virtual clock.
+        let now = Instant::now();
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut scheduler = Scheduler::new(SchedulerConfig::new(chain, profile, VOCABULARY_SIZE));
+        scheduler.handle_linked(0, now);
+        let create_stage = |(index, host): (usize, &StageHost)| {
+            let random = SmallRng::from_rng(&mut random);
+            SimulatedStage::new((profile, workspace_rows), (chain, index), host.machine, random, now)
+        };
+        Self {
+            layout,
+            scheduler,
+            stages: hosts.iter().enumerate().map(create_stage).collect(),
+            wake_times: vec![None; hosts.len()],
+            bulk_times: vec![(now, now); hosts.len()],
+            frames: BTreeMap::new(),
+            frame_count: 0,
+            start_time: now,
+            now,
+            random,
+        }
+    }
+
+    pub fn get_elapsed_seconds(&self) -> f64 {
+        (self.now - self.start_time).as_secs_f64()
+    }
+
+    /// Each stage's busy seconds since the previous call.
+    pub fn take_busy_seconds(&mut self) -> Vec<f64> {
+        self.stages.iter_mut().map(|stage| std::mem::take(&mut stage.busy_time).as_secs_f64()).collect()
+    }
+
+    pub fn submit_request(&mut self, id: RequestId, request: GenerationRequest) {
+        self.scheduler.handle_request(id, request, Default::default(), self.now);
+    }
+
+    /// Advances the clock to the next event of any request.
+    pub fn run_until_event(&mut self) -> Result<(RequestId, GenerationEvent)> {
+        loop {
+            match self.scheduler.poll_output() {
+                Some(Output::Event(id, event)) => return Ok((id, event)),
+                Some(Output::Work(work, _)) => self.schedule_frame(self.now, 0, work),
+                // Only pages in memory are reused.
+                Some(Output::FindPages { slot, .. }) => self.scheduler.handle_found_pages(slot, 0, self.now),
+                Some(_) => {}
+                None => self.advance_clock()?,
+            }
+        }
+    }
+
+    fn advance_clock(&mut self) -> Result<()> {
+        let wake = self.wake_times.iter().zip(0..).filter_map(|(time, index)| Some(((*time)?, index))).min();
+        let frame = self.frames.first_entry().filter(|entry| wake.is_none_or(|(time, _)| entry.key().0 < time));
+        let index;
+        if let Some(entry) = frame {
+            let work;
+            ((self.now, _), (index, work)) = entry.remove_entry();
+            let Some(stage) = self.stages.get_mut(index) else { return self.complete_work(&work) };
+            stage.receive_work(work, self.now);
+        } else {
+            (self.now, index) = wake.context("the chain is idle although a request is unfinished")?;
+        }
+        self.wake_times[index] = self.stages[index].advance_to(self.now);
+        // The rows of one batch stay together, which is what makes batching costly.
+        let delay_factor = draw_noise_factor(&mut self.random);
+        for work in std::mem::take(&mut self.stages[index].finished_works) {
+            let arrival_time = self.transmit_work(index, &work, delay_factor);
+            self.schedule_frame(arrival_time, index + 1, work);
+        }
+        Ok(())
+    }
+
+    /// Returns the arrival time. Decode rows overtake prompt chunks, which stay in order.
+    fn transmit_work(&mut self, sender_index: usize, work: &Work, delay_factor: f64) -> Instant {
+        let Some(link) = self.layout.hosts[sender_index].link else { return self.now };
+        let row_count = if sender_index + 1 == self.stages.len() { 0 } else { u64::from(work.row_count) };
+        let bit_count = 8 * row_count * self.layout.profile.activation_bytes_per_token;
+        let transmission_time = Duration::from_secs_f64(bit_count as f64 / link.bits_per_second as f64);
+        let round_trip = Duration::from_micros(link.round_trip_microseconds.into());
+        let delay = round_trip.mul_f64(0.5 * delay_factor);
+        if work.is_decode() {
+            return self.now + transmission_time + delay;
+        }
+        let (sent_time, arrival_time) = &mut self.bulk_times[sender_index];
+        *sent_time = self.now.max(*sent_time) + transmission_time;
+        *arrival_time = (*sent_time + delay).max(*arrival_time);
+        *arrival_time
+    }
+
+    fn schedule_frame(&mut self, arrival_time: Instant, receiver_index: usize, work: Work) {
+        self.frame_count += 1;
+        self.frames.insert((arrival_time, self.frame_count), (receiver_index, work));
+    }
+
+    fn complete_work(&mut self, work: &Work) -> Result<()> {
+        let sample_token = |_| SampledToken { id: self.random.random_range(0..VOCABULARY_SIZE), ..Default::default() };
+        let completion = Completion {
+            slot: work.slot,
+            end_position: work.get_end_position(),
+            decode_serial: work.get_decode_serial(),
+            tokens: (0..work.count_sampled_rows()).map(sample_token).collect(),
+            timing: work.timing,
+        };
+        Ok(self.scheduler.handle_completion(completion, self.now)?)
+    }
+}

@@ -1,0 +1,238 @@
+//! A stage's executor: the product's `JobQueue`, on threads whose passes take a calculated time.
+
+use crate::cost::{MachineCosts, PassCost};
+use layerpool_pipeline::scheduling::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step, Work};
+use layerpool_types::{Chain, ModelProfile};
+use rand::{Rng, rngs::SmallRng};
+use std::time::{Duration, Instant};
+
+/// A background pass yields a thread only between tasks, which take at most this long.
+const MAX_TASK_SECONDS: f64 = 1e-3;
+const MIN_TASKS_PER_THREAD: f64 = 30.0;
+
+const MAX_WAKE_TIME: Duration = Duration::from_millis(2);
+
+/// The time of each pass and of each hop varies uniformly by this fraction, for a standard deviation of 10%.
+const NOISE_AMPLITUDE: f64 = 0.17;
+
+pub fn draw_noise_factor(random: &mut SmallRng) -> f64 {
+    1.0 + random.random_range(-NOISE_AMPLITUDE..NOISE_AMPLITUDE)
+}
+
+struct Pass {
+    cost: PassCost,
+    /// About 1 at the start.
+    remaining_fraction: f64,
+    fraction_per_second: f64,
+}
+
+/// What the first compute thread does.
+enum Activity {
+    Idle,
+    /// Leaves its idle wait at this time. Frames that arrive until then can form one batch.
+    Waking(Instant),
+    Layer(Batch, Pass),
+    Head(Vec<Job>, Pass),
+    /// Runs background tasks until the pass ends, or until `poll_time`.
+    Background {
+        poll_time: Option<Instant>,
+    },
+}
+
+pub struct SimulatedStage<'a> {
+    profile: &'a ModelProfile,
+    machine: MachineCosts,
+    queue: JobQueue,
+    activity: Activity,
+    activity_start: Instant,
+    /// One for each of `queue.background_batches`, with the rows of its workspace.
+    background_passes: Vec<(Pass, u32)>,
+    /// The foreground workspace, and then the free background ones.
+    workspace_rows: Vec<u32>,
+    /// Received during the current activity.
+    received_jobs: Vec<Job>,
+    updated_at: Instant,
+    random: SmallRng,
+    pub finished_works: Vec<Work>,
+    pub busy_time: Duration,
+}
+
+impl<'a> SimulatedStage<'a> {
+    pub fn new(
+        (profile, workspace_rows): (&'a ModelProfile, &[u32]),
+        (chain, stage_index): (&Chain, usize),
+        machine: MachineCosts,
+        random: SmallRng,
+        now: Instant,
+    ) -> Self {
+        let limits = BatchLimits::from_profile(profile, chain.slot_count, machine.thread_count);
+        Self {
+            profile,
+            machine,
+            queue: JobQueue::new(chain.stages[stage_index].get_layers(), limits, chain.get_max_session_count(), now),
+            activity: Activity::Idle,
+            activity_start: now,
+            background_passes: Vec::new(),
+            workspace_rows: workspace_rows.to_vec(),
+            received_jobs: Vec::new(),
+            updated_at: now,
+            random,
+            finished_works: Vec::new(),
+            busy_time: Duration::ZERO,
+        }
+    }
+
+    pub fn receive_work(&mut self, work: Work, now: Instant) {
+        self.received_jobs.push(Job::new(work, Vec::new(), now, Duration::ZERO));
+        match self.activity {
+            Activity::Idle => self.activity = Activity::Waking(now + MAX_WAKE_TIME.mul_f64(self.random.random())),
+            Activity::Background { poll_time: None } => {
+                let poll_time = Some(now + self.get_task_time().mul_f64(self.random.random()));
+                self.activity = Activity::Background { poll_time };
+            }
+            _ => {}
+        }
+    }
+
+    /// Call after `receive_work`, and at the returned time.
+    pub fn advance_to(&mut self, now: Instant) -> Option<Instant> {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        if !matches!(self.activity, Activity::Idle | Activity::Waking(_)) {
+            self.busy_time += elapsed;
+        }
+        for pass in self.get_running_passes().into_iter().flatten() {
+            pass.remaining_fraction -= pass.fraction_per_second * elapsed.as_secs_f64();
+        }
+        let has_ended = match &self.activity {
+            Activity::Idle => false,
+            Activity::Waking(wake_time) => *wake_time == now,
+            Activity::Layer(_, pass) | Activity::Head(_, pass) => pass.remaining_fraction <= 0.0,
+            Activity::Background { poll_time } => self.has_background_ended() || *poll_time == Some(now),
+        };
+        if has_ended {
+            self.finish_activity(now);
+        }
+        while matches!(self.activity, Activity::Idle) && self.start_step(now) {}
+        self.assign_rates();
+        let poll_time = match self.activity {
+            Activity::Waking(wake_time) => Some(wake_time),
+            Activity::Background { poll_time } => poll_time,
+            _ => None,
+        };
+        let passes = self.get_running_passes().into_iter().flatten().filter(|pass| pass.fraction_per_second > 0.0);
+        let nanoseconds = passes.map(|pass| (1e9 * pass.remaining_fraction / pass.fraction_per_second) as u64 + 1);
+        nanoseconds.map(|nanoseconds| now + Duration::from_nanos(nanoseconds)).chain(poll_time).min()
+    }
+
+    /// The foreground and the background pass.
+    fn get_running_passes(&mut self) -> [Option<&mut Pass>; 2] {
+        let foreground = match &mut self.activity {
+            Activity::Layer(_, pass) | Activity::Head(_, pass) => Some(pass),
+            _ => None,
+        };
+        let background = self.background_passes.last_mut().map(|(pass, _)| pass);
+        [foreground, background.filter(|pass| pass.remaining_fraction > 0.0)]
+    }
+
+    /// Divides the threads, and slows both passes equally if together they exceed the memory bandwidth.
+    fn assign_rates(&mut self) {
+        let (machine, reserved_count) = (self.machine, self.queue.get_foreground_thread_count());
+        let mut passes = self.get_running_passes();
+        let foreground_count = if passes[0].is_some() { reserved_count } else { 0 };
+        let mut bytes_per_second = 0.0;
+        for (pass, thread_count) in passes.iter_mut().zip([foreground_count, machine.thread_count - foreground_count]) {
+            if let Some(pass) = pass {
+                pass.fraction_per_second =
+                    if thread_count == 0 { 0.0 } else { machine.compute_seconds(&pass.cost, thread_count).recip() };
+                bytes_per_second += pass.fraction_per_second * pass.cost.count_bytes();
+            }
+        }
+        let slowdown = (bytes_per_second / machine.get_bandwidth()).max(1.0);
+        passes.into_iter().flatten().for_each(|pass| pass.fraction_per_second /= slowdown);
+    }
+
+    fn has_background_ended(&self) -> bool {
+        self.background_passes.last().is_some_and(|(pass, _)| pass.remaining_fraction <= 0.0)
+    }
+
+    fn get_task_time(&self) -> Duration {
+        let (pass, _) = self.background_passes.last().expect("a background pass is running");
+        let seconds = self.machine.compute_seconds(&pass.cost, self.machine.thread_count);
+        Duration::from_secs_f64(MAX_TASK_SECONDS.min(seconds / MIN_TASKS_PER_THREAD))
+    }
+
+    /// The counterpart of the product's `Executor::advance_jobs`. Returns whether there was a step.
+    fn start_step(&mut self, now: Instant) -> bool {
+        self.activity_start = now;
+        for job in self.received_jobs.drain(..) {
+            self.queue.slots[job.work.slot as usize].push_back(job);
+        }
+        if self.has_background_ended() {
+            self.workspace_rows.extend(self.background_passes.pop().map(|(_, row_count)| row_count));
+            let batch = self.queue.background_batches.pop().expect("each background pass has a batch");
+            self.finish_layer(&batch, now);
+            return true;
+        }
+        let background_rows = self.workspace_rows[1..].iter().copied().max().unwrap_or(0);
+        match self.queue.select_step(RowCapacity { foreground_rows: self.workspace_rows[0], background_rows }) {
+            Some(Step::RunBatch(batch)) => {
+                let pass = self.create_layer_pass(&batch);
+                self.activity = Activity::Layer(batch, pass);
+            }
+            Some(Step::StartBackground(batch)) => {
+                let row_count = batch.slots.iter().map(|&slot| self.queue.slots[slot][0].work.row_count).sum();
+                let indexes = (1..self.workspace_rows.len()).filter(|&index| self.workspace_rows[index] >= row_count);
+                let index = indexes.min_by_key(|&index| self.workspace_rows[index]).expect("the batch fits `capacity`");
+                let pass = self.create_layer_pass(&batch);
+                self.background_passes.push((pass, self.workspace_rows.swap_remove(index)));
+            }
+            Some(Step::ContinueBackground) => {
+                // Without a waiting decode row, only new work or the end of the pass changes the selection.
+                let has_decode_work = self.queue.slots.iter().flatten().any(|job| job.work.is_decode());
+                self.activity = Activity::Background { poll_time: has_decode_work.then(|| now + self.get_task_time()) };
+            }
+            None => return false,
+        }
+        true
+    }
+
+    fn create_layer_pass(&mut self, batch: &Batch) -> Pass {
+        let works = batch.slots.iter().map(|&slot| &self.queue.slots[slot][0].work);
+        self.create_pass(self.machine.compute_layer_cost(self.profile, batch.layer, works))
+    }
+
+    fn create_pass(&mut self, cost: PassCost) -> Pass {
+        Pass { cost, remaining_fraction: draw_noise_factor(&mut self.random), fraction_per_second: 0.0 }
+    }
+
+    fn finish_activity(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.activity_start, now);
+        match std::mem::replace(&mut self.activity, Activity::Idle) {
+            Activity::Idle | Activity::Waking(_) => {}
+            Activity::Layer(batch, _) => {
+                self.queue.record_batch_time(&batch, elapsed, now);
+                self.finish_layer(&batch, now);
+            }
+            Activity::Head(jobs, _) => self.emit_jobs(jobs, elapsed, now),
+            Activity::Background { .. } => self.queue.record_prompt_time(elapsed.as_secs_f32(), now),
+        }
+    }
+
+    fn finish_layer(&mut self, batch: &Batch, now: Instant) {
+        let jobs = self.queue.finish_layer(batch);
+        let sampled_row_count = jobs.iter().map(|job| job.work.count_sampled_rows()).sum();
+        if batch.layer as usize + 1 == self.profile.layers.len() && sampled_row_count > 0 {
+            let pass = self.create_pass(self.machine.compute_head_cost(self.profile, sampled_row_count));
+            self.activity = Activity::Head(jobs, pass);
+        } else {
+            self.emit_jobs(jobs, Duration::ZERO, now);
+        }
+    }
+
+    fn emit_jobs(&mut self, jobs: Vec<Job>, head_time: Duration, now: Instant) {
+        for mut job in jobs {
+            self.queue.record_timing(&mut job, head_time, now);
+            self.finished_works.push(job.work);
+        }
+    }
+}

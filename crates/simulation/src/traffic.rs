@@ -1,0 +1,108 @@
+//! The testbed's scenarios, with token ids in place of text.
+
+use crate::layout::Layout;
+use crate::ring::{Ring, VOCABULARY_SIZE};
+use anyhow::{Result, bail};
+use layerpool_testbed::bench::Scenario;
+use layerpool_testbed::load::{RequestRecord, ScheduleOptions, Turn, TurnQueue, TurnSchedule};
+use layerpool_types::{GenerationEvent, GenerationRequest};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::BTreeMap;
+
+/// What the synthetic models' chat template adds to a turn.
+const TEMPLATE_TOKENS: usize = 20;
+
+/// The timed requests of one run.
+pub struct RunResult {
+    pub records: Vec<RequestRecord>,
+    /// The fraction of the time in which each stage had work.
+    pub busy_fractions: Vec<f64>,
+}
+
+struct Clients<'a> {
+    ring: Ring<'a>,
+    conversations: BTreeMap<usize, Vec<u32>>,
+    open_requests: BTreeMap<u64, (Turn, RequestRecord)>,
+    random: SmallRng,
+}
+
+impl<'a> Clients<'a> {
+    fn new(layout: &'a Layout, seed: u64) -> Self {
+        let (conversations, open_requests) = Default::default();
+        Self { ring: Ring::new(layout, seed), conversations, open_requests, random: SmallRng::seed_from_u64(!seed) }
+    }
+
+    fn start_turn(&mut self, id: u64, turn: Turn) {
+        let tokens = self.conversations.entry(turn.conversation_index).or_default();
+        let new_count = turn.count_new_tokens() + TEMPLATE_TOKENS;
+        tokens.extend((0..new_count).map(|_| self.random.random_range(0..VOCABULARY_SIZE)));
+        let mut request = GenerationRequest::new(tokens.clone(), turn.answer_tokens as u32);
+        [request.user_key, request.conversation_key] = [turn.conversation_index as u64; 2];
+        let record =
+            RequestRecord { kind: turn.kind, start_time: self.ring.get_elapsed_seconds(), ..Default::default() };
+        self.open_requests.insert(id, (turn, record));
+        self.ring.submit_request(id, request);
+    }
+
+    fn wait_for_answer(&mut self) -> Result<(u64, Turn, RequestRecord)> {
+        loop {
+            match self.ring.run_until_event()? {
+                (id, GenerationEvent::Token(token)) => {
+                    let (turn, record) = self.open_requests.get_mut(&id).expect("the request is open");
+                    record.end_time = self.ring.get_elapsed_seconds();
+                    record.chunk_times.push(record.end_time);
+                    self.conversations.entry(turn.conversation_index).or_default().push(token.id);
+                }
+                (id, GenerationEvent::Finished(_)) => {
+                    let (turn, record) = self.open_requests.remove(&id).expect("the request is open");
+                    return Ok((id, turn, record));
+                }
+                (id, GenerationEvent::Failed(error)) => bail!("request {id} failed: {error}"),
+                _ => {}
+            }
+        }
+    }
+
+    fn build_result(mut self, records: Vec<RequestRecord>) -> RunResult {
+        let start_seconds = records.iter().map(|record| record.start_time).fold(f64::INFINITY, f64::min);
+        let seconds = self.ring.get_elapsed_seconds() - start_seconds;
+        RunResult { records, busy_fractions: self.ring.take_busy_seconds().iter().map(|busy| busy / seconds).collect() }
+    }
+}
+
+/// The turns of `testbed measure --scenarios real-chat` with the same `seed` and `options`.
+pub fn simulate_chat(layout: &Layout, options: &ScheduleOptions, seed: u64) -> Result<RunResult> {
+    let (user_count, request_count) = (layout.chain.slot_count as usize, usize::from(options.request_count));
+    let mut random = Scenario::RealChat.create_random(seed);
+    let schedule = TurnSchedule::draw_schedule(&mut random, options, user_count, layout.chain.context_tokens);
+    let mut clients = Clients::new(layout, seed);
+    (0..).zip(&schedule.history_turns).for_each(|(index, &turn)| clients.start_turn(!index, turn));
+    while !clients.open_requests.is_empty() {
+        clients.wait_for_answer()?;
+    }
+    clients.ring.take_busy_seconds();
+    let (mut turns, mut records) = (TurnQueue::new(schedule), Vec::new());
+    while records.len() < request_count {
+        while clients.open_requests.len() < user_count {
+            let (index, turn) = turns.take_ready_turn();
+            clients.start_turn(index, turn);
+        }
+        let (index, turn, record) = clients.wait_for_answer()?;
+        turns.finish_turn(&turn);
+        records.extend((index < request_count as u64).then_some(record));
+    }
+    Ok(clients.build_result(records))
+}
+
+/// `request_count` simultaneous first turns in an empty chain.
+pub fn simulate_burst(layout: &Layout, request_count: u32, lengths: (usize, usize), seed: u64) -> Result<RunResult> {
+    let (message_tokens, answer_tokens) = (lengths.0.saturating_sub(TEMPLATE_TOKENS), lengths.1);
+    let mut clients = Clients::new(layout, seed);
+    for conversation_index in 0..request_count as usize {
+        let turn =
+            Turn { conversation_index, kind: Default::default(), system_tokens: 0, message_tokens, answer_tokens };
+        clients.start_turn(conversation_index as u64, turn);
+    }
+    let records = (0..request_count).map(|_| Ok(clients.wait_for_answer()?.2)).collect::<Result<_>>()?;
+    Ok(clients.build_result(records))
+}
