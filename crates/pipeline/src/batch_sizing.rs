@@ -2,15 +2,14 @@
 //!
 //! A batch reads shared weights once, but its sessions then travel together and leave the other stages idle. Stages that
 //! batch whatever waits end up with all sessions in a few such groups, so the first stage sets a limit: the size that
-//! minimizes the time in which every session gets one token. See `journal/batching.md`.
+//! minimizes the time in which every session gets one token. A saturated stage exceeds it by one row.
+//! See `journal/batching.md` and `journal/chain-simulation.md`.
 
 use crate::{frame::BatchPolicy, statistics::DecodeStep};
 use layerpool_types::ModelProfile;
-use std::time::{Duration, Instant};
 
-/// Operations that a CPU performs while it reads one byte from memory. The choice is insensitive to these ratios.
-const MATRIX_OPERATIONS_PER_BYTE: f32 = 25.0;
-const ATTENTION_OPERATIONS_PER_BYTE: f32 = 8.0;
+/// Operations that a CPU performs while it reads one byte from memory. No choice is sensitive to this ratio.
+pub const OPERATIONS_PER_BYTE: f32 = 25.0;
 /// The weight of a new sample in the moving averages.
 const SAMPLE_WEIGHT: f32 = 0.02;
 /// Damps the regression while all drafts have about the same length.
@@ -29,43 +28,13 @@ impl DecodeCost {
         let active_fraction = profile.active_expert_count as f32 / profile.expert_count.max(1) as f32;
         let mut cost = Self::default();
         for shard in profile.layers.iter().chain([&profile.head]) {
-            let attention = shard.attention_operations as f32 / ATTENTION_OPERATIONS_PER_BYTE;
+            let attention = shard.attention_operations as f32 / OPERATIONS_PER_BYTE;
             cost.per_batch += shard.shared_read_bytes as f32;
             cost.per_row += shard.expert_bytes as f32 * active_fraction;
-            cost.per_row += shard.matrix_operations as f32 / MATRIX_OPERATIONS_PER_BYTE;
+            cost.per_row += shard.matrix_operations as f32 / OPERATIONS_PER_BYTE;
             cost.per_row_and_position += attention.max(shard.kv_bytes_per_token as f32);
         }
         cost
-    }
-}
-
-/// The share of recent time that a stage has spent on prompt rows, and so could not give to decode rows.
-pub struct PromptLoad {
-    share: f32,
-    updated_at: Instant,
-}
-
-impl PromptLoad {
-    /// Several prompts arrive in this time, so the limit follows the traffic and not single prompts.
-    const AVERAGING_SECONDS: f32 = 3.0;
-    /// Decode rows have priority, so prompts never take all the time.
-    const MAX_SHARE: f32 = 0.6;
-
-    pub fn new(now: Instant) -> Self {
-        Self { share: 0.0, updated_at: now }
-    }
-
-    /// Records a batch that ended at `now`, of which prompt rows took `prompt_seconds`.
-    pub fn record_batch(&mut self, prompt_seconds: f32, now: Instant) {
-        let elapsed_seconds = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f32();
-        let share =
-            (self.share * Self::AVERAGING_SECONDS + prompt_seconds) / (Self::AVERAGING_SECONDS + elapsed_seconds);
-        self.share = share.clamp(0.0, Self::MAX_SHARE);
-    }
-
-    /// The time in which the stage has `decode_time` left for decode rows.
-    pub fn stretch_time(&self, decode_time: Duration) -> Duration {
-        decode_time.div_f32(1.0 - self.share)
     }
 }
 
@@ -139,16 +108,6 @@ impl RingTimes {
 mod tests {
     use super::*;
     use crate::frame::Timing;
-
-    #[test]
-    fn prompt_load_converges_to_the_share_of_time_and_decays() {
-        let start = Instant::now();
-        let mut load = PromptLoad::new(start);
-        (1..=2000).for_each(|step| load.record_batch(0.005, start + Duration::from_millis(10 * step)));
-        assert!((1.98..2.02).contains(&load.stretch_time(Duration::from_secs(1)).as_secs_f32()));
-        load.record_batch(0.0, start + Duration::from_secs(600));
-        assert!(load.stretch_time(Duration::from_secs(1)).as_secs_f32() < 1.01);
-    }
 
     #[test]
     fn draft_rows_cost_more_on_slow_links_and_less_on_distant_ones() {

@@ -2,7 +2,10 @@
 
 mod queue;
 mod selection;
+#[cfg(test)]
+mod tests;
 mod thread_share;
+mod utilization;
 
 pub use queue::{Job, JobQueue};
 pub use selection::{Batch, BatchLimits, RowCapacity, Step};
@@ -227,8 +230,7 @@ impl Executor {
             }
             Some(Step::ContinueBackground) => {
                 pool.run_background_tasks(BACKGROUND_POLL_INTERVAL);
-                let now = Instant::now();
-                self.queue.record_prompt_time((now - started_at).as_secs_f32(), now);
+                self.queue.record_prompt_time(started_at.elapsed().as_secs_f32());
             }
             None => {}
         }
@@ -245,8 +247,7 @@ impl Executor {
             })
             .collect();
         self.resources.model.run_layers(pool, batch.layer..batch.layer + 1, &mut segments)?;
-        let now = Instant::now();
-        self.queue.record_batch_time(batch, now - started_at, now);
+        self.queue.record_batch_time(batch, started_at.elapsed());
         self.finish_layer(pool, batch)
     }
 

@@ -250,6 +250,6 @@ pub struct Timing {
     pub wake_nanoseconds: u64,
     /// What a decode row would have taken in batches of its own.
     pub solo_nanoseconds: u64,
-    /// The largest share of one stage in `solo_nanoseconds`, stretched by the time that the stage spends on prompts.
+    /// The largest share of one stage in `solo_nanoseconds`.
     pub slowest_solo_nanoseconds: u64,
 }

@@ -21,6 +21,7 @@ use crate::{
     prefix_cache::PrefixCache,
     statistics::DecodeStep,
 };
+use chunking::ChunkCost;
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
     CacheHits, CacheScope, Chain, GenerationEvent, GenerationRequest, ModelProfile, WINDOW_BATCH_COUNT, count_pages,
@@ -49,11 +50,10 @@ pub struct SchedulerConfig {
     pub vocabulary_size: u32,
     /// The most prompt rows in one work.
     pub chunk_rows: u32,
-    /// The rows of a chunk of a short prompt.
-    pub base_chunk_rows: u32,
+    pub chunk_cost: ChunkCost,
     /// The most prompt and draft rows in flight, which bounds every stage's buffers.
     pub window_rows: u32,
-    /// The most chunks of one session in flight: enough to occupy every stage.
+    /// The most chunks of one session in flight: one more than the stages.
     pub session_chunk_count: usize,
     pub decode_cost: DecodeCost,
     pub prompt_cost: PromptCost,
@@ -73,7 +73,7 @@ impl SchedulerConfig {
             context_tokens: chain.context_tokens,
             vocabulary_size,
             chunk_rows,
-            base_chunk_rows: profile.get_base_chunk_rows(chain.slot_count),
+            chunk_cost: ChunkCost::from_profile(profile),
             window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows).saturating_sub(chain.slot_count).max(chunk_rows),
             session_chunk_count: chain.stages.len() + 1,
             decode_cost: DecodeCost::from_profile(profile),

@@ -1,91 +1,11 @@
-//! `simulate-chain` runs the product's planner, scheduler and job queues in virtual time, with calculated costs in
-//! place of the engine and the network. See `journal/chain-simulation.md`.
+//! The command line of the chain simulation.
 
-mod cost;
-mod layout;
-mod ring;
-mod stage;
-#[cfg(test)]
-mod tests;
-mod traffic;
-
-use anyhow::Result;
-use clap::Parser;
-use layerpool_testbed::load::{LoadSummary, RequestRecord, ScheduleOptions};
-use layout::{Layout, LayoutOptions};
-use rayon::prelude::*;
-use traffic::{RunResult, simulate_burst, simulate_chat};
-
-/// (prompt tokens, answer tokens) of the requests that measure decode alone.
-const DECODE_LENGTHS: (usize, usize) = (32, 200);
-
-/// Predicts a chain's speed on a fleet. Each figure is the mean over the seeds
-#[derive(Parser)]
-struct Options {
-    #[command(flatten)]
-    layout: LayoutOptions,
-    #[command(flatten)]
-    schedule: ScheduleOptions,
-    /// The first seed. It gives the same turns as in `testbed measure`
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    seed: u64,
-    /// The number of consecutive seeds
-    #[arg(long = "seeds", value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..))]
-    seed_count: u64,
-    /// The lengths of prompts that run alone
-    #[arg(long, value_name = "TOKENS,...", value_delimiter = ',', default_value = "50,4096")]
-    prefill_tokens: Vec<usize>,
+#[cfg(target_os = "linux")]
+fn main() -> anyhow::Result<()> {
+    layerpool_simulation::print_predictions(&clap::Parser::parse())
 }
 
-impl Options {
-    fn run_seeds(&self, simulate_run: impl Fn(u64) -> Result<RunResult> + Sync) -> Result<Runs> {
-        let summarize_run = |run: RunResult| (LoadSummary::from_records(&run.records, 1), run);
-        let seeds = (self.seed..self.seed + self.seed_count).into_par_iter();
-        Ok(Runs(seeds.map(|seed| simulate_run(seed).map(summarize_run)).collect::<Result<_>>()?))
-    }
-}
-
-struct Runs(Vec<(LoadSummary, RunResult)>);
-
-impl Runs {
-    fn compute_mean(&self, get_value: impl Fn(&LoadSummary, &RunResult) -> f64) -> f64 {
-        self.0.iter().map(|(summary, run)| get_value(summary, run)).sum::<f64>() / self.0.len() as f64
-    }
-}
-
-fn print_chat(layout: &Layout, runs: &Runs) {
-    for (index, (host, stage)) in layout.hosts.iter().zip(&layout.chain.stages).enumerate() {
-        let busy_percent = runs.compute_mean(|_, run| 100.0 * run.busy_fractions[index]);
-        println!("stage {}: {} layers, {busy_percent:.0}% busy in chat", host.name, stage.layer_count);
-    }
-    let get_seconds = |record: &RequestRecord| record.end_time - record.start_time;
-    println!(
-        "chat: {:.3} tokens/s per session; gap p50 {:.0} ms, p99 {:.0} ms; first token p50 {:.2} s, p95 {:.2} s; \
-         slowest request {:.1} s",
-        runs.compute_mean(|summary, _| summary.tokens_per_session_second),
-        runs.compute_mean(|summary, _| 1e3 * summary.gap_seconds.p50),
-        runs.compute_mean(|summary, _| 1e3 * summary.gap_seconds.p99),
-        runs.compute_mean(|summary, _| summary.first_token_seconds.p50),
-        runs.compute_mean(|summary, _| summary.first_token_seconds.p95),
-        runs.compute_mean(|_, run| run.records.iter().map(get_seconds).fold(0.0, f64::max)),
-    );
-}
-
-fn main() -> Result<()> {
-    let options = Options::parse();
-    let layout = options.layout.plan_layout()?;
-    print_chat(&layout, &options.run_seeds(|seed| simulate_chat(&layout, &options.schedule, seed))?);
-    for session_count in [1, layout.chain.slot_count] {
-        let runs = options.run_seeds(|seed| simulate_burst(&layout, session_count, DECODE_LENGTHS, seed))?;
-        let rate = runs.compute_mean(|summary, run| {
-            summary.gap_seconds.count as f64 / run.records.iter().flat_map(RequestRecord::list_gaps).sum::<f64>()
-        });
-        println!("decode, {session_count} in flight: {rate:.2} tokens/s per session");
-    }
-    for &token_count in &options.prefill_tokens {
-        let runs = options.run_seeds(|seed| simulate_burst(&layout, 1, (token_count, 1), seed))?;
-        let seconds = runs.compute_mean(|summary, _| summary.first_token_seconds.max);
-        println!("prefill of {token_count} tokens: {seconds:.2} s");
-    }
-    Ok(())
+#[cfg(not(target_os = "linux"))]
+fn main() -> anyhow::Result<()> {
+    anyhow::bail!("simulate-chain uses the testbed's traffic, and the testbed runs on Linux only")
 }

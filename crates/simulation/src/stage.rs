@@ -83,7 +83,6 @@ impl<'a> SimulatedStage<'a> {
     }
 
     pub fn receive_work(&mut self, work: Work, now: Instant) {
-        self.received_jobs.push(Job::new(work, Vec::new(), now, Duration::ZERO));
         match self.activity {
             Activity::Idle => self.activity = Activity::Waking(now + MAX_WAKE_TIME.mul_f64(self.random.random())),
             Activity::Background { poll_time: None } => {
@@ -92,6 +91,8 @@ impl<'a> SimulatedStage<'a> {
             }
             _ => {}
         }
+        let start_time = if let Activity::Waking(wake_time) = self.activity { wake_time } else { now };
+        self.received_jobs.push(Job::new(work, Vec::new(), now, start_time - now));
     }
 
     /// Call after `receive_work`, and at the returned time.
@@ -210,11 +211,11 @@ impl<'a> SimulatedStage<'a> {
         match std::mem::replace(&mut self.activity, Activity::Idle) {
             Activity::Idle | Activity::Waking(_) => {}
             Activity::Layer(batch, _) => {
-                self.queue.record_batch_time(&batch, elapsed, now);
+                self.queue.record_batch_time(&batch, elapsed);
                 self.finish_layer(&batch, now);
             }
             Activity::Head(jobs, _) => self.emit_jobs(jobs, elapsed, now),
-            Activity::Background { .. } => self.queue.record_prompt_time(elapsed.as_secs_f32(), now),
+            Activity::Background { .. } => self.queue.record_prompt_time(elapsed.as_secs_f32()),
         }
     }
 

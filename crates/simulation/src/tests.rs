@@ -10,11 +10,13 @@ fn plan_studio(layer_count: u32, stages: &str) -> (Layout, ScheduleOptions) {
 
 #[test]
 fn a_lone_token_takes_the_sum_of_its_reads_and_hops() {
-    let (layout, _) = plan_studio(3, "b=2,c=1");
+    let (layout, _) = plan_studio(3, "a=2,f=1");
     let run = simulate_burst(&layout, 1, (32, 200), 0).unwrap();
     let [first_rate, second_rate] = [0, 1].map(|index| layout.hosts[index].machine.get_bandwidth());
     let head_bytes = layout.profile.head.shared_read_bytes as f64;
-    let expected_seconds = 2.0 * 418e6 / first_rate + (418e6 + head_bytes) / second_rate + 2.0 * 2.5e-3;
+    let (hop_seconds, wake_seconds) = (2.5e-3, 1e-3);
+    let expected_seconds =
+        2.0 * 418e6 / first_rate + (418e6 + head_bytes) / second_rate + 2.0 * (hop_seconds + wake_seconds);
     let seconds = LoadSummary::from_records(&run.records, 1).gap_seconds.p50;
     assert!((seconds / expected_seconds - 1.0).abs() < 0.03, "{seconds} s, expected {expected_seconds} s");
 }

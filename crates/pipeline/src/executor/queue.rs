@@ -3,11 +3,9 @@
 use super::{
     selection::{Batch, BatchLimits},
     thread_share::ThreadShare,
+    utilization::Utilization,
 };
-use crate::{
-    batch_sizing::PromptLoad,
-    frame::{Work, WorkKind},
-};
+use crate::frame::{Work, WorkKind};
 use std::{
     collections::VecDeque,
     ops::Range,
@@ -44,7 +42,7 @@ pub struct JobQueue {
     pub(super) prompt_credit_seconds: f32,
     /// A moving average of one layer's time for one decode row.
     solo_layer_seconds: f32,
-    prompt_load: PromptLoad,
+    pub(super) utilization: Utilization,
     thread_share: ThreadShare,
 }
 
@@ -57,7 +55,7 @@ impl JobQueue {
             background_batches: Vec::new(),
             prompt_credit_seconds: 0.0,
             solo_layer_seconds: 0.0,
-            prompt_load: PromptLoad::new(now),
+            utilization: Utilization::new(now),
             thread_share: ThreadShare::new(limits.thread_count),
         }
     }
@@ -81,7 +79,7 @@ impl JobQueue {
     }
 
     /// Measures the decode rows' own time on batches without prompt rows, and charges prompt rows for the rest.
-    pub fn record_batch_time(&mut self, batch: &Batch, elapsed: Duration, now: Instant) {
+    pub fn record_batch_time(&mut self, batch: &Batch, elapsed: Duration) {
         let background_share = 1.0 - self.get_foreground_thread_count() as f32 / self.limits.thread_count as f32;
         let (mut decode_policy, mut decode_row_count) = (None, 0);
         for &slot in &batch.slots {
@@ -94,12 +92,12 @@ impl JobQueue {
         let time_factor = decode_policy.map_or(0.0, |policy| policy.get_time_factor(decode_row_count));
         let decode_seconds = self.solo_layer_seconds * time_factor;
         if self.has_prompt_rows(batch) {
-            self.record_prompt_time(elapsed.as_secs_f32() - decode_seconds, now);
+            self.record_prompt_time(elapsed.as_secs_f32() - decode_seconds);
         } else {
             self.solo_layer_seconds += 0.05 * (elapsed.as_secs_f32() / time_factor - self.solo_layer_seconds);
-            self.record_prompt_time(0.0, now);
             if !self.background_batches.is_empty() {
-                self.thread_share.record_layer_time(elapsed.as_secs_f32() / time_factor);
+                self.thread_share
+                    .record_layer_time(elapsed.as_secs_f32() / time_factor, self.utilization.is_saturated());
             }
         }
         if let Some(policy) = decode_policy {
@@ -108,11 +106,10 @@ impl JobQueue {
     }
 
     /// Records time in which no decode row could run.
-    pub fn record_prompt_time(&mut self, seconds: f32, now: Instant) {
+    pub fn record_prompt_time(&mut self, seconds: f32) {
         if self.has_decode_work() {
             self.prompt_credit_seconds -= seconds;
         }
-        self.prompt_load.record_batch(seconds, now);
     }
 
     fn has_prompt_rows(&self, batch: &Batch) -> bool {
@@ -134,7 +131,7 @@ impl JobQueue {
     }
 
     /// Adds this stage's times to a job that leaves it at `now`, after `head_time` in the output head.
-    pub fn record_timing(&self, job: &mut Job, head_time: Duration, now: Instant) {
+    pub fn record_timing(&mut self, job: &mut Job, head_time: Duration, now: Instant) {
         let compute_time = job.compute_time + head_time;
         let solo_time = Duration::from_secs_f32(self.solo_layer_seconds * self.layers.len() as f32) + head_time;
         let queue_time = (now - job.received_at).saturating_sub(compute_time + job.wake_time);
@@ -143,7 +140,10 @@ impl JobQueue {
         timing.wake_nanoseconds += job.wake_time.as_nanos() as u64;
         timing.queue_nanoseconds += queue_time.as_nanos() as u64;
         timing.solo_nanoseconds += solo_time.as_nanos() as u64;
-        timing.slowest_solo_nanoseconds =
-            timing.slowest_solo_nanoseconds.max(self.prompt_load.stretch_time(solo_time).as_nanos() as u64);
+        timing.slowest_solo_nanoseconds = timing.slowest_solo_nanoseconds.max(solo_time.as_nanos() as u64);
+        // The queue cannot have become empty since the previous job left.
+        let get_start_time = |job: &Job| job.received_at + job.wake_time;
+        let busy_since = self.slots.iter().flatten().map(get_start_time).fold(get_start_time(job), Instant::min);
+        self.utilization.record_busy_interval(busy_since..now, solo_time);
     }
 }

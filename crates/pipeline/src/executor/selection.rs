@@ -16,6 +16,10 @@ use std::ops::Range;
 /// with the batch limit, by this much for each row.
 const BACKGROUND_TIME_SHARE: f32 = 0.3;
 
+/// A prompt with at most this many rows left gets `MAX_PROMPT_TIME_SHARE`. It occupies few stages at a time, so its first
+/// token waits for each of them in turn. See `journal/chain-simulation.md`.
+const SHORT_PROMPT_ROWS: u32 = 256;
+
 /// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
 #[derive(Clone, Copy)]
 pub struct BatchLimits {
@@ -95,7 +99,7 @@ impl JobQueue {
     }
 
     fn get_priority(&self, job: &Job) -> PromptPriority {
-        PromptPriority::new(job.work.count_remaining_rows(), job.overtaking_batch_count, self.layers.len() as u32)
+        PromptPriority::new(count_unfinished_rows(job), job.overtaking_batch_count, self.layers.len() as u32)
     }
 
     /// The oldest eligible decode job chooses the layer, or else the first prompt by `PromptPriority`. Whatever else
@@ -107,7 +111,7 @@ impl JobQueue {
         let mut layer = leader.next_layer;
         let (mut free_rows, mut free_total_rows) = (self.limits, max_rows);
         if let WorkKind::Decode { policy, .. } = leader.kind {
-            free_rows.decode_rows = policy.row_limit.clamp(1, free_rows.decode_rows);
+            free_rows.decode_rows = self.get_row_limit(policy).clamp(1, free_rows.decode_rows);
             let works = candidates.iter().map(|(_, job)| &job.work).filter(|work| work.is_decode());
             let other_layers = works.take(free_rows.decode_rows as usize).map(|work| work.next_layer);
             layer = select_decode_layer(layer..self.layers.end, other_layers, policy);
@@ -126,9 +130,21 @@ impl JobQueue {
         Some(Batch { layer, slots: candidates.iter().map(|&(index, _)| index).collect() })
     }
 
+    /// A bottleneck's time is worth more than the latency of its rows. The next stage separates them again.
+    fn get_row_limit(&self, policy: BatchPolicy) -> u32 {
+        policy.row_limit.saturating_add(self.utilization.is_saturated().into())
+    }
+
+    fn is_running_short_prompt(&self) -> bool {
+        let is_short = |&slot: &usize| count_unfinished_rows(&self.slots[slot][0]) <= SHORT_PROMPT_ROWS;
+        self.background_batches.last().is_some_and(|batch| batch.slots.iter().any(is_short))
+    }
+
     pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, background_share: f32, policy: BatchPolicy) {
-        let (share, accumulated_layer_count) = if self.limits.runs_prompts_in_background {
-            (MAX_PROMPT_TIME_SHARE.min(BACKGROUND_TIME_SHARE * policy.row_limit as f32), 1.0)
+        let (share, accumulated_layer_count) = if self.is_running_short_prompt() {
+            (MAX_PROMPT_TIME_SHARE, 1.0)
+        } else if self.limits.runs_prompts_in_background {
+            (MAX_PROMPT_TIME_SHARE.min(BACKGROUND_TIME_SHARE * self.get_row_limit(policy) as f32), 1.0)
         } else {
             // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
             (MAX_PROMPT_TIME_SHARE, self.layers.len() as f32 / 2.0)
@@ -137,6 +153,11 @@ impl JobQueue {
         let credit_limit = earned_seconds * accumulated_layer_count;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
     }
+}
+
+/// The rows of a chunk and of the rest of its prompt.
+fn count_unfinished_rows(job: &Job) -> u32 {
+    job.work.count_remaining_rows().saturating_add(job.work.row_count)
 }
 
 /// The oldest decode job, which has `remaining_layers`, waits for jobs at `other_layers` to catch up where that lowers

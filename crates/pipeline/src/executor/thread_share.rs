@@ -5,6 +5,8 @@
 
 /// What the whole stage's time is worth to a prompt, relative to decode rows. A prompt runs on many stages at once.
 const PROMPT_TIME_VALUE: f32 = 0.5;
+/// A saturated stage has no idle time in which prompts could catch up.
+const SATURATED_PROMPT_TIME_VALUE: f32 = 2.0;
 
 /// One layer in this many runs with a neighbouring count.
 const TRIAL_INTERVAL: u32 = 5;
@@ -37,9 +39,10 @@ impl ThreadShare {
     }
 
     /// Records the time of a layer that ran with `get_decode_thread_count` threads.
-    pub fn record_layer_time(&mut self, seconds: f32) {
+    pub fn record_layer_time(&mut self, seconds: f32, is_saturated: bool) {
         let thread_count = self.get_decode_thread_count();
-        let cost = seconds * (1.0 + PROMPT_TIME_VALUE * thread_count as f32 / self.total_count as f32);
+        let prompt_time_value = if is_saturated { SATURATED_PROMPT_TIME_VALUE } else { PROMPT_TIME_VALUE };
+        let cost = seconds * (1.0 + prompt_time_value * thread_count as f32 / self.total_count as f32);
         if let Some(index) = self.get_trial_index().filter(|_| thread_count != self.decode_count) {
             let lead = &mut self.leads[index];
             *lead = (*lead + if cost < self.previous_cost { 1 } else { -1 }).max(-REQUIRED_LEAD);
@@ -67,7 +70,7 @@ mod tests {
         let mut counts = Vec::new();
         for _ in 0..3000 {
             let thread_count = share.get_decode_thread_count();
-            share.record_layer_time(random.random_range(0.95..1.05) / thread_count.min(saturating_count) as f32);
+            share.record_layer_time(random.random_range(0.95..1.05) / thread_count.min(saturating_count) as f32, false);
             counts.push(thread_count);
         }
         counts.sort_unstable();

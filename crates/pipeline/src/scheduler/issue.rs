@@ -53,10 +53,10 @@ impl Scheduler {
                 )
             })
             .min()?;
-        let issued_rows = self.slots[slot].as_ref().map(|session| session.issued_count - session.cached_tokens)? as u32;
-        let is_alone = self.count_running() == 1;
-        let chunk_limit = choose_chunk_limit(&self.config, issued_rows + remaining_rows, is_alone);
-        let row_count = choose_chunk_rows(issued_rows, remaining_rows, chunk_limit, is_alone);
+        let session = self.slots[slot].as_ref()?;
+        let positions = session.cached_tokens..session.prompt_length;
+        let row_limit = choose_chunk_limit(&self.config, positions, self.count_running() - 1);
+        let row_count = choose_chunk_rows(remaining_rows, row_limit);
         (self.window_row_count + row_count <= self.config.window_rows).then_some((
             slot,
             row_count,

@@ -22,7 +22,13 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     context_tokens: 320,
     vocabulary_size: 4,
     chunk_rows: 40,
-    base_chunk_rows: 40,
+    chunk_cost: ChunkCost {
+        shared_bytes: 1.0,
+        expert_bytes: 0.0,
+        active_fraction: 0.0,
+        per_row: 0.0,
+        per_row_and_position: 0.0,
+    },
     window_rows: 160,
     session_chunk_count: 3,
     decode_cost: DecodeCost { per_batch: 20.0, per_row: 1.0, per_row_and_position: 0.0 },
@@ -330,7 +336,26 @@ fn scopes_share_no_cached_tokens_and_no_estimate_reveals_any() {
 }
 
 #[test]
-fn short_prompt_is_issued_before_the_rest_of_a_long_one() {
+fn the_prompt_with_the_fewest_remaining_rows_is_issued_first() {
+    for (lengths, expected_slot) in [([50, 30], 2), ([30, 50], 1)] {
+        let mut chain = MockChain::new(SchedulerConfig { window_rows: CONFIG.chunk_rows, ..CONFIG });
+        // The first prompt fills the window, so the others compete for it when that prompt ends.
+        for (slot, length) in (0..).zip([40, lengths[0], lengths[1]]) {
+            chain.submit_request(slot.into(), GenerationRequest::new(vec![slot; length], 1));
+            chain.scheduler.handle_found_pages(slot, 0, Instant::now());
+        }
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        chain.collect_outputs();
+        while !chain.pending[&0].is_empty() {
+            assert!(chain.run_step(&mut random));
+        }
+        chain.collect_outputs();
+        assert_eq!(Vec::from_iter(chain.pending.values().flatten().map(|(work, _)| work.slot)), [expected_slot]);
+    }
+}
+
+#[test]
+fn long_prompt_leaves_a_part_of_the_window_to_others() {
     let mut chain = MockChain::new(CONFIG);
     chain.submit_request(0, GenerationRequest::new(vec![0; 300], 1));
     chain.scheduler.handle_found_pages(0, 0, Instant::now());

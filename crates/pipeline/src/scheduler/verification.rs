@@ -43,8 +43,8 @@ impl Scheduler {
         }
         let (prompt, drafts) = (&session.request.prompt, &session.stream.draft_tokens);
         let start_position = session.in_flight.back().map_or(session.issued_count, |work| work.end_position);
-        let total_rows = prompt.len() + drafts.len() - session.prompt_length;
-        let chunk_rows = choose_chunk_limit(&self.config, total_rows as u32, false) as usize;
+        let positions = session.prompt_length - 1..prompt.len() + drafts.len();
+        let chunk_rows = choose_chunk_limit(&self.config, positions, self.count_running() - 1) as usize;
         // Only the first chunk may take the room that prompts need, so that neither starves the other.
         let free_rows = self.config.window_rows.saturating_sub(self.window_row_count) as usize;
         if !session.in_flight.is_empty() && free_rows < chunk_rows + self.config.chunk_rows as usize {

@@ -1,0 +1,230 @@
+//! The rules by which a `JobQueue` selects its steps.
+
+use super::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
+use crate::frame::{BatchPolicy, Timing, Work, WorkKind};
+use std::time::{Duration, Instant};
+
+const EXPERTS: BatchLimits =
+    BatchLimits { prompt_rows: 100, decode_rows: 4, runs_prompts_in_background: true, thread_count: 1 };
+const DENSE: BatchLimits = BatchLimits { runs_prompts_in_background: false, ..EXPERTS };
+const CAPACITY: RowCapacity = RowCapacity { foreground_rows: 132, background_rows: 132 };
+const LAYER_TIME: Duration = Duration::from_millis(10);
+
+struct TestStage {
+    queue: JobQueue,
+    now: Instant,
+    /// Without it the stage never counts as saturated.
+    records_timing: bool,
+}
+
+impl TestStage {
+    fn new(layer_count: u32, limits: BatchLimits) -> Self {
+        let now = Instant::now();
+        Self { queue: JobQueue::new(0..layer_count, limits, 8, now), now, records_timing: true }
+    }
+
+    fn push_job(&mut self, slot: usize, row_count: u32, kind: WorkKind) {
+        let work = Work {
+            slot: slot as u32,
+            start_position: 0,
+            row_count,
+            kind,
+            draft_tokens: Vec::new(),
+            session_setup: None,
+            new_pages: Vec::new(),
+            allocations: Vec::new(),
+            next_layer: 0,
+            timing: Timing::default(),
+        };
+        self.now += Duration::from_nanos(1);
+        self.queue.slots[slot].push_back(Job::new(work, Vec::new(), self.now, Duration::ZERO));
+    }
+
+    fn push_decode_rows(&mut self, slots: &[usize], row_limit: u32) {
+        let kind = WorkKind::Decode { serial: 0, policy: BatchPolicy { row_limit, marginal_cost: 0.1 } };
+        slots.iter().for_each(|&slot| self.push_job(slot, 1, kind));
+    }
+
+    fn push_chunk(&mut self, slot: usize, row_count: u32, remaining_rows: u32) {
+        self.push_job(slot, row_count, WorkKind::Prompt { remaining_rows });
+    }
+
+    fn select_step(&mut self) -> Step {
+        self.queue.select_step(CAPACITY).unwrap()
+    }
+
+    fn finish_batch(&mut self, batch: &Batch, elapsed: Duration) {
+        self.now += elapsed;
+        self.queue.record_batch_time(batch, elapsed);
+        for mut job in self.queue.finish_layer(batch).into_iter().filter(|_| self.records_timing) {
+            self.queue.record_timing(&mut job, Duration::ZERO, self.now);
+        }
+    }
+
+    /// Returns the layer and the slots of each batch until the queue is empty.
+    fn run_foreground_batches(&mut self) -> Vec<(u32, Vec<usize>)> {
+        let mut batches = Vec::new();
+        while let Some(step) = self.queue.select_step(CAPACITY) {
+            let Step::RunBatch(batch) = step else { panic!("unexpected {step:?}") };
+            self.finish_batch(&batch, LAYER_TIME);
+            batches.push((batch.layer, batch.slots));
+        }
+        batches
+    }
+
+    fn finish_background_batch(&mut self) -> Vec<usize> {
+        let batch = self.queue.background_batches.pop().unwrap();
+        self.queue.finish_layer(&batch);
+        batch.slots
+    }
+
+    /// Runs 3,000 decode rows beside the waiting chunk, and returns the time that they waited for it as a fraction
+    /// of their own. `get_layer_time` takes the number of foreground threads.
+    fn measure_prompt_share(&mut self, row_limit: u32, get_layer_time: impl Fn(usize) -> Duration) -> f32 {
+        let (mut prompt_seconds, mut decode_seconds) = (0.0, 0.0);
+        self.select_step();
+        for _ in 0..3000 {
+            // Time without a waiting decode row is free.
+            self.queue.record_prompt_time(1.0);
+            self.push_decode_rows(&[1], row_limit);
+            while self.select_step() == Step::ContinueBackground {
+                self.queue.record_prompt_time(0.002);
+                prompt_seconds += 0.002;
+                assert!(prompt_seconds < 100.0, "the decode row never runs");
+            }
+            let elapsed = get_layer_time(self.queue.get_foreground_thread_count());
+            self.finish_batch(&Batch { layer: 0, slots: vec![1] }, elapsed);
+            decode_seconds += elapsed.as_secs_f32();
+        }
+        prompt_seconds / decode_seconds
+    }
+}
+
+fn create_start_step(slots: &[usize]) -> Step {
+    Step::StartBackground(Batch { layer: 0, slots: slots.to_vec() })
+}
+
+#[test]
+fn the_oldest_decode_rows_pass_all_layers_first_in_batches_up_to_the_limits() {
+    let run_rows = |layer_count, row_limit| {
+        let mut stage = TestStage::new(layer_count, EXPERTS);
+        stage.now += Duration::from_secs(60);
+        stage.push_decode_rows(&[4, 0, 3, 1, 2], row_limit);
+        stage.run_foreground_batches()
+    };
+    assert_eq!(run_rows(2, 3), [(0, vec![4, 0, 3]), (1, vec![4, 0, 3]), (0, vec![1, 2]), (1, vec![1, 2])]);
+    assert_eq!(run_rows(1, 8), [(0, vec![4, 0, 3, 1]), (0, vec![2])]);
+}
+
+#[test]
+fn a_stage_exceeds_the_batch_limit_only_while_it_is_saturated() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    let measure_batch_size = |idle_fraction: f32| {
+        for _ in 0..500 {
+            stage.now += (2 * LAYER_TIME).mul_f32(idle_fraction / (1.0 - idle_fraction));
+            // Jobs of one slot wait at the same time, and never form a batch.
+            stage.push_decode_rows(&[0, 0], 1);
+            stage.run_foreground_batches();
+        }
+        stage.push_decode_rows(&[0, 1, 2], 1);
+        stage.run_foreground_batches()[0].1.len()
+    };
+    assert_eq!([0.15, 0.05, 0.15].map(measure_batch_size), [1, 2, 1]);
+}
+
+#[test]
+fn a_decode_row_waits_for_one_that_is_a_layer_behind() {
+    let mut stage = TestStage::new(3, DENSE);
+    stage.push_decode_rows(&[0, 1], 2);
+    stage.finish_batch(&Batch { layer: 0, slots: vec![0] }, LAYER_TIME);
+    assert_eq!(stage.run_foreground_batches(), [(0, vec![1]), (1, vec![0, 1]), (2, vec![0, 1])]);
+}
+
+#[test]
+fn a_dense_chunk_joins_decode_rows_once_they_have_earned_it_credit() {
+    let mut stage = TestStage::new(2, DENSE);
+    stage.now += Duration::from_secs(60);
+    stage.push_chunk(0, 100, 0);
+    stage.push_decode_rows(&[1, 2], 1);
+    let expected = [(0, vec![1]), (1, vec![1]), (0, vec![2, 0]), (1, vec![2]), (1, vec![0])];
+    assert_eq!(stage.run_foreground_batches(), expected);
+}
+
+#[test]
+fn background_chunks_get_a_share_of_the_time_by_the_batch_limit_and_their_prompt() {
+    let cases =
+        [(1, 157, true, 0.3), (1, 157, false, 0.6), (2, 157, true, 0.6), (6, 157, true, 1.0), (1, 156, true, 1.0)];
+    for (row_limit, remaining_rows, is_unsaturated, expected_share) in cases {
+        let mut stage = TestStage::new(1, EXPERTS);
+        stage.records_timing = !is_unsaturated;
+        stage.push_chunk(0, 100, remaining_rows);
+        let share = stage.measure_prompt_share(row_limit, |_| LAYER_TIME);
+        assert!((share / expected_share - 1.0).abs() < 0.05, "share {share} at row_limit {row_limit}");
+    }
+}
+
+#[test]
+fn a_saturated_stage_gives_chunks_threads_in_place_of_time() {
+    let mut stage = TestStage::new(1, BatchLimits { thread_count: 2, ..EXPERTS });
+    stage.push_chunk(0, 100, 5000);
+    // The second thread is worth its cost only on a stage that has idle time.
+    let share = stage.measure_prompt_share(1, |thread_count| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]));
+    assert_eq!(stage.queue.get_foreground_thread_count(), 1);
+    // Half of the threads replace 0.5 of the share of 0.6.
+    assert!(share < 0.2, "{share}");
+    stage.finish_background_batch();
+    assert_eq!(stage.queue.get_foreground_thread_count(), 2);
+}
+
+#[test]
+fn chunks_share_a_batch_in_the_order_of_their_remaining_rows() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    for (slot, remaining_rows) in [900, 0, 300].into_iter().enumerate() {
+        stage.push_chunk(slot, 40, remaining_rows);
+    }
+    // It reads the KV of the slot's first chunk.
+    stage.push_chunk(2, 10, 290);
+    assert_eq!(stage.select_step(), create_start_step(&[1, 2]));
+}
+
+#[test]
+fn only_a_shorter_prompt_that_fits_suspends_a_background_batch() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    stage.push_chunk(0, 50, 500);
+    assert_eq!(stage.select_step(), create_start_step(&[0]));
+    stage.push_chunk(1, 50, 500);
+    assert_eq!(stage.select_step(), Step::ContinueBackground);
+    stage.push_chunk(2, 49, 500);
+    let small_capacity = RowCapacity { background_rows: 48, ..CAPACITY };
+    assert_eq!(stage.queue.select_step(small_capacity), Some(Step::ContinueBackground));
+    assert_eq!(stage.select_step(), create_start_step(&[2]));
+    assert_eq!(stage.select_step(), Step::ContinueBackground);
+    assert_eq!([stage.finish_background_batch(), stage.finish_background_batch()], [[2], [0]]);
+}
+
+#[test]
+fn a_chunk_is_overtaken_by_four_chunks_at_most_and_by_any_number_of_decode_rows() {
+    let mut stage = TestStage::new(2, EXPERTS);
+    stage.push_chunk(0, 100, 5000);
+    for _ in 0..10 {
+        stage.push_decode_rows(&[2], 1);
+        (0..2).for_each(|layer| stage.finish_batch(&Batch { layer, slots: vec![2] }, LAYER_TIME));
+        stage.push_chunk(1, 100, 0);
+    }
+    let slots = [(); 11].map(|()| {
+        stage.select_step();
+        stage.finish_background_batch()[0]
+    });
+    assert_eq!(slots, [1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 1]);
+}
+
+#[test]
+fn timing_separates_computing_from_queueing() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    stage.push_decode_rows(&[0], 1);
+    let batch = Batch { layer: 0, slots: vec![0] };
+    stage.queue.record_batch_time(&batch, LAYER_TIME);
+    let mut job = stage.queue.finish_layer(&batch).remove(0);
+    stage.queue.record_timing(&mut job, Duration::from_millis(3), stage.now + Duration::from_millis(20));
+    assert_eq!((job.work.timing.compute_nanoseconds, job.work.timing.queue_nanoseconds), (13_000_000, 7_000_000));
+}
