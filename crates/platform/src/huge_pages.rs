@@ -27,9 +27,19 @@ impl HugePageBuffer {
             // Both calls fail on a kernel without transparent huge pages, where base pages are correct.
             let _ = mapping.advise(memmap2::Advice::NoHugePage);
             let _ = mapping.advise_range(memmap2::Advice::HugePage, offset, length - length % HUGE_PAGE_BYTES);
+            interleave_numa_nodes(&mapping);
         }
         Ok(Self { mapping, offset, length })
     }
+}
+
+/// Spreads the pages over all NUMA nodes. Which thread reads an expert changes with every token, so no page has a home
+/// node, and the default would put a whole layer behind the memory controller of the thread that loaded it.
+#[cfg(target_os = "linux")]
+fn interleave_numa_nodes(mapping: &MmapMut) {
+    let (node_mask, node_count) = (u64::MAX, u64::from(u64::BITS));
+    // SAFETY: the call reads only the mask, and changes no contents. It fails on a kernel without NUMA support.
+    unsafe { libc::syscall(libc::SYS_mbind, mapping.as_ptr(), mapping.len(), libc::MPOL_INTERLEAVE, &raw const node_mask, node_count, 0) };
 }
 
 impl Deref for HugePageBuffer {
