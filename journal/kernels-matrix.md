@@ -179,3 +179,29 @@ prompt's layer, cost accuracy, and change every result:
 | Q4_K: one input scale for 256 columns | about 18 instead of 20 |
 
 NEON is tuned by instruction count only, since we have no ARM machine to time.
+
+## Every type against its roofline
+
+The machine is a virtual AMD EPYC (Zen 5) whose cores are shared with other tenants: rates vary by up to a factor of two from one cell or run to
+the next. Matrices of 2,048 x 2,048 at commit `55df319`. Each cell is the run with the median percentage, of three:
+
+| Type | AVX-512, 1 row | 6 rows | 256 rows | AVX2, 1 row | 6 rows | 256 rows |
+| --- | --- | --- | --- | --- | --- | --- |
+| F32 | 30 GB/s (105%) | 32 GB/s (103%) | 177 GOP/s (91%) | 28 GB/s (110%) | 24 GB/s (84%) | 84 GOP/s (87%) |
+| F16 | 26 GB/s (98%) | 22 GB/s (85%) | 174 GOP/s (90%) | 27 GB/s (104%) | 81 GOP/s (91%) | 92 GOP/s (93%) |
+| BF16 | 29 GB/s (100%) | 26 GB/s (88%) | 176 GOP/s (92%) | 32 GB/s (99%) | 88 GOP/s (92%) | 82 GOP/s (84%) |
+| Q8_0 | 29 GB/s (97%) | 30 GB/s (97%) | 525 GOP/s (66%) | 31 GB/s (98%) | 14 GB/s (53%) | 158 GOP/s (46%) |
+| Q4_0 | 27 GB/s (109%) | 25 GB/s (79%) | 491 GOP/s (64%) | 31 GB/s (98%) | 208 GOP/s (61%) | 216 GOP/s (63%) |
+| Q4_1 | 27 GB/s (104%) | 24 GB/s (80%) | 403 GOP/s (61%) | 29 GB/s (103%) | 182 GOP/s (53%) | 151 GOP/s (55%) |
+| Q5_0 | 30 GB/s (101%) | 27 GB/s (86%) | 500 GOP/s (64%) | 22 GB/s (105%) | 150 GOP/s (43%) | 186 GOP/s (54%) |
+| Q5_1 | 28 GB/s (99%) | 20 GB/s (87%) | 492 GOP/s (63%) | 20 GB/s (105%) | 137 GOP/s (41%) | 192 GOP/s (59%) |
+| Q2_K | 30 GB/s (94%) | 269 GOP/s (41%) | 270 GOP/s (38%) | 11 GB/s (50%) | 99 GOP/s (40%) | 98 GOP/s (36%) |
+| Q3_K | 22 GB/s (101%) | 454 GOP/s (57%) | 332 GOP/s (43%) | 14 GB/s (60%) | 107 GOP/s (38%) | 113 GOP/s (50%) |
+| Q4_K | 27 GB/s (109%) | 24 GB/s (71%) | 421 GOP/s (55%) | 28 GB/s (99%) | 153 GOP/s (51%) | 147 GOP/s (54%) |
+| Q5_K | 29 GB/s (112%) | 26 GB/s (80%) | 384 GOP/s (51%) | 16 GB/s (92%) | 81 GOP/s (40%) | 170 GOP/s (59%) |
+| Q6_K | 30 GB/s (110%) | 28 GB/s (85%) | 311 GOP/s (42%) | 32 GB/s (96%) | 138 GOP/s (41%) | 89 GOP/s (43%) |
+| IQ4_NL | 31 GB/s (109%) | 22 GB/s (80%) | 489 GOP/s (64%) | 26 GB/s (87%) | 76 GOP/s (40%) | 153 GOP/s (46%) |
+| IQ4_XS | 30 GB/s (110%) | 21 GB/s (78%) | 449 GOP/s (60%) | 24 GB/s (80%) | 73 GOP/s (37%) | 153 GOP/s (45%) |
+
+Q8_0 on AVX2 needs two multiplications for what the peak loop does with one, so its limit is 50%. On AVX-512 the scales limit Q8_0 to
+80% and the K types to 73%. On Zen 3, three streams read a third faster than the kernels' single stream.
