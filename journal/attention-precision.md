@@ -29,13 +29,15 @@ A score's error grows with the product of the two norms. Models with key biases,
 errors of several nats, and we had no such weights to test.
 
 - A list of architectures that keep 16 bits would be a guess, and silent where it is wrong.
-- Two byte planes, the second read on demand, take a quarter less memory, but the sum then fits 31 bits only with a coarser query than before.
-- **Chosen:** keys are stored in both widths and values in 8 bits, which is as many bytes as before (518 for 516). Each query compares its scale with the
-  chunk's largest key scale, and takes the 16-bit keys if the standard error would pass about 0.08. By the norms of the run above, about 1% of SmolLM2's pairs do.
+- Keys in both widths and values in 8 bits take as many bytes as before. We built that (commit 5c5df5c), and perplexity did not move. But 8-bit values raised the
+  median divergence from llama.cpp on small F32 models from 2e-6 to as much as 6e-4, which blunts the test that checks each architecture.
+- **Chosen:** every code is a byte and a residual byte, in separate sections. Distant chunks read only the first, and the others widen both to 16 bits.
+  Each query compares its scale with the
+  chunk's largest key scale, and takes the residuals if the standard error would pass about 0.08. By the norms of the run above, about 1% of SmolLM2's pairs do.
 
 DeepSeek's key is a normalized latent vector and a small rotary part. The latent is stored in 8 bits in each of the two layouts that the products need, and the rotary part
-in 16 bits with its own scale: 1,158 bytes for a position instead of 2,180. That is the size of one 16-bit copy, which would have needed a transposition for each page.
-It has no 16-bit fallback, and has run on random weights only.
+with residuals and its own scale: 1,158 bytes for a position instead of 2,180. That is the size of one 16-bit copy, which would have needed a transposition for each page.
+It has no fallback and has run on random weights only, and its limit against llama.cpp is 2e-3 instead of 1e-5.
 
 ## Results
 
@@ -46,19 +48,19 @@ Perplexity over 8,000 tokens of two texts (licences; design notes), with the `ev
 | SmolLM2-135M-Instruct | 12.204, 12.204 | 46.353, 46.367 |
 | granite-3.1-1b-a400m-instruct | 1.5882, 1.5927 | 30.056, 30.033 |
 
-The price shows on random data, where all the weight is in distant chunks: the relative error of a result rose from under 0.1% to 3.1%, and to 0.4% without distant chunks.
-The tests' bounds rose with it.
+The price shows on random data, where all the weight is in distant chunks: the relative error of a result rose from under 0.1% to 3.1%.
+That test's bound rose with it.
 
-One Zen 5 core on cold pages, in GOP/s, from the quiet ones of alternating runs:
+One Zen 5 core on cold pages, in GOP/s, medians of three alternating runs:
 
 | | AVX-512 before, after | AVX2 before, after |
 | --- | --- | --- |
-| 12 heads of 128, 16k positions: prefill | 265, 394 | 115, 119 |
-| The same: decode | 233, 327 | 112, 113 |
-| DeepSeek's 128 heads, 8k positions: decode | 257, 441 | 110, 129 |
-| 12 heads of 64: decode at 320 positions; at 1,024 | 160, **121**; 188, **170** | 85, 80; 98, 91 |
+| 12 heads of 128, 16k positions: prefill | 305, 498 | 143, 160 |
+| The same: decode | 282, 417 | 140, 157 |
+| DeepSeek's 128 heads, 8k positions: decode | 323, 512 | 138, 165 |
+| 12 heads of 64: decode at 320 positions; at 1,024 | 211, **109**; 230, **184** | 107, **79**; 119, 104 |
 
-We had computed 1.75 times for prefill and got 1.5. The products now run at their peak, and take only 58% of the time. AVX2 needs two multiplications for an 8-bit product, so it
-gains nothing. Short contexts lose, because values are widened to 16 bits for each tile, and the prefetch schedule that had been tuned for them is now a general one.
+We had computed 1.75 times for prefill and got 1.6. The products now run at their peak, and take only 58% of the time. AVX2 needs two multiplications for an 8-bit product, so it
+gains little. Short contexts lose about 4 µs for each KV head and layer, because codes are widened to 16 bits for each tile, and the prefetch schedule that had been tuned for them is now a general one.
 
 Looking up the next region to prefetch inside the inner loop halved the decode rate. It now happens once for each panel.

@@ -124,7 +124,11 @@ fn synthetic_models_agree_with_llama_cpp() {
             spec.head_size = spec.hidden_size / spec.head_count;
         }
         // F32 checks the architecture. With Q8_0 each program rounds the activations to 8 bits in its own way.
-        for (tensor_type, median_limit, mean_limit) in [(TensorType::F32, 1e-5, 1e-3), (TensorType::Q8_0, 2e-2, 5e-2)] {
+        // The cache of `deepseek2` has 8 bits with any weights.
+        let float_limits = if spec.architecture == "deepseek2" { (2e-3, 2e-2) } else { (1e-5, 1e-3) };
+        for (tensor_type, (median_limit, mean_limit)) in
+            [(TensorType::F32, float_limits), (TensorType::Q8_0, (2e-2, 5e-2))]
+        {
             SyntheticSpec { tensor_type, ..spec.clone() }.write_file(&model_path, &|_| {}).unwrap();
             let comparison = compare_with_peer(&peer_directory, &model_path, &text_path, 2);
             println!("{} {tensor_type}: {comparison:?}", spec.name);

@@ -39,7 +39,17 @@ impl HugePageBuffer {
 fn interleave_numa_nodes(mapping: &MmapMut) {
     let (node_mask, node_count) = (u64::MAX, u64::from(u64::BITS));
     // SAFETY: the call reads only the mask, and changes no contents. It fails on a kernel without NUMA support.
-    unsafe { libc::syscall(libc::SYS_mbind, mapping.as_ptr(), mapping.len(), libc::MPOL_INTERLEAVE, &raw const node_mask, node_count, 0) };
+    unsafe {
+        libc::syscall(
+            libc::SYS_mbind,
+            mapping.as_ptr(),
+            mapping.len(),
+            libc::MPOL_INTERLEAVE,
+            &raw const node_mask,
+            node_count,
+            0,
+        )
+    };
 }
 
 impl Deref for HugePageBuffer {

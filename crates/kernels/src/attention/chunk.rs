@@ -8,12 +8,14 @@ use std::ops::Range;
 
 use super::lookahead::{Lookahead, PageStream};
 use super::operands::{CoarseScoreRows, CoarseValueRows, PanelSums, ScoreRows, ValueRows};
-use super::page::{PANEL_WIDTH, SCALE_KIND_COUNT, ScaleKind, WIDENING_FACTOR, widen_values};
+use super::page::{
+    KEY_SCALES, MAX_SCALE_SECTION_COUNT, PANEL_WIDTH, VALUE_RESIDUAL_BITS, VALUE_SCALES, widen_keys, widen_values,
+};
 use super::products::{PanelProduct, count_product_steps};
 use super::quantization::MIN_SCALE;
 use super::queries::{Query, QueryBlock};
 use super::softmax::{ChunkValues, Softmaxes, compute_weights, mask_scores, quantize_coarse_weights, quantize_weights};
-use super::{CHUNK_PAGES, CHUNK_POSITIONS, PAGE_POSITIONS, TILE_QUERIES};
+use super::{CHUNK_PAGES, CHUNK_POSITIONS, MAX_HEAD_WIDTH, PAGE_POSITIONS, TILE_QUERIES};
 use crate::math::{Maximum, find_largest_magnitude};
 use crate::simd::Simd;
 use crate::tiling::{Aligned, zero_prefix};
@@ -26,12 +28,17 @@ const MAX_COARSE_STEP: f32 = 0.007;
 pub struct TileBuffers {
     scores: Aligned<[MaybeUninit<ChunkValues>; TILE_QUERIES]>,
     sums: Aligned<[MaybeUninit<PanelSums>; TILE_QUERIES]>,
+    widened: Aligned<[MaybeUninit<u8>; 2 * PAGE_POSITIONS * MAX_HEAD_WIDTH]>,
 }
 
 impl TileBuffers {
     #[inline(always)]
     pub fn new() -> TileBuffers {
-        TileBuffers { scores: Aligned([MaybeUninit::uninit(); _]), sums: Aligned([MaybeUninit::uninit(); _]) }
+        TileBuffers {
+            scores: Aligned([MaybeUninit::uninit(); _]),
+            sums: Aligned([MaybeUninit::uninit(); _]),
+            widened: Aligned([MaybeUninit::uninit(); _]),
+        }
     }
 }
 
@@ -46,11 +53,13 @@ pub struct Chunk<'a> {
     is_distant: bool,
     /// A query with a larger `coarse_scale` uses the precise keys.
     max_coarse_scale: f32,
-    /// By [`ScaleKind`].
-    scales: Aligned<[ChunkValues; SCALE_KIND_COUNT]>,
+    /// By section.
+    scales: Aligned<[ChunkValues; MAX_SCALE_SECTION_COUNT]>,
     /// For each query its scores, then its weights, then their codes.
     scores: &'a mut [ChunkValues],
     sums: &'a mut [PanelSums],
+    /// One panel of 16-bit codes.
+    widened: &'a mut [MaybeUninit<u8>],
 }
 
 impl<'a> Chunk<'a> {
@@ -73,6 +82,7 @@ impl<'a> Chunk<'a> {
             scales: Aligned([[[0.0; _]; _]; _]),
             scores: zero_prefix(&mut buffers.scores.0, row_count),
             sums: zero_prefix(&mut buffers.sums.0, row_count),
+            widened: &mut buffers.widened.0,
         }
     }
 
@@ -87,7 +97,7 @@ impl<'a> Chunk<'a> {
         self.lookahead.start_chunk(index, step_count);
         for (slot, page) in (self.first_page..pages.end).take(CHUNK_PAGES).enumerate() {
             let sections = kv.get_page(page)[shape.get_scale_section_start()..].chunks_exact(2 * PAGE_POSITIONS);
-            for (section, scales) in sections.zip(&mut self.scales.0) {
+            for (section, scales) in sections.zip(&mut self.scales.0[..shape.count_scale_sections()]) {
                 for vector in 0..PAGE_POSITIONS / S::LANES {
                     let offset = vector * S::LANES;
                     // Unwritten positions hold any bits, and masking needs scales that are positive and finite.
@@ -101,7 +111,7 @@ impl<'a> Chunk<'a> {
             }
         }
         if self.is_distant {
-            let key_scale = find_largest_magnitude(self.scales.0[ScaleKind::CoarseKey as usize].as_flattened());
+            let key_scale = find_largest_magnitude(self.scales.0[KEY_SCALES].as_flattened());
             self.max_coarse_scale = MAX_COARSE_STEP / (key_scale * (shape.key_width as f32).sqrt());
         }
     }
@@ -127,7 +137,7 @@ impl<'a> Chunk<'a> {
             let scale = if self.uses_coarse_keys(query) { query.coarse_scale } else { query.precise_scale };
             let (scores, maximum) = (&mut self.scores[row], softmaxes.maximums[row]);
             let prefetcher = self.lookahead.take_steps(self.page_count);
-            let value_scales = &self.scales.0[ScaleKind::Value as usize];
+            let value_scales = &self.scales.0[VALUE_SCALES];
             (softmaxes.weight_sums[row], softmaxes.value_scales[row]) = if self.is_distant {
                 compute_weights::<S, true>(simd, scores, value_scales, maximum, scale, prefetcher)
             } else {
@@ -147,7 +157,7 @@ impl<'a> Chunk<'a> {
                 quantize_coarse_weights(simd, weights, *scale);
             } else {
                 quantize_weights(simd, &mut weights[..self.page_count], *scale);
-                *scale /= WIDENING_FACTOR as f32;
+                *scale /= (1 << VALUE_RESIDUAL_BITS) as f32;
             }
         }
         softmaxes
@@ -177,27 +187,30 @@ impl<'a> Chunk<'a> {
             let first_position = (self.first_page + slot) * PAGE_POSITIONS;
             let is_masked = queries[0].position_count < first_position + PAGE_POSITIONS;
             let mut precise_rows = ScoreRows::<S> {
+                queries,
                 codes: &block.precise_codes[tile.start * precise_words..],
                 line_count: precise_words,
                 slot,
-                key_scales: &self.scales.0[ScaleKind::PreciseKey as usize][slot],
+                key_scales: &self.scales.0[shape.count_scale_sections() - 1][slot],
                 scores: self.scores,
                 maximums: if is_masked || shape.is_latent { &mut unused_maximums } else { &mut maximums },
             };
+            let keys = if precise_mask == 0 { &[] } else { widen_keys(simd, shape, page, self.widened) };
             for rows in list_bit_runs(precise_mask) {
-                let product = PanelProduct { rows, panels: [page], column_count: PAGE_POSITIONS };
+                let product = PanelProduct { rows, panels: [keys], column_count: PAGE_POSITIONS };
                 product.compute_products(simd, &mut precise_rows, &mut self.lookahead);
             }
             let rows = ScoreRows::<S> {
+                queries,
                 codes: &block.coarse_codes[tile.start * coarse_words..],
                 line_count: coarse_words,
                 slot,
-                key_scales: &self.scales.0[ScaleKind::CoarseKey as usize][slot],
+                key_scales: &self.scales.0[KEY_SCALES][slot],
                 scores: self.scores,
                 maximums: if is_masked { &mut unused_maximums } else { &mut maximums },
             };
             let mut coarse_rows =
-                CoarseScoreRows { rows, queries, precise_factors: shape.is_latent.then_some(&precise_factors[..]) };
+                CoarseScoreRows { rows, precise_factors: shape.is_latent.then_some(&precise_factors[..]) };
             for rows in list_bit_runs(coarse_mask) {
                 let product = PanelProduct {
                     rows,
@@ -235,12 +248,9 @@ impl<'a> Chunk<'a> {
             );
         } else {
             for slot in 0..self.page_count {
-                let mut buffer = Aligned([MaybeUninit::uninit(); 2 * PAGE_POSITIONS * PANEL_WIDTH]);
-                let product = PanelProduct {
-                    rows: 0..row_count,
-                    panels: [widen_values(simd, get_panel(slot), &mut buffer.0)],
-                    column_count,
-                };
+                let page = kv.get_page(first_page + slot);
+                let values = widen_values(simd, kv.shape, page, first_column, get_panel(slot), self.widened);
+                let product = PanelProduct { rows: 0..row_count, panels: [values], column_count };
                 product.compute_products(
                     simd,
                     &mut ValueRows { weights: self.scores, slot, sums: self.sums },

@@ -1,6 +1,6 @@
 //! Prefetches the pages that attention reads next, evenly over its steps.
 //!
-//! Each page has two regions: its keys with the scales, and its values. Regions are numbered in the order of prefetching.
+//! Each page has two regions: the codes of its values, and everything before them. Regions are numbered in the order of prefetching.
 
 use std::ops::Range;
 
@@ -39,11 +39,10 @@ impl PageStream<'_> {
         let is_first = chunk * CHUNK_PAGES == self.pages.start;
         let (slot, is_values) =
             if is_first { (index % CHUNK_PAGES, index >= CHUNK_PAGES) } else { (index / 2, index % 2 == 1) };
-        let bytes = match (is_values, shape.is_latent, is_distant) {
-            (true, ..) => shape.get_value_section_start()..shape.get_page_bytes(),
-            (_, true, _) => 0..shape.get_value_section_start(),
-            (_, _, true) => shape.get_scale_section_start()..shape.get_value_section_start(),
-            _ => 0..shape.get_coarse_section_start(),
+        let bytes = match (is_values, is_distant) {
+            (true, _) => shape.get_value_section_start()..shape.get_page_bytes(),
+            (false, true) => shape.get_scale_section_start()..shape.get_value_section_start(),
+            (false, false) => 0..shape.get_value_section_start(),
         };
         (chunk * CHUNK_PAGES + slot, bytes)
     }
@@ -55,7 +54,7 @@ impl<'a> Lookahead<'a> {
     pub fn start_stream(stream: &'a PageStream) -> Self {
         let PageStream { kv, pages, .. } = stream;
         for page in pages.clone().take(CHUNK_PAGES) {
-            let scales = &kv.get_page(page)[kv.shape.get_scale_section_start()..kv.shape.get_coarse_section_start()];
+            let scales = &kv.get_page(page)[kv.shape.get_scale_section_start()..kv.shape.get_precise_section_start()];
             prefetch_lines(scales.as_ptr(), 0..scales.len() / CACHE_LINE_BYTES);
         }
         let (address, next_region) = (std::ptr::null(), 2 * pages.start);

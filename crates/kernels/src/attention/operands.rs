@@ -14,6 +14,7 @@ const COARSE_WEIGHT_CODES: CodeRange = CodeRange { bits: 8, offset: 0 };
 
 /// Queries times the keys of the page in `slot`, scaled to scores.
 pub struct ScoreRows<'a, S: Simd> {
+    pub queries: &'a [Query],
     /// `line_count` words for each query.
     pub codes: &'a [u32],
     pub line_count: usize,
@@ -58,25 +59,18 @@ impl<S: Simd> ScoreRows<'_, S> {
     }
 }
 
-/// Implements the arithmetic of [`ProductRows`] for 16-bit codes.
-macro_rules! multiply_pairs {
-    () => {
-        type Sum = S::PairSum;
-
-        #[inline(always)]
-        fn add_products(simd: S, sum: S::PairSum, left: S::Words, right: S::Words) -> S::PairSum {
-            simd.add_pair_products(sum, left, right)
-        }
-
-        #[inline(always)]
-        fn finish_sum(&self, simd: S, _row: usize, sum: S::PairSum) -> S::Words {
-            simd.finish_pair_sum(sum)
-        }
-    };
-}
-
 impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
-    multiply_pairs!();
+    type Sum = S::PairSum;
+
+    #[inline(always)]
+    fn add_products(simd: S, sum: S::PairSum, left: S::Words, right: S::Words) -> S::PairSum {
+        simd.add_pair_products(sum, left, right)
+    }
+
+    #[inline(always)]
+    fn finish_sum(&self, simd: S, row: usize, sum: S::PairSum) -> S::Words {
+        simd.subtract_words(simd.finish_pair_sum(sum), simd.splat_word(self.queries[row].precise_offset as u32))
+    }
 
     #[inline(always)]
     fn get_left(&self, row: usize, _panel_index: usize) -> &[u32] {
@@ -104,7 +98,6 @@ impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
 
 pub struct CoarseScoreRows<'a, S: Simd> {
     pub rows: ScoreRows<'a, S>,
-    pub queries: &'a [Query],
     /// For latent keys, the factor with which each query's precise scores are added.
     pub precise_factors: Option<&'a [f32]>,
 }
@@ -119,7 +112,7 @@ impl<S: Simd> ProductRows<S> for CoarseScoreRows<'_, S> {
 
     #[inline(always)]
     fn start_sum(&self, simd: S, row: usize) -> S::Words {
-        let (negated_sum, zero) = (simd.splat_word(self.queries[row].negated_sum as u32), simd.splat_word(0));
+        let (negated_sum, zero) = (simd.splat_word(self.rows.queries[row].negated_sum as u32), simd.splat_word(0));
         simd.start_code_sum(COARSE_KEY_CODES, negated_sum, zero, zero)
     }
 
@@ -130,7 +123,7 @@ impl<S: Simd> ProductRows<S> for CoarseScoreRows<'_, S> {
 
     #[inline(always)]
     fn finish_sum(&self, simd: S, row: usize, sum: S::Words) -> S::Words {
-        simd.finish_code_sum(COARSE_KEY_CODES, sum, simd.splat_word(self.queries[row].negated_sum as u32))
+        simd.finish_code_sum(COARSE_KEY_CODES, sum, simd.splat_word(self.rows.queries[row].negated_sum as u32))
     }
 
     #[inline(always)]
@@ -173,7 +166,17 @@ pub struct ValueRows<'a> {
 impl<S: Simd> ProductRows<S> for ValueRows<'_> {
     const HAS_NARROW_PANELS: bool = true;
 
-    multiply_pairs!();
+    type Sum = S::PairSum;
+
+    #[inline(always)]
+    fn add_products(simd: S, sum: S::PairSum, left: S::Words, right: S::Words) -> S::PairSum {
+        simd.add_pair_products(sum, left, right)
+    }
+
+    #[inline(always)]
+    fn finish_sum(&self, simd: S, _row: usize, sum: S::PairSum) -> S::Words {
+        simd.finish_pair_sum(sum)
+    }
 
     #[inline(always)]
     fn get_left(&self, row: usize, _panel_index: usize) -> &[u32] {

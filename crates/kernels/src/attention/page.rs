@@ -1,52 +1,69 @@
-//! The layout of a KV page. Each 32-bit word holds the two or four codes that one instruction sums over.
+//! The layout of a KV page. Each 32-bit word holds the four 8-bit codes that one instruction sums over. A *residual* has
+//! the further bits of a code, in the same layout.
 //!
 //! | Section | Contents |
 //! | --- | --- |
-//! | precise keys | 16-bit codes: for each two adjacent dimensions, one word for each position |
-//! | scales | for each [`ScaleKind`], one BF16 for each position |
-//! | coarse keys | 8-bit codes plus 128: for each four adjacent dimensions, one word for each position |
-//! | values | 8-bit codes in panels of up to 64 dimensions: for each four positions, one word for each dimension |
+//! | key residuals | of the precise dimensions |
+//! | value residuals | none for latent keys |
+//! | scales | one BF16 for each position: of the values, of the keys, and of a rotary part |
+//! | rotary part | for latent keys only, laid out like the keys |
+//! | keys | codes plus 128: for each four adjacent dimensions, one word for each position |
+//! | values | panels of up to 64 dimensions: for each four positions, one word for each dimension |
 //!
 //! Line `i` of a value panel holds positions `i`, `i + 32`, `i + 16` and `i + 48`. Four vectors of weights then combine
 //! into words with no exchange between lanes.
 
-use super::quantization::{
-    MAX_BYTE_CODE, choose_byte_scale, choose_norm_scale, mix_dimensions, quantize_bytes, quantize_pairs,
-};
+use std::mem::MaybeUninit;
+
+use super::quantization::{choose_byte_scale, mix_dimensions, quantize_with_residuals};
 use super::{KvShape, MAX_HEAD_WIDTH, PAGE_POSITIONS};
 use crate::Isa;
 use crate::simd::{MAX_LANES, Simd, dispatch, read_prefix, write_prefix};
-use crate::tiling::zero_prefix;
-use std::mem::MaybeUninit;
 
 pub const PANEL_WIDTH: usize = 64;
 
-/// `widen_values` multiplies the codes by this.
-pub const WIDENING_FACTOR: i32 = 2 * (MAX_BYTE_CODE + 1);
+/// More would leave too few of a product's 31 bits to the query.
+pub const KEY_RESIDUAL_BITS: usize = 6;
+pub const VALUE_RESIDUAL_BITS: usize = 8;
 
-#[derive(Clone, Copy)]
-pub enum ScaleKind {
-    PreciseKey,
-    CoarseKey,
-    Value,
-}
+/// The widened key code that stands for zero.
+pub const WIDE_KEY_OFFSET: i32 = (128 << KEY_RESIDUAL_BITS) + (1 << (KEY_RESIDUAL_BITS - 1));
 
-pub const SCALE_KIND_COUNT: usize = 3;
+/// Indexes of the scale sections. The last section is that of the precise dimensions.
+pub const VALUE_SCALES: usize = 0;
+pub const KEY_SCALES: usize = 1;
+pub const MAX_SCALE_SECTION_COUNT: usize = 3;
 
 impl KvShape {
     #[inline(always)]
+    pub(super) fn count_scale_sections(&self) -> usize {
+        2 + usize::from(self.is_latent)
+    }
+
+    #[inline(always)]
+    fn get_value_residual_start(&self) -> usize {
+        PAGE_POSITIONS * self.get_precise_dimensions().len()
+    }
+
+    #[inline(always)]
     pub(super) fn get_scale_section_start(&self) -> usize {
-        2 * PAGE_POSITIONS * self.get_precise_dimensions().len()
+        self.get_value_residual_start() + if self.is_latent { 0 } else { PAGE_POSITIONS * self.value_width }
+    }
+
+    /// The codes of the precise dimensions: the rotary part, or else the keys.
+    #[inline(always)]
+    pub(super) fn get_precise_section_start(&self) -> usize {
+        self.get_scale_section_start() + 2 * PAGE_POSITIONS * self.count_scale_sections()
     }
 
     #[inline(always)]
     pub(super) fn get_coarse_section_start(&self) -> usize {
-        self.get_scale_section_start() + 2 * PAGE_POSITIONS * SCALE_KIND_COUNT
+        self.get_value_section_start() - PAGE_POSITIONS * self.get_coarse_width()
     }
 
     #[inline(always)]
     pub(super) fn get_value_section_start(&self) -> usize {
-        self.get_coarse_section_start() + PAGE_POSITIONS * self.get_coarse_width()
+        self.get_precise_section_start() + PAGE_POSITIONS * self.key_width
     }
 
     /// Bytes of one page of one KV head, a multiple of 64. The contents are opaque.
@@ -60,53 +77,105 @@ impl KvShape {
 pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize, key: &[f32], value: &[f32]) {
     assert_eq!((key.len(), value.len()), (shape.key_width, shape.value_width), "key or value has the wrong length");
     let slot = position % PAGE_POSITIONS;
+    let store_scale = |page: &mut [u8], section: usize, scale: f32| {
+        let offset = shape.get_scale_section_start() + 2 * (section * PAGE_POSITIONS + slot);
+        write_prefix((scale.to_bits() >> 16) as u16, &mut page[offset..]);
+    };
     dispatch!(isa, |simd| {
-        let (mut words, mut floats) = ([MaybeUninit::uninit(); MAX_HEAD_WIDTH / 2], [MaybeUninit::uninit(); _]);
-        let precise_key = &key[shape.get_precise_dimensions()];
-        let coarse_key = mix_dimensions(simd, &key[..shape.get_coarse_width()], &mut floats);
-        let scales = [choose_norm_scale(simd, precise_key), choose_byte_scale(coarse_key), choose_byte_scale(value)];
-        for (section, scale) in page[shape.get_scale_section_start()..].chunks_mut(2 * PAGE_POSITIONS).zip(scales) {
-            write_prefix((scale.to_bits() >> 16) as u16, &mut section[2 * slot..]);
-        }
-
-        let pairs = zero_prefix(&mut words, precise_key.len() / 2);
-        quantize_pairs(simd, precise_key, scales[ScaleKind::PreciseKey as usize], pairs);
-        for (line, &pair) in page.chunks_exact_mut(4 * PAGE_POSITIONS).zip(&*pairs) {
-            write_prefix(pair, &mut line[4 * slot..]);
-        }
-
-        let quads = zero_prefix(&mut words, coarse_key.len() / 4);
-        quantize_bytes(simd, coarse_key, scales[ScaleKind::CoarseKey as usize], quads);
-        for (line, &quad) in page[shape.get_coarse_section_start()..].chunks_exact_mut(4 * PAGE_POSITIONS).zip(&*quads)
-        {
-            write_prefix(quad ^ 0x8080_8080, &mut line[4 * slot..]);
-        }
-
-        let quads = zero_prefix(&mut words, value.len() / 4);
-        quantize_bytes(simd, value, scales[ScaleKind::Value as usize], quads);
-        let shift = [0, 16, 8, 24][slot / MAX_LANES];
-        let panels = page[shape.get_value_section_start()..].chunks_mut(PAGE_POSITIONS * PANEL_WIDTH);
-        for (panel, codes) in panels.zip(bytemuck::cast_slice::<u32, u8>(quads).chunks(PANEL_WIDTH)) {
-            let line = panel[slot % MAX_LANES * 4 * codes.len()..].as_chunks_mut::<4>().0;
-            for (word, &code) in line.iter_mut().zip(codes) {
-                *word = (u32::from_le_bytes(*word) & !(0xFF << shift) | u32::from(code) << shift).to_le_bytes();
+        let (mut bytes, mut floats) = ([MaybeUninit::uninit(); 2 * MAX_HEAD_WIDTH], [MaybeUninit::uninit(); _]);
+        for section in KEY_SCALES..shape.count_scale_sections() {
+            let is_precise = section + 1 == shape.count_scale_sections();
+            let dimensions = if is_precise { shape.get_precise_dimensions() } else { 0..shape.get_coarse_width() };
+            let mixed = mix_dimensions(simd, &key[dimensions], &mut floats);
+            let scale = choose_byte_scale(mixed);
+            let (codes, residuals) = quantize_with_residuals(mixed, scale, KEY_RESIDUAL_BITS, 128, &mut bytes);
+            store_scale(page, section, scale);
+            if is_precise {
+                store_key_bytes(page, slot, residuals);
+                store_key_bytes(&mut page[shape.get_precise_section_start()..], slot, codes);
+            } else {
+                store_key_bytes(&mut page[shape.get_coarse_section_start()..], slot, codes);
             }
+        }
+        let scale = choose_byte_scale(value);
+        let (codes, residuals) = quantize_with_residuals(value, scale, VALUE_RESIDUAL_BITS, 0, &mut bytes);
+        store_scale(page, VALUE_SCALES, scale);
+        store_value_bytes(&mut page[shape.get_value_section_start()..], slot, codes);
+        if !shape.is_latent {
+            store_value_bytes(&mut page[shape.get_value_residual_start()..], slot, residuals);
         }
     })
 }
 
-/// Converts a panel of values to 16-bit codes. Within each 32 positions, position `i` is paired with `i + 16`.
 #[inline(always)]
-pub fn widen_values<'a, S: Simd>(simd: S, panel: &[u8], buffer: &'a mut [MaybeUninit<u8>]) -> &'a [u8] {
-    let widened = &mut buffer[..2 * panel.len()];
-    let (first_half, second_half) = widened.split_at_mut(panel.len());
-    let outputs = first_half.chunks_exact_mut(4 * S::LANES).zip(second_half.chunks_exact_mut(4 * S::LANES));
-    for (quads, (first, second)) in panel.chunks_exact(4 * S::LANES).zip(outputs) {
-        let quads: S::Words = read_prefix(quads);
-        first.write_copy_of_slice(bytemuck::bytes_of(&simd.mask_words(simd.shift_left(quads, 8), 0xFF00_FF00)));
-        second.write_copy_of_slice(bytemuck::bytes_of(&simd.mask_words(quads, 0xFF00_FF00)));
+fn store_key_bytes(section: &mut [u8], slot: usize, bytes: &[u8]) {
+    for (line, &word) in section.chunks_exact_mut(4 * PAGE_POSITIONS).zip(bytes.as_chunks::<4>().0) {
+        write_prefix(word, &mut line[4 * slot..]);
     }
-    assert!(panel.len().is_multiple_of(4 * S::LANES));
+}
+
+#[inline(always)]
+fn store_value_bytes(section: &mut [u8], slot: usize, bytes: &[u8]) {
+    let shift = [0, 16, 8, 24][slot / MAX_LANES];
+    for (panel, bytes) in section.chunks_mut(PAGE_POSITIONS * PANEL_WIDTH).zip(bytes.chunks(PANEL_WIDTH)) {
+        let line = panel[slot % MAX_LANES * 4 * bytes.len()..].as_chunks_mut::<4>().0;
+        for (word, &byte) in line.iter_mut().zip(bytes) {
+            *word = (u32::from_le_bytes(*word) & !(0xFF << shift) | u32::from(byte) << shift).to_le_bytes();
+        }
+    }
+}
+
+/// The precise dimensions of a page's keys, as 16-bit codes plus `WIDE_KEY_OFFSET`.
+#[inline(always)]
+pub fn widen_keys<'a, S: Simd>(simd: S, shape: KvShape, page: &[u8], buffer: &'a mut [MaybeUninit<u8>]) -> &'a [u8] {
+    let codes = &page[shape.get_precise_section_start()..][..shape.get_value_residual_start()];
+    widen_panel(simd, codes, Some(page), KEY_RESIDUAL_BITS, 0, buffer)
+}
+
+/// The 16-bit codes of the value panel `codes`, which starts at `first_column`. Position `i` is paired with `i + 16`.
+#[inline(always)]
+pub fn widen_values<'a, S: Simd>(
+    simd: S,
+    shape: KvShape,
+    page: &[u8],
+    first_column: usize,
+    codes: &[u8],
+    buffer: &'a mut [MaybeUninit<u8>],
+) -> &'a [u8] {
+    if shape.is_latent {
+        return widen_panel(simd, codes, None, VALUE_RESIDUAL_BITS, 0, buffer);
+    }
+    // The subtraction can borrow one unit from the later position, and never from the earlier one.
+    let residuals = &page[shape.get_value_residual_start() + PAGE_POSITIONS * first_column..];
+    widen_panel(simd, codes, Some(residuals), VALUE_RESIDUAL_BITS, 0x0080_0080, buffer)
+}
+
+/// The first half of the result pairs bytes 0 and 2 of each word, and the second half bytes 1 and 3.
+#[inline(always)]
+fn widen_panel<'a, S: Simd>(
+    simd: S,
+    codes: &[u8],
+    residuals: Option<&[u8]>,
+    residual_bits: usize,
+    offsets: u32,
+    buffer: &'a mut [MaybeUninit<u8>],
+) -> &'a [u8] {
+    const EVEN_BYTES: u32 = 0x00FF_00FF;
+    let (vector_bytes, widened) = (4 * S::LANES, &mut buffer[..2 * codes.len()]);
+    assert!(codes.len().is_multiple_of(vector_bytes));
+    let (residuals, residual_mask) = residuals.map_or((codes, 0), |residuals| (&residuals[..codes.len()], EVEN_BYTES));
+    let (first_half, second_half) = widened.split_at_mut(codes.len());
+    let inputs = codes.chunks_exact(vector_bytes).zip(residuals.chunks_exact(vector_bytes));
+    let outputs = first_half.chunks_exact_mut(vector_bytes).zip(second_half.chunks_exact_mut(vector_bytes));
+    for ((codes, residuals), (first, second)) in inputs.zip(outputs) {
+        let (codes, residuals): (S::Words, S::Words) = (read_prefix(codes), read_prefix(residuals));
+        for (shift, output) in [(0, first), (8, second)] {
+            let high = simd.shift_left(simd.mask_words(simd.shift_right(codes, shift), EVEN_BYTES), residual_bits);
+            let low = simd.mask_words(simd.shift_right(residuals, shift), residual_mask);
+            let pairs = simd.subtract_words(simd.or_words(high, low), simd.splat_word(offsets));
+            output.write_copy_of_slice(bytemuck::bytes_of(&pairs));
+        }
+    }
     // SAFETY: the loop has written both halves, which are whole vectors.
     unsafe { widened.assume_init_ref() }
 }

@@ -3,21 +3,22 @@
 use std::mem::MaybeUninit;
 
 use super::MAX_HEAD_WIDTH;
-use crate::math::{find_largest_magnitude, round_products, sum_squares};
+use super::page::KEY_RESIDUAL_BITS;
+use crate::math::{find_largest_magnitude, round_product, round_products, sum_squares};
 use crate::simd::{MAX_LANES, Simd};
-
-/// Precise codes have at most this Euclidean norm before rounding, so the dot product of two fits 31 bits.
-const CODE_NORM: f32 = 32_700.0;
+use crate::tiling::zero_prefix;
 
 pub const MAX_BYTE_CODE: i32 = 127;
 
 /// Keeps the reciprocal of a scale finite, and products of scales normal.
 pub const MIN_SCALE: f32 = 1e-15;
 
-/// The scale of 16-bit codes.
+/// The scale of a query's 16-bit codes. It bounds their Euclidean norm, so that a product with any key fits 31 bits.
 #[inline(always)]
 pub fn choose_norm_scale<S: Simd>(simd: S, values: &[f32]) -> f32 {
-    round_scale_up(sum_squares(simd, values).sqrt() / CODE_NORM)
+    let max_key_norm = (128 << KEY_RESIDUAL_BITS) as f32 * (values.len() as f32).sqrt();
+    let code_norm = 0.99 * (i32::MAX as f32 / max_key_norm).min(i16::MAX.into());
+    round_scale_up(sum_squares(simd, values).sqrt() / code_norm)
 }
 
 /// The scale of 8-bit codes.
@@ -32,9 +33,37 @@ fn round_scale_up(scale: f32) -> f32 {
     f32::from_bits((scale.max(MIN_SCALE).to_bits() + 0xFFFF) & 0xFFFF_0000)
 }
 
+/// Pairs the codes as `widen_keys` does, and returns their sum.
 #[inline(always)]
-pub fn quantize_pairs<S: Simd>(simd: S, values: &[f32], scale: f32, pairs: &mut [u32]) {
-    quantize_values(simd, values, scale, bytemuck::cast_slice_mut(pairs), |word| word as u16);
+pub fn quantize_pairs<S: Simd>(simd: S, values: &[f32], scale: f32, pairs: &mut [u32]) -> i32 {
+    let mut buffer = [MaybeUninit::<u64>::uninit(); MAX_HEAD_WIDTH / 4];
+    let quads = zero_prefix(&mut buffer, values.len() / 4);
+    quantize_values(simd, values, scale, bytemuck::cast_slice_mut(quads), |word| word as u16);
+    let (first_half, second_half) = pairs.split_at_mut(quads.len());
+    for (&quad, (first, second)) in quads.iter().zip(first_half.iter_mut().zip(second_half)) {
+        let (low, high) = (quad as u32, (quad >> 32) as u32);
+        (*first, *second) = (low & 0xFFFF | high << 16, low >> 16 | high & 0xFFFF_0000);
+    }
+    bytemuck::cast_slice::<u64, i16>(quads).iter().map(|&code| i32::from(code)).sum()
+}
+
+/// Returns the rounded 8-bit codes plus `code_offset`, and residuals that count from half a step below each code.
+#[inline(always)]
+pub fn quantize_with_residuals<'a>(
+    values: &[f32],
+    scale: f32,
+    residual_bits: usize,
+    code_offset: u32,
+    buffer: &'a mut [MaybeUninit<u8>],
+) -> (&'a [u8], &'a [u8]) {
+    let (codes, residuals) = zero_prefix(buffer, 2 * values.len()).split_at_mut(values.len());
+    let step = 1 << residual_bits;
+    let factor = step as f32 / scale;
+    for (&value, (code, residual)) in values.iter().zip(codes.iter_mut().zip(residuals.iter_mut())) {
+        let wide_code = round_product(value, factor).wrapping_add(code_offset * step + step / 2);
+        (*code, *residual) = ((wide_code >> residual_bits) as u8, (wide_code % step) as u8);
+    }
+    (codes, residuals)
 }
 
 #[inline(always)]

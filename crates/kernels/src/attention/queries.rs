@@ -4,6 +4,7 @@ use std::f32::consts::LOG2_E;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
+use super::page::{KEY_RESIDUAL_BITS, WIDE_KEY_OFFSET};
 use super::quantization::{
     MAX_BYTE_CODE, choose_byte_scale, choose_norm_scale, get_mixing_gain, mix_dimensions, quantize_bytes,
     quantize_pairs,
@@ -21,6 +22,8 @@ pub struct Query {
     pub position_count: usize,
     pub precise_scale: f32,
     pub coarse_scale: f32,
+    /// What the offset of the widened keys adds to a product.
+    pub precise_offset: i32,
     /// Minus the sum of the coarse codes, which removes the offset of the keys' codes.
     pub negated_sum: i32,
 }
@@ -64,39 +67,36 @@ impl QueryBuffers {
         let queries = zero_prefix(&mut self.queries, block.len());
         let (precise_codes, coarse_codes) = zero_prefix(&mut self.words, block.len() * (precise_words + coarse_words))
             .split_at_mut(block.len() * precise_words);
-        let get_values = |(row, head): (usize, usize)| {
-            &source.values[row * source.row_stride + head * shape.key_width..][..shape.key_width]
-        };
-        // Two loops, so that the CPU overlaps the square roots and divisions of different queries.
-        for (query, (row, head)) in queries.iter_mut().zip(source.list_heads(block.clone())) {
-            let values: &[f32] = get_values((row, head));
-            query.precise_scale = choose_norm_scale(simd, &values[shape.get_precise_dimensions()]);
+        let mut buffer = [MaybeUninit::uninit(); _];
+        let convert_scale = |scale: f32, width| scale * source.scale * LOG2_E / get_mixing_gain(width) as f32;
+        for (index, (query, (row, head))) in queries.iter_mut().zip(source.list_heads(block)).enumerate() {
+            let values = &source.values[row * source.row_stride + head * shape.key_width..][..shape.key_width];
+            let mut mixed = mix_dimensions(simd, &values[shape.get_precise_dimensions()], &mut buffer);
+            let scale = choose_norm_scale(simd, mixed);
+            let code_sum = quantize_pairs(simd, mixed, scale, &mut precise_codes[index * precise_words..]);
             query.position_count = source.first_position + row + 1;
-        }
-        for (index, (query, head)) in queries.iter_mut().zip(source.list_heads(block)).enumerate() {
-            let (values, pairs) = (get_values(head), &mut precise_codes[index * precise_words..]);
-            quantize_pairs(simd, &values[shape.get_precise_dimensions()], query.precise_scale, pairs);
-            query.precise_scale *= source.scale * LOG2_E;
+            query.precise_scale = convert_scale(scale, mixed.len()) / (1 << KEY_RESIDUAL_BITS) as f32;
+            query.precise_offset = code_sum.wrapping_mul(WIDE_KEY_OFFSET);
+            if shape.is_latent {
+                mixed = mix_dimensions(simd, &values[..shape.get_coarse_width()], &mut buffer);
+            }
             if needs_coarse_codes {
-                let quads = &mut coarse_codes[index * coarse_words..][..coarse_words];
-                (query.coarse_scale, query.negated_sum) =
-                    quantize_coarsely(simd, &values[..shape.get_coarse_width()], quads);
-                query.coarse_scale *= source.scale * LOG2_E;
+                let (scale, code_sum) =
+                    quantize_coarsely(simd, mixed, &mut coarse_codes[index * coarse_words..][..coarse_words]);
+                (query.coarse_scale, query.negated_sum) = (convert_scale(scale, mixed.len()), -code_sum);
             }
         }
         QueryBlock { queries, precise_codes, coarse_codes }
     }
 }
 
-/// Returns the scale and the negated sum of the codes. As in an `InputBlock`, the scale also bounds adjacent pairs.
+/// Returns the scale and the sum of the codes. As in an `InputBlock`, the scale also bounds adjacent pairs.
 #[inline(always)]
-fn quantize_coarsely<S: Simd>(simd: S, values: &[f32], quads: &mut [u32]) -> (f32, i32) {
-    let mut buffer = [MaybeUninit::uninit(); _];
-    let mixed = mix_dimensions(simd, values, &mut buffer);
+fn quantize_coarsely<S: Simd>(simd: S, mixed: &[f32], quads: &mut [u32]) -> (f32, i32) {
     let pair_bits =
         mixed.as_chunks().0.iter().fold(0, |bits, [first, second]| (first + second).abs().to_bits().max(bits));
     let scale = choose_byte_scale(mixed).max(f32::from_bits(pair_bits) / MAX_BYTE_CODE as f32);
     quantize_bytes(simd, mixed, scale, quads);
     let sum: i32 = bytemuck::cast_slice::<u32, i8>(quads).iter().map(|&code| i32::from(code)).sum();
-    (scale / get_mixing_gain(values.len()) as f32, -sum)
+    (scale, sum)
 }

@@ -1,14 +1,15 @@
 //! Converts one chunk's integer dot products to softmax weights, and those to integer codes.
 
 use super::lookahead::StepPrefetcher;
-use super::page::WIDENING_FACTOR;
+use super::page::VALUE_RESIDUAL_BITS;
 use super::quantization::MAX_BYTE_CODE;
 use super::{CHUNK_PAGES, CHUNK_POSITIONS, PAGE_POSITIONS, TILE_QUERIES};
 use crate::math::{Maximum, Sum, approximate_exp2, estimate_exp2, round_products};
 use crate::simd::{MAX_LANES, Simd, write_prefix};
 
 /// The weight codes of a chunk sum to at most this before rounding, so a weighted sum of value codes fits 31 bits.
-const MAX_WEIGHT_CODE_SUM: f32 = (i32::MAX / (MAX_BYTE_CODE * WIDENING_FACTOR) - CHUNK_POSITIONS as i32) as f32;
+const MAX_WEIGHT_CODE_SUM: f32 =
+    (i32::MAX / ((MAX_BYTE_CODE + 1) << VALUE_RESIDUAL_BITS) - CHUNK_POSITIONS as i32) as f32;
 
 /// Vectors that are computed together to hide latency: the same lanes of every `MAX_LANES` positions of a page.
 const INTERLEAVED: usize = PAGE_POSITIONS / MAX_LANES;

@@ -108,9 +108,9 @@ impl Sequence {
 #[test]
 fn attention_matches_double_precision() {
     for (widths, position_count, max_error) in
-        [((64, 64), 5, 5e-3), ((80, 80), 258, 5e-3), ((128, 128), 3000, 4e-2), ((576, 512), 900, 4e-2)]
+        [((64, 64), 5, 1e-3), ((80, 80), 258, 1e-3), ((128, 128), 3000, 4e-2), ((576, 512), 900, 4e-2)]
     {
-        let relative_error = Sequence::generate_random(widths, position_count, 4, 3).assert_accurate(2.0 * max_error);
+        let relative_error = Sequence::generate_random(widths, position_count, 4, 3).assert_accurate(3.0 * max_error);
         assert!(relative_error < max_error, "widths {widths:?} have relative error {relative_error}");
     }
 }
@@ -124,7 +124,7 @@ fn large_key_biases_stay_accurate_in_distant_chunks() {
 
 #[test]
 fn heads_in_several_blocks_match_double_precision() {
-    assert!(Sequence::generate_random((64, 64), CHUNK_POSITIONS + 1, 2, 130).assert_accurate(5e-3) < 5e-3);
+    assert!(Sequence::generate_random((64, 64), CHUNK_POSITIONS + 1, 2, 130).assert_accurate(3e-3) < 1e-3);
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn extreme_codes_do_not_overflow() {
         let mut sequence = Sequence::generate_random((1024, 16), 2 * CHUNK_POSITIONS, 1, 1);
         sequence.keys.iter_mut().chain(&mut sequence.values).for_each(|row| row.fill(fill_value));
         sequence.queries.fill(fill_value);
-        sequence.assert_accurate(5e-3);
+        sequence.assert_accurate(1e-3);
     }
 }
 
