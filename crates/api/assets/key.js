@@ -1,6 +1,6 @@
 // The API key, which a link or the user supplies.
 
-import { createElement, openDialog } from "./dom.js";
+import { createButton, createElement, openDialog } from "./dom.js";
 
 /** @import {ErrorBody} from "./api.js" */
 
