@@ -37,7 +37,7 @@ errors of several nats, and we had no such weights to test.
 
 DeepSeek's key is a normalized latent vector and a small rotary part. The latent is stored in 8 bits in each of the two layouts that the products need, and the rotary part
 with residuals and its own scale: 1,158 bytes for a position instead of 2,180. That is the size of one 16-bit copy, which would have needed a transposition for each page.
-It has no fallback and has run on random weights only, and its limit against llama.cpp is 2e-3 instead of 1e-5.
+It has no fallback and has run on random weights only, and its limit against llama.cpp is 2e-3 instead of 3e-6.
 
 ## Results
 

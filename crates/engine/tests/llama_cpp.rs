@@ -44,7 +44,7 @@ fn run_command(command: &mut Command) {
 }
 
 fn write_random_text(path: &Path) {
-    let text = Alphanumeric.sample_string(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), 4 * CONTEXT_TOKENS);
+    let text = Alphanumeric.sample_string(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), 9 * CONTEXT_TOKENS);
     std::fs::write(path, text).unwrap();
 }
 
@@ -124,13 +124,14 @@ fn synthetic_models_agree_with_llama_cpp() {
             spec.head_size = spec.hidden_size / spec.head_count;
         }
         // F32 checks the architecture. With Q8_0 each program rounds the activations to 8 bits in its own way.
+        // In about one chunk of four, rounding selects another expert, which raises the mean but not the median.
         // The cache of `deepseek2` has 8 bits with any weights.
-        let float_limits = if spec.architecture == "deepseek2" { (2e-3, 2e-2) } else { (1e-5, 1e-3) };
+        let float_limits = if spec.architecture == "deepseek2" { (2e-3, 2e-2) } else { (3e-6, 3e-3) };
         for (tensor_type, (median_limit, mean_limit)) in
             [(TensorType::F32, float_limits), (TensorType::Q8_0, (2e-2, 5e-2))]
         {
             SyntheticSpec { tensor_type, ..spec.clone() }.write_file(&model_path, &|_| {}).unwrap();
-            let comparison = compare_with_peer(&peer_directory, &model_path, &text_path, 2);
+            let comparison = compare_with_peer(&peer_directory, &model_path, &text_path, 8);
             println!("{} {tensor_type}: {comparison:?}", spec.name);
             if !(comparison.median_divergence < median_limit && comparison.mean_divergence < mean_limit) {
                 failures.push((spec.name.clone(), tensor_type, comparison));
