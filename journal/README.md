@@ -29,6 +29,7 @@ the day; `docs/` has the current ones.
 
 - [Keeping a chain's stages in step](ring-protocol.md)
 - [Batching and prompt chunks](batching.md)
+- [A chain in virtual time, and the scheduling policy that it selected](chain-simulation.md)
 - [Waiting between tokens, and why a layer was slower in a chain](waiting.md)
 - [Decode frames on lossy hops](lossy-hops.md)
 - [Speculative decoding from n-grams](speculation.md)

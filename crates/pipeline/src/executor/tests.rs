@@ -228,3 +228,35 @@ fn timing_separates_computing_from_queueing() {
     stage.queue.record_timing(&mut job, Duration::from_millis(3), stage.now + Duration::from_millis(20));
     assert_eq!((job.work.timing.compute_nanoseconds, job.work.timing.queue_nanoseconds), (13_000_000, 7_000_000));
 }
+
+#[test]
+fn a_waiting_chunk_makes_the_time_between_decode_rows_busy() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    stage.push_chunk(0, 100, 5000);
+    for _ in 0..500 {
+        stage.now += LAYER_TIME;
+        stage.push_decode_rows(&[1], 1);
+        stage.finish_batch(&Batch { layer: 0, slots: vec![1] }, LAYER_TIME);
+    }
+    assert!(stage.queue.utilization.is_saturated());
+}
+
+#[test]
+fn prompt_credit_does_not_accumulate_without_prompts() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    stage.push_decode_rows(&[1; 100], 1);
+    stage.run_foreground_batches();
+    stage.push_chunk(0, 100, 5000);
+    stage.push_decode_rows(&[1], 1);
+    assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), Step::ContinueBackground]);
+    stage.queue.record_prompt_time(LAYER_TIME.as_secs_f32());
+    assert_eq!(stage.select_step(), Step::RunBatch(Batch { layer: 0, slots: vec![1] }));
+}
+
+#[test]
+fn a_batch_fits_the_free_workspace() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    (0..3).for_each(|slot| stage.push_chunk(slot, 30, 0));
+    let capacity = RowCapacity { background_rows: 60, ..CAPACITY };
+    assert_eq!(stage.queue.select_step(capacity), Some(create_start_step(&[0, 1])));
+}
