@@ -148,7 +148,8 @@ fn check_share(
         own_amount += if request.caller.get_queue_key() == caller.get_queue_key() { each } else { 0 };
     }
     let free_amount = limit.saturating_sub(total_amount + amount);
-    if (own_amount == 0 && total_amount < limit) || own_amount + amount <= MAX_SHARE_OF_FREE * free_amount {
+    if (own_amount == 0 && total_amount < limit) || own_amount + amount <= free_amount.saturating_mul(MAX_SHARE_OF_FREE)
+    {
         return Ok(());
     }
     let message = format!("{total_amount} of this node's {limit} {unit} are in use, {own_amount} of them by this user");
