@@ -11,7 +11,8 @@ const FREEZE_DURATION: Duration = Duration::from_secs(30);
 impl Experiment<'_> {
     pub(super) async fn time_outage(&mut self, scenario: Scenario) -> Result<()> {
         let stage = self.select_stage().await?;
-        let streams = self.fill_slots(self.sizes.answer_tokens).await?;
+        let mut streams = self.start_streams(self.cluster.options.session_count, self.sizes.answer_tokens).await?;
+        streams[0].wait_for_chunks(self.sizes.answer_tokens / 4).await?;
         if scenario == Scenario::Freeze {
             self.cluster.nodes[stage].pause_process()?;
             sleep(FREEZE_DURATION).await;

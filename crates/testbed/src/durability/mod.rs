@@ -129,10 +129,10 @@ impl<'a> Experiment<'a> {
         OpenStream { client, chunk_count, record }
     }
 
-    /// Returns once every slot has delivered a token.
-    async fn fill_slots(&mut self, max_tokens: usize) -> Result<Vec<OpenStream>> {
+    /// Returns once every stream has delivered a token.
+    async fn start_streams(&mut self, stream_count: u32, max_tokens: usize) -> Result<Vec<OpenStream>> {
         let mut streams = Vec::new();
-        for index in 0..self.cluster.options.session_count as usize {
+        for index in 0..stream_count as usize {
             let request = self.create_request(100 + 11 * index, max_tokens);
             streams.push(self.open_stream(request));
         }

@@ -29,14 +29,17 @@ impl Experiment<'_> {
         Ok(())
     }
 
-    /// The long requests first leave half of the pages unreserved, and then none.
+    /// The long requests leave a slot free, then only half of the pages, and then nothing.
     pub(super) async fn time_preemption(&mut self) -> Result<()> {
         println!("idle chain: first token after {:.2?} s", self.time_questions().await?);
         let context_tokens = self.cluster.options.context_tokens as usize;
-        for max_tokens in [context_tokens / 2, context_tokens] {
-            let streams = self.fill_slots(max_tokens).await?;
+        let slot_count = self.cluster.options.session_count;
+        for (stream_count, max_tokens) in
+            [(slot_count - 1, context_tokens), (slot_count, context_tokens / 2), (slot_count, context_tokens)]
+        {
+            let streams = self.start_streams(stream_count, max_tokens).await?;
             println!(
-                "every slot has max_tokens {max_tokens}: first token after {:.2?} s",
+                "{stream_count} streams of max_tokens {max_tokens}: first token after {:.2?} s",
                 self.time_questions().await?
             );
             for stream in streams {

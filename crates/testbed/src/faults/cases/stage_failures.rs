@@ -23,6 +23,9 @@ const TAKEOVER_MARGIN_SECONDS: f64 = 2.0;
 /// Fails a first, a middle and a last stage in turn while every slot streams.
 pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_seconds: f64) -> Result<String> {
     harness.form_cluster().await?;
+    // All requests are one user's, since another user's could start beyond the slots.
+    let key = harness.cluster.nodes[0].run_cli(&["keys", "create", "load"])?;
+    harness.cluster.nodes.iter_mut().for_each(|node| node.endpoint.api_key = Some(key.trim().to_owned()));
     let (mut longest_seconds, mut failed_count, mut untouched_count) = (0.0f64, 0, 0);
     let mut latest_error_seconds = 0.0f64;
     for position_share in [0.0, 0.5, 0.99] {
