@@ -43,7 +43,7 @@ impl ChainEstimate {
     }
 }
 
-/// The index of the estimate that will finish soonest, among those that hold the conversation if any of them is not
+/// The index of the chain that will finish soonest, among those that hold the conversation if any of them is not
 /// overloaded. A conversation that moves leaves its cache behind, which costs later requests too.
 pub fn select_estimate(estimates: &[ChainEstimate], max_tokens: u32) -> Option<usize> {
     let measured = estimates.iter().map(|estimate| estimate.token_seconds).filter(|&seconds| seconds > 0.0);

@@ -26,7 +26,7 @@ use std::{
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::{Instant, timeout, timeout_at},
+    time::{MissedTickBehavior, interval, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -38,8 +38,9 @@ const MIN_BUFFERED_PAGE_COUNT: usize = 2;
 const MAX_BATCH_COUNT: usize = 8;
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
-/// Added to the time that a restore may take, for connections and for the compute thread's current step.
+/// Added to the time that a restore may take, for connections and for a disk to spin up.
 const RESTORE_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const RESTORE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_PAGE_TIMEOUT: Duration = Duration::from_millis(10);
 /// Each page counts as used this much earlier than its parent, so that a conversation is evicted from its end.
 const PAGE_AGE_STEP: Duration = Duration::from_millis(10);
@@ -78,6 +79,7 @@ struct PageMemory {
     batch_page_count: usize,
     /// One permit for each batch that is being restored.
     batch_permits: Semaphore,
+    pending_import_count: AtomicU64,
 }
 
 impl StagePages {
@@ -98,6 +100,7 @@ impl StagePages {
             versions: (0..chain.get_page_count()).map(|_| AtomicU64::new(0)).collect(),
             // The writer has a batch of its own.
             batch_page_count: (buffered_count / (MAX_BATCH_COUNT + 1)).max(1),
+            pending_import_count: AtomicU64::new(0),
             batch_permits: Semaphore::new(buffered_count.min(MAX_BATCH_COUNT)),
         });
         let (writes, mut queue) = mpsc::unbounded_channel();
@@ -247,10 +250,23 @@ impl PageMemory {
         let restores = permitted.map(|(batch, permit)| self.restore_batch(&reader, batch).inspect(|_| drop(permit)));
         let mut results = restores.buffered(MAX_BATCH_COUNT).boxed();
         let mut result = RestoreResult { slot, page_count: 0, remote_page_count: 0 };
-        let mut deadline = Instant::now() + RESTORE_GRACE_PERIOD;
+        let mut ticks = interval(RESTORE_TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut remaining_time = RESTORE_GRACE_PERIOD;
         for batch in pages.chunks(self.batch_page_count) {
-            deadline += page_timeout * batch.len() as u32;
-            let Ok(Some(is_remote)) = timeout_at(deadline, results.next()).await else { break };
+            remaining_time += page_timeout * batch.len() as u32;
+            let is_remote = loop {
+                tokio::select! {
+                    biased;
+                    is_remote = results.next() => break is_remote.unwrap_or_default(),
+                    _ = ticks.tick() => {}
+                }
+                // A compute thread that is slow to import would be as slow to compute, so that wait does not count.
+                if self.pending_import_count.load(SeqCst) == 0 {
+                    let Some(time) = remaining_time.checked_sub(RESTORE_TICK_INTERVAL) else { return result };
+                    remaining_time = time;
+                }
+            };
             result.page_count += is_remote.len() as u32;
             result.remote_page_count += is_remote.iter().filter(|&&is_remote| is_remote).count() as u32;
             if is_remote.len() < batch.len() {
@@ -264,12 +280,14 @@ impl PageMemory {
     async fn restore_batch(self: &Arc<Self>, reader: &PageReader, pages: Vec<KeyedPage>) -> Vec<bool> {
         let (mut batch, memory) =
             (reader.read_pages(&Vec::from_iter(pages.iter().map(|page| page.1))).await, self.clone());
+        self.pending_import_count.fetch_add(1, SeqCst);
         let import_pages = self.submit_access(move |model| {
             let imported = pages
                 .iter()
                 .zip(batch.bytes.chunks_exact(memory.get_page_bytes()))
                 .take_while(|(page, bytes)| memory.access_current_page(model, &page.0, PageAccess::Import(bytes)));
             batch.is_remote.truncate(imported.count());
+            memory.pending_import_count.fetch_sub(1, SeqCst);
             batch
         });
         import_pages.await.unwrap_or_default().is_remote

@@ -235,7 +235,10 @@ impl Harness {
     /// Damages every page file: with a flipped bit, a torn write, or the intact contents of the previous file.
     fn corrupt_pages(&mut self, node_index: usize) -> Result<()> {
         let mut previous_bytes = Vec::new();
-        for (index, path) in list_page_files(&self.cluster.nodes[node_index].data_directory).iter().enumerate() {
+        let mut paths = list_page_files(&self.cluster.nodes[node_index].data_directory);
+        // A name ends with its layers, and only a file of the same layers could pass for another.
+        paths.sort_by_cached_key(|path| Vec::from_iter(path.to_string_lossy().rsplit('-').take(2).map(str::to_owned)));
+        for (index, path) in paths.iter().enumerate() {
             let original_bytes = std::fs::read(path)?;
             let (mut bytes, offset) = (original_bytes.clone(), original_bytes.len() / 2);
             match index % 16 {
