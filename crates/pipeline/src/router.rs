@@ -32,6 +32,8 @@ const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// How long the other estimates of a round are awaited after the first.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// How often a queued request looks for a free slot on other chains.
+const QUEUE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// An active chain.
@@ -236,16 +238,45 @@ impl Router {
                 !current.iter().any(|route| routes.contains(route))
             }) => None,
         };
-        let (chain, connection) = selection.ok_or_else(|| GenerationError::Unavailable("no chain answered".into()))?;
-        let mut outage_starts = relay.outage_start.subscribe();
-        let expiry = async {
-            // An outage that precedes this attempt is not one of this connection.
-            _ = outage_starts.changed().await;
-            self.wait_for_expiry(chain, outage_starts).await
-        };
-        tokio::select! {
-            error = expiry => Err(error),
-            result = relay.run_connection(chain, connection) => result,
+        let (mut chain, mut connection) =
+            selection.ok_or_else(|| GenerationError::Unavailable("no chain answered".into()))?;
+        loop {
+            let mut outage_starts = relay.outage_start.subscribe();
+            let expiry = async move {
+                // An outage that precedes this attempt is not one of this connection.
+                _ = outage_starts.changed().await;
+                self.wait_for_expiry(chain, outage_starts).await
+            };
+            (chain, connection) = tokio::select! {
+                error = expiry => return Err(error),
+                other = self.find_free_slot((model, chain), relay.request, relay.queue_position.subscribe()) => other,
+                result = relay.run_connection(chain, connection) => return result,
+            };
+        }
+    }
+
+    /// Returns another chain that has had slots to spare while the request was in the queue of `chain`. Only as many
+    /// requests from the front of a queue move as there are free slots, and no follow-up leaves its cache.
+    async fn find_free_slot(
+        &self,
+        (model, chain): (ContentHash, ChainId),
+        request: &GenerationRequest,
+        queue_position: watch::Receiver<u32>,
+    ) -> (ChainId, Connection) {
+        loop {
+            sleep(QUEUE_CHECK_INTERVAL).await;
+            let mut routes = list_routes(&self.table.borrow(), model);
+            routes.retain(|route| route.chain != chain && *queue_position.borrow() > 0);
+            rank_routes(&mut routes, request.cache_scope, request.conversation_key);
+            for &route in routes.iter().take(ROUND_SIZE) {
+                if let Ok((other, connection, Some(estimate))) = self.request_estimate(route, request).await
+                    && (estimate.holds_conversation || !request.is_follow_up)
+                    && (1..=estimate.slot_count.saturating_sub(estimate.request_count))
+                        .contains(&queue_position.borrow())
+                {
+                    return (other, connection);
+                }
+            }
         }
     }
 

@@ -27,6 +27,8 @@ pub struct Relay<'a> {
     pub chain: Option<ChainId>,
     /// The start of the outage that the request is waiting for.
     pub outage_start: watch::Sender<Option<Instant>>,
+    /// Zero unless the request is in a queue.
+    pub queue_position: watch::Sender<u32>,
     /// Outages since the request last advanced.
     outage_count: u32,
     processed_tokens: u32,
@@ -45,6 +47,7 @@ impl<'a> Relay<'a> {
             stream_id: rand::random(),
             chain: None,
             outage_start: watch::Sender::new(None),
+            queue_position: watch::Sender::new(0),
             outage_count: 0,
             processed_tokens: 0,
         }
@@ -90,6 +93,11 @@ impl<'a> Relay<'a> {
                 return Err(io::Error::other(format!("event {index} arrived in place of event {expected_index}")));
             }
             expected_index += 1;
+            self.queue_position.send_replace(if let GenerationEvent::Queued { position } = event {
+                position
+            } else {
+                0
+            });
             match &event {
                 GenerationEvent::Failed(error) => return Ok(Err(error.clone())),
                 GenerationEvent::Waiting(WaitReason::StageUnavailable) => {

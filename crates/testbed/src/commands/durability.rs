@@ -18,6 +18,9 @@ pub struct DurabilityOptions {
     /// Give --model to every node, so that no shard is transferred or stored
     #[arg(long = "model-on-all-nodes")]
     is_model_on_all_nodes: bool,
+    /// Do not check the answers, for a --binary that has no `reference --check`
+    #[arg(long = "no-check")]
+    skips_check: bool,
     /// [default: all]
     #[arg(value_enum)]
     scenarios: Vec<Scenario>,
@@ -58,6 +61,9 @@ pub async fn run_durability(options: DurabilityOptions) -> Result<()> {
     let record_path = testbed.get_log_path("requests").with_extension("jsonl");
     write_json_lines(&record_path, &experiment.into_answers())?;
     drop(cluster);
+    if options.skips_check {
+        return Ok(());
+    }
     let mut command = Command::new(&cluster_options.binary);
     print!("{}", run_to_completion(command.args(["reference", &model_argument, "--check"]).arg(record_path))?);
     Ok(())
