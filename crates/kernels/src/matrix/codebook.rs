@@ -12,6 +12,8 @@
 //! | subscales | bytes, by part | one little-endian integer with a field for each segment |
 //! | scales | one of F16 | |
 
+use std::mem::MaybeUninit;
+
 use super::GROUP_ROWS;
 use super::batch::{StripFormat, multiply_strips};
 use super::bit_fields::LINE_BYTES;
@@ -23,13 +25,13 @@ use crate::codebook_format::{BLOCK_SEGMENTS, CodebookFormat, SignEncoding, decod
 use crate::input::InputRows;
 use crate::prefetch::Prefetcher;
 use crate::simd::{Simd, read_prefix, unroll_eight, write_prefix};
-use crate::tiling::Aligned;
+use crate::tiling::{Aligned, zero_prefix};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 
 const EACH_BYTE: u32 = 0x0101_0101;
 
-/// The indices or entries of a quartet: the first and the third in one word, and the second and the fourth in another.
-type QuartetLines = [[u32; GROUP_ROWS]; 2];
+/// Scalar lookups run this many steps ahead of the vector loads of their results, so that their stores have completed.
+const LOOKUP_LEAD_STEPS: usize = 2;
 
 /// Byte offsets in a packed block, and the sizes that they follow from.
 #[derive(Clone, Copy)]
@@ -44,6 +46,14 @@ struct Layout {
     subscale_start: usize,
     scale_start: usize,
     byte_count: usize,
+}
+
+impl Layout {
+    /// A step expands one segment of one vector of rows.
+    #[inline(always)]
+    const fn count_step_entries<S: Simd>(self) -> usize {
+        4 * self.quartet_count * S::LANES
+    }
 }
 
 const fn describe_type(id: u32) -> (CodebookFormat, Layout) {
@@ -162,34 +172,36 @@ fn unpack_block<S: Simd, const TYPE: u32>(
         move || {
             let (format, layout) = const { describe_type(TYPE) };
             let block = &block[..layout.byte_count];
-            let mut buffer = Aligned([[[0; GROUP_ROWS]; 2]; 2 * BLOCK_SEGMENTS]);
-            let quartets = &mut buffer.0[..BLOCK_SEGMENTS * layout.quartet_count];
-            unpack_indices::<S, TYPE>(simd, block, quartets);
-            simd.look_up_entries(format.entries, bytemuck::cast_slice_mut(quartets));
+            let mut buffer = Aligned([MaybeUninit::uninit(); 8 * BLOCK_SEGMENTS * GROUP_ROWS]);
+            let entries = zero_prefix(&mut buffer.0, 4 * layout.quartet_count * BLOCK_SEGMENTS * GROUP_ROWS);
+            unpack_indices::<S, TYPE>(simd, block, entries);
+            simd.look_up_entries(format.entries, &mut entries[..LOOKUP_LEAD_STEPS * layout.count_step_entries::<S>()]);
             let prefetcher = &mut Prefetcher::new(block.as_ptr().wrapping_add(PREFETCH_DISTANCE_BYTES), 1);
             for vector in 0..GROUP_ROWS / S::LANES {
-                expand_entries::<S, TYPE>(simd, block, quartets, vector * S::LANES, segments, prefetcher);
+                let entries = &mut entries[vector * BLOCK_SEGMENTS * layout.count_step_entries::<S>()..];
+                expand_entries::<S, TYPE>(simd, block, entries, vector * S::LANES, segments, prefetcher);
             }
         },
     );
     BLOCK_SEGMENTS
 }
 
+/// Writes the steps in order. A quartet has two vectors: its first and third indices, and its second and fourth.
 #[inline(always)]
-fn unpack_indices<S: Simd, const TYPE: u32>(simd: S, block: &[u8], quartets: &mut [QuartetLines]) {
+fn unpack_indices<S: Simd, const TYPE: u32>(simd: S, block: &[u8], indices: &mut [u16]) {
     let (_, layout) = const { describe_type(TYPE) };
-    for (line, [even, odd]) in quartets.iter_mut().enumerate() {
-        let (segment, quartet) = (line / layout.quartet_count, line % layout.quartet_count);
-        for vector in 0..GROUP_ROWS / S::LANES {
-            let lane = vector * S::LANES;
+    for (vector, indices) in indices.chunks_exact_mut(BLOCK_SEGMENTS * layout.count_step_entries::<S>()).enumerate() {
+        for (line, indices) in indices.chunks_exact_mut(4 * S::LANES).enumerate() {
+            let (segment, quartet) = (line / layout.quartet_count, line % layout.quartet_count);
+            let (lane, (even, odd)) = (vector * S::LANES, indices.split_at_mut(2 * S::LANES));
             let (low, mut high) = (load_words::<S>(block, 0, line, lane), simd.splat_word(0));
             for bit in 0..layout.high_bit_count {
                 let bits = load_words::<S>(block, layout.high_bit_start, quartet * layout.high_bit_count + bit, lane);
                 high = simd
                     .or_words(high, simd.shift_left(simd.mask_words(simd.shift_right(bits, segment), EACH_BYTE), bit));
             }
-            write_prefix(select_bits(simd, 0x00FF_00FF, low, simd.shift_left(high, 8)), &mut even[lane..]);
-            write_prefix(select_bits(simd, 0x00FF_00FF, simd.shift_right(low, 8), high), &mut odd[lane..]);
+            write_prefix(select_bits(simd, 0x00FF_00FF, low, simd.shift_left(high, 8)), even);
+            write_prefix(select_bits(simd, 0x00FF_00FF, simd.shift_right(low, 8), high), odd);
         }
     }
 }
@@ -199,7 +211,7 @@ fn unpack_indices<S: Simd, const TYPE: u32>(simd: S, block: &[u8], quartets: &mu
 fn expand_entries<S: Simd, const TYPE: u32>(
     simd: S,
     block: &[u8],
-    quartets: &[QuartetLines],
+    entries: &mut [u16],
     lane: usize,
     segments: &mut [UnpackedSegment; BLOCK_SEGMENTS],
     prefetcher: &mut Prefetcher,
@@ -220,8 +232,12 @@ fn expand_entries<S: Simd, const TYPE: u32>(
             shared_signs[run] = simd.or_words(halves, simd.shift_left(halves, 16));
         }
     }
-    for (index, (segment, quartets)) in segments.iter_mut().zip(quartets.chunks_exact(layout.quartet_count)).enumerate()
-    {
+    let step_length = layout.count_step_entries::<S>();
+    for (index, segment) in segments.iter_mut().enumerate() {
+        let lead_start = (index + LOOKUP_LEAD_STEPS) * step_length;
+        if let Some(indices) = entries.get_mut(lead_start..lead_start + step_length) {
+            simd.look_up_entries(format.entries, indices);
+        }
         prefetcher.prefetch_bytes((layout.byte_count * S::LANES).div_ceil(BLOCK_SEGMENTS * GROUP_ROWS));
         let stored_signs = match format.signs {
             SignEncoding::Shared(_) => simd.splat_word(0),
@@ -230,7 +246,7 @@ fn expand_entries<S: Simd, const TYPE: u32>(
         let signs = if layout.first_separate_part > 0 { restore_parity(simd, stored_signs) } else { stored_signs };
         let mut levels = [simd.splat_word(0); 4];
         for word in 0..2 * layout.quartet_count {
-            levels[word] = interleave_nibbles(simd, read_prefix(&quartets[word / 2][word % 2][lane..]));
+            levels[word] = interleave_nibbles(simd, read_prefix(&entries[index * step_length + 2 * word * S::LANES..]));
         }
         unroll_eight!(|step| {
             let (entry, first_column) = (4 * step / format.entry_columns, 4 * step % format.entry_columns);

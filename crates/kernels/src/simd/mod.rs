@@ -169,10 +169,10 @@ pub trait Simd: Compile {
     }
 
     /// Replaces each of `indices` with that entry of `table`. The length of `table` is a power of two from 256, and
-    /// that of `indices` a multiple of 32.
+    /// that of `indices` a multiple of `2 * LANES`.
     #[inline(always)]
     fn look_up_entries(self, table: &[u16], indices: &mut [u16]) {
-        for indices in indices.as_chunks_mut::<16>().0 {
+        for indices in indices.chunks_exact_mut(2 * Self::LANES) {
             for index in indices {
                 *index = table[usize::from(*index)];
             }
