@@ -62,8 +62,11 @@ fn list_entries(directory: &Path) -> std::io::Result<BTreeSet<String>> {
 }
 
 /// Subdirectories, in which repositories keep each large quantization, count only if `directory` itself has no model.
+/// That of the chat templates always counts.
 fn list_model_directory(directory: &Path) -> std::io::Result<BTreeSet<String>> {
-    let names = list_entries(directory)?;
+    let mut names = list_entries(directory)?;
+    let template_names = list_entries(&directory.join(safetensors::TEMPLATE_DIRECTORY)).into_iter().flatten();
+    names.extend(template_names.map(|name| format!("{}{name}", safetensors::TEMPLATE_DIRECTORY)));
     let has_model = safetensors::contains_model(&names) || names.iter().any(|name| is_gguf_model(name));
     if has_model { Ok(names) } else { list_file_names(directory) }
 }

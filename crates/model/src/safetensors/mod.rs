@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const WEIGHTS_NAME: &str = "model.safetensors";
 const INDEX_NAME: &str = "model.safetensors.index.json";
+pub const TEMPLATE_DIRECTORY: &str = "additional_chat_templates/";
 const TEMPLATE_NAME: &str = "chat_template.jinja";
 /// The largest real `tokenizer.json` has about 35 MB.
 const MAX_JSON_BYTES: u64 = 128 << 20;
@@ -84,7 +85,7 @@ fn read_templates(
 ) -> Result<BTreeMap<String, String>> {
     let mut templates = BTreeMap::new();
     for file_name in file_names {
-        let name = file_name.strip_prefix("additional_chat_templates/").and_then(|name| name.strip_suffix(".jinja"));
+        let name = file_name.strip_prefix(TEMPLATE_DIRECTORY).and_then(|name| name.strip_suffix(".jinja"));
         if let Some(name) = name.or((file_name == TEMPLATE_NAME).then_some(DEFAULT_TEMPLATE_NAME)) {
             templates.insert(name.to_owned(), read_text(file_name, opener)?.replace("\r\n", "\n"));
         }

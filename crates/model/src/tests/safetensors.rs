@@ -102,6 +102,17 @@ fn generation_config_gives_the_sampling_defaults() {
 }
 
 #[test]
+fn named_templates_are_read_from_their_subdirectory() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir(directory.path().join("additional_chat_templates")).unwrap();
+    let template = ("additional_chat_templates/tool_use.jinja".to_owned(), b"U".to_vec());
+    for (name, bytes) in build_directory().into_iter().chain([template]) {
+        std::fs::write(directory.path().join(name), bytes).unwrap();
+    }
+    assert_eq!(ModelFile::open_path(directory.path()).unwrap().get_metadata().named_chat_templates["tool_use"], "U");
+}
+
+#[test]
 fn llama3_scaling_keeps_fast_pairs_and_divides_slow_ones() {
     let scaling = json!({"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0, "original_max_position_embeddings": 128});
     let model = open_with_setting("config.json", "rope_scaling", scaling).unwrap();
