@@ -28,6 +28,9 @@ the day; `docs/` has the current ones.
 ## Pipeline
 
 - [Keeping a chain's stages in step](ring-protocol.md)
+- [KV pages on disk](page-store.md)
+- [Streams that outlast an outage](resumed-streams.md)
+- [Fault runs before streams could outlast an outage](fault-runs.md)
 - [Batching and prompt chunks](batching.md)
 - [A chain in virtual time, and the scheduling policy that it selected](chain-simulation.md)
 - [Waiting between tokens, and why a layer was slower in a chain](waiting.md)

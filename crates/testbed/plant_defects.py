@@ -53,15 +53,21 @@ DEFECTS = {
         [
             Edit(
                 "crates/pipeline/src/executor.rs",
-                "pool, layer..layer + 1,",
-                "pool, layer..layer + u32::from(layer != 50),",
+                "pool, batch.layer..batch.layer + 1,",
+                "pool, batch.layer..batch.layer + u32::from(batch.layer != 50),",
             )
         ],
         "kill",
         "ExactOutput",
     ),
     "dropped-final-event": Defect(
-        [Edit("crates/api/src/generation/response.rs", "(encoder.encode_error(completion, &error), true)", "(String::new(), true)")],
+        [
+            Edit(
+                "crates/api/src/generation/response.rs",
+                "(encoder.encode_error(completion, &error), true)",
+                "(String::new(), true)",
+            )
+        ],
         "kill",
         "ExplicitEnd",
     ),
