@@ -14,6 +14,7 @@ the day; `docs/` has the current ones.
 - [One algorithm for every instruction set](kernels-lanes.md)
 - [Matrix products](kernels-matrix.md)
 - [Attention and the KV cache](kernels-attention.md)
+- [8-bit attention for distant positions](attention-precision.md)
 - [The compute pool](engine-pool.md)
 - [The forward pass: phases, prefetching and memory](engine-decode.md)
 - [Why `moe` decodes below three quarters of its roofline](decode-roofline.md)
@@ -21,6 +22,7 @@ the day; `docs/` has the current ones.
 ## Models
 
 - [One description for every model format](model-formats.md)
+- [Omitted keys, and changing a stored model's metadata](model-defaults.md)
 - [Verifying and transferring a hub's files](hub-transfers.md)
 - [Synthetic models that behave like real ones](synthetic-models.md)
 - [Tokenizer, chat templates and output parsing](tokenizer-and-chat.md)
@@ -88,5 +90,6 @@ the day; `docs/` has the current ones.
 - [The testbed: cleanup, shaping and traffic](testbed.md)
 - [A fair benchmark, against llama.cpp and at real size](benchmark.md)
 - [Workloads on scaled-down models](scaled-workloads.md)
+- [Speed at 1/100 scale, up to commit 4ac58ba](scaled-performance.md)
 - [Checking the promises on real processes](fault-checks.md)
 - [The time of CI](continuous-integration.md)
