@@ -17,7 +17,7 @@ pub(crate) struct SearchTrigger {
     /// Of each chain, at `reset_ms`.
     throughputs: Vec<f64>,
     /// The best that each node has offered since `reset_ms`, so that a swinging link causes few searches.
-    best_offers: BTreeMap<NodeId, Offer>,
+    best_resources: BTreeMap<NodeId, HostResources>,
     /// The same for each hop that was measured meanwhile. It is infinite for an unusable hop.
     best_hop_seconds: BTreeMap<Hop, f64>,
     reset_ms: u64,
@@ -26,7 +26,7 @@ pub(crate) struct SearchTrigger {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Offer {
+struct HostResources {
     memory_bytes: u64,
     disk_bytes: u64,
     layer_seconds: f64,
@@ -50,9 +50,10 @@ impl SearchTrigger {
         for host in context.list_hosts(|_| true) {
             let (compute_seconds, hop_seconds) = capacity.estimate_layer_seconds(&host);
             let layer_seconds = compute_seconds + hop_seconds;
-            let offer = Offer { memory_bytes: host.memory_bytes, disk_bytes: host.disk_bytes, layer_seconds };
-            if self.best_offers.get(&host.id).is_none_or(|best| offer.exceeds_offer(best)) {
-                self.best_offers.insert(host.id, offer);
+            let resources =
+                HostResources { memory_bytes: host.memory_bytes, disk_bytes: host.disk_bytes, layer_seconds };
+            if self.best_resources.get(&host.id).is_none_or(|best| resources.exceeds_offer(best)) {
+                self.best_resources.insert(host.id, resources);
                 self.due_search_count = round_search_count;
             }
         }
@@ -77,7 +78,7 @@ fn estimate_hop_seconds(capacity: &Capacity, hop: Hop) -> f64 {
     link.map_or(f64::INFINITY, |(link, _)| capacity.cost_model.compute_hop_cost(link, false).get_seconds(0.0))
 }
 
-impl Offer {
+impl HostResources {
     fn exceeds_offer(&self, other: &Self) -> bool {
         self.memory_bytes > other.memory_bytes
             || self.disk_bytes > other.disk_bytes
