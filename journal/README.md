@@ -13,6 +13,7 @@ the day; `docs/` has the current ones.
 
 - [One algorithm for every instruction set](kernels-lanes.md)
 - [Matrix products](kernels-matrix.md)
+- [IQ1 to IQ3 and MXFP4](kernels-codebooks.md)
 - [Attention and the KV cache](kernels-attention.md)
 - [8-bit attention for distant positions](attention-precision.md)
 - [The compute pool](engine-pool.md)
@@ -22,6 +23,7 @@ the day; `docs/` has the current ones.
 ## Models
 
 - [One description for every model format](model-formats.md)
+- [Omitted keys, and changing a stored model's metadata](model-defaults.md)
 - [Omitted keys, and changing a stored model's metadata](model-defaults.md)
 - [Verifying and transferring a hub's files](hub-transfers.md)
 - [Synthetic models that behave like real ones](synthetic-models.md)
