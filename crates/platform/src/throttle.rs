@@ -155,7 +155,7 @@ mod tests {
         fn sleep_thread(&mut self, duration: Duration) {
             self.time += duration;
             self.ticks.total_ticks += duration.as_micros() as u64;
-            self.ticks.owner_ticks += u64::from(self.is_owner_busy) * duration.as_micros() as u64;
+            self.ticks.user_ticks += u64::from(self.is_owner_busy) * duration.as_micros() as u64;
         }
 
         fn sample_cpu_share(&mut self) -> Option<f64> {
