@@ -109,6 +109,7 @@ fn time_kernels(
         attention_operations_per_second: (attention_operations as f64 / attention_time.seconds) as u64,
         layer_overhead_nanoseconds: (layer_time.seconds * 1e9) as u64,
         hardware_class: None,
+        error_percent: 0,
     };
     // A sample of the layer overhead is so short that one interrupt dominates its mean.
     let is_disturbed = stream_time.is_disturbed || batch_time.is_disturbed || attention_time.is_disturbed;

@@ -254,6 +254,7 @@ fn resolve_speed(entry: &SpeedEntry, core_count: f64) -> Result<ComputeSpeed, St
         attention_operations_per_second: convert("attention_gop_per_second", attention)?,
         layer_overhead_nanoseconds: (check_range("layer_overhead_microseconds", overhead, 0.0..=1e6)? * 1e3) as u64,
         hardware_class: None,
+        error_percent: 0,
     })
 }
 

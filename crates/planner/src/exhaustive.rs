@@ -92,6 +92,7 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
                 attention_operations_per_second: operations_per_second / 8,
                 layer_overhead_nanoseconds: 10_000,
                 hardware_class: None,
+                error_percent: 0,
             }),
             uplink: Some(LinkEstimate { bits_per_second: downlink.bits_per_second / divisor, ..downlink }),
             downlink: Some(downlink),

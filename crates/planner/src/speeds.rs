@@ -1,14 +1,12 @@
-//! Gives identical machines one speed, so that measurement noise does not unbalance their stages.
+//! Keeps measurement noise from unbalancing the stages of identical machines. A lasting difference is not noise.
 
 use crate::Pool;
 use layerpool_types::ComputeSpeed;
 use std::collections::BTreeMap;
 
-/// Identical machines measured up to 1.7 times apart. A larger difference has a cause, such as fewer memory channels.
-const MAX_NOISE_FACTOR: f64 = 1.8;
-
 impl Pool {
-    /// Gives the nodes of each hardware class their mean speed, except those that are far from the class's median.
+    /// Gives the nodes of each hardware class their mean speed, except those that differ from the class's median by more
+    /// than the errors of both measurements explain.
     pub fn average_similar_speeds(&mut self) {
         let mut classes: BTreeMap<u32, Vec<&mut ComputeSpeed>> = BTreeMap::new();
         for speed in self.nodes.values_mut().filter_map(|node| node.speed.as_mut()) {
@@ -19,7 +17,10 @@ impl Pool {
         for mut speeds in classes.into_values() {
             speeds.sort_by_key(|speed| speed.read_bytes_per_second);
             let median = *speeds[speeds.len() / 2];
-            speeds.retain(|speed| speed.has_similar_rates(&median, MAX_NOISE_FACTOR));
+            speeds.retain(|speed| {
+                let error_percent = f64::from(speed.error_percent).hypot(median.error_percent.into());
+                100.0 * speed.compute_rate_ratio(&median).ln() <= error_percent
+            });
             let values: Vec<ComputeSpeed> = speeds.iter().map(|speed| **speed).collect();
             let mean = ComputeSpeed::combine_speeds(&values, |times| times.iter().sum::<f64>() / times.len() as f64);
             speeds.into_iter().for_each(|speed| *speed = mean);
@@ -31,16 +32,28 @@ impl Pool {
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_similar_speeds_of_one_class_are_averaged() {
+    /// Takes each node's hardware class and read rate, and returns the read rates that plans use.
+    fn list_planned_rates(measurements: &[(Option<u32>, u64)], error_percent: u8) -> Vec<u64> {
         let mut pool = Pool::from_fleet(&layerpool_fleet::Fleet::load_studio());
         let template = pool.nodes.values().find_map(|node| node.speed).unwrap();
-        let measurements = [(Some(1), 100), (Some(1), 150), (Some(1), 40), (Some(2), 110), (None, 90), (None, 95)];
-        for (node, (hardware_class, read_bytes_per_second)) in pool.nodes.values_mut().zip(measurements) {
-            node.speed = Some(ComputeSpeed { hardware_class, read_bytes_per_second, ..template });
+        for (node, &(hardware_class, read_bytes_per_second)) in pool.nodes.values_mut().zip(measurements) {
+            node.speed = Some(ComputeSpeed { hardware_class, read_bytes_per_second, error_percent, ..template });
         }
         pool.average_similar_speeds();
-        let rates = pool.nodes.values().map(|node| node.speed.unwrap().read_bytes_per_second);
-        assert_eq!(Vec::from_iter(rates.take(measurements.len())), [120, 120, 40, 110, 90, 95]);
+        pool.nodes.values().take(measurements.len()).map(|node| node.speed.unwrap().read_bytes_per_second).collect()
+    }
+
+    #[test]
+    fn only_similar_speeds_of_one_class_are_averaged() {
+        let measurements = [(Some(1), 100), (Some(1), 150), (Some(1), 40), (Some(2), 110), (None, 90), (None, 95)];
+        assert_eq!(list_planned_rates(&measurements, 40), [120, 120, 40, 110, 90, 95]);
+    }
+
+    #[test]
+    fn a_difference_that_repeated_measurements_confirm_is_kept() {
+        assert_eq!(list_planned_rates(&[(Some(1), 37), (Some(1), 58)], 40), [45, 45]);
+        assert_eq!(list_planned_rates(&[(Some(1), 37), (Some(1), 58)], 15), [37, 58]);
+        assert_eq!(list_planned_rates(&[(Some(1), 50), (Some(1), 58)], 15), [54, 54]);
+        assert_eq!(list_planned_rates(&[(Some(1), 50), (Some(1), 58)], 6), [50, 58]);
     }
 }

@@ -93,11 +93,14 @@ pub struct ComputeSpeed {
     pub layer_overhead_nanoseconds: u64,
     /// Equal on nodes with the same processor model, thread count, kernels and release. `None` for a nominal speed.
     pub hardware_class: Option<u32>,
+    /// Twice the standard error of the rates, judged by the node's repeated measurements. Zero for a nominal speed.
+    #[serde(default)]
+    pub error_percent: u8,
 }
 
 impl ComputeSpeed {
-    /// Applies `combine_times` to the times of each quantity, which for a rate are its reciprocals. The class is that of
-    /// the last of `speeds`.
+    /// Applies `combine_times` to the times of each quantity, which for a rate are its reciprocals. The class and the
+    /// error are those of the last of `speeds`.
     pub fn combine_speeds(speeds: &[Self], combine_times: impl Fn(Vec<f64>) -> f64) -> Self {
         let combine_quantity = |get_time: &dyn Fn(&Self) -> f64| combine_times(speeds.iter().map(get_time).collect());
         let combine_rates = |get_rate: fn(&Self) -> u64| {
@@ -110,17 +113,18 @@ impl ComputeSpeed {
             layer_overhead_nanoseconds: combine_quantity(&|speed| speed.layer_overhead_nanoseconds as f64).round()
                 as u64,
             hardware_class: speeds.last().and_then(|speed| speed.hardware_class),
+            error_percent: speeds.last().map_or(0, |speed| speed.error_percent),
         }
     }
 
-    /// Whether the read, matrix and attention rates are all within `factor` of those of `other`.
-    pub fn has_similar_rates(&self, other: &Self, factor: f64) -> bool {
+    /// The largest factor by which the read, matrix or attention rate differs from that of `other`.
+    pub fn compute_rate_ratio(&self, other: &Self) -> f64 {
         let pairs = [
             (self.read_bytes_per_second, other.read_bytes_per_second),
             (self.matrix_operations_per_second, other.matrix_operations_per_second),
             (self.attention_operations_per_second, other.attention_operations_per_second),
         ];
-        pairs.iter().all(|&(first, second)| first.max(second) as f64 <= first.min(second) as f64 * factor)
+        pairs.iter().map(|&(a, b)| a.max(b) as f64 / a.min(b).max(1) as f64).fold(1.0, f64::max)
     }
 }
 

@@ -29,6 +29,7 @@ const SPEED: ComputeSpeed = ComputeSpeed {
     attention_operations_per_second: 50_000_000_000,
     layer_overhead_nanoseconds: 10_000,
     hardware_class: None,
+    error_percent: 0,
 };
 
 /// Both models need the same memory. Model 1 has many short sessions, for which the planner prefers replica chains.

@@ -56,7 +56,8 @@ impl SpeedMonitor {
             None => compute.run_task(move |pool| measure_speed(pool, memory_limit_bytes, &[])).await?.speed,
         };
         let history = SpeedHistory::new(Instant::now(), speed);
-        let monitor = Self { compute, path, conditions, history, published_speed: speed };
+        let published_speed = stored_speed.unwrap_or_else(|| history.compute_speed());
+        let monitor = Self { compute, path, conditions, history, published_speed };
         if stored_speed.is_none() {
             monitor.store_speed();
         }

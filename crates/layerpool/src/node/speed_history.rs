@@ -19,6 +19,11 @@ const REQUIRED_UNDISTURBED_COUNT: u32 = 6;
 const MAX_HISTORY_LENGTH: usize = 32;
 /// A smaller change of every rate is not published.
 const MIN_CHANGE_FACTOR: f64 = 1.05;
+const MIN_ERROR_CHANGE_PERCENT: u8 = 5;
+/// The relative deviation of one measurement until repeats show it. Identical machines measured up to 1.7 times apart.
+const PRIOR_DEVIATION: f64 = 0.2;
+/// A measurement that is further from the combined speed was starved, and is neither evidence for it nor against it.
+const MAX_DEVIATION_FACTOR: f64 = 2.0;
 
 pub struct SpeedHistory {
     /// Never empty.
@@ -48,14 +53,25 @@ impl SpeedHistory {
             }
             self.speeds.push((now, speed));
         }
-        combine_measured_speeds(&Vec::from_iter(self.speeds.iter().map(|(_, speed)| *speed)))
+        self.compute_speed()
+    }
+
+    pub fn compute_speed(&self) -> ComputeSpeed {
+        let speeds: Vec<ComputeSpeed> = self.speeds.iter().map(|(_, speed)| *speed).collect();
+        let combined = combine_measured_speeds(&speeds);
+        let ratios = speeds.iter().map(|speed| speed.compute_rate_ratio(&combined));
+        let deviations: Vec<f64> = ratios.filter(|&ratio| ratio <= MAX_DEVIATION_FACTOR).map(f64::ln).collect();
+        let sample_count = deviations.len().max(1) as f64;
+        let standard_error = deviations.into_iter().fold(PRIOR_DEVIATION, f64::hypot) / sample_count;
+        ComputeSpeed { error_percent: (200.0 * standard_error).round() as u8, ..combined }
     }
 }
 
 /// Whether `new` differs enough from `old` to be sent to every member.
 pub fn is_significant_change(old: &ComputeSpeed, new: &ComputeSpeed) -> bool {
     let overheads = [old, new].map(|speed| speed.layer_overhead_nanoseconds);
-    !old.has_similar_rates(new, MIN_CHANGE_FACTOR)
+    old.compute_rate_ratio(new) > MIN_CHANGE_FACTOR
+        || old.error_percent.abs_diff(new.error_percent) >= MIN_ERROR_CHANGE_PERCENT
         || overheads[0].abs_diff(overheads[1]) > overheads[0].min(overheads[1])
 }
 
@@ -72,11 +88,24 @@ mod tests {
             attention_operations_per_second: 5 * rate,
             layer_overhead_nanoseconds: 1_000_000 / rate,
             hardware_class: None,
+            error_percent: 0,
         }
     }
 
     fn record_rate(history: &mut SpeedHistory, now: Instant, rate: u64, is_disturbed: bool) -> ComputeSpeed {
-        history.record_measurement(now, Some(SpeedMeasurement { speed: build_speed(rate), is_disturbed }))
+        let speed = history.record_measurement(now, Some(SpeedMeasurement { speed: build_speed(rate), is_disturbed }));
+        ComputeSpeed { error_percent: 0, ..speed }
+    }
+
+    #[test]
+    fn error_falls_only_with_measurements_that_agree() {
+        let compute_error = |rates: &[u64]| {
+            let mut history = SpeedHistory::new(Instant::now(), build_speed(100));
+            rates.iter().for_each(|&rate| _ = record_rate(&mut history, Instant::now(), rate, false));
+            history.compute_speed().error_percent
+        };
+        let repeats: [&[u64]; 4] = [&[], &[10, 10, 10], &[150, 100, 150], &[100, 100, 100]];
+        assert_eq!(repeats.map(compute_error), [40, 40, 23, 10]);
     }
 
     #[test]
