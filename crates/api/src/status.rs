@@ -74,6 +74,9 @@ pub struct MemberStatus {
     pub compute_speed: Option<layerpool_types::ComputeSpeed>,
     /// The part of `compute_speed` that is left while the owner's programs keep the cores busy.
     pub cpu_share_percent: Option<u8>,
+    /// The recent requests of the chains that begin on this node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub traffic: Option<layerpool_types::TrafficTotals>,
     /// The measured access link, away from the node and towards it.
     pub link: Option<LinkStatus>,
     pub downlink: Option<LinkStatus>,

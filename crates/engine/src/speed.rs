@@ -32,8 +32,8 @@ const MAX_SAMPLE_RATIO: f64 = 2.0;
 const MAX_UNDISTURBED_RATIO: f64 = 1.25;
 
 const COLUMN_COUNT: usize = 1024;
-const HEAD_WIDTH: usize = 64;
-const HEAD_COUNT: usize = 12;
+const HEAD_WIDTH: usize = 128;
+const HEAD_COUNT: usize = 6;
 
 /// The phases of a layer: projections, attention, its merge, output, router, gate and up, down.
 const PHASES_PER_LAYER: usize = 7;

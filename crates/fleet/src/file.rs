@@ -14,7 +14,7 @@ const MAX_NAME_BYTES: usize = 56;
 const DEFAULT_READ_GB_PER_SECOND_PER_CORE: f64 = 10.0;
 const DEFAULT_MATRIX_GOP_PER_SECOND_PER_CORE: f64 = 150.0;
 /// Attention runs in floating point, and matrix products in 8-bit integers.
-const DEFAULT_MATRIX_TO_ATTENTION_RATIO: f64 = 4.0;
+const DEFAULT_MATRIX_TO_ATTENTION_RATIO: f64 = 1.35;
 const DEFAULT_LAYER_OVERHEAD_MICROSECONDS: f64 = 20.0;
 
 #[derive(Debug, thiserror::Error)]

@@ -6,10 +6,8 @@
 //! See `journal/batching.md` and `journal/chain-simulation.md`.
 
 use crate::{frame::BatchPolicy, statistics::DecodeStep};
-use layerpool_types::ModelProfile;
+use layerpool_types::{ModelProfile, OPERATIONS_PER_BYTE};
 
-/// Operations that a CPU performs while it reads one byte from memory. No choice is sensitive to this ratio.
-pub const OPERATIONS_PER_BYTE: f32 = 25.0;
 /// The weight of a new sample in the moving averages.
 const SAMPLE_WEIGHT: f32 = 0.02;
 /// Damps the regression while all drafts have about the same length.

@@ -134,7 +134,10 @@ impl StageDriver {
     fn dispatch_outputs(&mut self) {
         while let Some(output) = self.coordinator.as_mut().and_then(Coordinator::poll_output) {
             match output {
-                Output::Work(work, tokens) => self.submit_work(work, WorkInput::Tokens(tokens), Instant::now()),
+                Output::Work(work, tokens) => {
+                    self.statistics.record_issued_work(&work);
+                    self.submit_work(work, WorkInput::Tokens(tokens), Instant::now());
+                }
                 Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
                 Output::Pages(message @ PageMessage::Restore { slot, .. }) => {
                     self.handle_page_message(message);

@@ -1,7 +1,7 @@
 //! Accumulates a node's `PipelineCounters`.
 
-use crate::frame::Timing;
-use layerpool_types::PipelineCounters;
+use crate::frame::{Timing, Work};
+use layerpool_types::{PipelineCounters, TrafficTotals};
 use parking_lot::Mutex;
 use std::time::Duration;
 
@@ -13,6 +13,21 @@ pub struct DecodeStep {
     pub draft_row_count: u32,
     /// One more than the accepted draft rows.
     pub token_count: u32,
+}
+
+impl Work {
+    /// Counts work that the scheduler has issued.
+    pub fn add_to_traffic(&self, totals: &mut TrafficTotals) {
+        let (row_count, position) = (u64::from(self.row_count), u64::from(self.start_position));
+        totals.request_count += u64::from(self.session_setup.is_some());
+        if self.is_decode() {
+            totals.output_tokens += 1;
+            totals.output_position_sum += position;
+        } else {
+            totals.prompt_tokens += row_count;
+            totals.prompt_position_sum += row_count * (position + row_count / 2);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -27,6 +42,10 @@ impl Statistics {
 
     pub fn record_busy_time(&self, duration: Duration) {
         self.counters.lock().busy_nanoseconds += duration.as_nanos() as u64;
+    }
+
+    pub fn record_issued_work(&self, work: &Work) {
+        work.add_to_traffic(&mut self.counters.lock().traffic);
     }
 
     pub fn record_decode(&self, step: DecodeStep) {

@@ -14,7 +14,8 @@ use std::{
 
 /// A node is well connected if its link has at least this fraction of the rate of the chain's slowest link.
 const WELL_CONNECTED_FRACTION: f64 = 0.5;
-const MAX_ROUND_COUNT: usize = 4;
+/// Over all rounds. Six members with small disks took six rounds to reach a stable assignment.
+const MAX_REPAIR_COUNT: usize = 48;
 
 /// The shards that each node should fetch in the background, so that every shard is on two machines.
 ///
@@ -24,7 +25,12 @@ const MAX_ROUND_COUNT: usize = 4;
 pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     // The repair for one member can reuse the copies for another, so the choice is repeated as if they had arrived.
     let mut backups = choose_backups(inputs);
-    for _ in 1..MAX_ROUND_COUNT {
+    if Context::new(&PolicyState::default(), 0, inputs).has_many_members() {
+        return backups;
+    }
+    let members: BTreeSet<NodeId> =
+        inputs.chains.iter().flat_map(|current| &current.chain.stages).map(|stage| stage.node).collect();
+    for _ in 1..MAX_REPAIR_COUNT / members.len().max(1) {
         let mut pool = inputs.pool.clone();
         for (&id, keys) in &backups {
             pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
@@ -74,15 +80,21 @@ fn choose_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
                 backups.entry(id).or_default().insert(key);
             }
         }
-        shifted.extend(successors.into_iter().filter(|&(key, id)| !context.is_assigned(id, key)));
+        shifted.push(Vec::from_iter(successors.into_iter().filter(|&(key, id)| !context.is_assigned(id, key))));
     }
-    // A repair in tight memory also shifts layers between the survivors, or needs slow links. Those copies get the disk space that is left.
-    for (key, id) in shifted {
-        let byte_count = get_shard_disk_bytes(&inputs.workload.profile, key);
-        if let Some(free) = free_bytes.get_mut(&id).filter(|free| **free >= byte_count)
-            && backups.entry(id).or_default().insert(key)
-        {
-            *free -= byte_count;
+    // A repair in tight memory also shifts layers between the survivors, or needs slow links. Those copies get the disk
+    // space that is left, if all of one repair fit. A part avoids no transfer, and makes each round choose other repairs.
+    for copies in shifted {
+        let (mut extended, mut remaining_bytes) = (backups.clone(), free_bytes.clone());
+        let reserve_copy = |(key, id): (ShardKey, NodeId)| {
+            if extended.entry(id).or_default().insert(key) {
+                let free = remaining_bytes.get_mut(&id)?;
+                *free = free.checked_sub(get_shard_disk_bytes(&inputs.workload.profile, key))?;
+            }
+            Some(())
+        };
+        if copies.into_iter().try_for_each(reserve_copy).is_some() {
+            (backups, free_bytes) = (extended, remaining_bytes);
         }
     }
     backups
@@ -98,7 +110,7 @@ fn find_successors(
 ) -> Option<BTreeMap<ShardKey, NodeId>> {
     let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
     pool.nodes.entry(member).and_modify(|node| node.is_present = false);
-    let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs });
+    let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
     let stages = repair_chain(&context, layout, &context.list_hosts(is_spare), goal)?.stages;
     let list_shards = |stage: &Stage| stage.list_shards(context.layer_count as u32).zip(std::iter::repeat(stage.node));
     Some(stages.iter().flat_map(list_shards).collect())

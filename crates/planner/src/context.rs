@@ -1,10 +1,8 @@
 //! The inputs of one decision, indexed for the searches.
 
 use crate::{
-    ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Workload, compute_stage_memory,
-    cost::{CostModel, Traffic},
-    get_shard_disk_bytes, get_usable_bytes,
-    links::Links,
+    ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Traffic, Workload, compute_stage_memory, cost::CostModel,
+    get_shard_disk_bytes, get_usable_bytes, links::Links,
 };
 use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Stage};
 use std::{
@@ -22,6 +20,10 @@ const DEFAULT_MOVEMENT_SURCHARGE: f64 = 0.01;
 /// A gain in speed must repay its transfers within half a working day, which is how long a laptop may stay.
 const PAYBACK_SECONDS: f64 = 4.0 * 3600.0;
 
+/// Backups and failure reports search one repair for each member, which takes cubic time. In a plan with more members
+/// than this, they try only the seed orders and stop at the first small repair.
+const MAX_FULLY_ASSESSED_MEMBER_COUNT: usize = 12;
+
 pub(crate) struct Context<'a> {
     pub workload: &'a Workload,
     pub pool: &'a Pool,
@@ -29,6 +31,8 @@ pub(crate) struct Context<'a> {
     pub layer_count: usize,
     /// `SearchOptions::movement_surcharge` for whole plans.
     pub movement_surcharge: f64,
+    pub is_failure_hypothetical: bool,
+    traffic: Traffic,
     state: &'a PolicyState,
     now_ms: u64,
     /// Nodes outside the current chains, and hops, are excluded from this penalty on.
@@ -76,6 +80,8 @@ impl<'a> Context<'a> {
             links,
             layer_count,
             movement_surcharge: DEFAULT_MOVEMENT_SURCHARGE,
+            is_failure_hypothetical: false,
+            traffic: Traffic::from_pool(workload, pool),
             state,
             now_ms,
             penalty_limit: f64::INFINITY,
@@ -89,13 +95,22 @@ impl<'a> Context<'a> {
         Self { penalty_limit, ..self }
     }
 
+    /// For a repair that only prepares or reports, and is never committed.
+    pub fn with_hypothetical_failure(self) -> Self {
+        Self { is_failure_hypothetical: true, ..self }
+    }
+
+    pub fn has_many_members(&self) -> bool {
+        self.assigned_shards.len() > MAX_FULLY_ASSESSED_MEMBER_COUNT
+    }
+
     /// Ignores hop measurements taken before `oldest_ms`.
     pub fn with_measurements_since(self, oldest_ms: u64) -> Self {
         Self { links: Links::new(self.pool, oldest_ms).infer_bottlenecks(), ..self }
     }
 
     pub fn build_cost_model(&self, session_count: u32) -> CostModel<'a> {
-        CostModel::new(&self.workload.profile, Traffic::assume_chat(self.workload.context_tokens), session_count)
+        CostModel::new(&self.workload.profile, self.traffic, session_count)
     }
 
     /// The hop's estimate and penalty, or `None` if no chain may use it.

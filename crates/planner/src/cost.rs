@@ -4,15 +4,17 @@
 //! token's share of the prompts. At a given arrival rate a server's residence time depends on its own load only,
 //! which lets the search minimize the cycle by dynamic programming. `journal/cost-model.md` has the validation.
 
-use crate::{Pool, Workload, links::Links};
-use layerpool_types::{ComputeSpeed, LinkEstimate, MAX_PROMPT_TIME_SHARE, ModelProfile, NodeId, ShardProfile, Stage};
+use crate::{Pool, Traffic, Workload, links::Links, pass_time::Batch};
+use layerpool_types::{
+    ChunkCost, ComputeSpeed, LinkEstimate, MAX_PROMPT_TIME_SHARE, ModelProfile, NodeId, ShardProfile, Stage,
+};
 use std::{
     iter::Sum,
     ops::{Add, Sub},
 };
 
-/// The uncached tokens of a mean request.
-const MEAN_PROMPT_TOKENS: f64 = 180.0;
+/// Chunks are sized for a chain of this length, since a layer's load must not depend on the other stages.
+const TYPICAL_STAGE_COUNT: usize = 6;
 /// Encryption, system calls and the wake-up of threads on both ends of a hop, from the pipeline's counters.
 const HOP_OVERHEAD_SECONDS: f64 = 300e-6;
 pub(crate) const PACKET_BYTES: f64 = 1400.0;
@@ -23,29 +25,15 @@ const LOSS_RECOVERY_SECONDS: f64 = 0.03;
 const WIRELESS_RATE_FRACTION: f64 = 0.5;
 /// The size of the frame that returns a token to the first stage.
 const TOKEN_FRAME_BYTES: f64 = 100.0;
+/// A thread's matrix rate over its read rate. A node with a higher ratio has more threads than saturate its memory.
+const THREAD_OPERATIONS_PER_BYTE: f64 = 12.0;
 /// Keeps an overloaded server's residence time finite, so that the search can still compare such chains.
 const MIN_IDLE_FRACTION: f64 = 1e-6;
-
-/// What the sessions do.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Traffic {
-    /// Prompt tokens that miss the prefix cache, per output token.
-    pub prompt_ratio: f64,
-    /// The mean position of a token in its session.
-    pub mean_context_tokens: f64,
-}
-
-impl Traffic {
-    /// The multi-turn chat for which plans are optimized.
-    pub fn assume_chat(context_tokens: u32) -> Self {
-        Self { prompt_ratio: 2.5, mean_context_tokens: f64::from(context_tokens) / 4.0 }
-    }
-}
 
 /// Output tokens per second that each of `session_count` sessions sees on one chain, counting queueing and prefill.
 /// Zero if a node of `stages` has no measured speed or a hop is unreachable.
 pub fn predict_tokens_per_second(workload: &Workload, pool: &Pool, stages: &[Stage], session_count: u32) -> f64 {
-    let cost_model = CostModel::new(&workload.profile, Traffic::assume_chat(workload.context_tokens), session_count);
+    let cost_model = CostModel::new(&workload.profile, Traffic::from_pool(workload, pool), session_count);
     cost_model.predict_tokens_per_second(pool, &Links::new(pool, 0), stages)
 }
 
@@ -84,7 +72,8 @@ impl Load {
         // Chunks leave a stage evenly spaced, so the stages of a chain have one queue between them and not one each.
         let queue_seconds = self.prompt_seconds * (compute_queue_factor(prompt_busy_fraction) - 1.0);
         let serial_seconds = self.prompt_seconds - self.parallel_seconds;
-        decode_seconds * decode_stretch * compute_queue_factor(row_busy_fraction)
+        // Decode rows take nearly equal times, which halves their wait.
+        decode_seconds * decode_stretch * (1.0 + compute_queue_factor(row_busy_fraction)) / 2.0
             + prompt_stretch * (serial_seconds + self.layer_fraction * (self.parallel_seconds + queue_seconds))
     }
 
@@ -139,6 +128,19 @@ pub(crate) struct HopCost {
 }
 
 impl HopCost {
+    /// The cost of one row's activations, or only of the sampled token if `is_return`.
+    pub fn from_link(profile: &ModelProfile, link: LinkEstimate, is_return: bool) -> Self {
+        let frame_bytes = if is_return { TOKEN_FRAME_BYTES } else { profile.activation_bytes_per_token as f64 };
+        let round_trip_seconds = f64::from(link.round_trip_microseconds) * 1e-6;
+        let lost_packets = (frame_bytes / PACKET_BYTES).ceil() * f64::from(link.loss_per_million) * 1e-6;
+        let recovery_seconds = lost_packets.min(1.0) * (round_trip_seconds + LOSS_RECOVERY_SECONDS);
+        let rate_fraction = if link.is_wired() { 1.0 } else { WIRELESS_RATE_FRACTION };
+        Self {
+            delay_seconds: HOP_OVERHEAD_SECONDS + round_trip_seconds / 2.0 + recovery_seconds,
+            transfer_seconds: frame_bytes * 8.0 / (link.bits_per_second.max(1) as f64 * rate_fraction),
+        }
+    }
+
     pub fn get_seconds(self, arrival_rate: f64) -> f64 {
         self.delay_seconds + self.transfer_seconds * compute_queue_factor(arrival_rate * self.transfer_seconds)
     }
@@ -183,13 +185,6 @@ impl Cycle {
     }
 }
 
-/// A batch size, and the fraction of a layer's experts that so many rows select.
-#[derive(Clone, Copy)]
-struct Batch {
-    row_count: f64,
-    expert_fraction: f64,
-}
-
 pub(crate) struct CostModel<'a> {
     profile: &'a ModelProfile,
     traffic: Traffic,
@@ -204,22 +199,24 @@ pub(crate) struct CostModel<'a> {
 
 impl<'a> CostModel<'a> {
     pub fn new(profile: &'a ModelProfile, traffic: Traffic, session_count: u32) -> Self {
-        let selected_fraction = f64::from(profile.active_expert_count) / f64::from(profile.expert_count.max(1));
-        let build_batch = |row_count: u32| Batch {
-            row_count: f64::from(row_count),
-            expert_fraction: 1.0 - (1.0 - selected_fraction).powi(row_count as i32),
-        };
-        let max_chunk_rows = profile.get_base_chunk_rows(session_count);
+        let build_batch = |row_count| Batch::new(profile, row_count);
+        let start_position = traffic.mean_prompt_position as usize;
+        let row_limit = ChunkCost::from_profile(profile).choose_row_limit(
+            start_position..start_position + traffic.mean_prompt_tokens.ceil() as usize,
+            profile.get_max_prompt_rows(session_count),
+            TYPICAL_STAGE_COUNT,
+            session_count.saturating_sub(1) as usize,
+        );
         // Rounding a prompt up to whole chunks adds half a chunk on average.
-        let chunk_count = MEAN_PROMPT_TOKENS / f64::from(max_chunk_rows) + 0.5;
+        let chunk_count = (traffic.mean_prompt_tokens / f64::from(row_limit) + 0.5).max(1.0);
         Self {
             profile,
             traffic,
             session_count,
             single: build_batch(1),
             decode: build_batch((session_count / 2).min(profile.get_max_decode_rows(session_count)).max(2)),
-            prefill: build_batch((MEAN_PROMPT_TOKENS / chunk_count).ceil() as u32),
-            parallel_fraction: (1.0 - 1.0 / chunk_count).max(0.0),
+            prefill: build_batch((traffic.mean_prompt_tokens / chunk_count).ceil() as u32),
+            parallel_fraction: 1.0 - 1.0 / chunk_count,
         }
     }
 
@@ -235,17 +232,9 @@ impl<'a> CostModel<'a> {
 
     /// The cost of sending activations over `link`, or only the sampled token if `is_return`.
     pub fn compute_hop_cost(&self, link: LinkEstimate, is_return: bool) -> HopCost {
-        let (frame_bytes, frames_per_token) = match is_return {
-            true => (TOKEN_FRAME_BYTES, 1.0),
-            false => (self.profile.activation_bytes_per_token as f64, 1.0 + self.traffic.prompt_ratio),
-        };
-        let round_trip_seconds = f64::from(link.round_trip_microseconds) * 1e-6;
-        let lost_packets = (frame_bytes / PACKET_BYTES).ceil() * f64::from(link.loss_per_million) * 1e-6;
-        let recovery_seconds = lost_packets.min(1.0) * (round_trip_seconds + LOSS_RECOVERY_SECONDS);
-        let rate_fraction = if link.is_wired() { 1.0 } else { WIRELESS_RATE_FRACTION };
-        let transfer_seconds =
-            frames_per_token * frame_bytes * 8.0 / (link.bits_per_second.max(1) as f64 * rate_fraction);
-        HopCost { delay_seconds: HOP_OVERHEAD_SECONDS + round_trip_seconds / 2.0 + recovery_seconds, transfer_seconds }
+        let cost = HopCost::from_link(self.profile, link, is_return);
+        let frames_per_token = if is_return { 1.0 } else { 1.0 + self.traffic.prompt_ratio };
+        HopCost { transfer_seconds: frames_per_token * cost.transfer_seconds, ..cost }
     }
 
     pub fn predict_tokens_per_second(&self, pool: &Pool, links: &Links, stages: &[Stage]) -> f64 {
@@ -268,33 +257,29 @@ impl<'a> CostModel<'a> {
     }
 
     fn compute_shard_load(&self, speed: &ComputeSpeed, shard: &ShardProfile, prompt_ratio: f64) -> Load {
-        let read_rate = speed.read_bytes_per_second.max(1) as f64;
-        let operation_rate = speed.matrix_operations_per_second.max(1) as f64;
-        let active_expert_bytes = shard.expert_bytes as f64 * self.single.expert_fraction;
-        let expert_share = active_expert_bytes / (active_expert_bytes + shard.shared_read_bytes as f64).max(1.0);
-        let compute_batch_seconds = |batch: Batch| {
-            // Reads and arithmetic overlap within a matrix, though not perfectly where they take equally long.
-            let compute_product_seconds = |byte_count: f64, operation_share: f64| {
-                let arithmetic = batch.row_count * shard.matrix_operations as f64 * operation_share / operation_rate;
-                ((byte_count / read_rate).powi(2) + arithmetic.powi(2)).sqrt()
-            };
-            speed.layer_overhead_nanoseconds as f64 * 1e-9
-                + compute_product_seconds(shard.shared_read_bytes as f64, 1.0 - expert_share)
-                + compute_product_seconds(shard.expert_bytes as f64 * batch.expert_fraction, expert_share)
-        };
-        let context_tokens = self.traffic.mean_context_tokens;
-        let attention_seconds =
-            context_tokens * shard.attention_operations as f64 / speed.attention_operations_per_second.max(1) as f64;
-        let cache_read_seconds = context_tokens * shard.kv_bytes_per_token as f64 / read_rate;
-
-        let single_seconds = compute_batch_seconds(self.single);
-        let row_seconds = (compute_batch_seconds(self.decode) - single_seconds) / (self.decode.row_count - 1.0);
-        let prompt_row_seconds = compute_batch_seconds(self.prefill) / self.prefill.row_count + attention_seconds;
+        let Traffic { mean_context_tokens, mean_prompt_position, .. } = self.traffic;
+        let single_seconds = self.single.compute_matrix_seconds(speed, shard);
+        let row_seconds =
+            (self.decode.compute_matrix_seconds(speed, shard) - single_seconds) / (self.decode.row_count - 1.0);
+        let chunk_seconds = self.prefill.compute_matrix_seconds(speed, shard)
+            + self.prefill.compute_attention_seconds(speed, shard, mean_prompt_position);
+        let attention_seconds = self.single.compute_attention_seconds(speed, shard, mean_context_tokens);
+        let chunks_per_token = prompt_ratio / self.prefill.row_count;
+        let mut prompt_seconds = chunks_per_token * chunk_seconds;
+        if self.profile.expert_count > 0 && prompt_seconds > 0.0 {
+            // Prompts run in the background. While one is present, the threads that decode rows leave do its arithmetic.
+            let read_rate = speed.read_bytes_per_second.max(1) as f64;
+            let decode_thread_fraction =
+                THREAD_OPERATIONS_PER_BYTE * read_rate / speed.matrix_operations_per_second.max(1) as f64;
+            let spare_seconds = (1.0 - decode_thread_fraction).max(0.0) * (single_seconds + attention_seconds);
+            let read_seconds = chunks_per_token * self.prefill.count_weight_bytes(shard) / read_rate;
+            prompt_seconds -= (prompt_seconds - read_seconds) * spare_seconds / (spare_seconds + prompt_seconds);
+        }
         Load {
             batch_seconds: (single_seconds - row_seconds).max(0.0),
-            row_seconds: row_seconds + attention_seconds + cache_read_seconds,
-            prompt_seconds: prompt_ratio * prompt_row_seconds,
-            parallel_seconds: self.parallel_fraction * prompt_ratio * prompt_row_seconds,
+            row_seconds: row_seconds + attention_seconds,
+            prompt_seconds,
+            parallel_seconds: self.parallel_fraction * prompt_seconds,
             layer_fraction: 0.0,
             joining_row_count: self.decode.row_count - 1.0,
         }

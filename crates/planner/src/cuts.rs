@@ -57,8 +57,15 @@ pub(crate) struct Problem<'a, 'b> {
 }
 
 impl<'a, 'b> Problem<'a, 'b> {
-    pub fn new(capacity: &'b Capacity<'a, 'b>, hosts: &'b [Host<'a>], options: SearchOptions) -> Self {
+    /// `None` if the longest ranges of all hosts together are shorter than the model.
+    pub fn new(capacity: &'b Capacity<'a, 'b>, hosts: &'b [Host<'a>], options: SearchOptions) -> Option<Self> {
         let (context, cost_model) = (capacity.context, &capacity.cost_model);
+        let range_ends: Vec<Vec<usize>> = hosts.iter().map(|host| capacity.list_range_ends(host)).collect();
+        let max_lengths =
+            range_ends.iter().filter_map(|ends| ends.iter().zip(0..).map(|(end, start)| end - start).max());
+        if max_lengths.sum::<usize>() < context.layer_count {
+            return None;
+        }
         let build_table = |host: &Host| {
             let byte_surcharge = options.movement_surcharge / capacity.model_disk_bytes.max(1) as f64
                 + options.download_surcharge * 8.0 / host.node.estimate_download_rate(1);
@@ -82,13 +89,13 @@ impl<'a, 'b> Problem<'a, 'b> {
             },
             None => HopEntry { surcharge: UNUSABLE_HOP_SURCHARGE, ..HopEntry::default() },
         };
-        Self {
+        Some(Self {
             capacity,
             hosts,
-            range_ends: hosts.iter().map(|host| capacity.list_range_ends(host)).collect(),
+            range_ends,
             tables: hosts.iter().map(build_table).collect(),
             hops: hosts.iter().flat_map(|from| hosts.iter().map(|to| build_hop(from, to))).collect(),
-        }
+        })
     }
 
     /// An upper bound on the steps of one `solve_order`.

@@ -46,6 +46,7 @@ impl Pool {
                 uplink: Some(uplink),
                 downlink: Some(downlink),
                 shards: ShardSet::new(),
+                traffic: Default::default(),
             };
             (build_node_id(index), node)
         };

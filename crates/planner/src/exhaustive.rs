@@ -80,6 +80,7 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
         let divisor = if rng.random_bool(0.15) { 10 } else { 1 };
         let operations_per_second = sample_logarithmic(rng, 2e11..5e12);
         let node = PoolNode {
+            traffic: Default::default(),
             name: index.to_string(),
             is_present: true,
             availability: Availability::Available,
@@ -161,8 +162,11 @@ impl Case {
     /// if the cheapest chain at its arrival rate, from a program over (first node, subset, last node, layer), meets it.
     fn find_optimal_speed(&self) -> f64 {
         let (node_count, layer_count) = (self.pool.nodes.len(), self.workload.profile.layers.len());
-        let cost_model =
-            cost::CostModel::new(&self.workload.profile, cost::Traffic::assume_chat(4096), self.workload.session_count);
+        let cost_model = cost::CostModel::new(
+            &self.workload.profile,
+            Traffic::from_pool(&self.workload, &self.pool),
+            self.workload.session_count,
+        );
         let list_loads = |node: usize, start: usize| -> Vec<Load> {
             let speed = self.pool.nodes[&build_node_id(node)].speed.unwrap();
             let layers = (start..layer_count).take_while(|layer| self.build_stage(node, start..layer + 1).is_some());

@@ -1,7 +1,8 @@
 //! What the planner is given: the workload, the pool of nodes and the committed chains.
 
 use layerpool_types::{
-    Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeFacts, NodeId, ShardSet,
+    Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeFacts, NodeId,
+    ShardSet, TrafficTotals,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -43,6 +44,7 @@ pub struct PoolNode {
     pub downlink: Option<LinkEstimate>,
     /// The shards of the workload's model that the node can serve.
     pub shards: ShardSet,
+    pub traffic: TrafficTotals,
 }
 
 impl PoolNode {
@@ -65,6 +67,7 @@ impl PoolNode {
             uplink,
             downlink,
             shards: holdings.flat_map(|(_, keys)| keys).copied().collect(),
+            traffic: facts.traffic,
         }
     }
 }

@@ -51,7 +51,7 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
     let mut pool = inputs.pool.clone();
     pool.nodes.entry(node).and_modify(|node| node.is_present = false);
     let state = PolicyState::default();
-    let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs });
+    let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
     let layouts = inputs.chains.iter().filter(|current| current.chain.model == inputs.workload.model);
     let layouts: Vec<ChainLayout> = layouts.map(|current| (&current.chain).into()).collect();
     let used: BTreeSet<NodeId> = list_nodes(&layouts).collect();
@@ -88,6 +88,8 @@ pub(crate) fn repair_chain<'a>(
 ) -> Option<ChainLayout> {
     let broken_chain = BrokenChain::new(context, broken);
     let former_throughput = context.sum_throughput(from_ref(broken));
+    let is_approximate = context.is_failure_hypothetical && context.has_many_members();
+    let step_budget = if is_approximate { 0 } else { STEP_BUDGET };
     let is_sufficient = |repair: &Repair| {
         repair.is_small
             && repair.layout.slot_count == broken.slot_count
@@ -105,8 +107,10 @@ pub(crate) fn repair_chain<'a>(
         let mut repairs = Vec::new();
         for (hosts, is_confined) in attempts {
             let hosts = if is_confined { confine_to_disk(context, hosts) } else { hosts.clone() };
-            match broken_chain.search_repair(&capacity, hosts) {
-                Some(repair) if is_sufficient(&repair) => return Some(repair.layout),
+            match broken_chain.search_repair(&capacity, hosts, step_budget) {
+                Some(repair) if is_sufficient(&repair) || is_approximate && repair.is_small => {
+                    return Some(repair.layout);
+                }
                 repair => repairs.extend(repair),
             }
         }
@@ -186,7 +190,12 @@ impl<'a> BrokenChain<'a> {
         Self { slot_count: broken.slot_count, kept, is_lost, lost_bytes: lost_bytes.max(1) as f64 }
     }
 
-    fn search_repair<'b>(&self, capacity: &Capacity<'b, '_>, hosts: Vec<Host<'b>>) -> Option<Repair> {
+    fn search_repair<'b>(
+        &self,
+        capacity: &Capacity<'b, '_>,
+        hosts: Vec<Host<'b>>,
+        step_budget: usize,
+    ) -> Option<Repair> {
         let context = capacity.context;
         let is_lost =
             |key: &ShardKey| matches!(*key, ShardKey::Layer(layer) if self.is_lost.get(layer as usize) == Some(&true));
@@ -195,7 +204,7 @@ impl<'a> BrokenChain<'a> {
         let options = SearchOptions {
             movement_surcharge: MOVEMENT_SURCHARGE * capacity.model_disk_bytes as f64 / self.lost_bytes,
             download_surcharge: 1.0 / OUTAGE_SECONDS,
-            step_budget: STEP_BUDGET,
+            step_budget,
         };
         let layout = search_chain(capacity, &shortlist_hosts(capacity, hosts), options)?;
         let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / self.lost_bytes;

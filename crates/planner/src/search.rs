@@ -67,7 +67,7 @@ pub(crate) fn search_chain<'a>(
     hosts: &[Host<'a>],
     options: SearchOptions,
 ) -> Option<ChainLayout> {
-    let problem = Problem::new(capacity, hosts, options);
+    let problem = Problem::new(capacity, hosts, options)?;
     let solve_count = options.step_budget / problem.estimate_step_count().max(1);
     let mut search = OrderSearch { problem: &problem, solve_count, is_first_fixed: false };
     let mut seeds = vec![build_keeping_order(&problem), (0..hosts.len()).collect(), build_link_order(&problem)];

@@ -4,8 +4,11 @@ use crate::cost::MachineCosts;
 use anyhow::{Result, ensure};
 use layerpool_fleet::Fleet;
 use layerpool_model::{ModelCache, ModelSource, read_header};
-use layerpool_planner::{ForcedStage, Pool, Workload, build_node_id, get_node_index, plan_formation, scale_fleet};
-use layerpool_types::{Chain, ContentHash, LinkEstimate, ModelProfile};
+use layerpool_planner::{
+    ForcedStage, Pool, Workload, build_node_id, get_node_index, plan_formation, predict_first_token_seconds,
+    predict_tokens_per_second, scale_fleet,
+};
+use layerpool_types::{Chain, ContentHash, LinkEstimate, ModelProfile, TrafficTotals};
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 #[derive(clap::Args)]
@@ -51,6 +54,24 @@ pub struct Layout {
     pub chain: Chain,
     /// One for each of `chain.stages`.
     pub hosts: Vec<StageHost>,
+    workload: Workload,
+    pool: Pool,
+}
+
+impl Layout {
+    /// The planner's prediction once `traffic` has been repeated so often that its prior no longer counts.
+    pub fn predict_tokens_per_second(&self, traffic: TrafficTotals) -> f64 {
+        let mut pool = self.pool.clone();
+        let repeated = traffic.combine_fields(traffic, |value, _| 1000 * value);
+        pool.nodes.entry(build_node_id(0)).and_modify(|node| node.traffic = repeated);
+        predict_tokens_per_second(&self.workload, &pool, &self.chain.stages, self.chain.slot_count)
+    }
+
+    pub fn predict_first_token_seconds(&self, prompt_tokens: usize) -> f64 {
+        let Chain { stages, slot_count, .. } = &self.chain;
+        predict_first_token_seconds(&self.workload, &self.pool, stages, *slot_count, prompt_tokens as u32)
+            .expect("the planner formed this chain")
+    }
 }
 
 impl LayoutOptions {
@@ -86,6 +107,8 @@ impl LayoutOptions {
                 .collect(),
             chain: Chain { epoch: 1, model, slot_count: layout.slot_count, context_tokens, stages: layout.stages },
             hosts: indexes.iter().zip(indexes.iter().cycle().skip(1)).map(create_host).collect(),
+            workload,
+            pool,
         })
     }
 }

@@ -13,6 +13,7 @@ mod traffic;
 use anyhow::Result;
 use clap::Parser;
 use layerpool_testbed::load::{LoadSummary, RequestRecord, ScheduleOptions};
+use layerpool_types::TrafficTotals;
 use layout::{Layout, LayoutOptions};
 use rayon::prelude::*;
 use traffic::{RunResult, simulate_burst, simulate_chat};
@@ -49,6 +50,12 @@ impl Options {
 struct Runs(Vec<(LoadSummary, RunResult)>);
 
 impl Runs {
+    fn sum_traffic(&self) -> TrafficTotals {
+        self.0
+            .iter()
+            .fold(TrafficTotals::default(), |sum, (_, run)| sum.combine_fields(run.traffic, u64::saturating_add))
+    }
+
     fn compute_mean(&self, get_value: impl Fn(&LoadSummary, &RunResult) -> f64) -> f64 {
         self.0.iter().map(|(summary, run)| get_value(summary, run)).sum::<f64>() / self.0.len() as f64
     }
@@ -70,6 +77,8 @@ fn print_chat(layout: &Layout, runs: &Runs) {
         runs.compute_mean(|summary, _| summary.first_token_seconds.p95),
         runs.compute_mean(|_, run| run.records.iter().map(get_seconds).fold(0.0, f64::max)),
     );
+    let traffic = runs.sum_traffic();
+    println!("planner: {:.3} tokens/s per session for {traffic:?}", layout.predict_tokens_per_second(traffic));
 }
 
 pub fn print_predictions(options: &Options) -> Result<()> {
@@ -85,7 +94,10 @@ pub fn print_predictions(options: &Options) -> Result<()> {
     for &token_count in &options.prefill_tokens {
         let runs = options.run_seeds(|seed| simulate_burst(&layout, 1, (token_count, 1), seed))?;
         let seconds = runs.compute_mean(|summary, _| summary.first_token_seconds.max);
-        println!("prefill of {token_count} tokens: {seconds:.2} s");
+        println!(
+            "prefill of {token_count} tokens: {seconds:.2} s (planner: {:.2})",
+            layout.predict_first_token_seconds(token_count)
+        );
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use crate::layout::{Layout, StageHost};
 use crate::stage::{SimulatedStage, draw_noise_factor};
 use anyhow::{Context, Result};
 use layerpool_pipeline::scheduling::{Completion, Output, RequestId, Scheduler, SchedulerConfig, Work};
-use layerpool_types::{GenerationEvent, GenerationRequest, SampledToken};
+use layerpool_types::{GenerationEvent, GenerationRequest, SampledToken, TrafficTotals};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
     collections::BTreeMap,
@@ -27,11 +27,12 @@ pub struct Ring<'a> {
     start_time: Instant,
     now: Instant,
     random: SmallRng,
+    pub traffic: TrafficTotals,
 }
 
 impl<'a> Ring<'a> {
     pub fn new(layout: &'a Layout, seed: u64) -> Self {
-        let Layout { profile, workspace_rows, chain, hosts } = layout;
+        let Layout { profile, workspace_rows, chain, hosts, .. } = layout;
         // Only the origin of the virtual clock.
         let now = Instant::now();
         let mut random = SmallRng::seed_from_u64(seed);
@@ -52,6 +53,7 @@ impl<'a> Ring<'a> {
             start_time: now,
             now,
             random,
+            traffic: TrafficTotals::default(),
         }
     }
 
@@ -73,7 +75,10 @@ impl<'a> Ring<'a> {
         loop {
             match self.scheduler.poll_output() {
                 Some(Output::Event(id, event)) => return Ok((id, event)),
-                Some(Output::Work(work, _)) => self.schedule_frame(self.now, 0, work),
+                Some(Output::Work(work, _)) => {
+                    work.add_to_traffic(&mut self.traffic);
+                    self.schedule_frame(self.now, 0, work);
+                }
                 // Only pages in memory are reused.
                 Some(Output::FindPages { slot, .. }) => self.scheduler.handle_found_pages(slot, 0, self.now),
                 Some(_) => {}

@@ -30,3 +30,19 @@ fn chat_depends_on_the_seed_alone_and_keeps_the_slowest_stage_busy() {
     let busy_fraction = first.busy_fractions.iter().copied().fold(0.0, f64::max);
     assert!((0.85..=1.0).contains(&busy_fraction), "{:?}", first.busy_fractions);
 }
+
+#[test]
+fn the_planner_predicts_chat_and_first_tokens_from_the_counted_traffic() {
+    let (layout, schedule) = plan_studio(12, "a=4,b=1,c=1,d=1,e=1,f=4");
+    let chat = simulate_chat(&layout, &ScheduleOptions { request_count: 36, ..schedule }, 1).unwrap();
+    let chat_rate = LoadSummary::from_records(&chat.records, 1).tokens_per_session_second;
+    let mut ratios = vec![layout.predict_tokens_per_second(chat.traffic) / chat_rate];
+    for prompt_tokens in [50, 32_000] {
+        let run = simulate_burst(&layout, 1, (prompt_tokens, 3), 0).unwrap();
+        let counts = (run.traffic.request_count, run.traffic.prompt_tokens, run.traffic.output_tokens);
+        assert_eq!(counts, (1, prompt_tokens as u64, 2));
+        let seconds = LoadSummary::from_records(&run.records, 1).first_token_seconds.max;
+        ratios.push(layout.predict_first_token_seconds(prompt_tokens) / seconds);
+    }
+    assert!(ratios.iter().all(|ratio| (ratio - 1.0).abs() <= 0.2), "predicted over simulated: {ratios:?}");
+}

@@ -5,7 +5,7 @@ use crate::ring::{Ring, VOCABULARY_SIZE};
 use anyhow::{Result, bail};
 use layerpool_testbed::bench::Scenario;
 use layerpool_testbed::load::{RequestRecord, ScheduleOptions, Turn, TurnQueue, TurnSchedule};
-use layerpool_types::{GenerationEvent, GenerationRequest};
+use layerpool_types::{GenerationEvent, GenerationRequest, TrafficTotals};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::BTreeMap;
 
@@ -17,6 +17,7 @@ pub struct RunResult {
     pub records: Vec<RequestRecord>,
     /// The fraction of the time in which each stage had work.
     pub busy_fractions: Vec<f64>,
+    pub traffic: TrafficTotals,
 }
 
 struct Clients<'a> {
@@ -66,7 +67,11 @@ impl<'a> Clients<'a> {
     fn build_result(mut self, records: Vec<RequestRecord>) -> RunResult {
         let start_seconds = records.iter().map(|record| record.start_time).fold(f64::INFINITY, f64::min);
         let seconds = self.ring.get_elapsed_seconds() - start_seconds;
-        RunResult { records, busy_fractions: self.ring.take_busy_seconds().iter().map(|busy| busy / seconds).collect() }
+        RunResult {
+            records,
+            traffic: self.ring.traffic,
+            busy_fractions: self.ring.take_busy_seconds().iter().map(|busy| busy / seconds).collect(),
+        }
     }
 }
 
@@ -81,6 +86,7 @@ pub fn simulate_chat(layout: &Layout, options: &ScheduleOptions, seed: u64) -> R
         clients.wait_for_answer()?;
     }
     clients.ring.take_busy_seconds();
+    clients.ring.traffic = TrafficTotals::default();
     let (mut turns, mut records) = (TurnQueue::new(schedule), Vec::new());
     while records.len() < request_count {
         while clients.open_requests.len() < user_count {

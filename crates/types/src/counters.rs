@@ -1,5 +1,6 @@
 //! Counters that show where a node's time goes.
 
+use crate::TrafficTotals;
 use serde::{Deserialize, Serialize};
 
 /// Totals since the node started. All but the first cover the chains whose first stage is on this node.
@@ -17,6 +18,7 @@ pub struct PipelineCounters {
     /// Tokens that speculative decoding predicted and computed.
     pub draft_token_count: u64,
     pub accepted_draft_token_count: u64,
+    pub traffic: TrafficTotals,
 }
 
 /// Where the KV of prompt tokens came from. A resumed stream counts its prompt and output again.

@@ -1,6 +1,6 @@
 //! What each node declares about itself through gossip.
 
-use crate::{ComputeSpeed, ContentHash, KeyId, ShardKey, ShardSet};
+use crate::{ComputeSpeed, ContentHash, KeyId, ShardKey, ShardSet, TrafficTotals};
 use serde::{Deserialize, Serialize};
 
 /// Every change reaches every member, so only slowly changing values belong here.
@@ -23,6 +23,8 @@ pub struct NodeFacts {
     /// Keys that were revoked on this node, until the voters have committed that.
     pub revoked_keys: Vec<KeyId>,
     pub storage: StorageFacts,
+    /// The recent requests of the chains that begin on this node.
+    pub traffic: TrafficTotals,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Identifiers and plain data that several crates exchange. Nothing here performs I/O.
 
+mod chunk_cost;
 mod counters;
 mod facts;
 mod generation;
@@ -10,7 +11,9 @@ mod plan;
 mod profile;
 mod report;
 mod size;
+mod traffic;
 
+pub use chunk_cost::*;
 pub use counters::*;
 pub use facts::*;
 pub use generation::*;
@@ -21,3 +24,4 @@ pub use plan::*;
 pub use profile::*;
 pub use report::*;
 pub use size::*;
+pub use traffic::*;

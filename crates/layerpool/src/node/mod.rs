@@ -24,6 +24,7 @@ pub mod source;
 mod speed;
 mod speed_history;
 mod status;
+mod traffic;
 mod worker;
 
 use access::AccessManager;
@@ -130,6 +131,7 @@ impl Node {
         let router = Router::new(transport.clone(), routing_table.subscribe());
         tokio::spawn(routes::publish_routes(context.clone(), routing_table));
         tokio::spawn(cpu_shortage::publish_cpu_shortages(context.clone(), thread_count));
+        tokio::spawn(traffic::publish_traffic(context.clone(), host.clone()));
 
         let ledger = Arc::new(MemoryLedger::default());
         let owner = OwnerControls::start_service(context.clone(), ledger.clone(), budget_bytes);

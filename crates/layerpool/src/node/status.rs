@@ -254,6 +254,7 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.disk_budget_bytes = member.facts.disk_budget_bytes;
             status.compute_speed = member.facts.speed;
             status.cpu_share_percent = member.facts.cpu_share_percent;
+            status.traffic = Some(member.facts.traffic).filter(|traffic| traffic.request_count > 0);
             status.downlink = member.link.downlink;
             status.link = member.link.uplink;
         }

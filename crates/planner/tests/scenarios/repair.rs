@@ -270,3 +270,18 @@ fn of_many_replicas_only_the_broken_ones_change() {
     );
     assert!(simulation.count_slots() >= 400);
 }
+
+#[test]
+fn backups_of_a_long_chain_allow_repairs_without_a_transfer() {
+    for stage_index in [0, 9, 20] {
+        let mut simulation = build_simulation(&["node 40 0.2 50 CABLE"]);
+        simulation.run_until_active();
+        fetch_backups(&mut simulation);
+        let lost_node = simulation.chains[0].chain.stages[stage_index].node;
+        let outcome = assess_failure(simulation.get_inputs(), lost_node);
+        assert_eq!((outcome.slot_count, outcome.transfer_bytes), (6, 0));
+        simulation.fail_node(&simulation.pool.nodes[&lost_node].name.clone());
+        simulation.run_until_active();
+        assert_eq!((simulation.count_slots(), simulation.history[1].1.transfer_bytes), (6, 0));
+    }
+}

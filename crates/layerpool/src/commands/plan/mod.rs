@@ -95,6 +95,7 @@ fn build_live_pool(status: &ClusterStatus, model: ContentHash) -> Pool {
             disk_budget_bytes: member.disk_budget_bytes,
             speed: member.compute_speed,
             cpu_share_percent: member.cpu_share_percent,
+            traffic: member.traffic.unwrap_or_default(),
             ..NodeFacts::default()
         };
         PoolNode::from_facts(&facts, model, member.state != MemberState::Dead, (member.link, member.downlink))

@@ -2,9 +2,9 @@
 
 use crate::commands::terminal::{format_table, sanitize_line};
 use layerpool_planner::{
-    ChainLayout, Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Workload,
-    assess_failure, assign_backups, explain_nodes, get_shard_disk_bytes, predict_tokens_per_second, sum_assigned_bytes,
-    sum_model_disk_bytes,
+    ChainLayout, Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Traffic, Workload,
+    assess_failure, assign_backups, explain_nodes, get_shard_disk_bytes, predict_first_token_seconds,
+    predict_tokens_per_second, sum_assigned_bytes, sum_model_disk_bytes,
 };
 use layerpool_types::{
     ChainPhase, LinkEstimate, ModelProfile, NodeId, ShardKey, Stage, StageMemory, format_bit_rate, format_size,
@@ -14,6 +14,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Failures are assessed for the machines of this many chains, at one repair search each.
 const MAX_ASSESSED_CHAIN_COUNT: usize = 4;
+/// The prompts whose time to the first token is predicted, shortened to the context if necessary.
+const PROMPT_TOKEN_COUNTS: [u32; 2] = [50, 32_000];
 
 #[derive(Serialize)]
 pub struct PlanReport {
@@ -22,6 +24,7 @@ pub struct PlanReport {
     shortfall_bytes: u64,
     sessions: u32,
     context_tokens: u32,
+    traffic: Traffic,
     #[serde(flatten)]
     prediction: Prediction,
     /// For the chains with which the live cluster serves this model now.
@@ -40,6 +43,14 @@ pub struct Prediction {
     tokens_per_second: f64,
     /// Alone on the fastest chain.
     single_session_tokens_per_second: f64,
+    first_token: Vec<FirstTokenPrediction>,
+}
+
+/// For an uncached prompt alone on the fastest chain.
+#[derive(Serialize)]
+struct FirstTokenPrediction {
+    prompt_tokens: u32,
+    seconds: f64,
 }
 
 impl Prediction {
@@ -47,7 +58,15 @@ impl Prediction {
         let predict = |layout: &ChainLayout, count| predict_tokens_per_second(workload, pool, &layout.stages, count);
         let throughputs =
             layouts.iter().map(|layout| f64::from(layout.slot_count) * predict(layout, layout.slot_count));
+        let predict_first_token = |token_count: u32| {
+            let prompt_tokens = token_count.min(workload.context_tokens);
+            let times = layouts.iter().filter_map(|layout| {
+                predict_first_token_seconds(workload, pool, &layout.stages, layout.slot_count, prompt_tokens)
+            });
+            Some(FirstTokenPrediction { prompt_tokens, seconds: times.reduce(f64::min)? })
+        };
         Self {
+            first_token: PROMPT_TOKEN_COUNTS.into_iter().filter_map(predict_first_token).collect(),
             tokens_per_second: throughputs.fold(0.0, |sum, value| sum + value) / f64::from(workload.session_count),
             single_session_tokens_per_second: layouts.iter().map(|layout| predict(layout, 1)).fold(0.0, f64::max),
         }
@@ -55,7 +74,13 @@ impl Prediction {
 
     fn format_text(&self) -> String {
         let [together, alone] = [self.tokens_per_second, self.single_session_tokens_per_second].map(format_speed);
-        format!("{together} tokens/s for each session, {alone} for one alone (predicted, prompts included)")
+        let mut text =
+            format!("{together} tokens/s for each session, {alone} for one alone (predicted, prompts included)");
+        for &FirstTokenPrediction { prompt_tokens, seconds } in &self.first_token {
+            let time = if seconds < 10.0 { format!("{seconds:.2}s") } else { format_seconds(seconds) };
+            text += &format!("\n  First token after {prompt_tokens} uncached prompt tokens: {time}");
+        }
+        text
     }
 }
 
@@ -104,6 +129,7 @@ impl PlanReport {
             },
             sessions: workload.session_count,
             context_tokens: workload.context_tokens,
+            traffic: Traffic::from_pool(workload, pool),
             prediction: Prediction::from_layouts(workload, pool, layouts),
             serving: None,
             transfer_bytes: change.map_or(0, |change| change.transfer_bytes),
@@ -124,6 +150,11 @@ impl PlanReport {
             self.context_tokens
         );
         if self.problem.is_none() {
+            let Traffic { prompt_ratio, mean_context_tokens, observed_request_count, .. } = self.traffic;
+            text += &format!(
+                "Traffic: {prompt_ratio:.1} uncached prompt tokens per output token, mean context \
+                 {mean_context_tokens:.0} (from typical chat and {observed_request_count} observed requests)\n"
+            );
             text += &format!(
                 "Speed: {}\nLoading: {} to transfer, about {}\n",
                 self.prediction.format_text(),

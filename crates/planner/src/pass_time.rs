@@ -1,0 +1,57 @@
+//! The time that one batch takes in one layer, on all threads of a node.
+
+use layerpool_types::{ComputeSpeed, ModelProfile, ShardProfile};
+
+/// Attention reads the 8-bit copy of distant positions, which is this fraction of the stored bytes.
+const KV_READ_FRACTION: f64 = 0.5;
+/// The first and the latest positions keep 16 bits, and take about twice as long. This is their number.
+const PRECISE_POSITION_COUNT: f64 = 450.0;
+/// The context at which a node measures its attention rate.
+const MEASURED_POSITION_COUNT: f64 = 2000.0;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Batch {
+    pub row_count: f64,
+    /// The fraction of a layer's experts that one row selects, and that all rows select together.
+    row_expert_fraction: f64,
+    expert_fraction: f64,
+}
+
+impl Batch {
+    pub fn new(profile: &ModelProfile, row_count: u32) -> Self {
+        let row_expert_fraction = f64::from(profile.active_expert_count) / f64::from(profile.expert_count.max(1));
+        let expert_fraction = 1.0 - (1.0 - row_expert_fraction).powi(row_count as i32);
+        Self { row_count: f64::from(row_count), row_expert_fraction, expert_fraction }
+    }
+
+    pub fn count_weight_bytes(self, shard: &ShardProfile) -> f64 {
+        shard.shared_read_bytes as f64 + shard.expert_bytes as f64 * self.expert_fraction
+    }
+
+    /// The time of everything but attention.
+    pub fn compute_matrix_seconds(self, speed: &ComputeSpeed, shard: &ShardProfile) -> f64 {
+        let (shared_bytes, expert_bytes) = (shard.shared_read_bytes as f64, shard.expert_bytes as f64);
+        let active_bytes = expert_bytes * self.row_expert_fraction;
+        let expert_share = active_bytes / (active_bytes + shared_bytes).max(1.0);
+        let seconds =
+            self.row_count * shard.matrix_operations as f64 / speed.matrix_operations_per_second.max(1) as f64;
+        speed.layer_overhead_nanoseconds as f64 * 1e-9
+            + overlap_reads(speed, shared_bytes, seconds * (1.0 - expert_share))
+            + overlap_reads(speed, expert_bytes * self.expert_fraction, seconds * expert_share)
+    }
+
+    /// For rows of one session whose mean position is `position`.
+    pub fn compute_attention_seconds(self, speed: &ComputeSpeed, shard: &ShardProfile, position: f64) -> f64 {
+        let weigh_positions = |count: f64| count + count.min(PRECISE_POSITION_COUNT);
+        let equivalent_count =
+            MEASURED_POSITION_COUNT * weigh_positions(position) / weigh_positions(MEASURED_POSITION_COUNT);
+        let operation_count = self.row_count * equivalent_count * shard.attention_operations as f64;
+        let byte_count = position * shard.kv_bytes_per_token as f64 * KV_READ_FRACTION;
+        overlap_reads(speed, byte_count, operation_count / speed.attention_operations_per_second.max(1) as f64)
+    }
+}
+
+/// Reads and arithmetic overlap, though not perfectly where they take equally long.
+fn overlap_reads(speed: &ComputeSpeed, byte_count: f64, arithmetic_seconds: f64) -> f64 {
+    ((byte_count / speed.read_bytes_per_second.max(1) as f64).powi(2) + arithmetic_seconds.powi(2)).sqrt()
+}

@@ -1,0 +1,81 @@
+//! The cost model against runs on real-size layers, and its use of observed traffic.
+
+use crate::{placement::build_simulation, simulation::*};
+use layerpool_planner::*;
+use layerpool_types::*;
+
+/// Requests with answers of 260 tokens.
+fn build_traffic(request_count: u64, prompt_ratio: u64, mean_position: u64) -> TrafficTotals {
+    let output_tokens = 260 * request_count;
+    TrafficTotals {
+        request_count,
+        prompt_tokens: prompt_ratio * output_tokens,
+        prompt_position_sum: prompt_ratio * output_tokens * mean_position,
+        output_tokens,
+        output_position_sum: output_tokens * mean_position,
+    }
+}
+
+/// Takes each stage's layer count, GB/s, and GOP/s in matrices and in attention. Hops take 2.5 ms at 1.3 Gbit/s.
+fn build_recorded_chain(stages: &[[u32; 4]]) -> Simulation {
+    let mut text = "switch = [{ name = 'core' }]\n".to_owned();
+    let mut forced_stages = Vec::new();
+    for (index, &[layer_count, read, matrix, attention]) in stages.iter().enumerate() {
+        // The nodes of these runs timed heads of size 64. With size 128, the same core measures 1.25 times the rate.
+        let attention = attention * 5 / 4;
+        text += &format!(
+            "[[machine]]\nname = 'node{index}'\nbudget = '30 GB'\ncores = 1\n\
+             links = [{{ to = 'core', rate = '1300 Mbit/s', delay_ms = 1.25 }}]\n[machine.speed]\n\
+             read_gb_per_second = {read}\nmatrix_gop_per_second = {matrix}\nattention_gop_per_second = {attention}\n"
+        );
+        forced_stages.push(ForcedStage { node: format!("node{index}"), layer_count });
+    }
+    let layer_count: u32 = stages.iter().map(|stage| stage[0]).sum();
+    let workload = build_workload(&format!("studio,layers={layer_count}"), 6, 32_768);
+    let mut simulation =
+        Simulation::new(text.parse().unwrap(), Workload { forced_placement: Some(forced_stages), ..workload });
+    simulation.run_until_active();
+    simulation
+}
+
+#[test]
+fn recorded_runs_are_predicted_within_their_tolerances() {
+    let predict_chat = |stages: &[[u32; 4]], mean_position| {
+        let mut simulation = build_recorded_chain(stages);
+        simulation.get_node_mut("node0").traffic = build_traffic(100_000, 4, mean_position);
+        simulation.predict_speed()
+    };
+    let predict_prefill = |stages: &[[u32; 4]], prompt_tokens| {
+        let Simulation { workload, pool, chains, .. } = build_recorded_chain(stages);
+        predict_first_token_seconds(&workload, &pool, &chains[0].chain.stages, 6, prompt_tokens).unwrap()
+    };
+    let six_stages = [(4, 95, 6), (1, 22, 1), (1, 27, 1), (1, 35, 1), (1, 30, 1), (4, 60, 6)]
+        .map(|(layer_count, read, thread_count)| [layer_count, read, 290 * thread_count, 170 * thread_count]);
+    let twenty_stages = Vec::from_iter((0..20).map(|index| [if index < 16 { 5 } else { 4 }, 94, 2300, 1150]));
+    let results = [
+        (predict_chat(&six_stages, 8400), 3.5, 0.2),
+        (predict_chat(&twenty_stages, 2300), 1.4, 0.2),
+        (predict_prefill(&twenty_stages, 4096), 20.0, 0.2),
+        // Misses the goal of 20%: see `journal/real-size-predictions.md`.
+        (predict_prefill(&[[4, 94, 2300, 1150]; 2], 30_000), 79.0, 0.25),
+    ];
+    println!("(predicted, measured, tolerance): {results:.2?}");
+    assert!(results.iter().all(|&(predicted, measured, tolerance)| (predicted / measured - 1.0).abs() <= tolerance));
+}
+
+#[test]
+fn lasting_prompt_traffic_moves_layers_to_faster_arithmetic_and_one_long_prompt_does_not() {
+    let mut simulation = build_simulation(&["bandwidth 1 8 100 CABLE", "arithmetic 1 8 40 CABLE"]);
+    simulation.workload.session_count = 1;
+    simulation.get_node_mut("bandwidth-0").speed.as_mut().unwrap().matrix_operations_per_second = 1_000_000_000_000;
+    simulation.run_until_active();
+    for (traffic, expected_name) in
+        [(build_traffic(1, 15, 2000), "bandwidth-0"), (build_traffic(500, 40, 2000), "arithmetic-0")]
+    {
+        simulation.get_node_mut("bandwidth-0").traffic = traffic;
+        simulation.run_seconds(300);
+        let largest_stage = simulation.list_stages().max_by_key(|stage| stage.layer_count).unwrap();
+        assert_eq!(largest_stage.node, simulation.find_node(expected_name));
+    }
+    assert_eq!(simulation.count_changes(ChangeKind::Improvement), 1);
+}

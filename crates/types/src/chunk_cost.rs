@@ -1,0 +1,73 @@
+//! The length of a prompt's chunks.
+//!
+//! Each chunk reads the weights anew, so long chunks take the least time of the stages. Short chunks run on more stages
+//! at once, and each of them selects fewer experts. See `journal/chain-simulation.md`.
+
+use crate::ModelProfile;
+use std::ops::Range;
+
+/// Operations that a CPU performs while it reads one byte from memory. No choice is sensitive to this ratio.
+pub const OPERATIONS_PER_BYTE: f32 = 25.0;
+
+const MIN_CHUNK_ROWS: u32 = 4;
+
+/// The time of the slowest stage, as a multiple of the mean.
+const STAGE_IMBALANCE: f32 = 1.5;
+
+/// The largest fraction of the stages' time that is attributed to other sessions.
+const MAX_LOAD: f32 = 0.55;
+
+/// The time of a chunk in one layer, in bytes of memory traffic.
+#[derive(Clone, Copy, Debug)]
+pub struct ChunkCost {
+    pub shared_bytes: f32,
+    pub expert_bytes: f32,
+    /// Of the experts, for one row.
+    pub active_fraction: f32,
+    pub per_row: f32,
+    pub per_row_and_position: f32,
+}
+
+impl ChunkCost {
+    pub fn from_profile(profile: &ModelProfile) -> Self {
+        // Only the first layers of a mixture of experts can be dense.
+        let layer = profile.layers.last().expect("a model has a layer");
+        Self {
+            shared_bytes: layer.shared_read_bytes as f32,
+            expert_bytes: layer.expert_bytes as f32,
+            active_fraction: profile.active_expert_count as f32 / profile.expert_count.max(1) as f32,
+            per_row: layer.matrix_operations as f32 / OPERATIONS_PER_BYTE,
+            per_row_and_position: layer.attention_operations as f32 / OPERATIONS_PER_BYTE,
+        }
+    }
+
+    fn estimate_time(&self, row_count: f32, position: f32) -> f32 {
+        let read_bytes = self.shared_bytes + self.expert_bytes * (1.0 - (1.0 - self.active_fraction).powf(row_count));
+        read_bytes.hypot(row_count * self.per_row) + row_count * position * self.per_row_and_position
+    }
+
+    /// The longest chunk, of at most `max_rows`, for a prompt whose uncached part is `positions`.
+    ///
+    /// All chunks pass the slowest stage, in the time that the other sessions leave, and one chunk passes each other stage.
+    /// The result minimizes the sum of both times.
+    pub fn choose_row_limit(
+        &self,
+        positions: Range<usize>,
+        max_rows: u32,
+        stage_count: usize,
+        other_session_count: usize,
+    ) -> u32 {
+        let stage_count = stage_count as f32;
+        let load = MAX_LOAD.min(other_session_count as f32 / stage_count);
+        let (row_count, mean_position) = (positions.len() as f32, positions.start.midpoint(positions.end) as f32);
+        let estimate_time = |row_limit: u32| {
+            let chunk_count = (row_count / row_limit as f32).ceil();
+            let pass_count = chunk_count * STAGE_IMBALANCE / (1.0 - load) + stage_count - 1.0;
+            pass_count * self.estimate_time(row_count / chunk_count, mean_position)
+        };
+        let shorten_limit = |rows: &u32| Some(rows * 3 / 4).filter(|&rows| rows >= MIN_CHUNK_ROWS);
+        std::iter::successors(Some(max_rows), shorten_limit)
+            .min_by(|&left, &right| estimate_time(left).total_cmp(&estimate_time(right)))
+            .expect("`max_rows` is a candidate")
+    }
+}
