@@ -46,6 +46,8 @@ the day; `docs/` has the current ones.
 
 - [Measuring a node's compute speed](compute-speed.md)
 - [Predicting the main number](cost-model.md)
+- [Predictions for real-size layers and observed traffic](real-size-predictions.md)
+- [Placement on real processes and in simulation](placement-runs.md)
 - [The search for subset, order and cuts](placement-search.md)
 - [When to replan](replan-policy.md)
 - [A machine whose owner keeps it busy](busy-owner.md)

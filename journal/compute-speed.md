@@ -61,3 +61,14 @@ half an hour later and not alternating. The slower workstation was still the bus
 
 An earlier set of such machines had given 24.7 to 26.6. Pooling suits measurement noise, but does not distinguish it from a difference that every sample repeats. The next design to try pools only
 nodes whose histories overlap, or corrects the members of a chain relative to each other from their real batch times.
+
+## Pooling within the measurement error
+
+Each node now publishes twice the standard error of its repeated measurements, and is pooled only if it is that close to its class's median. A prior deviation of 20% makes the limit
+1.76 after one measurement, near the former 1.8, and 1.15 after four that agree. Machines at 37 and 58 GB/s thus separate within seconds.
+Dropping pooling altogether would have brought back the unequal stages on equal machines. The gain above was not measured again.
+
+## A node's own load
+
+On 20 machines that generated and hashed their shards, every node reported a busy owner, because that work runs at normal priority. The sampler now subtracts the process's
+user time, less all low-priority time on its cores. Lowering the priority of hashing would have missed decryption and verification in transfers.

@@ -1,0 +1,73 @@
+# Predictions for real-size layers and observed traffic
+
+## Problem
+
+The [cost model](cost-model.md) assumed prompts of 180 tokens, 2.5 for each output token, whatever the users did. It predated background
+prompts, cost-based chunks and 8-bit attention, and gave no time to the first token. On five fleets of 100 machines, `plan` had not finished after 8 s.
+
+## Observed traffic
+
+| Where to count | Verdict |
+| --- | --- |
+| The node that accepts a request | Up to every member would gossip changes |
+| The replicated state | It would survive restarts, but changes a stored format and commits all day |
+| **The first stage, as it issues work** | One node for each chain, and it sees what was really computed |
+
+The first two were only reasoned about. The totals cover a week, so that a plan does not follow the time of day. A prior of 100 requests keeps one
+pasted document from moving layers. Prompts that are recomputed after a failure count too.
+
+## Chat
+
+Errors against [the simulation](chain-simulation.md), on 20 chains of 1 to 20 stages with 1 to 16 sessions, 17 of them with a mixture of experts. The variants
+were compared in a throwaway copy of the formulas without the output head.
+
+| Model, with observed traffic and the scheduler's chunk rule | RMS error | Range |
+| --- | --- | --- |
+| Unchanged | 13.0% | -25 to +5% |
+| Decode rows wait half as long, as for constant service times | 9.9% | -20 to +6% |
+| Threads that decode does not need do the prompts' arithmetic | 7.9% | -19 to +9% |
+| **Both** | 6.9% | -13 to +11% |
+| Both, and half the wait of prompts | 7.1% | -12 to +12% |
+| Both, and the executor's smaller prompt share of 0.3 | 12.9% | -13 to +24% |
+
+The shipped code gives -19 to +8% on the same chains, which also chose the variant. Its worst case has 100 Mbit/s links with a round trip of 4 ms, which count
+as Wi-Fi and are halved.
+
+## First tokens
+
+The prediction follows each chunk through the stages and hops. On 19 of those chains it is within 7% of the simulation for 50 and 4,000 tokens, and on the
+halved links +24 and +46%. Both use the same kind of layer cost, so that checks the pipelining alone. These comparisons precede the next change.
+
+| Run on virtual machines | Measured | One attention rate | By position and head size |
+| --- | --- | --- | --- |
+| Chat, 12 layers on 6 machines | 3.5 tokens/s | 3.19 | 3.40 |
+| Chat, 96 layers on 20 | 1.4 tokens/s | | 1.61 |
+| 4,096 tokens on those 20 | 20 s | | 20.8 |
+| 30,000 tokens, 8 layers on 2 | 79 s | 124 | **97.6** |
+
+Nodes timed attention with heads of size 64 at 2,048 positions. One core with 600 GOP/s in matrices gave these GOP/s:
+
+| Positions | 512 | 2,048 | 8,192 |
+| --- | --- | --- | --- |
+| Head size 64 | 215 | 360 | 350 to 450 |
+| Head size 128 | 235 | 450 | 480 |
+
+Nodes now time size 128, as most real models have, and the model counts the 450 positions that keep 16 bits twice. The last column applies the factor of 1.25
+to the rates that those nodes had measured.
+
+The 30,000 tokens still miss by 24%. To take 79 s, attention would have had to exceed the nodes' matrix rate, which no kernel measurement shows.
+Our guess is that those machines ran faster than they had measured. We fitted no constant to one run. A fleet file's default attention rate rose from 0.25 to 0.74 of its matrix rate.
+
+## The time of `plan`
+
+Backups and the failure table search a repair for each member, each with four sets of hosts for up to six slot counts, and backups repeated that four times.
+Above 12 members they now try only the seed orders, take the first small repair and run once. A search also ends before it builds its tables if the hosts cannot
+hold the model; without that, 96 full machines with no spare still took over 10 s.
+
+Ten fleets of 96 to 100 machines then took 0.3 to 1.5 s of CPU time for six sessions, and at most 0.9 s for 48, in a development build.
+
+## Backups that never converged
+
+The new costs failed the test that backups are stable. With disks of 1.5 times the memory, the old code had converged in four rounds by luck: one case now took ten rounds, and
+another had not converged after twenty. Allowing more rounds was the wrong fix. The copies for a repair that shifts layers were made as far as they fit, and each partial set changed the next
+round's repairs. They are now made all or not at all. All 16 cases then converged within seven rounds, and in those two the failures that need a transfer fell from 5 and 6 of 6 to 4.
