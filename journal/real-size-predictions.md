@@ -71,3 +71,6 @@ Ten fleets of 96 to 100 machines then took 0.3 to 1.5 s of CPU time for six sess
 The new costs failed the test that backups are stable. With disks of 1.5 times the memory, the old code had converged in four rounds by luck: one case now took ten rounds, and
 another had not converged after twenty. Allowing more rounds was the wrong fix. The copies for a repair that shifts layers were made as far as they fit, and each partial set changed the next
 round's repairs. They are now made all or not at all. All 16 cases then converged within seven rounds, and in those two the failures that need a transfer fell from 5 and 6 of 6 to 4.
+
+The studio had also kept six slots after the loss of a desktop only by luck, through copies that laptops held for a workstation. With the new costs it kept four to six. Where the wired repair
+gives up slots, the copies for one that keeps them are now made too.

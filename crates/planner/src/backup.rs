@@ -21,7 +21,7 @@ const MAX_REPAIR_COUNT: usize = 48;
 ///
 /// A copy goes to the node that would take the layer over. Only chain members and nodes as well connected count,
 /// since the others are usually laptops that leave at night. Those get a second copy if no other disk has room, and a
-/// third one for a loss that cannot be repaired without them. Replica chains are each other's copies.
+/// third one for a loss that would cost slots without them. Replica chains are each other's copies.
 pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     // The repair for one member can reuse the copies for another, so the choice is repeated as if they had arrived.
     let mut backups = choose_backups(inputs);
@@ -59,11 +59,21 @@ fn choose_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     let mut free_bytes: BTreeMap<NodeId, u64> =
         receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
 
-    let mut shifted = Vec::new();
+    let list_moved_shards = |successors: BTreeMap<ShardKey, NodeId>| {
+        Vec::from_iter(successors.into_iter().filter(|&(key, id)| !context.is_assigned(id, key)))
+    };
+    let (mut shifted, mut slot_keeping) = (Vec::new(), Vec::new());
     for &member in &members {
         let is_spare = |id| !members.contains(&id);
         let is_fast_spare = |id| is_spare(id) && is_well_connected(&id);
-        let successors = find_successors(inputs, &layout, member, RepairGoal::EndOutage, is_fast_spare)
+        let wired_repair = find_successors(inputs, &layout, member, RepairGoal::EndOutage, is_fast_spare);
+        let loses_slots = wired_repair.as_ref().is_some_and(|&(slot_count, _)| slot_count < layout.slot_count);
+        if loses_slots
+            && let Some((_, successors)) = find_successors(inputs, &layout, member, RepairGoal::KeepSlots, is_spare)
+        {
+            slot_keeping.push(list_moved_shards(successors));
+        }
+        let (_, successors) = wired_repair
             .or_else(|| find_successors(inputs, &layout, member, RepairGoal::PrepareCopies, is_spare))
             .unwrap_or_default();
         let stages = layout.stages.iter().filter(|stage| stage.node == member);
@@ -80,11 +90,11 @@ fn choose_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
                 backups.entry(id).or_default().insert(key);
             }
         }
-        shifted.push(Vec::from_iter(successors.into_iter().filter(|&(key, id)| !context.is_assigned(id, key))));
+        shifted.push(list_moved_shards(successors));
     }
     // A repair in tight memory also shifts layers between the survivors, or needs slow links. Those copies get the disk
     // space that is left, if all of one repair fit. A part avoids no transfer, and makes each round choose other repairs.
-    for copies in shifted {
+    for copies in shifted.into_iter().chain(slot_keeping) {
         let (mut extended, mut remaining_bytes) = (backups.clone(), free_bytes.clone());
         let reserve_copy = |(key, id): (ShardKey, NodeId)| {
             if extended.entry(id).or_default().insert(key) {
@@ -100,18 +110,18 @@ fn choose_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     backups
 }
 
-/// The node of each shard after the repair for the loss of `member`, if there is one.
+/// The slot count and the node of each shard after the repair for the loss of `member`, if there is one.
 fn find_successors(
     inputs: Inputs,
     layout: &ChainLayout,
     member: NodeId,
     goal: RepairGoal,
     is_spare: impl Fn(NodeId) -> bool,
-) -> Option<BTreeMap<ShardKey, NodeId>> {
+) -> Option<(u32, BTreeMap<ShardKey, NodeId>)> {
     let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
     pool.nodes.entry(member).and_modify(|node| node.is_present = false);
     let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
-    let stages = repair_chain(&context, layout, &context.list_hosts(is_spare), goal)?.stages;
+    let ChainLayout { slot_count, stages } = repair_chain(&context, layout, &context.list_hosts(is_spare), goal)?;
     let list_shards = |stage: &Stage| stage.list_shards(context.layer_count as u32).zip(std::iter::repeat(stage.node));
-    Some(stages.iter().flat_map(list_shards).collect())
+    Some((slot_count, stages.iter().flat_map(list_shards).collect()))
 }

@@ -285,3 +285,14 @@ fn backups_of_a_long_chain_allow_repairs_without_a_transfer() {
         assert_eq!((simulation.count_slots(), simulation.history[1].1.transfer_bytes), (6, 0));
     }
 }
+
+#[test]
+fn the_real_size_studio_keeps_all_slots_without_a_transfer_when_a_desktop_fails() {
+    let mut simulation = Simulation::new(layerpool_fleet::Fleet::load_studio(), build_workload("studio", 6, 32_768));
+    simulation.run_until_active();
+    fetch_backups(&mut simulation);
+    for name in ["desktop-0", "desktop-1", "desktop-2", "desktop-3"] {
+        let outcome = assess_failure(simulation.get_inputs(), simulation.find_node(name));
+        assert_eq!((outcome.slot_count, outcome.transfer_bytes), (6, 0), "{name}");
+    }
+}

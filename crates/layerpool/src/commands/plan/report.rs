@@ -235,17 +235,17 @@ fn describe_nodes(inputs: Inputs) -> Vec<NodeReport> {
     let profile = &inputs.workload.profile;
     let mut stages: BTreeMap<NodeId, (usize, Vec<&Stage>)> = BTreeMap::new();
     let mut loaded_pool = inputs.pool.clone();
-    let mut add_shards = |id: NodeId, keys: &mut dyn Iterator<Item = ShardKey>| {
-        loaded_pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
+    let add_shards = |pool: &mut Pool, id: NodeId, keys: &mut dyn Iterator<Item = ShardKey>| {
+        pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
     };
     for (chain_index, current) in inputs.chains.iter().enumerate() {
         for stage in &current.chain.stages {
             stages.entry(stage.node).or_insert((chain_index, Vec::new())).1.push(stage);
-            add_shards(stage.node, &mut stage.list_shards(profile.layers.len() as u32));
+            add_shards(&mut loaded_pool, stage.node, &mut stage.list_shards(profile.layers.len() as u32));
         }
     }
-    let backups = assign_backups(inputs);
-    backups.iter().for_each(|(&id, keys)| add_shards(id, &mut keys.iter().copied()));
+    let backups = assign_backups(Inputs { pool: &loaded_pool, ..inputs });
+    backups.iter().for_each(|(&id, keys)| add_shards(&mut loaded_pool, id, &mut keys.iter().copied()));
     let describe_node = |(id, reason): (NodeId, String)| {
         let node = &inputs.pool.nodes[&id];
         let own_stages = || stages.get(&id).into_iter().flat_map(|(_, stages)| stages);
