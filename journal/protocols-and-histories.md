@@ -13,6 +13,15 @@ shared, so no protocol can end a stream silently.
 - OpenAI's Python SDK raises on a stream event only if it has a field `error`, which the documented event lacks. Ours has both shapes.
 - Anthropic's tool runner asks for a server-side thread, and goes on without one only after the error code
   `thread_unsupported_request`.
+- With SmolLM3-3B and thinking on, OpenAI Agents repeated one strict call until its turn limit, in 3 of 3 runs. The mask
+  was suspected, but `<tool_call>` was also the most likely token of the unmasked logits, with four spellings of the
+  result. Turning thinking off was not enough: the template shows a result as a plain user message, and after a result in
+  prose the call had a probability of 0.49 with the grammar and 0.50 without. That test and Vercel's, which also gave no
+  answer, now turn thinking off and return JSON.
+
+At ten times the size: 38 kB and 374 kB were counted in 5.7 and 63 ms. With a scripted backend,
+41 messages and 410 streamed tokens took 8 to 14 ms in the three protocols, and ten times as many took 152 to 171 ms (best
+of five, development profile, a loaded machine).
 
 ## A final assistant message
 

@@ -38,7 +38,7 @@ class Person(BaseModel):
 
 def get_weather(city: Literal["Oslo", "Bern"]) -> str:
     """Get the current weather in a city."""
-    return f"[[It is 17 degrees in {city}.]]"
+    return json.dumps({"celsius": 17, "summary": f"[[It is 17 degrees in {city}.]]"})
 
 
 def create_openai_client(url: str) -> openai.OpenAI:
@@ -110,7 +110,7 @@ def create_pydantic_agent(model_class: Any, url: str, **options: Any) -> pydanti
 
 @pytest.mark.parametrize("model_class", [OpenAIChatModel, OpenAIResponsesModel])
 def test_pydantic_ai_returns_structured_output(model_class: Any) -> None:
-    agent = create_pydantic_agent(model_class, REAL_URL, output_type=Person)
+    agent = create_pydantic_agent(model_class, REAL_URL, output_type=Person, model_settings={"temperature": 0})
     assert isinstance(agent.run_sync(QUESTION).output, Person)
 
 
@@ -123,7 +123,10 @@ def test_pydantic_ai_uses_a_tool(model_class: Any, url: str, prompt: str) -> Non
 @for_each_caller
 def test_openai_agents_use_a_tool_in_a_stream(url: str, prompt: str) -> None:
     async def run_agent() -> str:
-        result = agents.Runner.run_streamed(create_agent(url, tools=[agents.function_tool(get_weather)]), prompt)
+        # With thinking on, SmolLM3's most likely reply to this tool's result is the same call again.
+        settings = agents.ModelSettings(reasoning={"effort": "none"} if url == REAL_URL else None)
+        agent = create_agent(url, tools=[agents.function_tool(get_weather)], model_settings=settings)
+        result = agents.Runner.run_streamed(agent, prompt)
         assert "tool_output" in [event.name async for event in result.stream_events() if hasattr(event, "name")]
         return str(result.final_output)
 

@@ -13,7 +13,7 @@ const tools = {
   get_weather: tool({
     description: "Get the current weather in a city",
     inputSchema: z.object({ city: z.string() }),
-    execute: async ({ city }) => `[[It is 17 degrees in ${city}.]]`,
+    execute: async ({ city }) => ({ celsius: 17, summary: `[[It is 17 degrees in ${city}.]]` }),
   }),
 };
 
@@ -34,7 +34,10 @@ test("a tool loop sends reasoning, text and the call back", async () => {
 });
 
 test("a real model uses a tool", { skip: !process.env.CHAT_MODEL }, async () => {
-  const result = streamText({ model: real("any"), prompt: "What is the weather in Oslo?", tools, stopWhen: stepCountIs(3) });
+  // With thinking on, SmolLM3's most likely reply to the tool's result is the same call again.
+  const providerOptions = { openai: { forceReasoning: true, reasoningEffort: "none" } };
+  const prompt = "What is the weather in Oslo?";
+  const result = streamText({ model: real("any"), prompt, tools, providerOptions, stopWhen: stepCountIs(3) });
   assert.match(await result.text, /17/);
 });
 
