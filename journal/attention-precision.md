@@ -38,6 +38,9 @@ errors of several nats, and we had no such weights to test.
 DeepSeek's key is a normalized latent vector and a small rotary part. The latent is stored in 8 bits in each of the two layouts that the products need, and the rotary part
 with residuals and its own scale: 1,158 bytes for a position instead of 2,180. That is the size of one 16-bit copy, which would have needed a transposition for each page.
 It has no fallback and has run on random weights only, and its limit against llama.cpp is 2e-3 instead of 3e-6.
+Against Transformers, the logit error of the seven random DeepSeek models rose from under 2% to between 9% and 37%. We suspected a defect, but rounding only the latent vectors
+inside Transformers gives 7% to 32%. One tolerance of 40% would have passed an attention scale that is wrong by 5% in four of them (32% to 38%), so each case's tolerance is
+twice its own rounding error. What the rounding costs a trained DeepSeek model has not been measured.
 
 ## Results
 
