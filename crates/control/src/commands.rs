@@ -8,7 +8,7 @@ use crate::{
     state::{State, WorkloadRole},
 };
 use layerpool_planner::Workload;
-use layerpool_types::{ContentHash, NodeId};
+use layerpool_types::{ContentHash, ModelProfile, NodeId};
 use std::{sync::Arc, time::Duration};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -19,6 +19,8 @@ const RECOVERY_DELAY: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub enum Request {
     SetWorkload(Arc<Workload>),
+    /// Replaces the profile of the requested workload, if that has this model.
+    UpdateProfile(ContentHash, Arc<ModelProfile>),
     RemoveNode(NodeId),
     Recover,
     ChangeAccess(AccessChange),
@@ -112,6 +114,13 @@ impl Commands {
             Request::SetWorkload(workload) => {
                 Command::SetWorkload { workload: workload.clone(), replaced: hash_requested_workload(&state) }
             }
+            Request::UpdateProfile(model, profile) => match state.workloads.get_row(&WorkloadRole::Requested) {
+                Some(workload) if workload.model == *model && workload.profile != *profile => Command::SetWorkload {
+                    workload: Arc::new(Workload { profile: profile.clone(), ..Workload::clone(workload) }),
+                    replaced: hash_requested_workload(&state),
+                },
+                _ => return Some(Ok(())),
+            },
             Request::RemoveNode(node) if state.is_removed(node) || *node == self.id && self.has_left => {
                 return Some(Ok(()));
             }

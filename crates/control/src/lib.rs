@@ -34,7 +34,7 @@ use consensus::DurableState;
 use driver::{Driver, ReplySender};
 use layerpool_membership::Membership;
 use layerpool_transport::{Admission, ClusterSecret, Transport};
-use layerpool_types::{ChainId, NodeId, WorkerReport};
+use layerpool_types::{ChainId, ContentHash, ModelProfile, NodeId, WorkerReport};
 use node::ControlNode;
 use std::{
     collections::BTreeMap,
@@ -127,6 +127,11 @@ impl Control {
     /// Commits `workload` as the requested one. If it does not fit, the current chains keep serving.
     pub async fn set_model(&self, workload: Workload) -> Result<(), ControlError> {
         self.submit_request(Request::SetWorkload(Arc::new(workload))).await
+    }
+
+    /// Commits `profile` for the requested workload, unless that has another model than `model`.
+    pub async fn update_profile(&self, model: ContentHash, profile: Arc<ModelProfile>) -> Result<(), ControlError> {
+        self.submit_request(Request::UpdateProfile(model, profile)).await
     }
 
     /// Revokes `node`, and rotates the cluster's secret unless `node` is this one.

@@ -2,6 +2,7 @@
 
 use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, PlacementError, PolicyState, PoolNode,
+    Workload, compute_stage_memory,
     context::{Context, Host, list_nodes},
     forced::build_forced_layout,
     improvement::ImprovementSearch,
@@ -11,7 +12,7 @@ use crate::{
     restoration::propose_restoration,
     shortfall::{check_sources, find_shortfall},
 };
-use layerpool_types::{Availability, ChainId, ContentHash, NodeId, Stage};
+use layerpool_types::{Availability, Chain, ChainId, ContentHash, NodeId, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     slice::from_ref,
@@ -236,10 +237,19 @@ fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
             Availability::Paused | Availability::MemoryPressure => Health::Broken,
             Availability::Draining => Health::Draining,
             _ if is_over_budget(stages, stage.node, node.budget_bytes) => Health::Draining,
+            _ if is_undercounted(inputs.workload, &current.chain, stage) => Health::Draining,
             Availability::Available | Availability::OnBattery => Health::Intact,
         },
     };
     stages.iter().map(get_stage_health).fold(if current.is_broken { Health::Broken } else { Health::Intact }, Ord::max)
+}
+
+/// Whether `stage` needs more memory than `chain` assigns to it, as when an earlier release has planned it.
+fn is_undercounted(workload: &Workload, chain: &Chain, stage: &Stage) -> bool {
+    chain.model == workload.model
+        && compute_stage_memory(&workload.profile, stage.get_layers(), chain.slot_count, chain.context_tokens)
+            .get_total_bytes()
+            > stage.memory.get_total_bytes()
 }
 
 /// Whether the chains are missing or were made for another workload.
@@ -320,7 +330,7 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
     let is_draining = get_health(inputs, &inputs.chains[index]) == Health::Draining;
     let goal = if is_draining { RepairGoal::KeepSlots } else { RepairGoal::EndOutage };
     let repaired = repair_chain(context, &layout, spares, goal)?;
-    let mut reason = describe_repair_cause(context, &layout);
+    let mut reason = describe_repair_cause(context, &inputs.chains[index].chain);
     if repaired.slot_count < layout.slot_count {
         reason += &format!("; continuing with {} of {} slots", repaired.slot_count, layout.slot_count);
     }
@@ -328,10 +338,10 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
     Some(Proposal { kind, replaced: vec![index], added: vec![repaired], reason })
 }
 
-fn describe_repair_cause(context: &Context, layout: &ChainLayout) -> String {
+fn describe_repair_cause(context: &Context, chain: &Chain) -> String {
     let describe_node = |id: NodeId| match context.pool.nodes.get(&id) {
         None => Some(format!("{id:?} left the cluster")),
-        Some(node) if node.is_present && is_over_budget(&layout.stages, id, node.budget_bytes) => {
+        Some(node) if node.is_present && is_over_budget(&chain.stages, id, node.budget_bytes) => {
             Some(format!("{} lowered its budget", node.name))
         }
         Some(node) => Some(match context.pool.exclusions.get(&id) {
@@ -339,8 +349,11 @@ fn describe_repair_cause(context: &Context, layout: &ChainLayout) -> String {
             None => format!("{} {}", node.name, node.describe_unavailability()?),
         }),
     };
-    let causes: BTreeSet<String> = layout.stages.iter().filter_map(|stage| describe_node(stage.node)).collect();
+    let causes: BTreeSet<String> = chain.stages.iter().filter_map(|stage| describe_node(stage.node)).collect();
     match causes.is_empty() {
+        true if chain.stages.iter().any(|stage| is_undercounted(context.workload, chain, stage)) => {
+            "this release needs more memory for each stage".to_owned()
+        }
         true => "a hop failed or a node refused its stage".to_owned(),
         false => Vec::from_iter(causes).join(", "),
     }

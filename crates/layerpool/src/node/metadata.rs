@@ -1,9 +1,14 @@
-//! The tokenizer and template of the served model, which every node has.
+//! The tokenizer, template and profile of the served model, which every node has.
 
 use super::{context::NodeContext, source::ShardSupply};
 use layerpool_api::ServedModel;
-use std::sync::Arc;
+use layerpool_control::ControlError;
+use layerpool_engine::build_profile;
+use layerpool_types::{ContentHash, ModelProfile};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::watch;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The result follows the model of the active chains. The error says why there is none.
 pub fn follow_served_model(
@@ -27,11 +32,26 @@ async fn load_served_models(
         .follow_view(select_model, async |(hash, context_tokens)| {
             _ = sender.send(Err("this node is fetching the model's tokenizer".into()));
             let metadata = shards.fetch_metadata(hash).await?;
+            let profile = build_profile(&metadata.header)?;
             let model =
                 tokio::task::spawn_blocking(move || ServedModel::new(hash, &metadata, context_tokens)).await??;
             _ = sender.send(Ok(Arc::new(model)));
             layerpool_platform::release_free_heap();
-            Ok(())
+            Ok(commit_profile(&context, hash, Arc::new(profile)).await?)
         })
         .await;
+}
+
+/// The committed profile may be an earlier release's, whose engine allocated other amounts of memory.
+async fn commit_profile(
+    context: &NodeContext,
+    model: ContentHash,
+    profile: Arc<ModelProfile>,
+) -> Result<(), ControlError> {
+    loop {
+        match context.control.update_profile(model, profile.clone()).await {
+            Err(ControlError::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
+            result => return result,
+        }
+    }
 }

@@ -237,6 +237,25 @@ fn a_lower_budget_moves_only_the_layers_that_no_longer_fit() {
 }
 
 #[test]
+fn a_larger_scratch_size_replans_once_within_the_budgets() {
+    for (added_bytes, keeps_slots) in [(1_000_000, true), (200_000_000, false)] {
+        let mut simulation = build_simulation(&["member 2 2.6 90 CABLE"]);
+        simulation.run_until_active();
+        let earlier = simulation.chains[0].chain.clone();
+        std::sync::Arc::make_mut(&mut simulation.workload.profile).scratch_bytes += added_bytes;
+        simulation.run_seconds(60);
+        let [_, (_, change)] = &simulation.history[..] else { panic!("{:#?}", simulation.history) };
+        assert!(change.kind == ChangeKind::Drain && change.reason.contains("needs more memory"), "{change:#?}");
+        assert_eq!(change.added[0].slot_count == earlier.slot_count, keeps_slots);
+        assert!(!keeps_slots || change.transfer_bytes == 0, "{change:#?}");
+        for stage in &change.added[0].stages {
+            assert!(stage.memory.scratch_bytes >= earlier.stages[0].memory.scratch_bytes + added_bytes);
+            assert!(stage.memory.get_total_bytes() <= 2_600_000_000);
+        }
+    }
+}
+
+#[test]
 fn a_repair_leaves_out_a_node_that_another_chain_has_taken() {
     let mut simulation = build_simulation(&["node 6 2.6 50 CABLE"]);
     simulation.workload.session_count = 12;
