@@ -50,6 +50,7 @@ the day; `docs/` has the current ones.
 - [Placement on real processes and in simulation](placement-runs.md)
 - [The search for subset, order and cuts](placement-search.md)
 - [When to replan](replan-policy.md)
+- [One objective for every change of plan](expected-tokens.md)
 - [A machine whose owner keeps it busy](busy-owner.md)
 - [Repairs and second copies](repair.md)
 - [Slots that did not return](lost-slots.md)
