@@ -58,6 +58,17 @@ to the rates that those nodes had measured.
 The 30,000 tokens still miss by 24%. To take 79 s, attention would have had to exceed the nodes' matrix rate, which no kernel measurement shows.
 Our guess is that those machines ran faster than they had measured. We fitted no constant to one run. A fleet file's default attention rate rose from 0.25 to 0.74 of its matrix rate.
 
+A later check used one node with one thread and `synthetic:studio,layers=1,experts=32`, on a core that other programs used at times.
+
+| Prompt tokens | Predicted | CPU time | Elapsed |
+| --- | --- | --- | --- |
+| 50 | 0.145 s | 0.15 | 0.15 |
+| 2,000 | 3.77 | 4.16 | 4.16 |
+| 16,000 | 44.3 | 43.9 | 63.9 |
+| 30,000, in an earlier start | 120 | not recorded | 208 |
+
+That node measured attention at 0.62 to 0.65 of its matrix rate, so the factor of 1.25 above may be generous.
+
 ## The time of `plan`
 
 Backups and the failure table search a repair for each member, each with four sets of hosts for up to six slot counts, and backups repeated that four times.
