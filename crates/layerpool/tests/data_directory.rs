@@ -1,7 +1,8 @@
 //! This release opens the data directory that the first one wrote, and refuses files of an unknown version.
 //!
 //! `fixtures/data-directory-1` holds a cluster of one node whose keys protect nothing, and `data-directory-1-shared`
-//! one that has also removed a machine and printed a share link. They must never be regenerated: a release that
+//! one that has also removed a machine and printed a share link. `data-directory-1-experts` serves `synthetic:sparse`
+//! with a smaller scratch size than this release needs. They must never be regenerated: a release that
 //! changes a format migrates them, and adds a fixture of its own.
 #![cfg(target_os = "linux")]
 
@@ -21,7 +22,7 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixt
 fn prepare_cluster(fixture_directory: &str) -> Result<Cluster> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 256);
     let mut cluster =
-        Cluster::prepare_nodes(&Testbed::create_uniform(1, "100 MB", Isolation::Loopback)?, &options, [0])?;
+        Cluster::prepare_nodes(&Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?, &options, [0])?;
     let node = &mut cluster.nodes[0];
     node.role_arguments.clear();
     fs::create_dir_all(&node.data_directory)?;
@@ -86,6 +87,24 @@ async fn share_link_and_rotated_secret_of_version_1_survive_the_migration() -> R
         node.run_cli(&["keys", "create", key_name])?;
         let keys = node.run_cli(&["keys", "list"])?;
         assert!(keys.contains("link of node-0") && keys.contains("first"), "{keys}");
+        node.kill_process();
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn plan_with_an_outdated_scratch_size_is_replaced_once() -> Result<()> {
+    let mut cluster = prepare_cluster(&format!("{FIXTURE_DIRECTORY}-experts"))?;
+    for _ in 0..2 {
+        cluster.start_remaining_nodes()?;
+        cluster.wait_for_status("the second plan is active", TIMEOUT, |status| status.epoch == 2).await?;
+        cluster.wait_until_serving(TIMEOUT).await?;
+        let node = &mut cluster.nodes[0];
+        ChatClient::new(&node.endpoint, TIMEOUT).complete_request(create_single_turn_request(40, 8, 1)).await?;
+        let plans: Vec<Value> = node.endpoint.fetch_json("/cluster/plans").await?;
+        let get_scratch_bytes = |plan: &Value| plan["chains"][0]["stages"][0]["scratch_bytes"].as_u64();
+        let sizes = Vec::from_iter(plans.iter().map(get_scratch_bytes));
+        assert!(matches!(sizes[..], [Some(earlier), Some(current)] if earlier < current), "{plans:?}");
         node.kill_process();
     }
     Ok(())
