@@ -26,6 +26,8 @@ pub struct ChunkCost {
     pub active_fraction: f32,
     pub per_row: f32,
     pub per_row_and_position: f32,
+    /// The most rows that a chain has in flight.
+    pub window_rows: u32,
 }
 
 impl ChunkCost {
@@ -37,6 +39,7 @@ impl ChunkCost {
             expert_bytes: layer.expert_bytes as f32,
             active_fraction: profile.active_expert_count as f32 / profile.expert_count.max(1) as f32,
             per_row: layer.matrix_operations as f32 / OPERATIONS_PER_BYTE,
+            window_rows: crate::WINDOW_BATCH_COUNT * profile.max_batch_rows,
             per_row_and_position: layer.attention_operations as f32 / OPERATIONS_PER_BYTE,
         }
     }
@@ -62,7 +65,9 @@ impl ChunkCost {
         let (row_count, mean_position) = (positions.len() as f32, positions.start.midpoint(positions.end) as f32);
         let estimate_time = |row_limit: u32| {
             let chunk_count = (row_count / row_limit as f32).ceil();
-            let pass_count = chunk_count * STAGE_IMBALANCE / (1.0 - load) + stage_count - 1.0;
+            // The window may hold too few chunks to occupy the slowest stage.
+            let chunk_interval = STAGE_IMBALANCE.max(stage_count * row_limit as f32 / self.window_rows as f32);
+            let pass_count = chunk_count * chunk_interval / (1.0 - load) + stage_count - 1.0;
             pass_count * self.estimate_time(row_count / chunk_count, mean_position)
         };
         let shorten_limit = |rows: &u32| Some(rows * 3 / 4).filter(|&rows| rows >= MIN_CHUNK_ROWS);

@@ -100,8 +100,8 @@ impl JobQueue {
                     .record_layer_time(elapsed.as_secs_f32() / time_factor, self.utilization.is_saturated());
             }
         }
-        if let Some(policy) = decode_policy {
-            self.earn_prompt_credit(decode_seconds, background_share, policy);
+        if decode_policy.is_some() {
+            self.earn_prompt_credit(decode_seconds, background_share);
         }
     }
 

@@ -12,14 +12,6 @@ use crate::{
 use layerpool_types::{MAX_PROMPT_TIME_SHARE, ModelProfile};
 use std::ops::Range;
 
-/// Decode rows that are not batched leave idle time, in which prompts run for free. Their share therefore grows
-/// with the batch limit, by this much for each row.
-const BACKGROUND_TIME_SHARE: f32 = 0.3;
-
-/// A prompt with at most this many rows left gets `MAX_PROMPT_TIME_SHARE`. It occupies few stages at a time, so its first
-/// token waits for each of them in turn. See `journal/chain-simulation.md`.
-const SHORT_PROMPT_ROWS: u32 = 256;
-
 /// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
 #[derive(Clone, Copy)]
 pub struct BatchLimits {
@@ -135,21 +127,12 @@ impl JobQueue {
         policy.row_limit.saturating_add(self.utilization.is_saturated().into())
     }
 
-    fn is_running_short_prompt(&self) -> bool {
-        let is_short = |&slot: &usize| count_unfinished_rows(&self.slots[slot][0]) <= SHORT_PROMPT_ROWS;
-        self.background_batches.last().is_some_and(|batch| batch.slots.iter().any(is_short))
-    }
-
-    pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, background_share: f32, policy: BatchPolicy) {
-        let (share, accumulated_layer_count) = if self.is_running_short_prompt() {
-            (MAX_PROMPT_TIME_SHARE, 1.0)
-        } else if self.limits.runs_prompts_in_background {
-            (MAX_PROMPT_TIME_SHARE.min(BACKGROUND_TIME_SHARE * self.get_row_limit(policy) as f32), 1.0)
-        } else {
-            // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
-            (MAX_PROMPT_TIME_SHARE, self.layers.len() as f32 / 2.0)
-        };
-        let earned_seconds = (share - background_share).max(0.0) * decode_seconds;
+    /// A smaller share would raise the rate of tokens and delay first tokens: see `journal/background-prefill.md`.
+    pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, background_share: f32) {
+        // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
+        let accumulated_layer_count =
+            if self.limits.runs_prompts_in_background { 1.0 } else { self.layers.len() as f32 / 2.0 };
+        let earned_seconds = (MAX_PROMPT_TIME_SHARE - background_share) * decode_seconds;
         let credit_limit = earned_seconds * accumulated_layer_count;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
     }

@@ -80,13 +80,13 @@ impl TestStage {
 
     /// Runs 3,000 decode rows beside the waiting chunk, and returns the time that they waited for it as a fraction
     /// of their own. `get_layer_time` takes the number of foreground threads.
-    fn measure_prompt_share(&mut self, row_limit: u32, get_layer_time: impl Fn(usize) -> Duration) -> f32 {
+    fn measure_prompt_share(&mut self, get_layer_time: impl Fn(usize) -> Duration) -> f32 {
         let (mut prompt_seconds, mut decode_seconds) = (0.0, 0.0);
         self.select_step();
         for _ in 0..3000 {
             // Time without a waiting decode row is free.
             self.queue.record_prompt_time(1.0);
-            self.push_decode_rows(&[1], row_limit);
+            self.push_decode_rows(&[1], 1);
             while self.select_step() == Step::ContinueBackground {
                 self.queue.record_prompt_time(0.002);
                 prompt_seconds += 0.002;
@@ -151,16 +151,11 @@ fn a_dense_chunk_joins_decode_rows_once_they_have_earned_it_credit() {
 }
 
 #[test]
-fn background_chunks_get_a_share_of_the_time_by_the_batch_limit_and_their_prompt() {
-    let cases =
-        [(1, 157, true, 0.3), (1, 157, false, 0.6), (2, 157, true, 0.6), (6, 157, true, 1.0), (1, 156, true, 1.0)];
-    for (row_limit, remaining_rows, is_unsaturated, expected_share) in cases {
-        let mut stage = TestStage::new(1, EXPERTS);
-        stage.records_timing = !is_unsaturated;
-        stage.push_chunk(0, 100, remaining_rows);
-        let share = stage.measure_prompt_share(row_limit, |_| LAYER_TIME);
-        assert!((share / expected_share - 1.0).abs() < 0.05, "share {share} at row_limit {row_limit}");
-    }
+fn a_background_chunk_gets_as_much_time_as_the_decode_rows() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    stage.push_chunk(0, 100, 5000);
+    let share = stage.measure_prompt_share(|_| LAYER_TIME);
+    assert!((share - 1.0).abs() < 0.05, "{share}");
 }
 
 #[test]
@@ -168,10 +163,10 @@ fn a_saturated_stage_gives_chunks_threads_in_place_of_time() {
     let mut stage = TestStage::new(1, BatchLimits { thread_count: 2, ..EXPERTS });
     stage.push_chunk(0, 100, 5000);
     // The second thread is worth its cost only on a stage that has idle time.
-    let share = stage.measure_prompt_share(1, |thread_count| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]));
+    let share = stage.measure_prompt_share(|thread_count| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]));
     assert_eq!(stage.queue.get_foreground_thread_count(), 1);
-    // Half of the threads replace 0.5 of the share of 0.6.
-    assert!(share < 0.2, "{share}");
+    // Half of the threads replace half of the time.
+    assert!(share < 0.6, "{share}");
     stage.finish_background_batch();
     assert_eq!(stage.queue.get_foreground_thread_count(), 2);
 }

@@ -27,6 +27,7 @@ mod tests {
             expert_bytes: 4200e6,
             active_fraction: 1.0 / 16.0,
             per_row: 31e6,
+            window_rows: 3264,
             per_row_and_position: 1300.0,
         };
         let config = SchedulerConfig { chunk_cost, chunk_rows: 512, session_chunk_count: stage_count + 1, ..CONFIG };

@@ -27,6 +27,7 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
         expert_bytes: 0.0,
         active_fraction: 0.0,
         per_row: 0.0,
+        window_rows: 3264,
         per_row_and_position: 0.0,
     },
     window_rows: 160,
