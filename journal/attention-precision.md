@@ -35,12 +35,10 @@ errors of several nats, and we had no such weights to test.
   Each query compares its scale with the
   chunk's largest key scale, and takes the residuals if the standard error would pass about 0.08. By the norms of the run above, about 1% of SmolLM2's pairs do.
 
-DeepSeek's key is a normalized latent vector and a small rotary part. The latent is stored in 8 bits in each of the two layouts that the products need, and the rotary part
-with residuals and its own scale: 1,158 bytes for a position instead of 2,180. That is the size of one 16-bit copy, which would have needed a transposition for each page.
-It has no fallback and has run on random weights only, and its limit against llama.cpp is 2e-3 instead of 3e-6.
-Against Transformers, the logit error of the seven random DeepSeek models rose from under 2% to between 9% and 37%. We suspected a defect, but rounding only the latent vectors
-inside Transformers gives 7% to 32%. One tolerance of 40% would have passed an attention scale that is wrong by 5% in four of them (32% to 38%), so each case's tolerance is
-twice its own rounding error. What the rounding costs a trained DeepSeek model has not been measured.
+DeepSeek's key is a latent vector and a rotary part of another magnitude, so each has its own scale. We first stored the latent without residuals, in the two layouts that
+the products need: 1,158 bytes for a position, the size of one 16-bit copy (commit 15af76b). On random weights the logit error against Transformers rose from under 1% of their
+deviation to between 9 and 37%, and we had no real weights to show that harmless. So it has residuals too, and takes 2,182 bytes as before. One true copy needs a transposition
+for each tile, which by instruction count adds half to the time of attention, to save under 2% of a V3 cluster's memory.
 
 ## Results
 

@@ -73,8 +73,8 @@ heads already followed from the lengths of the table and the weight vector.
 SmolLM3-3B with real weights and a 16-bit cache: the top token equalled Transformers' at 96 of 96 positions (divergence
 1e-7), and as Q8_0 llama.cpp's at 124 of 127 (0.002). Three nodes gave the reference's log-probabilities.
 
-With the 16-bit cache all 27 `logits` cases were within 1%. With the 8-bit latent cache, the seven `deepseek2` cases have
-9% to 37%. The limit of 2% was not raised.
+With the 16-bit cache all 27 `logits` cases were within 1%. With the 8-bit latent cache, the seven `deepseek2` cases had
+9% to 37%, so [it was withdrawn](attention-precision.md).
 
 ## Earlier measurements
 

@@ -125,11 +125,7 @@ fn synthetic_models_agree_with_llama_cpp() {
         }
         // F32 checks the architecture. With Q8_0 each program rounds the activations to 8 bits in its own way.
         // In about one chunk of four, rounding selects another expert, which raises the mean but not the median.
-        // The cache of `deepseek2` has 8 bits with any weights.
-        let float_limits = if spec.architecture == "deepseek2" { (2e-3, 2e-2) } else { (3e-6, 3e-3) };
-        for (tensor_type, (median_limit, mean_limit)) in
-            [(TensorType::F32, float_limits), (TensorType::Q8_0, (2e-2, 5e-2))]
-        {
+        for (tensor_type, median_limit, mean_limit) in [(TensorType::F32, 3e-6, 3e-3), (TensorType::Q8_0, 2e-2, 5e-2)] {
             SyntheticSpec { tensor_type, ..spec.clone() }.write_file(&model_path, &|_| {}).unwrap();
             let comparison = compare_with_peer(&peer_directory, &model_path, &text_path, 8);
             println!("{} {tensor_type}: {comparison:?}", spec.name);

@@ -18,8 +18,6 @@ from typing import Any
 import transformers
 
 Json = dict[str, Any]
-# `torch.Tensor`. Only `logits` needs that package.
-Tensor = Any
 # The name of a case, and the difference if there is one.
 Outcomes = Iterator[tuple[str, str | None]]
 
@@ -99,9 +97,6 @@ SIZES = {
 }
 # The median over positions of the largest logit error, relative to the logits' deviation. The KV cache has 16 bits.
 LOGIT_TOLERANCE = 0.02
-# DeepSeek's cache has 8 bits, so its tolerance is this multiple of the error of Transformers with 8-bit latent vectors.
-# The measured multiples are 0.9 to 1.5, and 2.7 to 5.3 if the attention scale is wrong by 5%.
-LATENT_TOLERANCE_FACTOR = 2.0
 
 
 def evaluate_requests(model_path: Path, requests: list[Json]) -> list[Json]:
@@ -161,16 +156,6 @@ def convert_to_gguf(converter_path: Path, directory: Path) -> Path:
     return output_path
 
 
-def measure_logit_error(actual: Tensor, expected: Tensor) -> float:
-    return float((actual - expected).abs().amax(1).median() / expected.std())
-
-
-def round_output_to_bytes(_module: object, _inputs: object, output: Tensor) -> Tensor:
-    """A forward hook that rounds each row to 8-bit codes with one scale."""
-    scale = output.abs().amax(-1, keepdim=True) / 127
-    return (output / scale).round() * scale
-
-
 def compare_logits(options: argparse.Namespace) -> Outcomes:
     """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
     import tokenizers
@@ -206,17 +191,13 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
                 Path(directory, "config.json").write_text(json.dumps(names | SIZES | settings))
             model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
             [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
-            expected, tolerance = model(tokens).logits[0], LOGIT_TOLERANCE
-            if "kv_lora_rank" in settings:
-                for layer in model.model.layers:
-                    layer.self_attn.kv_a_layernorm.register_forward_hook(round_output_to_bytes)
-                tolerance = LATENT_TOLERANCE_FACTOR * measure_logit_error(model(tokens).logits[0], expected)
+            expected = model(tokens).logits[0]
         if "error" in answer:
             yield case_name, answer["error"]
             continue
-        error = measure_logit_error(torch.tensor(answer["logits"]), expected)
-        print(f"{case_name}: relative logit error {error:.4f}, tolerance {tolerance:.4f}")
-        yield case_name, None if error < tolerance else f"the error exceeds {tolerance:.4f}"
+        error = float((torch.tensor(answer["logits"]) - expected).abs().amax(1).median() / expected.std())
+        print(f"{case_name}: relative logit error {error:.4f}")
+        yield case_name, None if error < LOGIT_TOLERANCE else f"the error exceeds {LOGIT_TOLERANCE}"
 
 
 def measure_speed(options: argparse.Namespace) -> Outcomes:

@@ -9,7 +9,8 @@ use std::ops::Range;
 use super::lookahead::{Lookahead, PageStream};
 use super::operands::{CoarseScoreRows, CoarseValueRows, PanelSums, ScoreRows, ValueRows};
 use super::page::{
-    KEY_SCALES, MAX_SCALE_SECTION_COUNT, PANEL_WIDTH, VALUE_RESIDUAL_BITS, VALUE_SCALES, widen_keys, widen_values,
+    KEY_SCALES, MAX_SCALE_SECTION_COUNT, PANEL_WIDTH, ROTARY_SCALES, VALUE_RESIDUAL_BITS, VALUE_SCALES, widen_keys,
+    widen_values,
 };
 use super::products::{PanelProduct, count_product_steps};
 use super::quantization::MIN_SCALE;
@@ -119,7 +120,12 @@ impl<'a> Chunk<'a> {
     /// Depends on the query and the chunk alone, and so on no other query of the tile.
     #[inline(always)]
     fn uses_coarse_keys(&self, query: &Query) -> bool {
-        self.stream.kv.shape.is_latent || self.is_distant && query.coarse_scale <= self.max_coarse_scale
+        self.is_distant && query.coarse_scale <= self.max_coarse_scale
+    }
+
+    #[inline(always)]
+    fn get_score_scale(&self, query: &Query) -> f32 {
+        if self.uses_coarse_keys(query) { query.coarse_scale } else { query.precise_scales[0] }
     }
 
     /// Computes the weights of the queries in `tile`, all of which see this chunk.
@@ -134,7 +140,7 @@ impl<'a> Chunk<'a> {
             softmaxes.maximums[row] = Maximum::reduce_vector(simd, maximums[row]);
         }
         for (row, query) in block.queries[tile.clone()].iter().enumerate() {
-            let scale = if self.uses_coarse_keys(query) { query.coarse_scale } else { query.precise_scale };
+            let scale = self.get_score_scale(query);
             let (scores, maximum) = (&mut self.scores[row], softmaxes.maximums[row]);
             let prefetcher = self.lookahead.take_steps(self.page_count);
             let value_scales = &self.scales.0[VALUE_SCALES];
@@ -173,48 +179,59 @@ impl<'a> Chunk<'a> {
     ) -> [S::Floats; TILE_QUERIES] {
         let (shape, queries) = (self.stream.kv.shape, &block.queries[tile.clone()]);
         let [precise_words, coarse_words] = shape.count_query_words();
-        let (mut coarse_mask, mut precise_factors) = (0, [0.0; TILE_QUERIES]);
+        let (mut coarse_mask, mut rotary_factors) = (0, [0.0; TILE_QUERIES]);
         for (row, query) in queries.iter().enumerate() {
             coarse_mask |= u32::from(self.uses_coarse_keys(query)) << row;
             if shape.is_latent {
-                precise_factors[row] = query.precise_scale / query.coarse_scale;
+                rotary_factors[row] = query.precise_scales[1] / self.get_score_scale(query);
             }
         }
-        let precise_mask = if shape.is_latent { coarse_mask } else { coarse_mask ^ ((1 << tile.len()) - 1) };
+        let precise_mask = coarse_mask ^ ((1 << tile.len()) - 1);
         let [mut maximums, mut unused_maximums] = [[simd.splat_floats(f32::NEG_INFINITY); TILE_QUERIES]; 2];
         for slot in 0..self.page_count {
             let page = self.stream.kv.get_page(self.first_page + slot);
             let first_position = (self.first_page + slot) * PAGE_POSITIONS;
             let is_masked = queries[0].position_count < first_position + PAGE_POSITIONS;
-            let mut precise_rows = ScoreRows::<S> {
+            let (width, codes) = (shape.get_coarse_width(), &block.precise_codes[tile.start * precise_words..]);
+            let mut rotary_rows = ScoreRows::<S> {
                 queries,
-                codes: &block.precise_codes[tile.start * precise_words..],
-                line_count: precise_words,
+                codes: &codes[width / 2..],
+                query_stride: precise_words,
+                line_count: precise_words - width / 2,
+                part: 1,
+                rotary_factors: None,
                 slot,
-                key_scales: &self.scales.0[shape.count_scale_sections() - 1][slot],
+                key_scales: &self.scales.0[ROTARY_SCALES][slot],
                 scores: self.scores,
-                maximums: if is_masked || shape.is_latent { &mut unused_maximums } else { &mut maximums },
+                maximums: &mut unused_maximums,
             };
-            let keys = if precise_mask == 0 { &[] } else { widen_keys(simd, shape, page, self.widened) };
+            if shape.is_latent {
+                let panels = [widen_keys(simd, shape, page, width..shape.key_width, self.widened)];
+                let product = PanelProduct { rows: 0..tile.len(), panels, column_count: PAGE_POSITIONS };
+                product.compute_products(simd, &mut rotary_rows, &mut self.lookahead);
+            }
+            let mut precise_rows = ScoreRows::<S> {
+                codes,
+                line_count: width / 2,
+                part: 0,
+                rotary_factors: shape.is_latent.then_some(&rotary_factors[..]),
+                key_scales: &self.scales.0[KEY_SCALES][slot],
+                maximums: if is_masked { rotary_rows.maximums } else { &mut maximums },
+                ..rotary_rows
+            };
+            let keys = if precise_mask == 0 { &[] } else { widen_keys(simd, shape, page, 0..width, self.widened) };
             for rows in list_bit_runs(precise_mask) {
                 let product = PanelProduct { rows, panels: [keys], column_count: PAGE_POSITIONS };
                 product.compute_products(simd, &mut precise_rows, &mut self.lookahead);
             }
-            let rows = ScoreRows::<S> {
-                queries,
-                codes: &block.coarse_codes[tile.start * coarse_words..],
-                line_count: coarse_words,
-                slot,
-                key_scales: &self.scales.0[KEY_SCALES][slot],
-                scores: self.scores,
-                maximums: if is_masked { &mut unused_maximums } else { &mut maximums },
+            let codes = &block.coarse_codes[tile.start * coarse_words..];
+            let mut coarse_rows = CoarseScoreRows {
+                rows: ScoreRows { codes, query_stride: coarse_words, line_count: coarse_words, ..precise_rows },
             };
-            let mut coarse_rows =
-                CoarseScoreRows { rows, precise_factors: shape.is_latent.then_some(&precise_factors[..]) };
             for rows in list_bit_runs(coarse_mask) {
                 let product = PanelProduct {
                     rows,
-                    panels: [&page[shape.get_coarse_section_start()..]],
+                    panels: [&page[shape.get_key_section_start()..]],
                     column_count: PAGE_POSITIONS,
                 };
                 product.compute_products(simd, &mut coarse_rows, &mut self.lookahead);
@@ -249,7 +266,7 @@ impl<'a> Chunk<'a> {
         } else {
             for slot in 0..self.page_count {
                 let page = kv.get_page(first_page + slot);
-                let values = widen_values(simd, kv.shape, page, first_column, get_panel(slot), self.widened);
+                let values = widen_values(simd, page, first_column, get_panel(slot), self.widened);
                 let product = PanelProduct { rows: 0..row_count, panels: [values], column_count };
                 product.compute_products(
                     simd,

@@ -41,7 +41,7 @@ impl PageStream<'_> {
             if is_first { (index % CHUNK_PAGES, index >= CHUNK_PAGES) } else { (index / 2, index % 2 == 1) };
         let bytes = match (is_values, is_distant) {
             (true, _) => shape.get_value_section_start()..shape.get_page_bytes(),
-            (false, true) => shape.get_scale_section_start()..shape.get_value_section_start(),
+            (false, true) => shape.get_key_residual_start(shape.get_coarse_width())..shape.get_value_section_start(),
             (false, false) => 0..shape.get_value_section_start(),
         };
         (chunk * CHUNK_PAGES + slot, bytes)
@@ -54,7 +54,7 @@ impl<'a> Lookahead<'a> {
     pub fn start_stream(stream: &'a PageStream) -> Self {
         let PageStream { kv, pages, .. } = stream;
         for page in pages.clone().take(CHUNK_PAGES) {
-            let scales = &kv.get_page(page)[kv.shape.get_scale_section_start()..kv.shape.get_precise_section_start()];
+            let scales = &kv.get_page(page)[kv.shape.get_scale_section_start()..kv.shape.get_key_section_start()];
             prefetch_lines(scales.as_ptr(), 0..scales.len() / CACHE_LINE_BYTES);
         }
         let (address, next_region) = (std::ptr::null(), 2 * pages.start);

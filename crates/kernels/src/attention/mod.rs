@@ -62,20 +62,22 @@ impl KvShape {
         Ok(KvShape { key_width, value_width, is_latent: false })
     }
 
-    /// A key is a normalized latent vector, which is also the value, followed by a rotary part. Only the latter is
-    /// stored in 16 bits.
+    /// A key is a normalized latent vector, which is also the value, followed by a rotary part. Their magnitudes
+    /// differ, so each has its own scale.
     pub fn with_latent_keys(latent_width: usize, rotary_width: usize) -> Result<KvShape, ShapeError> {
         Self::new(rotary_width, latent_width)?;
         Ok(KvShape { is_latent: true, ..Self::new(latent_width + rotary_width, latent_width)? })
     }
 
-    /// The dimensions of a key that have 16-bit codes.
+    /// The dimensions of each part of a key: those with a coarse form, then any rotary part.
     #[inline(always)]
-    fn get_precise_dimensions(&self) -> Range<usize> {
-        (if self.is_latent { self.value_width } else { 0 })..self.key_width
+    fn list_key_parts(&self) -> impl Iterator<Item = Range<usize>> {
+        [0..self.get_coarse_width(), self.get_coarse_width()..self.key_width]
+            .into_iter()
+            .filter(|part| !part.is_empty())
     }
 
-    /// The leading dimensions of a key that have 8-bit codes.
+    /// The leading dimensions of a key that distant chunks read without residuals.
     #[inline(always)]
     fn get_coarse_width(&self) -> usize {
         if self.is_latent { self.value_width } else { self.key_width }
@@ -290,7 +292,7 @@ fn attend_block<S: Simd>(
 ) {
     let end_page = (queries.get_position(block.end - 1) / PAGE_POSITIONS + 1).min(chunks.end * CHUNK_PAGES);
     let distant_chunks = 1..queries.get_position(block.start) / CHUNK_POSITIONS;
-    let needs_coarse_codes = pages.shape.is_latent || !distant_chunks.is_empty();
+    let needs_coarse_codes = !distant_chunks.is_empty();
     let stream = PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page, distant_chunks };
     let lookahead = Lookahead::start_stream(&stream);
     let mut query_buffers = QueryBuffers::new();

@@ -15,48 +15,19 @@ const COARSE_WEIGHT_CODES: CodeRange = CodeRange { bits: 8, offset: 0 };
 /// Queries times the keys of the page in `slot`, scaled to scores.
 pub struct ScoreRows<'a, S: Simd> {
     pub queries: &'a [Query],
-    /// `line_count` words for each query.
+    /// `line_count` words for each query, `query_stride` apart.
     pub codes: &'a [u32],
+    pub query_stride: usize,
+    /// The part of the keys.
+    pub part: usize,
+    /// The factor with which each query's stored scores, those of a rotary part, are added.
+    pub rotary_factors: Option<&'a [f32]>,
     pub line_count: usize,
     pub slot: usize,
     pub key_scales: &'a PageValues,
     pub scores: &'a mut [ChunkValues],
     /// For each query, a vector that holds its largest score so far in some lane.
     pub maximums: &'a mut [S::Floats],
-}
-
-impl<S: Simd> ScoreRows<'_, S> {
-    /// `add_previous(row, score, previous score)` gives the score to store.
-    #[inline(always)]
-    fn store_scores<const ROWS: usize, const VECTORS: usize>(
-        &mut self,
-        simd: S,
-        first_row: usize,
-        first_column: usize,
-        results: [[S::Floats; VECTORS]; ROWS],
-        add_previous: impl Fn(usize, S::Floats, S::Floats) -> S::Floats,
-    ) {
-        let (slot, key_scales) = (self.slot, self.key_scales);
-        let (scores, maximums) = (&mut self.scores[first_row..][..ROWS], &mut self.maximums[first_row..][..ROWS]);
-        let mut scales = [simd.splat_floats(0.0); VECTORS];
-        for vector in 0..VECTORS {
-            scales[vector] = simd.load_floats(&key_scales[first_column + vector * S::LANES..]);
-        }
-        for row in 0..ROWS {
-            let mut maximum = maximums[row];
-            for vector in 0..VECTORS {
-                let lanes = &mut scores[row][slot][first_column + vector * S::LANES..];
-                let score = add_previous(
-                    row,
-                    simd.multiply_floats(results[row][vector], scales[vector]),
-                    simd.load_floats(lanes),
-                );
-                simd.store_floats(score, lanes);
-                maximum = simd.select_maximum(score, maximum);
-            }
-            maximums[row] = maximum;
-        }
-    }
 }
 
 impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
@@ -69,12 +40,15 @@ impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
 
     #[inline(always)]
     fn finish_sum(&self, simd: S, row: usize, sum: S::PairSum) -> S::Words {
-        simd.subtract_words(simd.finish_pair_sum(sum), simd.splat_word(self.queries[row].precise_offset as u32))
+        simd.subtract_words(
+            simd.finish_pair_sum(sum),
+            simd.splat_word(self.queries[row].precise_offsets[self.part] as u32),
+        )
     }
 
     #[inline(always)]
     fn get_left(&self, row: usize, _panel_index: usize) -> &[u32] {
-        &self.codes[row * self.line_count..][..self.line_count]
+        &self.codes[row * self.query_stride..][..self.line_count]
     }
 
     #[inline(always)]
@@ -85,21 +59,36 @@ impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
         first_column: usize,
         results: [[S::Floats; VECTORS]; ROWS],
     ) {
-        self.store_scores(
-            simd,
-            first_row,
-            first_column,
-            results,
-            #[inline(always)]
-            |_, score, _| score,
-        );
+        let (slot, key_scales, mut results) = (self.slot, self.key_scales, results);
+        let (scores, maximums) = (&mut self.scores[first_row..][..ROWS], &mut self.maximums[first_row..][..ROWS]);
+        for vector in 0..VECTORS {
+            let scale = simd.load_floats(&key_scales[first_column + vector * S::LANES..]);
+            for row in 0..ROWS {
+                results[row][vector] = simd.multiply_floats(results[row][vector], scale);
+            }
+        }
+        if let Some(factors) = self.rotary_factors {
+            for row in 0..ROWS {
+                let factor = simd.splat_floats(factors[first_row + row]);
+                for vector in 0..VECTORS {
+                    let rotary = simd.load_floats(&scores[row][slot][first_column + vector * S::LANES..]);
+                    results[row][vector] = simd.multiply_add(rotary, factor, results[row][vector]);
+                }
+            }
+        }
+        for row in 0..ROWS {
+            let mut maximum = maximums[row];
+            for vector in 0..VECTORS {
+                simd.store_floats(results[row][vector], &mut scores[row][slot][first_column + vector * S::LANES..]);
+                maximum = simd.select_maximum(results[row][vector], maximum);
+            }
+            maximums[row] = maximum;
+        }
     }
 }
 
 pub struct CoarseScoreRows<'a, S: Simd> {
     pub rows: ScoreRows<'a, S>,
-    /// For latent keys, the factor with which each query's precise scores are added.
-    pub precise_factors: Option<&'a [f32]>,
 }
 
 impl<S: Simd> ProductRows<S> for CoarseScoreRows<'_, S> {
@@ -134,20 +123,7 @@ impl<S: Simd> ProductRows<S> for CoarseScoreRows<'_, S> {
         first_column: usize,
         results: [[S::Floats; VECTORS]; ROWS],
     ) {
-        match self.precise_factors {
-            Some(factors) => {
-                let factors = &factors[first_row..][..ROWS];
-                self.rows.store_scores(
-                    simd,
-                    first_row,
-                    first_column,
-                    results,
-                    #[inline(always)]
-                    |row, score, precise| simd.multiply_add(precise, simd.splat_floats(factors[row]), score),
-                );
-            }
-            None => self.rows.write_results(simd, first_row, first_column, results),
-        }
+        self.rows.write_results(simd, first_row, first_column, results);
     }
 }
 

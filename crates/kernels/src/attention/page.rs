@@ -3,10 +3,8 @@
 //!
 //! | Section | Contents |
 //! | --- | --- |
-//! | key residuals | of the precise dimensions |
-//! | value residuals | none for latent keys |
+//! | residuals | of the values, then of the keys |
 //! | scales | one BF16 for each position: of the values, of the keys, and of a rotary part |
-//! | rotary part | for latent keys only, laid out like the keys |
 //! | keys | codes plus 128: for each four adjacent dimensions, one word for each position |
 //! | values | panels of up to 64 dimensions: for each four positions, one word for each dimension |
 //!
@@ -14,6 +12,7 @@
 //! into words with no exchange between lanes.
 
 use std::mem::MaybeUninit;
+use std::ops::Range;
 
 use super::quantization::{choose_byte_scale, mix_dimensions, quantize_with_residuals};
 use super::{KvShape, MAX_HEAD_WIDTH, PAGE_POSITIONS};
@@ -29,9 +28,10 @@ pub const VALUE_RESIDUAL_BITS: usize = 8;
 /// The widened key code that stands for zero.
 pub const WIDE_KEY_OFFSET: i32 = (128 << KEY_RESIDUAL_BITS) + (1 << (KEY_RESIDUAL_BITS - 1));
 
-/// Indexes of the scale sections. The last section is that of the precise dimensions.
+/// Indexes of the scale sections.
 pub const VALUE_SCALES: usize = 0;
 pub const KEY_SCALES: usize = 1;
+pub const ROTARY_SCALES: usize = 2;
 pub const MAX_SCALE_SECTION_COUNT: usize = 3;
 
 impl KvShape {
@@ -41,29 +41,23 @@ impl KvShape {
     }
 
     #[inline(always)]
-    fn get_value_residual_start(&self) -> usize {
-        PAGE_POSITIONS * self.get_precise_dimensions().len()
+    pub(super) fn get_key_residual_start(&self, dimension: usize) -> usize {
+        PAGE_POSITIONS * (self.value_width + dimension)
     }
 
     #[inline(always)]
     pub(super) fn get_scale_section_start(&self) -> usize {
-        self.get_value_residual_start() + if self.is_latent { 0 } else { PAGE_POSITIONS * self.value_width }
+        self.get_key_residual_start(self.key_width)
     }
 
-    /// The codes of the precise dimensions: the rotary part, or else the keys.
     #[inline(always)]
-    pub(super) fn get_precise_section_start(&self) -> usize {
+    pub(super) fn get_key_section_start(&self) -> usize {
         self.get_scale_section_start() + 2 * PAGE_POSITIONS * self.count_scale_sections()
     }
 
     #[inline(always)]
-    pub(super) fn get_coarse_section_start(&self) -> usize {
-        self.get_value_section_start() - PAGE_POSITIONS * self.get_coarse_width()
-    }
-
-    #[inline(always)]
     pub(super) fn get_value_section_start(&self) -> usize {
-        self.get_precise_section_start() + PAGE_POSITIONS * self.key_width
+        self.get_key_section_start() + PAGE_POSITIONS * self.key_width
     }
 
     /// Bytes of one page of one KV head, a multiple of 64. The contents are opaque.
@@ -83,27 +77,23 @@ pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize
     };
     dispatch!(isa, |simd| {
         let (mut bytes, mut floats) = ([MaybeUninit::uninit(); 2 * MAX_HEAD_WIDTH], [MaybeUninit::uninit(); _]);
-        for section in KEY_SCALES..shape.count_scale_sections() {
-            let is_precise = section + 1 == shape.count_scale_sections();
-            let dimensions = if is_precise { shape.get_precise_dimensions() } else { 0..shape.get_coarse_width() };
-            let mixed = mix_dimensions(simd, &key[dimensions], &mut floats);
+        for (dimensions, section) in shape.list_key_parts().zip(KEY_SCALES..) {
+            let mixed = mix_dimensions(simd, &key[dimensions.clone()], &mut floats);
             let scale = choose_byte_scale(mixed);
             let (codes, residuals) = quantize_with_residuals(mixed, scale, KEY_RESIDUAL_BITS, 128, &mut bytes);
             store_scale(page, section, scale);
-            if is_precise {
-                store_key_bytes(page, slot, residuals);
-                store_key_bytes(&mut page[shape.get_precise_section_start()..], slot, codes);
-            } else {
-                store_key_bytes(&mut page[shape.get_coarse_section_start()..], slot, codes);
-            }
+            store_key_bytes(&mut page[shape.get_key_residual_start(dimensions.start)..], slot, residuals);
+            store_key_bytes(
+                &mut page[shape.get_key_section_start() + PAGE_POSITIONS * dimensions.start..],
+                slot,
+                codes,
+            );
         }
         let scale = choose_byte_scale(value);
         let (codes, residuals) = quantize_with_residuals(value, scale, VALUE_RESIDUAL_BITS, 0, &mut bytes);
         store_scale(page, VALUE_SCALES, scale);
         store_value_bytes(&mut page[shape.get_value_section_start()..], slot, codes);
-        if !shape.is_latent {
-            store_value_bytes(&mut page[shape.get_value_residual_start()..], slot, residuals);
-        }
+        store_value_bytes(page, slot, residuals);
     })
 }
 
@@ -125,29 +115,32 @@ fn store_value_bytes(section: &mut [u8], slot: usize, bytes: &[u8]) {
     }
 }
 
-/// The precise dimensions of a page's keys, as 16-bit codes plus `WIDE_KEY_OFFSET`.
+/// These `dimensions` of a page's keys, as 16-bit codes plus `WIDE_KEY_OFFSET`.
 #[inline(always)]
-pub fn widen_keys<'a, S: Simd>(simd: S, shape: KvShape, page: &[u8], buffer: &'a mut [MaybeUninit<u8>]) -> &'a [u8] {
-    let codes = &page[shape.get_precise_section_start()..][..shape.get_value_residual_start()];
-    widen_panel(simd, codes, Some(page), KEY_RESIDUAL_BITS, 0, buffer)
+pub fn widen_keys<'a, S: Simd>(
+    simd: S,
+    shape: KvShape,
+    page: &[u8],
+    dimensions: Range<usize>,
+    buffer: &'a mut [MaybeUninit<u8>],
+) -> &'a [u8] {
+    let codes =
+        &page[shape.get_key_section_start()..][PAGE_POSITIONS * dimensions.start..PAGE_POSITIONS * dimensions.end];
+    widen_panel(simd, codes, &page[shape.get_key_residual_start(dimensions.start)..], KEY_RESIDUAL_BITS, 0, buffer)
 }
 
 /// The 16-bit codes of the value panel `codes`, which starts at `first_column`. Position `i` is paired with `i + 16`.
 #[inline(always)]
 pub fn widen_values<'a, S: Simd>(
     simd: S,
-    shape: KvShape,
     page: &[u8],
     first_column: usize,
     codes: &[u8],
     buffer: &'a mut [MaybeUninit<u8>],
 ) -> &'a [u8] {
-    if shape.is_latent {
-        return widen_panel(simd, codes, None, VALUE_RESIDUAL_BITS, 0, buffer);
-    }
     // The subtraction can borrow one unit from the later position, and never from the earlier one.
-    let residuals = &page[shape.get_value_residual_start() + PAGE_POSITIONS * first_column..];
-    widen_panel(simd, codes, Some(residuals), VALUE_RESIDUAL_BITS, 0x0080_0080, buffer)
+    let residuals = &page[PAGE_POSITIONS * first_column..];
+    widen_panel(simd, codes, residuals, VALUE_RESIDUAL_BITS, 0x0080_0080, buffer)
 }
 
 /// The first half of the result pairs bytes 0 and 2 of each word, and the second half bytes 1 and 3.
@@ -155,7 +148,7 @@ pub fn widen_values<'a, S: Simd>(
 fn widen_panel<'a, S: Simd>(
     simd: S,
     codes: &[u8],
-    residuals: Option<&[u8]>,
+    residuals: &[u8],
     residual_bits: usize,
     offsets: u32,
     buffer: &'a mut [MaybeUninit<u8>],
@@ -163,7 +156,7 @@ fn widen_panel<'a, S: Simd>(
     const EVEN_BYTES: u32 = 0x00FF_00FF;
     let (vector_bytes, widened) = (4 * S::LANES, &mut buffer[..2 * codes.len()]);
     assert!(codes.len().is_multiple_of(vector_bytes));
-    let (residuals, residual_mask) = residuals.map_or((codes, 0), |residuals| (&residuals[..codes.len()], EVEN_BYTES));
+    let residuals = &residuals[..codes.len()];
     let (first_half, second_half) = widened.split_at_mut(codes.len());
     let inputs = codes.chunks_exact(vector_bytes).zip(residuals.chunks_exact(vector_bytes));
     let outputs = first_half.chunks_exact_mut(vector_bytes).zip(second_half.chunks_exact_mut(vector_bytes));
@@ -171,7 +164,7 @@ fn widen_panel<'a, S: Simd>(
         let (codes, residuals): (S::Words, S::Words) = (read_prefix(codes), read_prefix(residuals));
         for (shift, output) in [(0, first), (8, second)] {
             let high = simd.shift_left(simd.mask_words(simd.shift_right(codes, shift), EVEN_BYTES), residual_bits);
-            let low = simd.mask_words(simd.shift_right(residuals, shift), residual_mask);
+            let low = simd.mask_words(simd.shift_right(residuals, shift), EVEN_BYTES);
             let pairs = simd.subtract_words(simd.or_words(high, low), simd.splat_word(offsets));
             output.write_copy_of_slice(bytemuck::bytes_of(&pairs));
         }

@@ -14,16 +14,17 @@ use crate::simd::Simd;
 use crate::tiling::zero_prefix;
 
 /// The words that the codes of a block may take on the stack.
-pub const BLOCK_QUERY_WORDS: usize = 12 * 1024;
+pub const BLOCK_QUERY_WORDS: usize = 20 * 1024;
 
 /// A scale converts the product of the query's codes with a key to a score in units of `ln 2`.
 #[derive(Clone, Copy, bytemuck::Zeroable)]
 pub struct Query {
     pub position_count: usize,
-    pub precise_scale: f32,
+    /// By part of the key.
+    pub precise_scales: [f32; 2],
     pub coarse_scale: f32,
     /// What the offset of the widened keys adds to a product.
-    pub precise_offset: i32,
+    pub precise_offsets: [i32; 2],
     /// Minus the sum of the coarse codes, which removes the offset of the keys' codes.
     pub negated_sum: i32,
 }
@@ -44,7 +45,7 @@ impl KvShape {
     /// The words of one query's precise and coarse codes.
     #[inline(always)]
     pub(super) fn count_query_words(&self) -> [usize; 2] {
-        [self.get_precise_dimensions().len() / 2, self.get_coarse_width() / 4]
+        [self.key_width / 2, self.get_coarse_width() / 4]
     }
 }
 
@@ -71,19 +72,18 @@ impl QueryBuffers {
         let convert_scale = |scale: f32, width| scale * source.scale * LOG2_E / get_mixing_gain(width) as f32;
         for (index, (query, (row, head))) in queries.iter_mut().zip(source.list_heads(block)).enumerate() {
             let values = &source.values[row * source.row_stride + head * shape.key_width..][..shape.key_width];
-            let mut mixed = mix_dimensions(simd, &values[shape.get_precise_dimensions()], &mut buffer);
-            let scale = choose_norm_scale(simd, mixed);
-            let code_sum = quantize_pairs(simd, mixed, scale, &mut precise_codes[index * precise_words..]);
             query.position_count = source.first_position + row + 1;
-            query.precise_scale = convert_scale(scale, mixed.len()) / (1 << KEY_RESIDUAL_BITS) as f32;
-            query.precise_offset = code_sum.wrapping_mul(WIDE_KEY_OFFSET);
-            if shape.is_latent {
-                mixed = mix_dimensions(simd, &values[..shape.get_coarse_width()], &mut buffer);
-            }
-            if needs_coarse_codes {
-                let (scale, code_sum) =
-                    quantize_coarsely(simd, mixed, &mut coarse_codes[index * coarse_words..][..coarse_words]);
-                (query.coarse_scale, query.negated_sum) = (convert_scale(scale, mixed.len()), -code_sum);
+            for (part, dimensions) in shape.list_key_parts().enumerate() {
+                let pairs = &mut precise_codes[index * precise_words + dimensions.start / 2..];
+                let mixed = mix_dimensions(simd, &values[dimensions], &mut buffer);
+                let scale = choose_norm_scale(simd, mixed);
+                query.precise_scales[part] = convert_scale(scale, mixed.len()) / (1 << KEY_RESIDUAL_BITS) as f32;
+                query.precise_offsets[part] = quantize_pairs(simd, mixed, scale, pairs).wrapping_mul(WIDE_KEY_OFFSET);
+                if part == 0 && needs_coarse_codes {
+                    let (scale, code_sum) =
+                        quantize_coarsely(simd, mixed, &mut coarse_codes[index * coarse_words..][..coarse_words]);
+                    (query.coarse_scale, query.negated_sum) = (convert_scale(scale, mixed.len()), -code_sum);
+                }
             }
         }
         QueryBlock { queries, precise_codes, coarse_codes }
