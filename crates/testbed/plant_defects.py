@@ -41,8 +41,12 @@ DEFECTS = {
     # A stream whose chain fails accepts the frames of the next epoch's chain. The router and the API both prevent it.
     "foreign-epoch": Defect(
         [
-            Edit("crates/pipeline/src/router.rs", ".filter(|_| !relay.output.tokens.is_empty())", ".filter(|_| false)"),
-            Edit("crates/pipeline/src/router/relay.rs", "self.output.tokens.clone()", "Vec::new()"),
+            Edit(
+                "crates/pipeline/src/routing/router.rs",
+                ".filter(|_| !relay.output.tokens.is_empty())",
+                ".filter(|_| false)",
+            ),
+            Edit("crates/pipeline/src/routing/router/relay.rs", "self.output.tokens.clone()", "Vec::new()"),
             Edit("crates/api/src/generation/completion.rs", "{ position } if !is_started", "{ position }"),
             Edit("crates/api/src/generation/completion.rs", "cached_tokens } if !is_started", "cached_tokens }"),
         ],

@@ -1,5 +1,6 @@
 //! Runs one stage's work, at most one layer at a time, so that decode rows never wait for a whole prompt chunk.
 
+pub mod compute;
 mod queue;
 mod selection;
 #[cfg(test)]
@@ -11,9 +12,11 @@ pub use queue::{Job, JobQueue};
 pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 
 use crate::{
-    frame::{Audit, Completion, Fence, Frame, Work},
-    link::FrameSender,
-    statistics::Statistics,
+    ring::{
+        frame::{Audit, Completion, Fence, Frame, Work},
+        link::FrameSender,
+    },
+    stage::statistics::Statistics,
 };
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Sampler, Segment, StageModel};
 use layerpool_types::{Chain, SampledToken};

@@ -1,10 +1,12 @@
 //! Fuzz targets for the messages of chain links and of requests, and for erasure-coded datagrams.
 
 use crate::{
-    erasure::{Assembly, Piece, split_message},
-    frame::{Completion, Fence, Frame, PageAllocation, PageMessage, SessionSetup, Timing, Work, WorkKind},
-    link::{LinkMessage, read_frames, write_frame},
-    request_server::{RouterMessage, StreamMessage},
+    ring::{
+        erasure::{Assembly, Piece, split_message},
+        frame::{Completion, Fence, Frame, PageAllocation, PageMessage, SessionSetup, Timing, Work, WorkKind},
+        link::{LinkMessage, read_frames, write_frame},
+    },
+    routing::request_server::{RouterMessage, StreamMessage},
 };
 use futures::FutureExt;
 use layerpool_page_store::PageFormat;

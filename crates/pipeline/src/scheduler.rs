@@ -3,9 +3,13 @@
 //! Inputs are the `handle_*` methods. After each, call `poll_output` until it returns `None`.
 
 mod admission;
+pub mod batch_sizing;
 mod chunking;
+pub mod fair_queue;
 mod issue;
+pub mod prefix_cache;
 mod progress;
+pub mod prompt_priority;
 mod reuse;
 mod session;
 mod speculation;
@@ -15,11 +19,13 @@ pub use progress::PromptCost;
 pub use session::{EarlierOutput, find_finish_reason};
 
 use crate::{
-    batch_sizing::{DecodeCost, RingTimes},
-    fair_queue::FairQueue,
-    frame::{Audit, Completion, PageMessage, SessionSetup, Timing, Work, WorkKind},
-    prefix_cache::PrefixCache,
-    statistics::DecodeStep,
+    ring::frame::{Audit, Completion, PageMessage, SessionSetup, Timing, Work, WorkKind},
+    scheduler::{
+        batch_sizing::{DecodeCost, RingTimes},
+        fair_queue::FairQueue,
+        prefix_cache::PrefixCache,
+    },
+    stage::statistics::DecodeStep,
 };
 use chunking::ChunkCost;
 use layerpool_page_store::{PageFormat, PageKey};

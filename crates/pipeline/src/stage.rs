@@ -8,16 +8,27 @@
 //!
 //! Confirmed pages outlast an incarnation, unless `Begin` returns with another `CacheIdentity` than before.
 
+pub mod coordinator;
+pub mod host;
+pub mod stage_pages;
+pub mod statistics;
+
 use crate::{
-    compute::{Command, ComputeThread, ExecutorId},
-    coordinator::{AUDIT_INTERVAL, Coordinator, CoordinatorCommand},
-    datagram_relay::Acknowledgement,
-    executor::{Submission, WorkInput},
-    frame::{CacheIdentity, Fence, Frame, PageMessage, RestoreResult, Work},
-    link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
+    executor::{
+        Submission, WorkInput,
+        compute::{Command, ComputeThread, ExecutorId},
+    },
+    ring::{
+        datagram_relay::Acknowledgement,
+        frame::{CacheIdentity, Fence, Frame, PageMessage, RestoreResult, Work},
+        link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
+    },
     scheduler::Output,
-    stage_pages::{PageOutcome, StagePages},
-    statistics::Statistics,
+    stage::{
+        coordinator::{AUDIT_INTERVAL, Coordinator, CoordinatorCommand},
+        stage_pages::{PageOutcome, StagePages},
+        statistics::Statistics,
+    },
 };
 use layerpool_transport::Connection;
 use layerpool_types::Chain;

@@ -5,7 +5,7 @@ use super::{
     thread_share::ThreadShare,
     utilization::Utilization,
 };
-use crate::frame::{Work, WorkKind};
+use crate::ring::frame::{Work, WorkKind};
 use std::{
     collections::VecDeque,
     ops::Range,

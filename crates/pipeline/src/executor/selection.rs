@@ -6,8 +6,8 @@
 
 use super::queue::{Job, JobQueue};
 use crate::{
-    frame::{BatchPolicy, WorkKind},
-    prompt_priority::PromptPriority,
+    ring::frame::{BatchPolicy, WorkKind},
+    scheduler::prompt_priority::PromptPriority,
 };
 use layerpool_types::{MAX_PROMPT_TIME_SHARE, ModelProfile};
 use std::ops::Range;

@@ -1,7 +1,7 @@
 //! The rules by which a `JobQueue` selects its steps.
 
 use super::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
-use crate::frame::{BatchPolicy, Timing, Work, WorkKind};
+use crate::ring::frame::{BatchPolicy, Timing, Work, WorkKind};
 use std::time::{Duration, Instant};
 
 const EXPERTS: BatchLimits =

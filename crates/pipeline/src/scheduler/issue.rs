@@ -6,8 +6,8 @@ use super::{
     speculation::MAX_DRAFT_ROWS,
 };
 use crate::{
-    frame::{BatchPolicy, WorkKind},
-    prompt_priority::PromptPriority,
+    ring::frame::{BatchPolicy, WorkKind},
+    scheduler::prompt_priority::PromptPriority,
 };
 use layerpool_types::GenerationRequest;
 use std::time::Instant;

@@ -6,8 +6,8 @@ use super::{
     session::{Session, SessionState},
 };
 use crate::{
-    frame::{PageMessage, RestoreResult, StoreRequest},
-    prefix_cache::{PAGE_LENGTH, PrefixCache},
+    ring::frame::{PageMessage, RestoreResult, StoreRequest},
+    scheduler::prefix_cache::{PAGE_LENGTH, PrefixCache},
 };
 use layerpool_types::{CacheHits, CacheScope, GenerationEvent, WaitReason};
 use std::{collections::VecDeque, time::Instant};

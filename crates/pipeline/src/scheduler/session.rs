@@ -1,7 +1,7 @@
 //! A request while it waits for a slot, and while it holds one.
 
 use super::{Output, RequestId, SchedulerConfig, speculation::Drafter};
-use crate::prefix_cache::PageTable;
+use crate::scheduler::prefix_cache::PageTable;
 use layerpool_types::{CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, count_pages};
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, time::Instant};

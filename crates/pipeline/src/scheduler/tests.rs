@@ -5,8 +5,8 @@ mod durability;
 
 use super::*;
 use crate::{
-    frame::{KeyedPage, RestoreResult},
-    prefix_cache::PAGE_LENGTH,
+    ring::frame::{KeyedPage, RestoreResult},
+    scheduler::prefix_cache::PAGE_LENGTH,
 };
 use layerpool_types::{ContentHash, FinishReason, GenerationError, PAGE_TOKENS, SampledToken};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};

@@ -4,7 +4,7 @@
 //! which `Session::deliver_token` compares with the previous chunk's last sample.
 
 use super::{Scheduler, chunking::choose_chunk_limit, session::Session};
-use crate::frame::WorkKind;
+use crate::ring::frame::WorkKind;
 use std::time::Instant;
 
 /// Fewer drafts are left to decode steps, which do not queue behind prompts.

@@ -1,7 +1,7 @@
 //! KV page allocation for a whole chain. Idle pages form one prefix tree for each cache scope, and are evicted only
 //! when a page is needed.
 
-use crate::frame::{KeyedPage, PageAllocation, PageCopy};
+use crate::ring::frame::{KeyedPage, PageAllocation, PageCopy};
 use layerpool_page_store::PageKey;
 use layerpool_types::PAGE_TOKENS;
 use std::{collections::BTreeSet, ops::Range};

@@ -57,7 +57,7 @@ impl HopHealth {
         let Some(previous) = self.last_sample.replace(sample) else { return };
         let delivered_bits = 8.0 * sample.received_bytes.saturating_sub(previous.received_bytes) as f64;
         // Heartbeats that were delayed arrive together, and each still covers its whole interval.
-        let interval = (sample.time - previous.time).max(crate::heartbeat::HEARTBEAT_INTERVAL);
+        let interval = (sample.time - previous.time).max(crate::ring::heartbeat::HEARTBEAT_INTERVAL);
         self.slow_times.retain(|time| sample.time < *time + SLOW_PERIOD);
         if delivered_bits >= MIN_PATH_BITS_PER_SECOND as f64 * interval.as_secs_f64() {
             self.slow_times.clear();

@@ -4,7 +4,7 @@
 //! session meanwhile. A decode frame has no predecessor in flight, so it may arrive by any path and stages drop
 //! duplicates. A frame that is not acknowledged in time follows on the hop's connection. See `journal/lossy-hops.md`.
 
-use crate::{
+use crate::ring::{
     erasure::{Assembly, Piece, split_message},
     frame::Frame,
     link::{StageAddress, decode_activations, encode_activations},

@@ -3,10 +3,12 @@
 mod relay;
 
 use crate::{
-    chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_estimate},
-    heartbeat::{SILENCE_TIMEOUT, limit_time, read_within},
-    request_server::RouterMessage,
-    retry_drafts::RetryDrafts,
+    ring::heartbeat::{SILENCE_TIMEOUT, limit_time, read_within},
+    routing::{
+        chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_estimate},
+        request_server::RouterMessage,
+        retry_drafts::RetryDrafts,
+    },
     scheduler::{ChainEstimate, find_finish_reason},
 };
 use futures::{StreamExt, stream::FuturesUnordered};

@@ -2,11 +2,13 @@
 //! frames.
 
 use crate::{
-    compute::ComputeThread,
-    datagram_relay::RelaySender,
-    frame::Frame,
-    heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
-    hop_health::{DeliverySample, HopHealth, PADDING_BYTES},
+    executor::compute::ComputeThread,
+    ring::{
+        datagram_relay::RelaySender,
+        frame::Frame,
+        heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
+        hop_health::{DeliverySample, HopHealth, PADDING_BYTES},
+    },
 };
 use layerpool_transport::{ConnectError, Connection, Service, Transport, write_message};
 use layerpool_types::{ChainId, HopFault, NodeId};

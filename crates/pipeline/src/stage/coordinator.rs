@@ -1,7 +1,7 @@
 //! The first stage's part of a chain: connects the scheduler to the requests' event channels.
 
 use crate::{
-    frame::Audit,
+    ring::frame::Audit,
     scheduler::{ChainEstimate, EarlierOutput, Output, RequestId, Scheduler, SchedulerConfig},
 };
 use layerpool_types::{CacheScope, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};

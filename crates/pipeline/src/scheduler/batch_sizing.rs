@@ -5,7 +5,7 @@
 //! minimizes the time in which every session gets one token. A saturated stage exceeds it by one row.
 //! See `journal/batching.md` and `journal/chain-simulation.md`.
 
-use crate::{frame::BatchPolicy, statistics::DecodeStep};
+use crate::{ring::frame::BatchPolicy, stage::statistics::DecodeStep};
 use layerpool_types::{ModelProfile, OPERATIONS_PER_BYTE};
 
 /// The weight of a new sample in the moving averages.
@@ -105,7 +105,7 @@ impl RingTimes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::Timing;
+    use crate::ring::frame::Timing;
 
     #[test]
     fn draft_rows_cost_more_on_slow_links_and_less_on_distant_ones() {

@@ -4,8 +4,8 @@
 //! version, which a stage records before the work that overwrites the page. A copy of any other version is skipped.
 
 use crate::{
-    compute::{Command, ComputeThread, ExecutorId},
-    frame::{KeyedPage, PageAllocation, RestoreResult, StoreRequest},
+    executor::compute::{Command, ComputeThread, ExecutorId},
+    ring::frame::{KeyedPage, PageAllocation, RestoreResult, StoreRequest},
 };
 use futures::{
     FutureExt, StreamExt,

@@ -1,19 +1,24 @@
 //! The stages that run on this node, and the listeners through which peers reach them.
 
 use crate::{
-    compute::{Command, ComputeThread, ExecutorId},
-    coordinator::{Coordinator, CoordinatorCommand},
-    datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
-    executor::{BatchLimits, Executor, StageResources},
-    frame::CacheIdentity,
-    heartbeat::{SILENCE_TIMEOUT, read_within},
-    link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
-    request_server::serve_request,
-    retry_drafts::RetryDrafts,
+    executor::{
+        BatchLimits, Executor, StageResources,
+        compute::{Command, ComputeThread, ExecutorId},
+    },
+    ring::{
+        datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
+        frame::CacheIdentity,
+        heartbeat::{SILENCE_TIMEOUT, read_within},
+        link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
+    },
+    routing::{request_server::serve_request, retry_drafts::RetryDrafts},
     scheduler::SchedulerConfig,
-    stage::{StageChannels, StageCommand, StageDriver, StageStatus},
-    stage_pages::StagePages,
-    statistics::Statistics,
+    stage::{
+        StageChannels, StageCommand, StageDriver, StageStatus,
+        coordinator::{Coordinator, CoordinatorCommand},
+        stage_pages::StagePages,
+        statistics::Statistics,
+    },
 };
 use layerpool_page_store::{PageFormat, PageService};
 use layerpool_transport::{Connection, Service, Transport, write_message};

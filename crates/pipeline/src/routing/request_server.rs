@@ -1,13 +1,17 @@
 //! The first stage's end of a request's connection.
 
 use crate::{
-    coordinator::{Client, CoordinatorCommand},
-    heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
-    host::StageHost,
-    link::StageAddress,
-    retry_drafts::OutputRecorder,
+    ring::{
+        heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
+        link::StageAddress,
+    },
+    routing::retry_drafts::OutputRecorder,
     scheduler::{ChainEstimate, EarlierOutput},
-    stage::StageCommand,
+    stage::{
+        StageCommand,
+        coordinator::{Client, CoordinatorCommand},
+        host::StageHost,
+    },
 };
 use layerpool_transport::{Connection, write_message};
 use layerpool_types::{CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest};

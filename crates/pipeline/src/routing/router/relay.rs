@@ -1,9 +1,11 @@
 //! One request's connections to first stages, and what its client has seen.
 
 use crate::{
-    heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
-    request_server::{RouterMessage, StreamMessage},
-    retry_drafts::OutputRecorder,
+    ring::heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
+    routing::{
+        request_server::{RouterMessage, StreamMessage},
+        retry_drafts::OutputRecorder,
+    },
     scheduler::EarlierOutput,
 };
 use layerpool_transport::{Connection, write_message};

@@ -1,6 +1,6 @@
 //! Chooses among replica chains without the leader, and with no state shared between routers.
 
-use crate::{router::Route, scheduler::ChainEstimate};
+use crate::{routing::router::Route, scheduler::ChainEstimate};
 use layerpool_types::{CacheScope, ContentHash};
 
 /// Chains that are asked for an estimate at once.

@@ -2,7 +2,7 @@
 
 use crate::{
     executor::{Executor, Submission},
-    frame::{Audit, Fence},
+    ring::frame::{Audit, Fence},
 };
 use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa, StageModel};
 use layerpool_platform::ComputeThrottle;

@@ -1,6 +1,6 @@
 //! Accumulates a node's `PipelineCounters`.
 
-use crate::frame::{Timing, Work};
+use crate::ring::frame::{Timing, Work};
 use layerpool_types::{PipelineCounters, TrafficTotals};
 use parking_lot::Mutex;
 use std::time::Duration;

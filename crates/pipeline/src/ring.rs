@@ -1,0 +1,8 @@
+//! The frames of a chain, and the links that carry them from stage to stage.
+
+pub mod datagram_relay;
+pub mod erasure;
+pub mod frame;
+pub mod heartbeat;
+pub mod hop_health;
+pub mod link;

@@ -1,0 +1,6 @@
+//! The path of a request from the client's node to the first stage of a chain.
+
+pub mod chain_selection;
+pub mod request_server;
+pub mod retry_drafts;
+pub mod router;
