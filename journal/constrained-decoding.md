@@ -26,7 +26,8 @@ Forced text is tokenized with the real tokenizer, so that a forced marker is its
 
 One table of delimiters drives the writer, the parser and the grammar of twelve call formats. Two checks keep them in
 step: 1,800 random walks through the masks must parse to valid arguments, and the calls that published templates write
-must be accepted by the grammar.
+must be accepted by the grammar. The walks found that trying only the first eight end markers of a block loses a call
+whose argument quotes more of them. The parser now skips markers inside values.
 
 Qwen3-Coder, GLM and MiniMax write strings without quotes, and llguidance applies patterns and lengths to JSON strings
 only. Translating those keywords again would have duplicated its schema compiler. Such a string is generated with

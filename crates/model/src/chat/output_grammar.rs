@@ -128,7 +128,9 @@ impl GrammarBuilder<'_> {
             Some(separator) if allows_several => format!("({} {call})*", quote_text(separator)),
             _ => String::new(),
         };
-        let [list_start, list_end] = format.list_delimiters.map(quote_text);
+        // Some templates of a family omit the line feeds inside the markers.
+        let [list_start, list_end] =
+            format.list_delimiters.map(|text| quote_text(text) + if text == "\n" { "?" } else { "" });
         let end_marker = quote_text(format.end_marker.unwrap_or_default());
         self.add_rule("", &format!("{list_start} {call} {further_calls} {list_end} {end_marker}"))
     }

@@ -9,8 +9,6 @@ use serde_json::Value;
 
 pub const THINK_START: &str = "<think>";
 pub const THINK_END: &str = "</think>";
-/// An argument may contain the text of an end marker, so a block may end at any of its first few end markers.
-const MAX_END_MARKER_COUNT: usize = 8;
 
 /// Whether the parser needs to see this control token's text.
 pub fn is_output_marker(text: &str) -> bool {
@@ -153,25 +151,20 @@ impl OutputParser {
             State::ToolBlock { calls_start, has_start_marker } => {
                 let parser = self.tool_parser.as_ref()?;
                 let block = &self.buffer[calls_start..];
-                let markers = parser.format.end_marker.into_iter().flat_map(|marker| block.match_indices(marker));
-                let ends = markers.chain(is_final.then_some((block.len(), ""))).take(MAX_END_MARKER_COUNT);
-                let ends: Vec<(usize, usize)> = ends.map(|(offset, marker)| (offset, offset + marker.len())).collect();
-                let parsed = ends.iter().find_map(|&(calls_end, block_end)| {
-                    Some((block_end, parser.parse_block(&block[..calls_end], has_start_marker)?))
-                });
-                match parsed {
-                    Some((block_end, calls)) => {
-                        self.buffer.drain(..calls_start + block_end);
-                        self.follows_marker = true;
-                        events.extend(calls.into_iter().map(|(name, arguments)| OutputEvent::ToolCall {
-                            name,
-                            arguments: Value::Object(arguments).to_string(),
-                        }));
-                    }
-                    None if is_final || ends.len() == MAX_END_MARKER_COUNT => {
-                        events.extend(self.take_prefix(calls_start + ends[0].1).map(OutputEvent::Text));
-                    }
-                    None => return None,
+                let calls_end = parser.find_end_marker(block).or(is_final.then_some(block.len()))?;
+                let calls = parser.parse_block(&block[..calls_end], has_start_marker);
+                // The quotes of a malformed block mean nothing, so it ends at its first marker.
+                let search_start = if calls.is_some() { calls_end } else { 0 };
+                let find_end = |marker: &str| Some(search_start + block[search_start..].find(marker)? + marker.len());
+                let block_end = parser.format.end_marker.and_then(find_end).unwrap_or(block.len());
+                let block_text = self.take_prefix(calls_start + block_end);
+                self.follows_marker = calls.is_some();
+                match calls {
+                    Some(calls) => events.extend(calls.into_iter().map(|(name, arguments)| OutputEvent::ToolCall {
+                        name,
+                        arguments: Value::Object(arguments).to_string(),
+                    })),
+                    None => events.extend(block_text.map(OutputEvent::Text)),
                 }
                 Some(State::Text)
             }

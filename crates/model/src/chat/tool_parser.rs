@@ -28,6 +28,23 @@ impl ToolParser {
         self.schemas.iter().map(|(name, schema)| name.len() + schema.len()).sum()
     }
 
+    /// The offset of the first end marker that is not inside an argument's value.
+    pub fn find_end_marker(&self, block: &str) -> Option<usize> {
+        let marker = self.format.end_marker.filter(|marker| block.contains(marker))?;
+        let [value_start, value_end] =
+            self.format.argument_delimiters.map_or(["\""; 2], |[start, _, end]| [start, end.trim()]);
+        let has_escapes = self.format.argument_delimiters.is_none();
+        let (mut offset, mut is_in_value) = (0, false);
+        while let Some(rest @ [first_byte, ..]) = block.as_bytes().get(offset..) {
+            if !is_in_value && rest.starts_with(marker.as_bytes()) {
+                return Some(offset);
+            }
+            is_in_value ^= rest.starts_with(if is_in_value { value_end } else { value_start }.as_bytes());
+            offset += if has_escapes && *first_byte == b'\\' { 2 } else { 1 };
+        }
+        None
+    }
+
     /// Parses the text between the markers. `None` if any of it is malformed.
     pub fn parse_block(&self, block: &str, has_start_marker: bool) -> Option<Vec<Call>> {
         // Models also write the syntax of a related family.
