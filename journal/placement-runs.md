@@ -49,3 +49,8 @@ The error of the predicted tokens/s against the measured, one fleet at a time on
 
 In the two misses the nodes had measured 34 and 41 GB/s, and then read their weights at 49. A prediction is only as steady as the
 machine: with four fleets at once on one memory bus, errors ranged from -33 to +50%. No figure is from physical machines.
+
+## Runs with observed traffic
+
+`noise --model tiny.gguf --context 512`, one run of a development build on seven cores that other programs kept busy: no replan in 15 minutes, and none of 107 requests
+failed. The chain needed one laptop. The other cases were not repeated.
