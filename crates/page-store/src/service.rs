@@ -135,6 +135,13 @@ impl PageService {
         Ok(PeerClient { connection, generation: self.store.get_generation() })
     }
 
+    /// Waits for a better path to the peer of `client`, and returns a client on that path.
+    pub(crate) fn connect_better_path(&self, client: &PeerClient) -> AbortOnDropHandle<PeerClient> {
+        let (connection, store) = (self.transport.connect_better_path(&client.connection), self.store.clone());
+        let connect = async move { PeerClient { connection: connection.await, generation: store.get_generation() } };
+        AbortOnDropHandle::new(self.network_runtime.spawn(connect))
+    }
+
     async fn maintain_store(self: Arc<Self>) {
         loop {
             self.run_blocking(|store| {
