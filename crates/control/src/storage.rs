@@ -8,10 +8,7 @@ use crate::{
 };
 use layerpool_types::NodeId;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
-use std::{
-    fs::File,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 /// Increment this with every change to the encoding of `Record` or of anything that it contains.
 const FORMAT_VERSION: u32 = 2;
@@ -97,9 +94,7 @@ impl Storage {
         layerpool_platform::write_private_file(&temporary_path, b"")?;
         drop(Database::create(&temporary_path)?);
         std::fs::rename(&temporary_path, &self.path)?;
-        #[cfg(unix)]
-        File::open(self.path.with_file_name("."))?.sync_all()?;
-        Ok(())
+        Ok(layerpool_platform::sync_parent_directory(&self.path)?)
     }
 
     fn read_row(&mut self) -> Result<Option<(u32, Vec<u8>)>, redb::Error> {

@@ -3,6 +3,7 @@
 mod cgroup;
 mod cpu_share;
 mod descriptors;
+mod directory_sync;
 mod heap;
 mod huge_pages;
 mod memory;
@@ -18,6 +19,7 @@ mod throttle;
 
 pub use cpu_share::CpuShareSampler;
 pub use descriptors::raise_descriptor_limit;
+pub use directory_sync::sync_parent_directory;
 pub use heap::release_free_heap;
 pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory};

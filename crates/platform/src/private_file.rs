@@ -12,9 +12,7 @@ pub fn write_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        #[cfg(unix)]
-        fs::File::open(directory)?.sync_all()?;
-        Ok(())
+        crate::sync_parent_directory(path)
     };
     write_file().map_err(|error| attach_path(path, error))
 }

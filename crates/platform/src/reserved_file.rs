@@ -43,9 +43,7 @@ pub fn write_reserved_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
         if has_previous {
             fs::rename(&previous_path, &spare_path)?;
         }
-        #[cfg(unix)]
-        fs::File::open(path.with_file_name("."))?.sync_all()?;
-        Ok(())
+        crate::sync_parent_directory(path)
     };
     exchange_files().map_err(|error| crate::private_file::attach_path(path, error))?;
     _ = create_spare(path);

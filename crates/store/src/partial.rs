@@ -115,9 +115,7 @@ impl PartialShard {
         let publish_file = || {
             self.file.sync_data()?;
             fs::rename(&self.path, &final_path)?;
-            #[cfg(unix)]
-            File::open(final_path.parent().expect("a shard is in a directory"))?.sync_all()?;
-            Ok(())
+            layerpool_platform::sync_parent_directory(&final_path)
         };
         publish_file().map_err(StoreError::for_path(&self.path))?;
         let file =

@@ -358,6 +358,7 @@ fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 /// Makes `socket` send through `interface` even if another one on the same subnet has the better route.
+#[cfg_attr(windows, expect(unused_variables))]
 fn bind_to_interface(socket: SockRef<'_>, interface: &Interface) {
     // Windows already sends through the interface that owns the source address.
     #[cfg(any(target_os = "linux", target_os = "macos"))]
