@@ -15,6 +15,7 @@ mod members;
 mod message;
 mod network;
 mod node;
+mod outages;
 mod reporter;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(not(test), allow(dead_code, reason = "the fuzz target only forms a cluster"))]

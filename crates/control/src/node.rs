@@ -12,6 +12,7 @@ use crate::{
     distribution::{Fetcher, list_tree_children},
     members::{Members, has_same_live_members, list_live_peers},
     message::Message,
+    outages::Outages,
     reporter::{Reporter, STARTUP_PERIOD},
     state::{Entry, Version},
     view::{Exclusion, LocalStatus, build_view},
@@ -54,6 +55,7 @@ pub struct ControlNode {
     fetcher: Fetcher,
     reporter: Reporter,
     answers: RunningAnswers,
+    outages: Outages,
     commands: Commands,
     coordinator: Option<Coordinator>,
     /// The process started from a stored state, and has not met a running leader since.
@@ -77,6 +79,7 @@ impl ControlNode {
             fetcher: Fetcher::new(id, start_id, ChaCha8Rng::from_rng(&mut random)),
             reporter: Reporter::new(id, start_id),
             answers: RunningAnswers::default(),
+            outages: Outages::default(),
             commands: Commands::new(id),
             coordinator: None,
             is_cold_start: !is_new_cluster,
@@ -249,7 +252,7 @@ impl ControlNode {
                 now,
                 unix_seconds,
                 &self.members,
-                &self.answers,
+                (&self.answers, &self.outages),
                 &mut self.consensus,
                 effects,
             );
@@ -259,6 +262,7 @@ impl ControlNode {
             for child in list_tree_children(self.id, &committed, &self.members) {
                 outbox.send_message(child, Message::Announce { version: committed.version });
             }
+            self.outages.record_state(now, &committed);
             effects.committed = Some(committed.clone());
             self.published_view = None;
         }

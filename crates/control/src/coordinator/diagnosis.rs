@@ -6,7 +6,7 @@ use super::{
     hop_faults::HopFaults,
     paths::Paths,
 };
-use crate::answers::RunningAnswers;
+use crate::{answers::RunningAnswers, outages::Outages};
 use layerpool_planner::{Hop, is_over_budget, list_hops};
 use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, HopFault, MAX_DOWNLOAD_COUNT, NodeId};
 use std::{
@@ -70,7 +70,14 @@ impl Diagnoses {
         self.0.get(id)
     }
 
-    pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths, answers: &RunningAnswers) {
+    pub fn update_chains(
+        &mut self,
+        step: &mut Step,
+        health: &mut Health,
+        paths: &Paths,
+        answers: &RunningAnswers,
+        outages: &Outages,
+    ) {
         let state = step.draft.clone();
         let is_committed = |id: &ChainId| state.chains.get_row(id).is_some();
         let ended = self.0.iter().filter(|(id, _)| !is_committed(id)).map(|(_, diagnosis)| diagnosis);
@@ -81,7 +88,9 @@ impl Diagnoses {
         }
         self.0.retain(|id, _| is_committed(id));
         for (id, chain, status) in state.list_chains() {
-            let diagnosis = self.0.entry(id).or_default();
+            let create_diagnosis =
+                || Diagnosis { interruption_time: outages.find_start_time(&id), ..Diagnosis::default() };
+            let diagnosis = self.0.entry(id).or_insert_with(create_diagnosis);
             if diagnosis.phase.replace(status.phase) != Some(status.phase) {
                 (diagnosis.phase_time, diagnosis.progress_time) = (step.now, step.now);
                 if status.phase == ChainPhase::Active {

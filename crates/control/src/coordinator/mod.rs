@@ -27,6 +27,7 @@ use crate::{
     members::{Members, is_alive},
     message::{Command, Message, Outbox},
     node::Effects,
+    outages::Outages,
     state::{State, WorkloadRole},
 };
 use diagnosis::Diagnoses;
@@ -166,7 +167,7 @@ impl Coordinator {
         now: Duration,
         unix_seconds: u64,
         members: &Arc<Members>,
-        answers: &RunningAnswers,
+        (answers, outages): (&RunningAnswers, &Outages),
         consensus: &mut Consensus,
         effects: &mut Effects,
     ) {
@@ -188,7 +189,7 @@ impl Coordinator {
         let keeps_leader = self.planning.is_preparing_change();
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, |node| self.removals.contains_key(node));
         self.health.update_nodes(&mut step);
-        self.diagnoses.update_chains(&mut step, &mut self.health, &self.planning.paths, answers);
+        self.diagnoses.update_chains(&mut step, &mut self.health, &self.planning.paths, answers, outages);
         lifecycle::advance_chains(&mut step, &self.diagnoses);
         self.planning.advance_planning(&mut step, &mut self.health, &self.diagnoses, effects);
 

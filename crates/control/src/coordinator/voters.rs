@@ -76,7 +76,9 @@ impl VoterSelector {
             // A voter keeps its place until its link is measured.
             _ => Suitability::Wired,
         };
-        let candidates = admitted.map(|(node, _)| (rate_node(node), node)).collect();
+        let mut candidates: Vec<_> = admitted.map(|(node, _)| (rate_node(node), node)).collect();
+        // The leader wins ties, so that a smaller voter set causes no election.
+        candidates.sort_by_key(|(_, node)| leader != Some(*node));
         let node_count = step.draft.nodes.iter_rows().len();
         let drawn_node_count = *self.drawn_node_count.get_or_insert(node_count);
         let is_redraw = node_count >= REDRAW_MIN_MEMBER_COUNT.max(REDRAW_GROWTH_FACTOR * drawn_node_count);

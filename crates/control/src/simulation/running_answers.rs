@@ -58,6 +58,24 @@ fn new_leader_knows_the_answers_of_a_first_stage_that_was_the_leader() {
 }
 
 #[test]
+fn new_leader_continues_the_wait_for_a_frozen_stage() {
+    let get_leader = |world: &World| get_machine_index(world.checker.newest.header.leader.unwrap());
+    assert_seeds_pass(8, |seed| {
+        let mut world = World::start_answering(seed, 2);
+        world.get_process(world.list_stage_machines()[seed as usize % 2]).held_inputs = Some(Vec::new());
+        world.run_seconds(15);
+        let leader = get_leader(&world);
+        world.get_process(leader).held_inputs = Some(Vec::new());
+        world.run_seconds(4);
+        world.resume_process(leader);
+        assert_ne!(get_leader(&world), leader, "seed {seed}");
+        let seconds = 19 + world.wait_until(60, |world| world.get_epoch() == 2).as_secs();
+        assert!((35..42).contains(&seconds), "seed {seed}: the repair committed after {seconds} s");
+        Ok(())
+    });
+}
+
+#[test]
 fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
     for (answer_seconds, expected_seconds) in [(8, 0..2), (40, 20..23), (600, 60..63)] {
         let mut world = World::start_answering(1, answer_seconds);
