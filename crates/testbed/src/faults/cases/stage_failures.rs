@@ -16,8 +16,9 @@ use std::time::{Duration, Instant};
 
 /// The limit on detecting a killed stage.
 const DETECTION_SECONDS: f64 = 1.0;
-/// How long a stream may wait for an absent stage that is not replaced.
-const ABSENCE_TIMEOUT_SECONDS: f64 = 60.0;
+/// The leader's documented waits for an exited stage whose repair transfers shards, and for a silent one.
+const EXIT_GRACE_SECONDS: f64 = 10.0;
+const SILENCE_GRACE_SECONDS: f64 = 35.0;
 const TAKEOVER_MARGIN_SECONDS: f64 = 2.0;
 
 /// Fails a first, a middle and a last stage in turn while every slot streams.
@@ -52,6 +53,9 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
         ensure!(open_count == slot_count, "{open_count} streams were open at the fault, expected {slot_count}");
         let failed: Vec<_> = records.iter().filter(|record| record.has_failed()).collect();
         ensure!(failed.len() == affected_slots as usize, "{} streams failed, expected {affected_slots}", failed.len());
+        let answer_seconds = failed.iter().map(|record| fault_time - record.start_time).fold(0.0, f64::max);
+        let grace_seconds = if kind == FaultKind::Kill { EXIT_GRACE_SECONDS } else { SILENCE_GRACE_SECONDS };
+        let error_limit_seconds = limit_seconds + grace_seconds.max(answer_seconds / 2.0) + TAKEOVER_MARGIN_SECONDS;
         for record in &failed {
             let seconds = record.outage_notice_time.unwrap_or(record.end_time) - fault_time;
             ensure!(matches!(record.outcome, Outcome::ErrorEvent(_)), "a stream ended with {:?}", record.outcome);
@@ -60,15 +64,19 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
                 "a stream was told of the outage after {seconds:.2} s, expected {limit_seconds} s at most"
             );
             longest_seconds = longest_seconds.max(seconds);
-            let timeout_time = fault_time + seconds + ABSENCE_TIMEOUT_SECONDS;
-            let decision_time = find_repair_time(harness, &status, &record.node, fault_time)
-                .map_or(timeout_time, |time| time.min(timeout_time));
-            let delay_seconds = record.end_time - decision_time;
+            let repair_time = find_repair_time(harness, &status, &record.node, fault_time);
+            let delay_seconds =
+                record.end_time - repair_time.context("a stream failed, and no repair was committed")?;
             ensure!(
                 delay_seconds <= 1.0,
-                "a stream got its error {delay_seconds:.2} s after the repair or the timeout, expected 1 s at most"
+                "a stream got its error {delay_seconds:.2} s after the repair, expected 1 s at most"
             );
-            latest_error_seconds = latest_error_seconds.max(record.end_time - fault_time);
+            let error_seconds = record.end_time - fault_time;
+            ensure!(
+                error_seconds <= error_limit_seconds,
+                "a stream got its error after {error_seconds:.1} s, expected {error_limit_seconds:.1} s at most"
+            );
+            latest_error_seconds = latest_error_seconds.max(error_seconds);
         }
         (failed_count, untouched_count) = (failed_count + failed.len(), untouched_count + open_count - failed.len());
         harness.undo_fault(fault).await?;
