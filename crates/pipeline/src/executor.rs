@@ -131,10 +131,12 @@ impl Executor {
     }
 
     /// Runs one layer of one batch, or a few background tasks, and sends on the work that has left the stage.
-    pub fn run_step(&mut self, pool: &mut ComputePool) {
+    /// Background tasks get at least `other_stage_time`, the time of the latest step of another stage on this node.
+    pub fn run_step(&mut self, pool: &mut ComputePool, other_stage_time: Duration) {
         if self.has_work() {
             let started_at = Instant::now();
-            self.advance_jobs(pool, started_at).unwrap_or_else(|error| self.report_violation(pool, &error));
+            self.advance_jobs(pool, started_at, other_stage_time)
+                .unwrap_or_else(|error| self.report_violation(pool, &error));
             self.statistics.record_busy_time(started_at.elapsed());
         }
     }
@@ -205,7 +207,12 @@ impl Executor {
         Ok(())
     }
 
-    fn advance_jobs(&mut self, pool: &mut ComputePool, started_at: Instant) -> Result<(), Violation> {
+    fn advance_jobs(
+        &mut self,
+        pool: &mut ComputePool,
+        started_at: Instant,
+        other_stage_time: Duration,
+    ) -> Result<(), Violation> {
         let model = &mut self.resources.model;
         if let Some(segments) = model.poll_background_layer() {
             let batch = self.queue.background_batches.pop().expect("each background layer has a batch");
@@ -232,7 +239,7 @@ impl Executor {
                 model.start_background_layer(pool, batch.layer, segments.collect())?;
             }
             Some(Step::ContinueBackground) => {
-                pool.run_background_tasks(BACKGROUND_POLL_INTERVAL);
+                pool.run_background_tasks(BACKGROUND_POLL_INTERVAL.max(other_stage_time));
                 self.queue.record_prompt_time(started_at.elapsed().as_secs_f32());
             }
             None => {}

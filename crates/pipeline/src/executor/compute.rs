@@ -80,6 +80,7 @@ impl ComputeThread {
 fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_started_at: &Mutex<Option<Instant>>) {
     let mut executors: BTreeMap<ExecutorId, Box<Executor>> = BTreeMap::new();
     let mut throttle = ComputeThrottle::new(pool.get_thread_count());
+    let mut previous_step_time = Duration::ZERO;
     loop {
         if throttle.is_limiting() {
             pool.set_spin_duration(DEFAULT_SPIN_DURATION);
@@ -127,9 +128,11 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
             *step_started_at.lock() = None;
             continue;
         }
+        let has_several_stages = executors.len() > 1;
         for executor in executors.values_mut() {
-            *step_started_at.lock() = Some(Instant::now());
-            executor.run_step(&mut pool);
+            let started_at = *step_started_at.lock().insert(Instant::now());
+            executor.run_step(&mut pool, if has_several_stages { previous_step_time } else { Duration::ZERO });
+            previous_step_time = started_at.elapsed();
         }
     }
 }

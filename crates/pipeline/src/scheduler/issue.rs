@@ -57,7 +57,9 @@ impl Scheduler {
         let positions = session.cached_tokens..session.prompt_length;
         let row_limit = choose_chunk_limit(&self.config, positions, self.count_running() - 1);
         let row_count = choose_chunk_rows(remaining_rows, row_limit);
-        (self.window_row_count + row_count <= self.config.window_rows).then_some((
+        // Room in a full window returns only after a whole trip, so prompts that have chunks in flight leave some.
+        let reserved_rows = if session.in_flight.is_empty() { 0 } else { self.config.chunk_rows };
+        (self.window_row_count + row_count + reserved_rows <= self.config.window_rows).then_some((
             slot,
             row_count,
             remaining_rows - row_count,

@@ -357,13 +357,16 @@ fn the_prompt_with_the_fewest_remaining_rows_is_issued_first() {
 
 #[test]
 fn long_prompt_leaves_a_part_of_the_window_to_others() {
-    let mut chain = MockChain::new(CONFIG);
-    chain.submit_request(0, GenerationRequest::new(vec![0; 300], 1));
-    chain.scheduler.handle_found_pages(0, 0, Instant::now());
-    chain.submit_request(1, GenerationRequest::new(vec![1; 10], 1));
-    chain.collect_outputs();
-    assert_eq!(chain.pending[&0].len(), CONFIG.session_chunk_count);
-    assert_eq!(chain.pending[&1][0].0.kind, WorkKind::Prompt { remaining_rows: 0 });
+    for (window_rows, expected_count) in [(CONFIG.window_rows, CONFIG.session_chunk_count), (2 * CONFIG.chunk_rows, 1)]
+    {
+        let mut chain = MockChain::new(SchedulerConfig { window_rows, ..CONFIG });
+        chain.submit_request(0, GenerationRequest::new(vec![0; 300], 1));
+        chain.scheduler.handle_found_pages(0, 0, Instant::now());
+        chain.submit_request(1, GenerationRequest::new(vec![1; 10], 1));
+        chain.collect_outputs();
+        assert_eq!(chain.pending[&0].len(), expected_count);
+        assert_eq!(chain.pending[&1][0].0.kind, WorkKind::Prompt { remaining_rows: 0 });
+    }
 }
 
 #[test]

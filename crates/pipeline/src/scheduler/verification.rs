@@ -16,6 +16,9 @@ impl Session {
     }
 }
 
+/// The last stage samples every row of a chunk in one step, for which other sessions' decode rows wait.
+const MAX_VERIFIED_ROWS: u32 = 96;
+
 impl Scheduler {
     pub(super) fn issue_verification_chunks(&mut self, now: Instant) {
         for slot in 0..self.slots.len() {
@@ -44,7 +47,8 @@ impl Scheduler {
         let (prompt, drafts) = (&session.request.prompt, &session.stream.draft_tokens);
         let start_position = session.in_flight.back().map_or(session.issued_count, |work| work.end_position);
         let positions = session.prompt_length - 1..prompt.len() + drafts.len();
-        let chunk_rows = choose_chunk_limit(&self.config, positions, self.count_running() - 1) as usize;
+        let chunk_rows =
+            choose_chunk_limit(&self.config, positions, self.count_running() - 1).min(MAX_VERIFIED_ROWS) as usize;
         // Only the first chunk may take the room that prompts need, so that neither starves the other.
         let free_rows = self.config.window_rows.saturating_sub(self.window_row_count) as usize;
         if !session.in_flight.is_empty() && free_rows < chunk_rows + self.config.chunk_rows as usize {
