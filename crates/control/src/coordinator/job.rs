@@ -143,7 +143,9 @@ impl PlanJob {
             .collect();
         let backup_key = ContentHash::hash_value(&(&self.preconditions.chains, declarations));
         let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);
-        let is_outdated = old_key.is_none_or(|key| key != backup_key && !self.is_starting);
+        let awaits_nodes = self.is_starting
+            && inputs.pool.nodes.values().any(|node| !node.is_present || node.speed.and(node.uplink).is_none());
+        let is_outdated = old_key.is_none_or(|key| key != backup_key && !awaits_nodes);
         let is_assessed = is_stable && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
         let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
         let nodes: BTreeSet<NodeId> = stages.map(|stage| stage.node).collect();

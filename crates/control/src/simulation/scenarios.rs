@@ -202,6 +202,19 @@ fn intact_chain_serves_after_a_power_cut_without_a_quorum() {
 }
 
 #[test]
+fn backups_follow_a_plan_that_changes_soon_after_a_power_cut() {
+    let mut world = World::start_serving(4, &WIRED_FLEET, true);
+    let get_backup_key = |world: &World| world.checker.newest.summary.get_row(&()).unwrap().backup_key;
+    let (earlier_key, transfer_count) = (get_backup_key(&world), world.transfer_count);
+    world.kill_processes(0..5);
+    (0..5).for_each(|index| world.start_process(index));
+    world.run_seconds(20);
+    assert_eq!((get_backup_key(&world), world.transfer_count), (earlier_key, transfer_count));
+    world.set_availability(world.find_target(), Availability::Draining);
+    world.wait_until(30, |world| world.get_epoch() == 2 && get_backup_key(world) != earlier_key);
+}
+
+#[test]
 fn recover_restores_service_and_the_lost_voters_can_return() {
     let mut world = World::start_serving(5, &WIRED_FLEET, true);
     assert!(matches!(world.run_request(0, Request::Recover), Err(ControlError::Refused(_))));
