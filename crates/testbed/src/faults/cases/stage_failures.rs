@@ -53,6 +53,8 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
         ensure!(open_count == slot_count, "{open_count} streams were open at the fault, expected {slot_count}");
         let failed: Vec<_> = records.iter().filter(|record| record.has_failed()).collect();
         ensure!(failed.len() == affected_slots as usize, "{} streams failed, expected {affected_slots}", failed.len());
+        // The error can arrive before the recorder's next poll has shown the repair.
+        harness.monitor_nodes(Duration::from_secs(1)).await?;
         let answer_seconds = failed.iter().map(|record| fault_time - record.start_time).fold(0.0, f64::max);
         let grace_seconds = if kind == FaultKind::Kill { EXIT_GRACE_SECONDS } else { SILENCE_GRACE_SECONDS };
         let error_limit_seconds = limit_seconds + grace_seconds.max(answer_seconds / 2.0) + TAKEOVER_MARGIN_SECONDS;
