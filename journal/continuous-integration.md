@@ -34,3 +34,12 @@ already downloaded: 66 s for tools, 268 s for builds and 389 s for tests. Their 
 
 The tokenizer checks had also rebuilt the dependencies twice, because `cargo run -p` selects other features than a
 build of the workspace.
+
+## At commit 1ae760d
+
+A fresh clone passed in 966 s on 32 cores that other work also used, with the system packages and crates already downloaded:
+105 s for tools, 337 s for builds and 524 s for tests. The groups took 487 s (workspace), 229 s (clients) and 524 s (the studio
+and faults), so the studio's 45 s moved to the clients' group.
+
+Only the direct Python dependencies had been pinned. A new release of an indirect one, httpcore2, failed every model download
+in a new virtual environment while all existing ones worked. `constraints.txt` now pins the rest.
