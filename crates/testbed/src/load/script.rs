@@ -4,7 +4,7 @@
 //! Only the text of earlier replies differs between servers; all lengths are equal.
 
 use super::traffic::count_new_prompt_tokens;
-use super::{ChatClient, ChatUser, RequestRecord, TurnKind};
+use super::{ChatClient, ChatUser, RequestRecord, TurnKind, create_message};
 use crate::Endpoint;
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -60,12 +60,13 @@ impl ChatScript {
         new_tokens as f64 / (self.tokens_per_user * self.user_count) as f64
     }
 
-    /// Sends the shared system prompts and each user's first turn. User `i` uses `endpoints[i % endpoints.len()]`.
+    /// Sends each user's system prompts and first turn. User `i` uses `endpoints[i % endpoints.len()]`.
     pub async fn open_conversations(&self, endpoints: &[Endpoint], event_timeout: Duration) -> Result<OpenedScript> {
-        let client = ChatClient::new(&endpoints[0], event_timeout);
-        super::send_system_prompts(&client, self.context_tokens, self.traffic_seed).await?;
         let open_conversation = async |(user_index, endpoint)| {
             let (mut user, client) = (self.create_user(user_index), ChatClient::new(endpoint, event_timeout));
+            for request in self.list_system_prompt_requests(user_index) {
+                client.complete_request(request).await?;
+            }
             let record = client.complete_request(user.create_opening_request()).await?;
             user.user.add_reply(&record.text);
             anyhow::Ok((user, client))
@@ -74,16 +75,30 @@ impl ChatScript {
         Ok(OpenedScript { users })
     }
 
-    /// The timed requests of all users, with placeholders for the replies.
+    /// Requests that cache the system prompts of the timed conversations of `user_index`, in that user's cache scope.
+    /// Servers then compute the same timed tokens whether or not they share their cache between users.
+    fn list_system_prompt_requests(&self, user_index: usize) -> Vec<Value> {
+        let shorten_request = |(_, mut request): (TurnKind, Value)| {
+            request["messages"][1] = create_message("user", "hello");
+            request["max_tokens"] = OPENING_REPLY_TOKENS.into();
+            request
+        };
+        let requests = self.simulate_user_requests(user_index).into_iter();
+        requests.filter(|(kind, _)| *kind == TurnKind::FirstTurn).map(shorten_request).collect()
+    }
+
     fn simulate_requests(&self) -> Vec<(TurnKind, Value)> {
-        let mut requests = Vec::new();
-        for mut user in (0..self.user_count).map(|user_index| self.create_user(user_index)) {
-            user.create_opening_request();
-            user.user.add_reply(&"x".repeat(OPENING_REPLY_TOKENS));
-            while let Some((kind, request)) = user.create_timed_request() {
-                user.user.add_reply(&"x".repeat(get_max_tokens(&request)));
-                requests.push((kind, request));
-            }
+        (0..self.user_count).flat_map(|user_index| self.simulate_user_requests(user_index)).collect()
+    }
+
+    /// The timed requests of `user_index`, with placeholders for the replies.
+    fn simulate_user_requests(&self, user_index: usize) -> Vec<(TurnKind, Value)> {
+        let (mut user, mut requests) = (self.create_user(user_index), Vec::new());
+        user.create_opening_request();
+        user.user.add_reply(&"x".repeat(OPENING_REPLY_TOKENS));
+        while let Some((kind, request)) = user.create_timed_request() {
+            user.user.add_reply(&"x".repeat(get_max_tokens(&request)));
+            requests.push((kind, request));
         }
         requests
     }
