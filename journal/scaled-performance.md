@@ -1,6 +1,6 @@
-# Speed at 1/100 scale, up to commit 4ac58ba
+# Speed at 1/100 scale
 
-These runs preceded [background prefill](background-prefill.md) and [8-bit attention](attention-precision.md).
+Except for [the last section](#with-background-prefill), these runs preceded [background prefill](background-prefill.md) and [8-bit attention](attention-precision.md).
 
 **The main number** is the output tokens per second that each session sees with six requests in flight, counting queueing
 and prefill. The traffic is sampled, multi-turn and uneven: shared system prompts, edits, regenerations and pasted
@@ -264,3 +264,76 @@ repack. The files were made from the publishers' BF16 weights with `llama-quanti
 | granite 1B Q8_0 | 572 (7.8x) | 43 (1.2x) | 302 (2.9x) | 60 (1.9x) |
 
 The cell that misses its target was repeated once, and gave 1.06x.
+
+## With background prefill
+
+The shaped studio on 24 vCPUs of 32-vCPU AMD EPYC VMs with AVX2. Servers alternated with seeds 21 to 23, each run with new data directories.
+`user` now separates cache scopes, so the script caches system prompts for each user before the timing. Uncached tokens then differed by under 1% between builds.
+
+### Commit `fe986aa` against `4ac58ba`
+
+```sh
+sudo testbed bench --model FILE --cores 0-23 --rounds 1 --seed N --servers baseline --baseline-binary EITHER_BUILD \
+  --scenarios chat,decode-one,prefill OPTIONS
+# moe:   --tokens 1440 --decode-tokens 64 --prefill-tokens 1500
+# dense: --tokens 420 --decode-tokens 24 --prefill-tokens 800 --context 2048
+```
+
+| Q8_0 | `moe`, new | `moe`, old | `dense`, new | `dense`, old |
+| --- | --- | --- | --- | --- |
+| Chat, tokens/s per session | 16.8, 12.2, 13.2 | 19.5, 17.7, 12.4 | 3.36, 2.34, 2.35 | none, 2.94, 2.44 |
+| Ratio (goal: 0.95) | **0.86, 0.69**, 1.07 | | none, **0.80**, 0.96 | |
+| p99 gap, ms | 75, 119, 96 | 42, 56, 108 | 365, 577, 620 | none, 373, 591 |
+| p50 TTFT, s | 0.95, 1.18, 1.17 | 1.09, 1.07, 1.45 | 1.65, 1.60, 2.01 | none, 1.78, 1.96 |
+| p95 TTFT, s | 2.1, 6.0, 4.2 | 3.5, 5.2, 6.3 | 5.6, 9.5, 4.9 | none, 8.7, 7.8 |
+| A chat token's computation, ms | 27, 40, 37 | 22, 25, 35 | 219, 309, 342 | none, 235, 312 |
+| Its queueing, ms | 16, 20, 20 | 8, 11, 15 | 14, 19, 18 | none, 13, 18 |
+| Decode, one session, tokens/s | 61, 41, 43 | 57, 53, 40 | 5.7, 4.0, 5.5 | none, 6.4, 5.4 |
+| Prefill, tokens/s | 795, 711, 633 | 743, 657, 512 | 133, 109, 142 | none, 164, 162 |
+| CPU time withheld by the host, s | 2, 4, 1 | 0, 2, 36 | 15, 44, 2 | 0, 1, 5 |
+
+The host slowed by a third during these runs, so they cannot resolve 5%. Every `moe` answer equalled its build's reference. A timeout of 170 s
+was too short for `dense`: it ended the old build's first run before any result, for an unknown reason, and **all three reference checks of the new build**.
+
+**`moe` misses the goal.** Its tokens queue longer in every pair, and also on the quieter host below. A lone token takes the same computation
+(14.7 and 14.8 ms in the first pair), so attention at short contexts is an unlikely cause. The scheduling of prompts beside decode rows is the
+likely one, since first tokens mostly come sooner. No run isolated it, or page storage.
+
+### Commit `e85218b` against llama.cpp RPC and the `baseline` tag
+
+The peer is Debian's llama.cpp, with its CPU backends rebuilt with `-DGGML_LLAMAFILE=ON` for the fast prefill kernels.
+
+```sh
+sudo testbed bench --model moe.gguf --cores 0-23 --rounds 1 --seed N --scenarios chat --tokens 600 \
+  --servers SERVER [--peer-directory LLAMA_CPP/bin] [--baseline-binary FILE]
+```
+
+| `moe` Q8_0, 10 to 12 requests | layerpool | llama.cpp RPC | `baseline` |
+| --- | --- | --- | --- |
+| Chat, tokens/s per session | 15.7, 15.6, 17.2 | 1.94, 1.86, 1.97 | 13.9, 13.7 |
+| layerpool's ratio (goal for RPC: 10) | | **8.1, 8.4, 8.7** | 1.13, 1.14 |
+| p99 gap, ms | 77, 79, 81 | 4,050, 3,260, 3,350 | 96, 99 |
+| p50 TTFT, s | 1.35, 0.77, 0.88 | 9.3, 4.7, 10.2 | 1.00, 0.89 |
+| p95 TTFT, s | 1.6, 2.2, 1.8 | 9.3, 12.5, 10.2 | 1.9, 2.2 |
+| A token's computation, ms | 25, 25, 24 | | 42, 44 |
+| Its queueing, ms | 16, 18, 14 | | 7, 8 |
+| CPU time withheld by the host, s | 3, 14, 3 | 0, 0, 0 | 0, 29 |
+
+Both builds' answers equalled their references. The peer computed up to 5% more prompt tokens. The benchmark's time limit ended the baseline's third run.
+
+### One stage of real layers, by thread count
+
+One run at `e85218b`:
+
+```sh
+cargo build --release -p layerpool-engine --example benchmark
+target/release/examples/benchmark --model synthetic:studio,layers=4 --threads 1,2,4,8,16,32 --sessions 1 --prefill 512
+```
+
+| Threads | 1 | 2 | 4 | 8 | 16 | 32 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Decode, tokens/s | 6.8 | 12.4 | 21.8 | 26.0 | 35.7 | 36.7 |
+| GB/s | 18 | 33 | 58 | 69 | 95 | 98 |
+| % of a plain read by as many threads | 63 | 63 | 64 | 70 | 94 | 90 |
+| Prefill, tokens/s | 47.5 | 93.2 | 188 | 348 | 582 | 860 |
+| GOP/s | 152 | 298 | 600 | 1,115 | 1,864 | 2,752 |
