@@ -95,6 +95,6 @@ the day; `docs/` has the current ones.
 - [The testbed: cleanup, shaping and traffic](testbed.md)
 - [A fair benchmark, against llama.cpp and at real size](benchmark.md)
 - [Workloads on scaled-down models](scaled-workloads.md)
-- [Speed at 1/100 scale, up to commit 4ac58ba](scaled-performance.md)
+- [Speed at 1/100 scale](scaled-performance.md)
 - [Checking the promises on real processes](fault-checks.md)
 - [The time of CI](continuous-integration.md)
