@@ -297,7 +297,8 @@ was too short for `dense`: it ended the old build's first run before any result,
 
 **`moe` misses the goal.** Its tokens queue longer in every pair, and also on the quieter host below. A lone token takes the same computation
 (14.7 and 14.8 ms in the first pair), so attention at short contexts is an unlikely cause. The scheduling of prompts beside decode rows is the
-likely one, since first tokens mostly come sooner. No run isolated it, or page storage.
+likely one: first tokens mostly come sooner. At `4ac58ba` prompts got 0.3 times the decode time for each row of the batch limit, up to 1. Their last 256 rows
+always get 1 at `fe986aa`, and all rows since `c14b218`. No run isolated it, or page storage.
 
 ### Commit `e85218b` against llama.cpp RPC and the `baseline` tag
 
