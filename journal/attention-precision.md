@@ -46,8 +46,8 @@ Perplexity over 8,000 tokens of two texts (licences; design notes), with the `ev
 
 | Model | Licences | Notes |
 | --- | --- | --- |
-| SmolLM2-135M-Instruct | 12.204, 12.204 | 46.353, 46.367 |
-| granite-3.1-1b-a400m-instruct | 1.5882, 1.5927 | 30.056, 30.033 |
+| SmolLM2-135M-Instruct | 12.204, 12.208 | 46.353, 46.386 |
+| granite-3.1-1b-a400m-instruct | 1.5882, 1.5879 | 30.056, 30.000 |
 
 The price shows on random data, where all the weight is in distant chunks: the relative error of a result rose from under 0.1% to 3.1%.
 That test's bound rose with it.
@@ -58,7 +58,7 @@ One Zen 5 core on cold pages, in GOP/s, medians of three alternating runs:
 | --- | --- | --- |
 | 12 heads of 128, 16k positions: prefill | 305, 498 | 143, 160 |
 | The same: decode | 282, 417 | 140, 157 |
-| DeepSeek's 128 heads, 8k positions: decode | 323, 512 | 138, 165 |
+| DeepSeek's 128 heads, 8k positions: decode, before its residuals | 323, 512 | 138, 165 |
 | 12 heads of 64: decode at 320 positions; at 1,024 | 211, **109**; 230, **184** | 107, **79**; 119, 104 |
 
 We had computed 1.75 times for prefill and got 1.6. The products now run at their peak, and take only 58% of the time. AVX2 needs two multiplications for an 8-bit product, so it

@@ -11,6 +11,9 @@ pub const OPERATIONS_PER_BYTE: f32 = 25.0;
 
 const MIN_CHUNK_ROWS: u32 = 4;
 
+/// Shorter chunks multiply the reads of a prompt, in time that other sessions would have used.
+const MIN_SHARED_CHUNK_ROWS: u32 = 64;
+
 /// The time of the slowest stage, as a multiple of the mean.
 const STAGE_IMBALANCE: f32 = 1.5;
 
@@ -70,7 +73,8 @@ impl ChunkCost {
             let pass_count = chunk_count * chunk_interval / (1.0 - load) + stage_count - 1.0;
             pass_count * self.estimate_time(row_count / chunk_count, mean_position)
         };
-        let shorten_limit = |rows: &u32| Some(rows * 3 / 4).filter(|&rows| rows >= MIN_CHUNK_ROWS);
+        let min_rows = if other_session_count == 0 { MIN_CHUNK_ROWS } else { MIN_SHARED_CHUNK_ROWS };
+        let shorten_limit = |rows: &u32| Some(rows * 3 / 4).filter(|&rows| rows >= min_rows);
         std::iter::successors(Some(max_rows), shorten_limit)
             .min_by(|&left, &right| estimate_time(left).total_cmp(&estimate_time(right)))
             .expect("`max_rows` is a candidate")

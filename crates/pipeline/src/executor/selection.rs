@@ -12,6 +12,8 @@ use crate::{
 use layerpool_types::{MAX_PROMPT_TIME_SHARE, ModelProfile};
 use std::ops::Range;
 
+const MIN_BACKGROUND_TIME_SHARE: f32 = 0.3;
+
 /// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
 #[derive(Clone, Copy)]
 pub struct BatchLimits {
@@ -19,11 +21,17 @@ pub struct BatchLimits {
     pub decode_rows: u32,
     pub runs_prompts_in_background: bool,
     pub thread_count: usize,
+    /// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own.
+    pub prompt_time_share: f32,
 }
 
 impl BatchLimits {
-    pub fn from_profile(profile: &ModelProfile, slot_count: u32, thread_count: usize) -> Self {
+    pub fn from_profile(profile: &ModelProfile, slot_count: u32, stage_count: usize, thread_count: usize) -> Self {
+        // With more stages than sessions, background prompts have idle time anyway.
+        let background_share =
+            (slot_count as f32 / stage_count as f32).clamp(MIN_BACKGROUND_TIME_SHARE, MAX_PROMPT_TIME_SHARE);
         Self {
+            prompt_time_share: if profile.expert_count > 0 { background_share } else { MAX_PROMPT_TIME_SHARE },
             prompt_rows: profile.get_max_prompt_rows(slot_count),
             decode_rows: profile.get_max_decode_rows(slot_count),
             runs_prompts_in_background: profile.expert_count > 0,
@@ -132,7 +140,7 @@ impl JobQueue {
         // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
         let accumulated_layer_count =
             if self.limits.runs_prompts_in_background { 1.0 } else { self.layers.len() as f32 / 2.0 };
-        let earned_seconds = (MAX_PROMPT_TIME_SHARE - background_share) * decode_seconds;
+        let earned_seconds = (self.limits.prompt_time_share - background_share).max(0.0) * decode_seconds;
         let credit_limit = earned_seconds * accumulated_layer_count;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
     }

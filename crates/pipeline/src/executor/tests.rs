@@ -4,8 +4,13 @@ use super::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
 use crate::ring::frame::{BatchPolicy, Timing, Work, WorkKind};
 use std::time::{Duration, Instant};
 
-const EXPERTS: BatchLimits =
-    BatchLimits { prompt_rows: 100, decode_rows: 4, runs_prompts_in_background: true, thread_count: 1 };
+const EXPERTS: BatchLimits = BatchLimits {
+    prompt_rows: 100,
+    decode_rows: 4,
+    runs_prompts_in_background: true,
+    thread_count: 1,
+    prompt_time_share: 1.0,
+};
 const DENSE: BatchLimits = BatchLimits { runs_prompts_in_background: false, ..EXPERTS };
 const CAPACITY: RowCapacity = RowCapacity { foreground_rows: 132, background_rows: 132 };
 const LAYER_TIME: Duration = Duration::from_millis(10);
@@ -151,11 +156,13 @@ fn a_dense_chunk_joins_decode_rows_once_they_have_earned_it_credit() {
 }
 
 #[test]
-fn a_background_chunk_gets_as_much_time_as_the_decode_rows() {
-    let mut stage = TestStage::new(1, EXPERTS);
-    stage.push_chunk(0, 100, 5000);
-    let share = stage.measure_prompt_share(|_| LAYER_TIME);
-    assert!((share - 1.0).abs() < 0.05, "{share}");
+fn a_background_chunk_gets_its_share_of_the_time() {
+    for prompt_time_share in [0.3, 1.0] {
+        let mut stage = TestStage::new(1, BatchLimits { prompt_time_share, ..EXPERTS });
+        stage.push_chunk(0, 100, 5000);
+        let share = stage.measure_prompt_share(|_| LAYER_TIME);
+        assert!((share - prompt_time_share).abs() < 0.05, "{share}");
+    }
 }
 
 #[test]

@@ -37,7 +37,7 @@ mod tests {
     #[test]
     fn a_short_prompt_is_split_only_for_idle_stages() {
         assert_eq!(choose_rows(50, 20, 0), 4);
-        assert_eq!([choose_rows(50, 1, 0), choose_rows(50, 6, 5), choose_rows(50, 6, 50)], [50; 3]);
+        assert_eq!([choose_rows(50, 1, 0), choose_rows(50, 20, 1), choose_rows(50, 6, 50)], [50; 3]);
     }
 
     #[test]
