@@ -36,6 +36,7 @@ the day; `docs/` has the current ones.
 - [Streams that outlast an outage](resumed-streams.md)
 - [Fault runs before streams could outlast an outage](fault-runs.md)
 - [Batching and prompt chunks](batching.md)
+- [Prompts in the background](background-prefill.md)
 - [A chain in virtual time, and the scheduling policy that it selected](chain-simulation.md)
 - [Waiting between tokens, and why a layer was slower in a chain](waiting.md)
 - [Decode frames on lossy hops](lossy-hops.md)
