@@ -48,10 +48,24 @@ By themselves, in simulation: sharing threads gains 2 to 13%, batching at a satu
 by [8-bit attention](attention-precision.md) and longer chunks together. On AVX2, where attention gains little, they were 8% slower, and chat gained nothing: the stages are bound by arithmetic.
 
 **The time share is a real trade.** A share of 1 instead of 0.3 to 0.6 costs 1 to 7% of the rate (14% in the Q4_K_M run), and brings the longest first token of the headline runs back to
-about the old one. We chose it because people notice that wait. It also costs on `moe`, whose queueing grew from 5 to 8 ms with no earlier first token, and on twenty stages, where prompts have idle time
-anyway. A share that follows the chunk's length would probably spare both, and was not tried.
+about the old one. We chose it because people notice that wait. It also costs on `moe`, whose queueing grew from 5 to 8 ms with no earlier first token.
+A share that follows the chunk's length would probably avoid that, and was not tried.
 
-On twenty stages the median first token at first doubled to 21 s. A document's chunks filled the window, and room returned only after their whole trip. Prompts now leave one chunk of it free.
+## Twenty stages
+
+The whole model, six requests, one run each:
+
+| | Tokens/s | Median first token, s |
+| --- | --- | --- |
+| 4ac58ba | 1.25 | 10.2 |
+| The first background policy (not checked against the reference) | 1.40 | 9.8 |
+| The policy tuned on six stages (c14b218) | 1.25 | 20.7 |
+| Prompts leave one chunk of the window free (3ae3425) | 1.18 | 23.9 |
+| **A share of slots per stage, at least 0.3, and chunks of 64 rows or more beside other sessions** (5811a0e) | 1.40 | 16.9 |
+
+We guessed that a document's chunks filled the window and so delayed short prompts. **That was wrong:** reserving room gained nothing. With more stages than
+sessions, prompts have idle time anyway, so the smaller share restored the rate. The median first token is still later than it was, and its cause is not isolated.
+The six-machine runs above were not repeated after these two commits.
 
 ## What would come next
 

@@ -14,7 +14,7 @@ the Q4_K_M figures are the fairer ones; no other build was tried. Q4_K_M files c
 Figures are for commit `55df319` on cloud VMs, unless labelled. A cell lists alternating runs with different seeds. The runs
 are short, about a dozen requests, and start with six prompts at once.
 
-![The main number of layerpool as a multiple of llama.cpp RPC's](../docs/images/speedup.svg)
+![The main number of layerpool as a multiple of llama.cpp RPC's](speedup.svg)
 
 ## Separate machines
 
