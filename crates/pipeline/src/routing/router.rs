@@ -128,7 +128,7 @@ impl Router {
         let mut relay = Relay::new(request, client, self.retry_drafts.start_recording(request));
         let (mut tables, mut has_reported_wait) = (self.table.clone(), false);
         let arrival_time = Instant::now();
-        let mut loading_seen_at = arrival_time;
+        let (mut loading_seen_at, mut outage_seen_at) = (arrival_time, arrival_time);
         loop {
             let Err(error) = self.run_attempt(model, &mut relay).await else { return Ok(()) };
             if let Some(chain) = relay.chain.filter(|_| !relay.output.tokens.is_empty()) {
@@ -156,10 +156,16 @@ impl Router {
                 true => waiting_since.elapsed() < chain.get_outage_timeout(),
                 false => chain.broken_since.is_some_and(|start| start.elapsed() < ABSENCE_TIMEOUT),
             };
-            let is_unavailable = loading_seen_at.max(waiting_since).elapsed() > UNAVAILABLE_TIMEOUT
-                && !table.resumable_chains.iter().any(may_return);
+            let awaits_chain = table.resumable_chains.iter().any(may_return);
+            if awaits_chain {
+                outage_seen_at = Instant::now();
+            }
+            // A chain that has just returned gets a full timeout, since the last attempt may have preceded its return.
+            let has_intact_chain = list_routes(&table, model).iter().any(|route| !route.is_broken);
+            let timeout_start = if has_intact_chain { outage_seen_at } else { arrival_time };
+            let is_unavailable =
+                !awaits_chain && timeout_start.max(loading_seen_at).max(waiting_since).elapsed() > UNAVAILABLE_TIMEOUT;
             if is_unavailable || waiting_since.elapsed() > LOADING_TIMEOUT {
-                let has_intact_chain = list_routes(&table, model).iter().any(|route| !route.is_broken);
                 let reason =
                     if has_intact_chain { "this node cannot reach a linked chain" } else { &table.explanation };
                 return Err(GenerationError::Unavailable(reason.into()));

@@ -149,3 +149,32 @@ async fn partial_page_on_disk_holds_nothing_of_the_scope_that_used_its_memory_be
     }
     assert!(stored_pages[0] == stored_pages[1]);
 }
+
+/// No stage runs, so every attempt fails at once, like one that began just before the chain's return.
+#[tokio::test(start_paused = true)]
+async fn waiting_request_keeps_trying_a_chain_that_has_returned() {
+    for (has_returned, expected_seconds) in [(true, 44..46), (false, 60..61)] {
+        let transport = create_loopback_cluster(1).await.remove(0);
+        let chain = Chain { epoch: 1, model: MODEL_HASH, slot_count: 1, context_tokens: 64, stages: Vec::new() };
+        let (chain, first_node, start_time) = (chain.compute_id(), NodeId([9; 32]), tokio::time::Instant::now());
+        let build_table = |is_broken: bool| RoutingTable {
+            routes: vec![Route { chain, model: MODEL_HASH, first_node, is_broken }],
+            resumable_chains: vec![ResumableChain {
+                chain,
+                first_node,
+                broken_since: is_broken.then_some(start_time),
+                has_absent_node: is_broken,
+            }],
+            ..RoutingTable::default()
+        };
+        let table = watch::Sender::new(build_table(true));
+        let request = make_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 10, 5);
+        let mut events = Router::new(transport, table.subscribe()).start_request(MODEL_HASH, request);
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        table.send_replace(build_table(!has_returned));
+        let event = events.recv().await;
+        assert!(matches!(event, Some(GenerationEvent::Failed(GenerationError::Unavailable(_)))), "{event:?}");
+        let seconds = start_time.elapsed().as_secs();
+        assert!(expected_seconds.contains(&seconds), "failed after {seconds} s, expected {expected_seconds:?}");
+    }
+}
