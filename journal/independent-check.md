@@ -201,3 +201,51 @@ Neither was as strict as before.
   one phase for the previous one's deaths. But a returned node that stayed listed as dead used to fail the next phase if it was sampled, and the
   new wait allowed that for 240 s, where 1,000 nodes need 10. The limit is now 20 s from the return. Logs of nodes that a phase
   has touched remain exempt until that phase ends, as their status was before.
+
+## The check after stored pages, resumed streams and keys
+
+A further model-made check used a new client, which is not in the repository. Each node had its own network namespace, a size-limited
+disk, one to three threads and random kernels. The binaries had the development profile, and the machine was overloaded until the last runs.
+
+| | |
+| --- | --- |
+| Requests | All four protocols, streamed and whole; follow-ups, edits, simultaneous equal prompts, cancellations and seeded retries; penalties, log-probabilities, schemas and forced tools. Most contexts exceeded 768 tokens |
+| Models | `sparse`, `moe` with 6 layers and `tiny` with 12; in the first row below also SmolLM2-135M |
+| Faults | SIGKILL, SIGTERM, one or repeated freezes, a kill of all nodes, partitions, inbound loss, 20% loss, loss of large packets or of UDP, TCP resets; old, empty and full disks; flipped, truncated, swapped and deleted page files |
+| Changes | `drain`, `pause`, `memory`, `model set`, `cache clear`, `keys revoke`, one user filling all slots, an upgrade from 4ac58ba |
+| Checks | The six promises; keep-alives; recovery; no failed stream without an unplanned fault or under a plan that stayed; no hit from another scope or after `cache clear`; no prompt on a disk; disk budgets; revoked keys; no leaked request |
+
+| Commit | Seeds | Faults (overlapping) | Requests | Compared | Tokens | Resumed | Preempted | Retries | Wrong or truncated |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a6936f5 to f67b8c1 | 21101 to 21111 | 266 (70) | 3,300 | 2,874 | 410,571 | 332 | 30 | 293 | 0 |
+| b71f342 | 21201 to 21203 | 122 (36) | 2,188 | 2,063 | 290,887 | 196 | 15 | 163 | 0 |
+
+At b71f342, 10 of 11 scripted cases passed with seed 21300, and `short-cut-off` failed. `testbed faults` with seed 212000 ran 41 faults and
+4,190 requests. In one of its four clusters a remounted disk image returned I/O errors. The likely cause is the second client, which had
+just copied the mount namespace and so kept the shut-down file system alive. After the last fix below, that cluster's seed passed,
+and `short-cut-off`, `short-pause` and `stored-pages` passed. The second client was not run again.
+
+| Finding | Why no test saw it | Fix |
+| --- | --- | --- |
+| An upgraded cluster kept the stored model profile in every later plan. At real size it would charge 169 MB of scratch memory for 380 MB, and never use long chunks | The fixtures had a dense model, whose profile is unchanged | Nodes commit the profile that they compute, and an undercounted chain is replaced. Budgets of 122.3 MB kept four slots, and 121.1 MB kept three |
+| A new leader restarted the 35 s wait for a frozen stage, or dropped it if that was the first stage. The simulator repaired after 52 s or 19 s | `paused-stage` accepted the streams' own timeout, and passed with no repair in 64 s | Every node records when a chain broke |
+| A voter set that shrank could exclude the leader, which caused an election within that wait | It cost only an election before | The leader wins ties |
+| `stored-pages` had 384 of 473 tokens cached after the loss of a stage. By the code, backups were not reassigned within 120 s of a power cut, even for a new plan | It depends on the cuts | They are, once every node is back and measured. The case then passed with the same seed |
+| A request that had waited over 15 s for a broken chain got `not_serving` as the chain returned | The chain must return during a failing attempt | It gets another 15 s |
+
+These remain:
+
+- A node that starts from a disk that predates a revocation accepted the key for about 50 ms, until it heard from a member.
+- Status warns of a peer's earlier wire version for two minutes after that peer's upgrade.
+- A stage that exits is awaited for only 10 s while its answers are under 20 s old, so a restart of 30 s fails them. That is documented.
+- Anonymous memory reached the budget plus 32 MB with `sparse`, and plus 40 MB with SmolLM2. The fixed overhead is 64 MiB, but the campaign allows 30 MB.
+
+Not run: real-size layers, separate machines, shaped links with the second client, and the share link's scopes. The second client's comparison was not tested with a planted defect.
+
+| Changed test | As strict as before? |
+| --- | --- |
+| `killed-stage`, `paused-stage`, `cut-off-stage` | No. The notice kept its 1 s and 6 s, but the error could take 67 s with no repair. They now require the repair, and the error within the detection limit, the documented wait and 2 s |
+| The ring's restart test | Yes: the exact continuation after each stage's restart, and a miss on swapped pages |
+| The simulator's drain timeouts | Yes, with the new limits |
+| `busy-session`; the wait in `testbed scale` | Yes; stricter |
+| `many_large_bodies_fit_the_fixed_overhead` | Stricter. The budget plus the overhead is 87 MB, and the initial size plus the overhead was 93 MB |
