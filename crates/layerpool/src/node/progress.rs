@@ -78,6 +78,11 @@ impl LoadProgress {
         reports.into_iter().find_map(|(id, progress)| (id == chain).then_some(progress))
     }
 
+    pub fn is_own_load_pending(&self, chain: ChainId) -> bool {
+        let reports = self.reports.borrow();
+        matches!(reports.get(&chain), None | Some(ChainReport::Fetching { .. } | ChainReport::Loading { .. }))
+    }
+
     fn list_own_progress(&self) -> ProgressReports {
         let describe_report = |(&id, report): (&ChainId, &ChainReport)| {
             let (activity, done_bytes, total_bytes) = match *report {

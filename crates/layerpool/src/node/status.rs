@@ -44,7 +44,12 @@ impl StatusBuilder {
         let download = self.shards.get_download_shortfall().filter(|_| view.requested_workload.is_none());
         let model_preparation = self.shards.find_model_preparation(&members, &names);
         let chains: Vec<_> = describe_chains(false);
-        let (state, explanation) = describe_state(&view, &chains, model_preparation.as_ref());
+        let (state, explanation) = match describe_state(&view, &chains, model_preparation.as_ref()) {
+            (api::ClusterState::Serving, _) if self.is_reload_required(&view) => {
+                (api::ClusterState::Loading, format!("Reloading plan {}", view.active_epoch))
+            }
+            description => description,
+        };
         let member_statuses = describe_members(&view, &members, &names);
         api::ClusterStatus {
             cluster_id: self.context.transport.get_cluster_id().to_string(),
@@ -106,6 +111,14 @@ impl StatusBuilder {
             chains: plan.chains.iter().map(|chain| describe_created(chain)).collect(),
         });
         plans.collect()
+    }
+
+    /// After this node's restart, the committed state lists its chains as intact until the leader has its report.
+    fn is_reload_required(&self, view: &ControlView) -> bool {
+        view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken).all(|chain| {
+            chain.chain.stages.iter().any(|stage| stage.node == self.context.get_id())
+                && self.progress.is_own_load_pending(chain.id)
+        })
     }
 
     fn describe_current_chain(&self, view: &ChainView, members: &MemberMap, names: &DisplayNames) -> api::ChainStatus {
