@@ -29,6 +29,8 @@ enum Command {
     Durability(commands::durability::DurabilityOptions),
     /// Send the next turn of a long conversation to a cluster that is already running, and time it
     FollowUp(commands::durability::FollowUpOptions),
+    /// Time how streams of a cluster that is already running resume after a fault on this machine
+    Outage(commands::durability::OutageOptions),
     /// Inject random faults under load, and check the record against the promises
     Faults(commands::faults::FaultsOptions),
     /// Compare measured link rates with shaped ones, and count the probes of an idle cluster
@@ -61,6 +63,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Failover(options) => commands::failover::run_failover(options).await,
         Command::Durability(options) => commands::durability::run_durability(options).await,
         Command::FollowUp(options) => commands::durability::run_follow_up(options).await,
+        Command::Outage(options) => commands::durability::run_outage(options).await,
         Command::Faults(options) => commands::faults::run_faults(options),
         Command::Links(options) => commands::links::run_links(options).await,
         Command::Scale(options) => commands::scale::run_scale(options).await,

@@ -1,13 +1,14 @@
-//! `testbed durability` and `testbed follow-up`.
+//! `testbed durability`, `testbed follow-up` and `testbed outage`.
 
 use super::{DeploymentOptions, RemoteOptions};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use layerpool_testbed::durability::{
-    Conversation, Experiment, STEP_TIMEOUT, Scenario, ScenarioSizes, wait_until_copied,
+    Conversation, Experiment, STEP_TIMEOUT, Scenario, ScenarioSizes, complete_streams, describe_resumption,
+    start_streams, wait_until_copied,
 };
-use layerpool_testbed::load::{ChatClient, write_json_lines};
-use layerpool_testbed::{Cluster, run_to_completion, wait_until};
+use layerpool_testbed::load::{ChatClient, get_unix_time, write_json_lines};
+use layerpool_testbed::{Cluster, Endpoint, run_to_completion, wait_until};
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -43,6 +44,24 @@ pub struct FollowUpOptions {
     eviction_tokens: usize,
 }
 
+#[derive(clap::Args)]
+pub struct OutageOptions {
+    #[command(flatten)]
+    remote: RemoteOptions,
+    /// A shell command that freezes or kills a node of this machine, and exits once it has resumed or started it again
+    #[arg(long, value_name = "COMMAND")]
+    fault_command: String,
+    /// The answers, for `layerpool reference --check`
+    #[arg(long = "record", value_name = "FILE")]
+    record_path: PathBuf,
+    /// The number of simultaneous answers
+    #[arg(long = "streams", value_name = "N", default_value_t = 6)]
+    stream_count: usize,
+    /// The length of each answer
+    #[arg(long, value_name = "N", default_value_t = 200)]
+    answer_tokens: usize,
+}
+
 pub async fn run_durability(options: DurabilityOptions) -> Result<()> {
     let (testbed, cluster_options) = (options.deployment.create_testbed()?, &options.deployment.cluster);
     let model_argument = format!("--model={}", cluster_options.model);
@@ -73,9 +92,7 @@ pub async fn run_durability(options: DurabilityOptions) -> Result<()> {
 pub async fn run_follow_up(options: FollowUpOptions) -> Result<()> {
     const FILLER_BYTES: usize = 4000;
     let endpoints = options.remote.resolve_endpoints()?;
-    for endpoint in &endpoints {
-        wait_until("every node is healthy", STEP_TIMEOUT, async || endpoint.check_health().await).await?;
-    }
+    wait_until_healthy(&endpoints).await?;
     let client = ChatClient::new(&endpoints[0], STEP_TIMEOUT);
     let filler_bytes = FILLER_BYTES.min(options.prompt_tokens).max(1);
     for _ in 0..options.eviction_tokens.div_ceil(filler_bytes) {
@@ -98,4 +115,29 @@ pub async fn run_follow_up(options: FollowUpOptions) -> Result<()> {
         conversation.describe_last_turn().context("the answer has no text")?
     );
     wait_until_copied(&endpoints).await
+}
+
+/// Requests go to the first address. The fault starts as soon as every stream has a token, and the stage counts as back
+/// once the command has exited and all given nodes are healthy.
+pub async fn run_outage(options: OutageOptions) -> Result<()> {
+    let endpoints = options.remote.resolve_endpoints()?;
+    wait_until_healthy(&endpoints).await?;
+    let seeds = Vec::from_iter((0..options.stream_count).map(|_| rand::random::<u32>() / 2));
+    let streams = start_streams(&endpoints[0], &seeds, options.answer_tokens).await?;
+    let status = Command::new("sh").args(["-c", &options.fault_command]).status()?;
+    ensure!(status.success(), "--fault-command ended with {status}");
+    let exit_time = get_unix_time();
+    wait_until_healthy(&endpoints).await?;
+    let return_time = get_unix_time();
+    let records = complete_streams(streams, exit_time).await?;
+    println!("every node was healthy {:.2} s after the command", return_time - exit_time);
+    println!("{}", describe_resumption(&records, return_time));
+    write_json_lines(&options.record_path, &records)
+}
+
+async fn wait_until_healthy(endpoints: &[Endpoint]) -> Result<()> {
+    for endpoint in endpoints {
+        wait_until("every node is healthy", STEP_TIMEOUT, async || endpoint.check_health().await).await?;
+    }
+    Ok(())
 }

@@ -1,33 +1,73 @@
 //! What running requests lose when a stage fails.
 
-use super::{Experiment, Scenario};
+use super::{Experiment, Scenario, complete_streams, describe_resumption, start_streams};
 use crate::load::{Outcome, get_unix_time};
 use anyhow::{Context, Result, ensure};
 use std::time::Duration;
 use tokio::time::sleep;
 
-const FREEZE_DURATION: Duration = Duration::from_secs(30);
-
 impl Experiment<'_> {
-    pub(super) async fn time_outage(&mut self, scenario: Scenario) -> Result<()> {
-        let stage = self.select_stage().await?;
-        let mut streams = self.start_streams(self.cluster.options.session_count, self.sizes.answer_tokens).await?;
-        streams[0].wait_for_chunks(self.sizes.answer_tokens / 4).await?;
-        if scenario == Scenario::Freeze {
-            self.cluster.nodes[stage].pause_process()?;
-            sleep(FREEZE_DURATION).await;
-            self.cluster.nodes[stage].resume_process()?;
-        } else {
-            self.restart_nodes([stage]).await?;
+    pub(super) async fn time_outages(&mut self, scenario: Scenario) -> Result<()> {
+        let status = self.wait_until_serving().await?;
+        let stages = &status.list_serving_chains().next().context("no chain serves")?.stages;
+        let first_index = self.cluster.find_node(&stages[0].node)?;
+        for (stage_index, stage) in stages.iter().enumerate() {
+            let description = self.time_outage(scenario, self.cluster.find_node(&stage.node)?, first_index).await?;
+            println!("stage {stage_index}: {description}");
         }
-        let (return_time, stream_count, mut delays) = (get_unix_time(), streams.len(), Vec::new());
-        for stream in streams {
-            let record = stream.record.await?;
-            delays.extend(record.measure_resumption(return_time).filter(|_| !record.has_failed()));
-            self.records.push(record);
-        }
-        println!("{} of {stream_count} streams continued, {delays:.2?} s after the stage was back", delays.len());
         Ok(())
+    }
+
+    /// Node `first_index` runs the first stage.
+    async fn time_outage(&mut self, scenario: Scenario, node_index: usize, first_index: usize) -> Result<String> {
+        let first_endpoint = self.cluster.nodes[first_index].endpoint.clone();
+        let fetch_computed_count =
+            async || anyhow::Ok(first_endpoint.fetch_status().await?.local.cache.hits.computed_tokens);
+        let (initial_count, seeds) =
+            (fetch_computed_count().await?, self.draw_seeds(self.cluster.options.session_count));
+        let client_node = self.cluster.nodes.get(usize::from(node_index == 0)).context("the fleet has one machine")?;
+        let streams = start_streams(&client_node.endpoint, &seeds, self.sizes.answer_tokens).await?;
+        let (node, duration) = (&mut self.cluster.nodes[node_index], Duration::from_secs(self.sizes.outage_seconds));
+        if scenario == Scenario::Freeze {
+            node.pause_process()?;
+            sleep(duration).await;
+            node.resume_process()?;
+        } else {
+            node.kill_process();
+            sleep(duration).await;
+            self.restart_nodes([]).await?;
+        }
+        let return_time = get_unix_time();
+        let records = complete_streams(streams, return_time).await?;
+        let prompt_tokens: u64 =
+            records.iter().filter_map(|record| Some(record.usage?.prompt_tokens - record.usage?.cached_tokens)).sum();
+        let is_counter_reset = scenario == Scenario::Restart && node_index == first_index;
+        let row_count =
+            fetch_computed_count().await? - if is_counter_reset { 0 } else { initial_count + prompt_tokens };
+        let description = describe_resumption(&records, return_time);
+        self.records.extend(records);
+        Ok(format!("{description}; their next tokens took {row_count} rows"))
+    }
+
+    pub(super) async fn time_drain(&mut self) -> Result<()> {
+        let stage = self.select_stage().await?;
+        let request = self.create_request(100, self.sizes.answer_tokens);
+        let mut stream = self.open_stream(request);
+        stream.wait_for_chunks(1).await?;
+        let start_time = get_unix_time();
+        self.cluster.nodes[stage].run_cli(&["drain"])?;
+        let drain_seconds = get_unix_time() - start_time;
+        // The command returns when the machine may be switched off.
+        self.cluster.nodes[stage].kill_process();
+        let record = complete_streams(vec![stream], start_time).await?.remove(0);
+        let epoch = self.wait_until_serving().await?.epoch;
+        ensure!(Some(epoch) > record.get_epoch(), "epoch {epoch} still serves after the drain");
+        println!(
+            "the answer completed {:.1} s after the start of the drain, which took {drain_seconds:.1} s",
+            record.end_time - start_time
+        );
+        self.records.push(record);
+        self.restart_nodes([]).await.map(drop)
     }
 
     pub(super) async fn time_interrupted_prefill(&mut self) -> Result<()> {

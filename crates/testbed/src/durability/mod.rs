@@ -4,15 +4,17 @@ mod conversation;
 mod follow_ups;
 mod interruptions;
 mod sharing;
+mod streams;
 
 pub use conversation::{Conversation, wait_until_copied};
+pub use streams::{complete_streams, describe_resumption, start_streams};
 
-use crate::load::{ChatClient, RequestRecord, create_single_turn_request};
+use crate::load::{ChatClient, RequestRecord};
 use crate::{Cluster, status::ClusterStatus};
 use anyhow::{Context, Result};
 use serde_json::Value;
 use std::time::Duration;
-use tokio::{sync::watch, task::JoinHandle};
+use streams::{OpenStream, create_checked_request};
 
 /// Above a cold prefill or a load of real-size layers on one core.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -23,14 +25,16 @@ pub enum Scenario {
     FollowUps,
     /// Simultaneous requests with one prefix
     SharedPrefix,
-    /// A stage is frozen for 30 s while every slot streams
+    /// Each stage in turn is frozen as soon as every slot streams
     Freeze,
-    /// A stage restarts while every slot streams
+    /// Each stage in turn is killed as soon as every slot streams
     Restart,
     /// A stage restarts in the middle of a prefill
     InterruptedPrefill,
     /// The chain is replaced in the middle of an answer, which is then retried. Needs a spare
     Retry,
+    /// A stage is drained at the start of an answer. Needs a spare
+    Drain,
     /// One user holds every slot, and another asks one line
     Preemption,
     /// 40 people with long conversations, a few far busier than the rest
@@ -45,29 +49,20 @@ pub struct ScenarioSizes {
     /// The length of a long answer
     #[arg(long, value_name = "N", default_value_t = 400)]
     pub answer_tokens: usize,
+    /// How long a frozen or killed stage stays away
+    #[arg(long = "outage", value_name = "SECONDS", default_value_t = 30)]
+    pub outage_seconds: u64,
     /// The requests of the working day
     #[arg(long = "turns", value_name = "N", default_value_t = 400)]
     pub turn_count: usize,
 }
 
-/// All clients use the first node, which only the restart of all nodes touches.
+/// Clients use the first node, unless that is the one to fail.
 pub struct Experiment<'a> {
     cluster: &'a mut Cluster,
     sizes: ScenarioSizes,
     last_seed: u32,
     records: Vec<RequestRecord>,
-}
-
-struct OpenStream {
-    client: ChatClient,
-    chunk_count: watch::Receiver<usize>,
-    record: JoinHandle<RequestRecord>,
-}
-
-impl OpenStream {
-    async fn wait_for_chunks(&mut self, count: usize) -> Result<()> {
-        self.chunk_count.wait_for(|&received| received >= count).await.map(drop).context("a stream ended early")
-    }
 }
 
 impl<'a> Experiment<'a> {
@@ -80,9 +75,10 @@ impl<'a> Experiment<'a> {
         match scenario {
             Scenario::FollowUps => self.time_follow_ups().await,
             Scenario::SharedPrefix => self.time_shared_prefix().await,
-            Scenario::Freeze | Scenario::Restart => self.time_outage(scenario).await,
+            Scenario::Freeze | Scenario::Restart => self.time_outages(scenario).await,
             Scenario::InterruptedPrefill => self.time_interrupted_prefill().await,
             Scenario::Retry => self.time_retry().await,
+            Scenario::Drain => self.time_drain().await,
             Scenario::Preemption => self.time_preemption().await,
             Scenario::WorkingDay => self.run_working_day().await,
         }
@@ -108,9 +104,7 @@ impl<'a> Experiment<'a> {
     }
 
     fn create_request(&mut self, prompt_bytes: usize, max_tokens: usize) -> Value {
-        let mut request = create_single_turn_request(prompt_bytes, max_tokens, self.draw_seed());
-        request["logprobs"] = true.into();
-        request
+        create_checked_request(prompt_bytes, max_tokens, self.draw_seed())
     }
 
     /// Returns the time to the first token.
@@ -121,23 +115,11 @@ impl<'a> Experiment<'a> {
     }
 
     fn open_stream(&self, request: Value) -> OpenStream {
-        let (client, (sender, chunk_count)) = (self.create_client(), watch::channel(0));
-        let task_client = client.clone();
-        let record = tokio::spawn(async move {
-            task_client.observe_request(request, |record| _ = sender.send_replace(record.chunk_times.len())).await
-        });
-        OpenStream { client, chunk_count, record }
+        OpenStream::send_request(&self.cluster.nodes[0].endpoint, request)
     }
 
-    /// Returns once every stream has delivered a token.
-    async fn start_streams(&mut self, stream_count: u32, max_tokens: usize) -> Result<Vec<OpenStream>> {
-        let mut streams = Vec::new();
-        for index in 0..stream_count as usize {
-            let request = self.create_request(100 + 11 * index, max_tokens);
-            streams.push(self.open_stream(request));
-        }
-        futures::future::try_join_all(streams.iter_mut().map(|stream| stream.wait_for_chunks(1))).await?;
-        Ok(streams)
+    fn draw_seeds(&mut self, count: u32) -> Vec<u32> {
+        (0..count).map(|_| self.draw_seed()).collect()
     }
 
     async fn wait_until_serving(&mut self) -> Result<ClusterStatus> {

@@ -1,6 +1,6 @@
 //! Requests that share a prefix, and users who share the slots.
 
-use super::Experiment;
+use super::{Experiment, start_streams};
 use anyhow::Result;
 use futures::future::try_join_all;
 
@@ -37,7 +37,8 @@ impl Experiment<'_> {
         for (stream_count, max_tokens) in
             [(slot_count - 1, context_tokens), (slot_count, context_tokens / 2), (slot_count, context_tokens)]
         {
-            let streams = self.start_streams(stream_count, max_tokens).await?;
+            let seeds = self.draw_seeds(stream_count);
+            let streams = start_streams(&self.cluster.nodes[0].endpoint, &seeds, max_tokens).await?;
             println!(
                 "{stream_count} streams of max_tokens {max_tokens}: first token after {:.2?} s",
                 self.time_questions().await?
