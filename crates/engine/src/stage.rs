@@ -113,6 +113,10 @@ impl StageModel {
         self.cache.lock().geometry.count_page_bytes()
     }
 
+    pub fn build_row_layout(&self) -> crate::KvRowLayout {
+        crate::KvRowLayout::new(self.cache.lock().geometry)
+    }
+
     pub fn access_page(&mut self, page: u32, access: crate::PageAccess) -> Result<(), EngineError> {
         self.cache.lock().access_page(page as usize, access)
     }

@@ -35,6 +35,10 @@ impl Index {
         self.files.len()
     }
 
+    pub fn find_file_bytes(&self, id: FileId) -> Option<u64> {
+        self.files.get(&id).map(|entry| entry.byte_count)
+    }
+
     pub fn insert_file(&mut self, id: FileId, byte_count: u64, used_at: SystemTime) {
         self.revision += 1;
         self.insert_entry(id, FileEntry { byte_count, used_at, revision: self.revision });

@@ -55,6 +55,13 @@ impl PageKey {
         Self { chained_hash: blake3::keyed_hash(&self.chained_hash, bytemuck::cast_slice(tokens)).into(), ..*self }
     }
 
+    /// The key of a segment: the last rows of `tokens`, which begin the page that follows this page. Segments are
+    /// short-lived, and have another format tag so that no other node copies them.
+    pub fn derive_segment(&self, tokens: &[u32]) -> Self {
+        let chained_hash = blake3::derive_key("layerpool page segment", &self.derive_child(tokens).chained_hash);
+        Self { format_tag: self.format_tag.map(|byte| !byte), chained_hash }
+    }
+
     pub(crate) fn derive_name(&self) -> PageName {
         let hash = blake3::derive_key("layerpool page name", &self.chained_hash);
         PageName { format_tag: self.format_tag, hash: std::array::from_fn(|index| hash[index]) }

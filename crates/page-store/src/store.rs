@@ -22,7 +22,7 @@ pub const EXPIRY_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Bounds the index, which takes about 200 bytes of memory for each file.
 const MAX_FILE_COUNT: usize = 100_000;
 
-/// Every method but `get_status`, `get_generation` and `set_capacity` may block.
+/// Every method but `get_status`, `get_generation`, `has_budget` and `set_capacity` may block.
 pub struct PageStore {
     directory: PathBuf,
     /// Held while files are created or deleted, and taken before `index`.
@@ -30,6 +30,7 @@ pub struct PageStore {
     /// Never held during I/O, so that a slow disk delays no lookup.
     index: Mutex<Index>,
     generation: AtomicU64,
+    budget_bytes: AtomicU64,
     capacity_bytes: AtomicU64,
     used_bytes: AtomicU64,
     written_bytes: AtomicU64,
@@ -38,7 +39,6 @@ pub struct PageStore {
 
 #[derive(Default)]
 struct WriterState {
-    budget_bytes: u64,
     unsynced_files: Vec<FileId>,
 }
 
@@ -58,6 +58,7 @@ impl PageStore {
             writer: Mutex::default(),
             index: Mutex::default(),
             generation: generations.max().unwrap_or(0).into(),
+            budget_bytes: 0.into(),
             capacity_bytes: u64::MAX.into(),
             used_bytes: 0.into(),
             written_bytes: 0.into(),
@@ -106,9 +107,14 @@ impl PageStore {
 
     /// Returns once the pages occupy at most `budget_bytes`.
     pub fn set_budget(&self, budget_bytes: u64) {
-        let mut writer = self.writer.lock();
-        writer.budget_bytes = budget_bytes;
+        let writer = self.writer.lock();
+        self.budget_bytes.store(budget_bytes, Relaxed);
         self.evict_while(&writer, |index, _| index.get_used_bytes() > budget_bytes);
+    }
+
+    /// Whether the whole budget could hold `byte_count`.
+    pub fn has_budget(&self, byte_count: u64) -> bool {
+        byte_count <= self.budget_bytes.load(Relaxed)
     }
 
     /// Sets the size beyond which more pages are of little use. It applies from the next write, so a node that has
@@ -145,6 +151,19 @@ impl PageStore {
             missing_layers.push(layer);
         }
         missing_layers
+    }
+
+    /// Decrypts what `write_page` has stored for exactly these `layers`, if that has at most `max_bytes`.
+    pub fn read_segment(&self, key: &PageKey, layers: Range<u32>, max_bytes: usize) -> Option<Vec<u8>> {
+        let id = FileId::new(key.derive_name(), layers.clone());
+        let byte_count = layers.len() * id.compute_layer_bytes(self.lock_index().find_file_bytes(id)?)?;
+        let mut bytes = (byte_count <= max_bytes).then(|| vec![0; byte_count])?;
+        self.read_page(key, layers, &mut bytes).is_empty().then_some(bytes)
+    }
+
+    pub fn delete_segments(&self, keys: &[PageKey], layers: Range<u32>) {
+        let writer = self.writer.lock();
+        keys.iter().for_each(|key| self.delete_file(&writer, FileId::new(key.derive_name(), layers.clone())));
     }
 
     /// Deletes the pages that have expired at `now`, and those for which other programs have left no room.
@@ -253,8 +272,8 @@ impl PageStore {
         true
     }
 
-    fn compute_limit(&self, writer: &WriterState) -> u64 {
-        writer.budget_bytes.min(self.capacity_bytes.load(Relaxed)).min(self.measure_space_limit())
+    fn compute_limit(&self, _writer: &WriterState) -> u64 {
+        self.budget_bytes.load(Relaxed).min(self.capacity_bytes.load(Relaxed)).min(self.measure_space_limit())
     }
 
     /// Pages never take more than half of the space that would be free without them.

@@ -16,7 +16,7 @@ use crate::{
         frame::{Audit, Completion, Fence, Frame, Work},
         link::FrameSender,
     },
-    stage::statistics::Statistics,
+    stage::{stage_pages::PageWriter, statistics::Statistics},
 };
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Sampler, Segment, StageModel};
 use layerpool_types::{Chain, SampledToken};
@@ -78,6 +78,7 @@ pub struct Executor {
     slots: Vec<Slot>,
     queue: JobQueue,
     outbound: FrameSender,
+    page_writer: PageWriter,
     violations: mpsc::UnboundedSender<(Fence, String)>,
     statistics: Arc<Statistics>,
 }
@@ -88,7 +89,7 @@ impl Executor {
         chain: Arc<Chain>,
         stage_index: usize,
         batch_limits: BatchLimits,
-        outbound: FrameSender,
+        (outbound, page_writer): (FrameSender, PageWriter),
         violations: mpsc::UnboundedSender<(Fence, String)>,
         statistics: Arc<Statistics>,
     ) -> Self {
@@ -106,6 +107,7 @@ impl Executor {
             fence: None,
             slots: Vec::new(),
             outbound,
+            page_writer,
             violations,
             statistics,
         }
@@ -264,6 +266,7 @@ impl Executor {
     fn finish_layer(&mut self, pool: &mut ComputePool, batch: &Batch) -> Result<(), Violation> {
         let jobs = self.queue.finish_layer(batch);
         let fence = self.fence.expect("jobs exist only under a fence");
+        jobs.iter().for_each(|job| self.page_writer.store_work(&mut self.resources.model, fence, &job.work));
         if batch.layer + 1 == self.chain.get_layer_count() {
             return self.complete_jobs(pool, fence, jobs);
         }

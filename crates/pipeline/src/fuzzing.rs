@@ -3,7 +3,10 @@
 use crate::{
     ring::{
         erasure::{Assembly, Piece, split_message},
-        frame::{Completion, Fence, Frame, PageAllocation, PageMessage, SessionSetup, Timing, Work, WorkKind},
+        frame::{
+            Completion, Fence, Frame, PageAllocation, PageMessage, RestoreRequest, SessionSetup, StoreRequest, Timing,
+            Work, WorkKind,
+        },
         link::{LinkMessage, read_frames, write_frame},
     },
     routing::request_server::{RouterMessage, StreamMessage},
@@ -29,7 +32,12 @@ fn list_streams() -> Vec<Vec<u8>> {
     let fence = Fence { chain: ChainId { epoch: 1, hash: ContentHash([1; 32]) }, incarnation: 2 };
     let allocation = PageAllocation { page: 5, version: 1 };
     let key = PageFormat { model: fence.chain.hash, numerics_version: 1 }.derive_root_key(Default::default());
-    let restore = PageMessage::Restore { slot: 1, pages: vec![(allocation, key)], page_timeout: Default::default() };
+    let restore = PageMessage::Restore(RestoreRequest {
+        slot: 1,
+        pages: vec![(allocation, key)],
+        segment_keys: vec![(0, vec![key])],
+        page_timeout: Default::default(),
+    });
     let work = Work {
         slot: 1,
         start_position: 32,
@@ -43,6 +51,10 @@ fn list_streams() -> Vec<Vec<u8>> {
         })),
         new_pages: vec![4, 5],
         allocations: vec![allocation],
+        store_request: Some(Box::new(StoreRequest {
+            segment: Some(((allocation, key), 32..33)),
+            ..Default::default()
+        })),
         next_layer: 8,
         timing: Timing::default(),
     };

@@ -13,6 +13,7 @@ pub mod prompt_priority;
 mod reuse;
 mod session;
 mod speculation;
+mod storage;
 mod verification;
 
 pub use progress::PromptCost;
@@ -249,7 +250,6 @@ impl Scheduler {
             &prompt[..work.end_position.min(session.issued_count)],
             *conversation_key,
         );
-        self.outputs.extend(session.build_store_message(&self.cache, now).map(Output::Pages));
         if work.end_position <= session.prompt_length {
             self.report_progress(slot as usize, now);
         }
@@ -308,6 +308,7 @@ impl Scheduler {
             session_setup,
             new_pages: session.table.pages[session.announced_page_count..].to_vec(),
             allocations: std::mem::take(&mut session.table.allocations),
+            store_request: session.build_work_store_request(&self.cache, now).map(Box::new),
             next_layer: 0,
             timing: Timing::default(),
         };

@@ -20,7 +20,7 @@ use crate::{
     },
     ring::{
         datagram_relay::Acknowledgement,
-        frame::{CacheIdentity, Fence, Frame, PageMessage, RestoreResult, Work},
+        frame::{CacheIdentity, Fence, Frame, PageMessage, RestoreRequest, RestoreResult, Work},
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
     },
     scheduler::Output,
@@ -150,12 +150,12 @@ impl StageDriver {
                     self.submit_work(work, WorkInput::Tokens(tokens), Instant::now());
                 }
                 Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
-                Output::Pages(message @ PageMessage::Restore { slot, .. }) => {
+                Output::Pages(message @ PageMessage::Restore(RestoreRequest { slot, .. })) => {
                     self.handle_page_message(message);
                     self.send_page_message(PageMessage::Restored(RestoreResult {
                         slot,
                         page_count: u32::MAX,
-                        remote_page_count: 0,
+                        ..RestoreResult::default()
                     }));
                 }
                 Output::Pages(message) => self.handle_page_message(message),
@@ -167,16 +167,14 @@ impl StageDriver {
     }
 
     fn submit_work(&self, work: Work, input: WorkInput, received_at: Instant) {
-        self.pages.prepare_pages(&work.allocations);
+        self.pages.prepare_pages(self.fence, &work.allocations);
         self.compute.send_command(Command::Submit(self.executor_id, Submission { work, input, received_at }));
     }
 
     fn handle_page_message(&mut self, message: PageMessage) {
         match &message {
-            PageMessage::Store(request) => self.pages.store_pages(request),
-            PageMessage::Restore { slot, pages, page_timeout } => {
-                self.pages.start_restore(*slot, pages.clone(), *page_timeout)
-            }
+            PageMessage::Store(request) => self.pages.writer.store_pages(request),
+            PageMessage::Restore(request) => self.pages.start_restore(request.clone()),
             PageMessage::Restored(result) => return self.pages.finish_restore(*result),
         }
         if self.address.stage_index + 1 < self.chain.stages.len() {

@@ -38,6 +38,7 @@ impl TestStage {
             session_setup: None,
             new_pages: Vec::new(),
             allocations: Vec::new(),
+            store_request: None,
             next_layer: 0,
             timing: Timing::default(),
         };

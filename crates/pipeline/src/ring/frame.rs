@@ -3,7 +3,7 @@
 use layerpool_page_store::PageKey;
 use layerpool_types::{ChainId, SampledToken, SamplingParameters};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 /// Ties a frame to one chain and to one uninterrupted period of its ring. A stage drops frames with any other fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ pub struct Work {
     pub new_pages: Vec<u32>,
     /// Those of `new_pages` that no longer hold what they held before.
     pub allocations: Vec<PageAllocation>,
+    /// Each stage stores this once it has computed the work.
+    pub store_request: Option<Box<StoreRequest>>,
     /// The layer that these rows enter next. Only running a layer increments it.
     pub next_layer: u32,
     pub timing: Timing,
@@ -181,20 +183,19 @@ pub type KeyedPage = (PageAllocation, PageKey);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PageMessage {
     Store(StoreRequest),
-    /// Each stage passes this on at once, so that all read in parallel, for at most `page_timeout` a page.
-    Restore {
-        slot: u32,
-        pages: Vec<KeyedPage>,
-        page_timeout: Duration,
-    },
+    /// Each stage passes this on at once, so that all read in parallel.
+    Restore(RestoreRequest),
     /// Follows `Restore`. Each stage holds it until its own reading has ended.
     Restored(RestoreResult),
 }
 
-/// Consecutive confirmed pages of one session, which each stage writes behind.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Consecutive pages of one session.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreRequest {
     pub pages: Vec<KeyedPage>,
+    /// These rows of the page after `pages`.
+    pub segment: Option<(KeyedPage, Range<u32>)>,
+    pub obsolete_segments: Vec<PageKey>,
     /// The index of `pages[0]` in the session's page table.
     pub first_index: u32,
     /// The session found earlier pages in a cache.
@@ -203,11 +204,29 @@ pub struct StoreRequest {
     pub session_age: Duration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+impl StoreRequest {
+    pub fn has_effect(&self) -> bool {
+        !self.pages.is_empty() || self.segment.is_some() || !self.obsolete_segments.is_empty()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreRequest {
+    pub slot: u32,
+    pub pages: Vec<KeyedPage>,
+    /// Indexes in `pages`, each with the keys of the segments that end after 1, 2, 3 and more rows of that page.
+    pub segment_keys: Vec<(u32, Vec<PageKey>)>,
+    /// The longest time for reading one page.
+    pub page_timeout: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreResult {
     pub slot: u32,
     /// The leading pages that every stage has in memory.
     pub page_count: u32,
+    /// The rows of the next page that every stage has read from segments.
+    pub segment_row_count: u32,
     /// The most pages that a stage has read from other nodes.
     pub remote_page_count: u32,
 }
@@ -215,7 +234,8 @@ pub struct RestoreResult {
 impl RestoreResult {
     pub fn combine_with(self, other: Self) -> Self {
         let remote_page_count = self.remote_page_count.max(other.remote_page_count);
-        Self { page_count: self.page_count.min(other.page_count), remote_page_count, ..self }
+        let shorter = std::cmp::min_by_key(self, other, |result| (result.page_count, result.segment_row_count));
+        Self { remote_page_count, ..shorter }
     }
 }
 

@@ -8,6 +8,7 @@ use super::{
     session::{EarlierOutput, ExitReason, Session, WaitingRequest, count_reserved_pages, get_owner},
     speculation::Drafter,
 };
+use crate::ring::frame::PageMessage;
 use layerpool_types::{GenerationError, GenerationEvent, GenerationRequest, WaitReason, count_pages};
 use std::{cmp::Reverse, time::Instant};
 
@@ -103,7 +104,8 @@ impl Scheduler {
         let mut has_released = false;
         for slot in 0..self.slots.len() {
             let Some(mut session) = self.slots[slot].take_if(|session| session.can_release()) else { continue };
-            self.outputs.extend(session.build_store_message(&self.cache, now).map(Output::Pages));
+            let store_request = session.build_final_store_request(&self.cache, now);
+            self.outputs.extend(store_request.map(PageMessage::Store).map(Output::Pages));
             self.recent_conversations.record_session(&session);
             self.cache.release_table(&mut session.table);
             match session.exit_reason {

@@ -1,10 +1,10 @@
 //! KV page allocation for a whole chain. Idle pages form one prefix tree for each cache scope, and are evicted only
 //! when a page is needed.
 
-use crate::ring::frame::{KeyedPage, PageAllocation, PageCopy};
+use crate::ring::frame::{PageAllocation, PageCopy};
 use layerpool_page_store::PageKey;
 use layerpool_types::PAGE_TOKENS;
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 pub const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 
@@ -148,13 +148,8 @@ impl PrefixCache {
         self.derive_page_key(table.pages.last().copied(), table)
     }
 
-    /// The pages at `indexes` of `table` must be confirmed.
-    pub fn list_keyed_pages(&self, table: &PageTable, indexes: Range<usize>) -> Vec<KeyedPage> {
-        let describe_page = |&index: &u32| {
-            let page = &self.pages[index as usize];
-            (PageAllocation { page: index, version: page.version }, page.derive_key())
-        };
-        table.pages[indexes].iter().map(describe_page).collect()
+    pub fn get_allocation(&self, table: &PageTable, index: usize) -> PageAllocation {
+        PageAllocation { page: table.pages[index], version: self.pages[table.pages[index] as usize].version }
     }
 
     /// Empties `table`. No work of the session may be in flight.

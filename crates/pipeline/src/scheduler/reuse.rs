@@ -1,59 +1,78 @@
-//! Where a session's prefix comes from: memory, another session that is computing it, or stored pages. Also tells the
-//! stages which pages to store.
+//! Where a session's prefix comes from: memory, another session that is computing it, or stored pages.
 
 use super::{
     Output, Scheduler,
     session::{Session, SessionState},
 };
 use crate::{
-    ring::frame::{PageMessage, RestoreResult, StoreRequest},
-    scheduler::prefix_cache::{PAGE_LENGTH, PrefixCache},
+    ring::frame::{PageMessage, RestoreRequest, RestoreResult},
+    scheduler::prefix_cache::PAGE_LENGTH,
 };
 use layerpool_types::{CacheHits, CacheScope, GenerationEvent, WaitReason};
 use std::{collections::VecDeque, time::Instant};
 
 const MAX_CONVERSATION_COUNT: usize = 1024;
+/// The last pages of an interrupted stream that a stage may have only as segments. Accepted drafts can fill a page
+/// that is stored only with the next work.
+const SEGMENTED_PAGE_COUNT: usize = 2;
 
 impl Scheduler {
     /// Answers `Output::FindPages`.
     pub fn handle_found_pages(&mut self, slot: u32, stored_count: usize, now: Instant) {
-        let preparing_count =
-            self.slots.iter().flatten().filter(|session| session.state != SessionState::Running).count();
         let Some(session) =
-            self.slots[slot as usize].as_mut().filter(|session| session.state == SessionState::FindingPages)
+            self.slots[slot as usize].as_ref().filter(|session| session.state == SessionState::FindingPages)
         else {
             return;
         };
-        let (start, first_page) = (session.table.confirmed_count, session.table.pages.len());
-        let token_count = start + stored_count;
+        let token_count = session.table.confirmed_count + stored_count;
         let (cached_count, _) = self.cache.find_prefix(session.table.root_key, session.get_cacheable_tokens());
         if token_count <= cached_count || session.exit_reason.is_some() {
             self.start_running(slot as usize, now);
         } else {
-            session.state = SessionState::ReadingPages { token_count };
-            let mut key = self.cache.get_last_key(&session.table);
-            self.cache.extend_table(&mut session.table, token_count);
-            let keys = session.request.prompt[start..token_count].chunks(PAGE_LENGTH).map(|tokens| {
-                key = key.derive_child(tokens);
-                key
-            });
-            let pages = std::mem::take(&mut session.table.allocations).into_iter().zip(keys).collect();
-            // Sessions that read at once share the disk, as they would share the processors.
-            let page_timeout = self.prefill_rate.estimate_duration(start..token_count) * preparing_count as u32
-                / (session.table.pages.len() - first_page) as u32;
-            self.outputs.extend([
-                Output::Event(session.stream.id, GenerationEvent::Waiting(WaitReason::ReadingPages)),
-                Output::Pages(PageMessage::Restore { slot, pages, page_timeout }),
-            ]);
+            self.start_reading(slot, token_count);
         }
         self.advance_sessions(now);
+    }
+
+    /// Asks the stages for the pages between the session's table and `token_count`.
+    fn start_reading(&mut self, slot: u32, token_count: usize) {
+        let preparing_count =
+            self.slots.iter().flatten().filter(|session| session.state != SessionState::Running).count()
+                + self.urgent_requests.len();
+        let session = self.slots[slot as usize].as_mut().expect("the slot is occupied");
+        session.state = SessionState::ReadingPages { token_count };
+        let (start, mut key) = (session.table.confirmed_count, self.cache.get_last_key(&session.table));
+        self.cache.extend_table(&mut session.table, token_count);
+        let allocations = std::mem::take(&mut session.table.allocations);
+        // Sessions that read at once share the disk, as they would share the processors.
+        let page_timeout =
+            self.prefill_rate.estimate_duration(start..token_count) * preparing_count as u32 / allocations.len() as u32;
+        let mut request = RestoreRequest { slot, pages: Vec::new(), segment_keys: Vec::new(), page_timeout };
+        for (index, tokens) in session.request.prompt[start..token_count].chunks(PAGE_LENGTH).enumerate() {
+            if session.has_output() && index + SEGMENTED_PAGE_COUNT >= allocations.len() {
+                let lengths = 1..=tokens.len().min(PAGE_LENGTH - 1);
+                let keys = Vec::from_iter(lengths.map(|length| key.derive_segment(&tokens[..length])));
+                // A restarted first stage does not know which of them exist.
+                let page_index = start / PAGE_LENGTH + index;
+                session.stream.segments.retain(|(_, key)| !keys.contains(key));
+                session.stream.segments.extend(keys.iter().map(|&key| (page_index, key)));
+                request.segment_keys.push((index as u32, keys));
+            }
+            key = key.derive_child(tokens);
+            request.pages.push((allocations[index], key));
+        }
+        self.outputs.extend([
+            Output::Event(session.stream.id, GenerationEvent::Waiting(WaitReason::ReadingPages)),
+            Output::Pages(PageMessage::Restore(request)),
+        ]);
     }
 
     /// Answers `PageMessage::Restore`, for all stages together.
     pub fn handle_restored_pages(&mut self, result: RestoreResult, now: Instant) {
         let Some(Some(session)) = self.slots.get_mut(result.slot as usize) else { return };
         let SessionState::ReadingPages { token_count } = session.state else { return };
-        let end = token_count.min(session.table.confirmed_count + result.page_count as usize * PAGE_LENGTH);
+        let restored_count = result.page_count as usize * PAGE_LENGTH + result.segment_row_count as usize;
+        let end = token_count.min(session.table.confirmed_count + restored_count);
         let (cached_count, _) = self.cache.find_prefix(session.table.root_key, &session.request.prompt[..end]);
         let remote_count = (end - cached_count).min(result.remote_page_count as usize * PAGE_LENGTH);
         session.restored_tokens = (end - cached_count - remote_count, remote_count);
@@ -84,17 +103,25 @@ impl Scheduler {
             Some((token_count, source)) if token_count >= cached_count + PAGE_LENGTH => {
                 SessionState::AwaitingPrefix { source, token_count }
             }
-            _ if cached_count < tokens.len() && tokens.len() >= PAGE_LENGTH => SessionState::FindingPages,
+            _ if cached_count < tokens.len() && (tokens.len() >= PAGE_LENGTH || session.has_output()) => {
+                SessionState::FindingPages
+            }
             _ => SessionState::Running,
         };
         let start = cached_count - cached_count % PAGE_LENGTH;
         self.cache.acquire_prefix(&mut session.table, &tokens[..start], false);
-        if session.state == SessionState::FindingPages {
-            let (parent, tokens) = (self.cache.get_last_key(&session.table), tokens[start..].to_vec());
-            self.outputs.push_back(Output::FindPages { slot: slot as u32, parent, tokens });
-        }
-        if self.slots[slot].insert(session).state == SessionState::Running {
-            self.start_running(slot, now);
+        let session = self.slots[slot].insert(session);
+        let token_count = session.get_cacheable_tokens().len();
+        match session.state {
+            // All rows of an interrupted stream were stored, and a lookup would not find the segments.
+            SessionState::FindingPages if session.has_output() => self.start_reading(slot as u32, token_count),
+            SessionState::FindingPages => {
+                let (parent, tokens) =
+                    (self.cache.get_last_key(&session.table), session.get_cacheable_tokens()[start..].to_vec());
+                self.outputs.push_back(Output::FindPages { slot: slot as u32, parent, tokens });
+            }
+            SessionState::Running => self.start_running(slot, now),
+            SessionState::AwaitingPrefix { .. } | SessionState::ReadingPages { .. } => {}
         }
     }
 
@@ -132,27 +159,6 @@ impl Scheduler {
             peer_tokens: peer_count as u64,
             computed_tokens: (session.prompt_length - session.cached_tokens) as u64,
         }));
-    }
-}
-
-impl Session {
-    /// Lists the full pages that were confirmed since the last call, and at the release also a partial last one. The
-    /// cached pages are listed too, which renews them on disk and restores any that a stage has lost.
-    pub(super) fn build_store_message(&mut self, cache: &PrefixCache, now: Instant) -> Option<PageMessage> {
-        let confirmed_count = self.table.confirmed_count;
-        let is_final = self.can_release() && confirmed_count > PAGE_LENGTH;
-        let page_count = if is_final { confirmed_count.div_ceil(PAGE_LENGTH) } else { confirmed_count / PAGE_LENGTH };
-        let first_index = self.stored_page_count;
-        if page_count <= first_index || self.state != SessionState::Running || self.table.page_copy.is_some() {
-            return None;
-        }
-        self.stored_page_count = page_count;
-        Some(PageMessage::Store(StoreRequest {
-            pages: cache.list_keyed_pages(&self.table, first_index..page_count),
-            first_index: first_index as u32,
-            first_computed_index: (self.cached_tokens / PAGE_LENGTH) as u32,
-            session_age: now - self.running_since,
-        }))
     }
 }
 

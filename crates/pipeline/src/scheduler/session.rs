@@ -1,7 +1,8 @@
 //! A request while it waits for a slot, and while it holds one.
 
-use super::{Output, RequestId, SchedulerConfig, speculation::Drafter};
+use super::{Output, RequestId, SchedulerConfig, speculation::Drafter, storage::StoredPrefix};
 use crate::scheduler::prefix_cache::PageTable;
+use layerpool_page_store::PageKey;
 use layerpool_types::{CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, count_pages};
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, time::Instant};
@@ -23,6 +24,8 @@ pub(super) struct Stream {
     /// The expected next tokens.
     pub draft_tokens: VecDeque<u32>,
     pub start_time: Instant,
+    /// The page index and key of each segment that the stages may have on disk.
+    pub segments: Vec<(usize, PageKey)>,
 }
 
 /// `request` continues the stream: its prompt includes the output so far, and `max_tokens` excludes it.
@@ -39,7 +42,7 @@ impl WaitingRequest {
         request.prompt.extend(earlier.delivered_tokens);
         request.max_tokens = request.max_tokens.saturating_sub(delivered_count as u32);
         let draft_tokens = draft_tokens.skip(delivered_count).collect();
-        Self { stream: Stream { id, output_start, draft_tokens, start_time: now }, request }
+        Self { stream: Stream { id, output_start, draft_tokens, start_time: now, segments: Vec::new() }, request }
     }
 
     pub fn has_output(&self) -> bool {
@@ -104,8 +107,9 @@ pub(super) struct Session {
     pub issued_count: usize,
     /// Entries of `table` that were sent into the chain.
     pub announced_page_count: usize,
-    /// Entries of `table` that the stages were told to store.
-    pub stored_page_count: usize,
+    pub stored: StoredPrefix,
+    /// Those last taken from `stream.segments`. An outage may lose the work that deletes them.
+    pub deleted_segments: Vec<(usize, PageKey)>,
     /// Prompt rows that other sessions have issued since this one's admission or latest work.
     pub overtaking_row_count: u32,
     pub in_flight: VecDeque<WorkInFlight>,
@@ -116,11 +120,12 @@ pub(super) struct Session {
 
 impl Session {
     pub fn new(waiting: WaitingRequest, config: &SchedulerConfig, drafter: Option<Drafter>, now: Instant) -> Self {
+        let root_key = config.page_format.derive_root_key(waiting.request.cache_scope);
         Self {
             stream: waiting.stream,
             prompt_length: waiting.request.prompt.len(),
             reserved_page_count: count_reserved_pages(&waiting.request, config),
-            table: PageTable::new(config.page_format.derive_root_key(waiting.request.cache_scope)),
+            table: PageTable::new(root_key),
             request: waiting.request,
             state: SessionState::Running,
             exit_reason: None,
@@ -128,7 +133,8 @@ impl Session {
             restored_tokens: (0, 0),
             issued_count: 0,
             announced_page_count: 0,
-            stored_page_count: 0,
+            stored: StoredPrefix::new(root_key, now),
+            deleted_segments: Vec::new(),
             overtaking_row_count: 0,
             in_flight: VecDeque::new(),
             drafter,
@@ -184,6 +190,7 @@ impl Session {
 
     pub fn into_waiting(mut self) -> WaitingRequest {
         self.request.max_tokens -= (self.request.prompt.len() - self.prompt_length) as u32;
+        self.stream.segments.extend(self.deleted_segments);
         WaitingRequest { stream: self.stream, request: self.request }
     }
 }

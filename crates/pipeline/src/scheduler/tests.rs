@@ -5,13 +5,17 @@ mod durability;
 
 use super::*;
 use crate::{
-    ring::frame::{KeyedPage, RestoreResult},
+    ring::frame::{RestoreRequest, RestoreResult, StoreRequest},
     scheduler::prefix_cache::PAGE_LENGTH,
 };
 use layerpool_types::{ContentHash, FinishReason, GenerationError, PAGE_TOKENS, SampledToken};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+    time::Duration,
+};
 
 pub const CONFIG: SchedulerConfig = SchedulerConfig {
     epoch: 7,
@@ -77,7 +81,11 @@ struct MockChain {
     pages: Vec<MockPage>,
     page_versions: BTreeMap<u32, u64>,
     disk: Vec<(PageKey, MockPage)>,
-    pending_writes: VecDeque<KeyedPage>,
+    segments: HashMap<PageKey, (Range<usize>, MockPage)>,
+    /// The time of completions, ahead of the real clock. Each adds `step_duration`.
+    clock: Instant,
+    step_duration: Duration,
+    pending_writes: VecDeque<StoreRequest>,
     pending_reads: VecDeque<Output>,
     /// A planted defect: a late write does not check that its page is still the same.
     accepts_stale_pages: bool,
@@ -88,6 +96,7 @@ struct MockChain {
     pending: BTreeMap<u32, VecDeque<(Work, Vec<u32>)>>,
     events: BTreeMap<RequestId, Vec<GenerationEvent>>,
     steps: Vec<DecodeStep>,
+    hits: Vec<CacheHits>,
 }
 
 impl MockChain {
@@ -98,6 +107,9 @@ impl MockChain {
             scheduler,
             page_versions: BTreeMap::new(),
             disk: Vec::new(),
+            segments: HashMap::new(),
+            clock: Instant::now() + Duration::from_secs(3600),
+            step_duration: storage::SEGMENT_INTERVAL / 8,
             pending_writes: VecDeque::new(),
             pending_reads: VecDeque::new(),
             accepts_stale_pages: false,
@@ -108,6 +120,7 @@ impl MockChain {
             pending: BTreeMap::new(),
             events: BTreeMap::new(),
             steps: Vec::new(),
+            hits: Vec::new(),
         }
     }
 
@@ -137,10 +150,17 @@ impl MockChain {
     }
 
     fn write_pages(&mut self) {
-        for (allocation, key) in self.pending_writes.drain(..) {
-            if self.page_versions[&allocation.page] == allocation.version || self.accepts_stale_pages {
-                self.disk.push((key, self.pages[allocation.page as usize]));
+        for StoreRequest { pages, segment, obsolete_segments, .. } in self.pending_writes.drain(..) {
+            let export_page = |allocation: crate::ring::frame::PageAllocation| {
+                let is_current = self.page_versions[&allocation.page] == allocation.version;
+                (is_current || self.accepts_stale_pages).then(|| self.pages[allocation.page as usize])
+            };
+            self.disk.extend(pages.into_iter().filter_map(|(allocation, key)| Some((key, export_page(allocation)?))));
+            if let Some(((allocation, key), rows)) = segment {
+                let rows = rows.start as usize..rows.end as usize;
+                self.segments.extend(export_page(allocation).map(|page| (key, (rows, page))));
             }
+            self.segments.retain(|key, _| !obsolete_segments.contains(key));
         }
     }
 
@@ -162,12 +182,21 @@ impl MockChain {
                 }
                 self.scheduler.handle_found_pages(slot, stored_count, Instant::now());
             }
-            Output::Pages(PageMessage::Restore { slot, pages, .. }) => {
+            Output::Pages(PageMessage::Restore(RestoreRequest { slot, pages, segment_keys, .. })) => {
                 self.page_versions.extend(pages.iter().map(|(allocation, _)| (allocation.page, allocation.version)));
                 let restored = pages.iter().map_while(|(allocation, key)| {
                     self.read_page(*key).map(|page| self.pages[allocation.page as usize] = page)
                 });
-                let result = RestoreResult { slot, page_count: restored.count() as u32, remote_page_count: 0 };
+                let mut result = RestoreResult { slot, page_count: restored.count() as u32, ..Default::default() };
+                for (index, keys) in segment_keys.iter().filter(|(index, _)| *index == result.page_count) {
+                    let page = &mut self.pages[pages[*index as usize].0.page as usize];
+                    for (rows, cells) in keys.iter().filter_map(|key| self.segments.get(key)) {
+                        if rows.start <= result.segment_row_count as usize {
+                            page[rows.clone()].copy_from_slice(&cells[rows.clone()]);
+                            result.segment_row_count = rows.end as u32;
+                        }
+                    }
+                }
                 self.scheduler.handle_restored_pages(result, Instant::now());
             }
             _ => unreachable!("{read:?} is not a read"),
@@ -180,9 +209,9 @@ impl MockChain {
                 Output::Work(work, tokens) => self.pending.entry(work.slot).or_default().push_back((work, tokens)),
                 Output::Event(id, event) => self.events.entry(id).or_default().push(event),
                 Output::DecodeStep(step) => self.steps.push(step),
-                Output::Pages(PageMessage::Store(request)) => self.pending_writes.extend(request.pages),
+                Output::Pages(PageMessage::Store(request)) => self.pending_writes.push_back(request),
                 Output::Pages(_) | Output::FindPages { .. } => self.pending_reads.push_back(output),
-                Output::CacheHits(_) => {}
+                Output::CacheHits(hits) => self.hits.push(hits),
             }
         }
         let row_counts = self.pending.values().flatten().map(|(work, _)| work.row_count - u32::from(work.is_decode()));
@@ -245,7 +274,9 @@ impl MockChain {
             tokens: samples,
             timing: Timing { compute_nanoseconds: 1 << 40, solo_nanoseconds: 1 << 30, ..work.timing },
         };
-        self.scheduler.handle_completion(completion, Instant::now()).unwrap();
+        self.pending_writes.extend(work.store_request.map(|request| *request));
+        self.clock += self.step_duration;
+        self.scheduler.handle_completion(completion, self.clock).unwrap();
         true
     }
 

@@ -148,14 +148,14 @@ impl StageHost {
             self.page_service.clone(),
             (self.compute.clone(), executor_id),
             (&chain, &chain.stages[stage_index]),
-            resources.model.get_layer_page_bytes(),
+            &resources.model,
         );
         let executor = Executor::new(
             resources,
             chain.clone(),
             stage_index,
             limits,
-            outbound.clone(),
+            (outbound.clone(), pages.writer.clone()),
             violation_sender,
             statistics.clone(),
         );

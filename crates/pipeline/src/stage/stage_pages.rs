@@ -3,18 +3,22 @@
 //! The first stage never waits for a write, so it may reallocate a page that is still queued. Every allocation has a
 //! version, which a stage records before the work that overwrites the page. A copy of any other version is skipped.
 
+mod writer;
+
+pub use writer::PageWriter;
+
 use crate::{
     executor::compute::{Command, ComputeThread, ExecutorId},
-    ring::frame::{KeyedPage, PageAllocation, RestoreResult, StoreRequest},
+    ring::frame::{Fence, KeyedPage, PageAllocation, RestoreRequest, RestoreResult},
 };
 use futures::{
     FutureExt, StreamExt,
     future::BoxFuture,
     stream::{self, FuturesUnordered},
 };
-use layerpool_engine::{PageAccess, StageModel};
-use layerpool_page_store::{PageKey, PageReader, PageService, WriteStamp};
-use layerpool_types::{Chain, Stage};
+use layerpool_engine::{KvRowLayout, PageAccess, StageModel};
+use layerpool_page_store::{PageKey, PageReader, PageService, PageStore};
+use layerpool_types::{Chain, PAGE_TOKENS, Stage};
 use std::{
     collections::HashMap,
     ops::Range,
@@ -22,10 +26,10 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    sync::{Semaphore, oneshot},
     time::{MissedTickBehavior, interval, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -36,14 +40,14 @@ const MAX_BUFFER_BYTES: u64 = 128 << 20;
 /// Pages that a stage may buffer however small it is.
 const MIN_BUFFERED_PAGE_COUNT: usize = 2;
 const MAX_BATCH_COUNT: usize = 8;
+/// Above the pages and segments of one batch of rows.
+const MAX_WRITE_BUFFER_COUNT: usize = 24;
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Added to the time that a restore may take, for connections and for a disk to spin up.
 const RESTORE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const RESTORE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_PAGE_TIMEOUT: Duration = Duration::from_millis(10);
-/// Each page counts as used this much earlier than its parent, so that a conversation is evicted from its end.
-const PAGE_AGE_STEP: Duration = Duration::from_millis(10);
 
 pub enum PageOutcome {
     Found { slot: u32, token_count: usize },
@@ -52,21 +56,11 @@ pub enum PageOutcome {
 
 pub struct StagePages {
     memory: Arc<PageMemory>,
-    writes: mpsc::UnboundedSender<(Vec<PageWrite>, OwnedSemaphorePermit)>,
-    /// One permit for each queued page. Behind a slow disk, further pages are not stored.
-    write_permits: Arc<Semaphore>,
+    pub writer: PageWriter,
     /// By slot, until the result of the previous stages arrives.
     restores: HashMap<u32, AbortOnDropHandle<RestoreResult>>,
     outcomes: FuturesUnordered<BoxFuture<'static, Option<PageOutcome>>>,
-    _writer: AbortOnDropHandle<()>,
-}
-
-#[derive(Clone, Copy)]
-struct PageWrite {
-    page: KeyedPage,
-    stamp: WriteStamp,
-    /// A computed page replaces its file, which may be the damaged one that caused the computation.
-    is_computed: bool,
+    _writer_task: AbortOnDropHandle<()>,
 }
 
 struct PageMemory {
@@ -75,7 +69,10 @@ struct PageMemory {
     executor_id: ExecutorId,
     layers: Range<u32>,
     layer_bytes: usize,
+    row_layout: KvRowLayout,
     versions: Vec<AtomicU64>,
+    /// Of the work that was submitted last.
+    work_incarnation: AtomicU64,
     batch_page_count: usize,
     /// One permit for each batch that is being restored.
     batch_permits: Semaphore,
@@ -87,31 +84,29 @@ impl StagePages {
         service: Arc<PageService>,
         (compute, executor_id): (ComputeThread, ExecutorId),
         (chain, stage): (&Chain, &Stage),
-        layer_bytes: usize,
+        model: &StageModel,
     ) -> Self {
+        let layer_bytes = model.get_layer_page_bytes();
         let buffer_bytes = (stage.memory.get_total_bytes() / BUFFER_MEMORY_DIVISOR).min(MAX_BUFFER_BYTES) as usize;
-        let buffered_count = (buffer_bytes / (stage.layer_count as usize * layer_bytes)).max(MIN_BUFFERED_PAGE_COUNT);
+        let total_count = buffer_bytes / (stage.layer_count as usize * layer_bytes);
+        let write_buffer_count = (total_count / 2).clamp(1, MAX_WRITE_BUFFER_COUNT);
+        let buffered_count = total_count.saturating_sub(write_buffer_count).max(MIN_BUFFERED_PAGE_COUNT);
         let memory = Arc::new(PageMemory {
             service,
             compute,
             executor_id,
             layers: stage.get_layers(),
             layer_bytes,
+            row_layout: model.build_row_layout(),
+            work_incarnation: AtomicU64::new(0),
             versions: (0..chain.get_page_count()).map(|_| AtomicU64::new(0)).collect(),
             // The writer has a batch of its own.
             batch_page_count: (buffered_count / (MAX_BATCH_COUNT + 1)).max(1),
             pending_import_count: AtomicU64::new(0),
             batch_permits: Semaphore::new(buffered_count.min(MAX_BATCH_COUNT)),
         });
-        let (writes, mut queue) = mpsc::unbounded_channel();
-        let writer = memory.clone();
-        let _writer = memory.service.spawn_task(async move {
-            while let Some((writes, _permit)) = queue.recv().await {
-                writer.write_pages(writes).await;
-            }
-        });
-        let write_permits = Arc::new(Semaphore::new(2 * memory.versions.len()));
-        Self { memory, writes, write_permits, restores: HashMap::new(), outcomes: FuturesUnordered::new(), _writer }
+        let (writer, _writer_task) = PageWriter::start_task(memory.clone(), write_buffer_count);
+        Self { memory, writer, restores: HashMap::new(), outcomes: FuturesUnordered::new(), _writer_task }
     }
 
     pub fn get_service(&self) -> &PageService {
@@ -123,7 +118,7 @@ impl StagePages {
         self.outcomes.next().await?
     }
 
-    /// Cancels the lookups and restores of an incarnation. Writes continue, since their pages are confirmed.
+    /// Cancels the lookups and restores of an incarnation. Writes continue.
     pub fn cancel_reads(&mut self) {
         self.restores.clear();
         self.outcomes.clear();
@@ -131,7 +126,8 @@ impl StagePages {
 
     /// Call this before the work with `allocations` is submitted. The pages are zeroed, because the unused part of a
     /// stored page must not hold the KV of another scope.
-    pub fn prepare_pages(&self, allocations: &[PageAllocation]) {
+    pub fn prepare_pages(&self, fence: Option<Fence>, allocations: &[PageAllocation]) {
+        self.memory.work_incarnation.store(fence.map_or(0, |fence| fence.incarnation), SeqCst);
         if !allocations.is_empty() {
             allocations.iter().for_each(|allocation| self.memory.record_allocation(allocation));
             let allocations = allocations.to_vec();
@@ -149,24 +145,9 @@ impl StagePages {
         }));
     }
 
-    pub fn store_pages(&self, request: &StoreRequest) {
-        let Ok(permit) = self.write_permits.clone().try_acquire_many_owned(request.pages.len() as u32) else { return };
-        let (generation, now) = (self.memory.service.get_store().get_generation(), SystemTime::now());
-        let writes = request.pages.iter().zip(request.first_index..).map(|(&page, index)| {
-            let used_at = now.checked_sub(request.session_age.saturating_add(PAGE_AGE_STEP * index)).unwrap_or(now);
-            PageWrite {
-                page,
-                stamp: WriteStamp { generation, used_at },
-                is_computed: index >= request.first_computed_index,
-            }
-        });
-        _ = self.writes.send((writes.collect(), permit));
-    }
-
-    pub fn start_restore(&mut self, slot: u32, pages: Vec<KeyedPage>, page_timeout: Duration) {
-        pages.iter().for_each(|(allocation, _)| self.memory.record_allocation(allocation));
-        let task = self.memory.clone().restore_pages(slot, pages, page_timeout.max(MIN_PAGE_TIMEOUT));
-        self.restores.insert(slot, self.memory.service.spawn_task(task));
+    pub fn start_restore(&mut self, request: RestoreRequest) {
+        request.pages.iter().for_each(|(allocation, _)| self.memory.record_allocation(allocation));
+        self.restores.insert(request.slot, self.memory.service.spawn_task(self.memory.clone().restore_pages(request)));
     }
 
     /// Combines `previous`, the result of other stages, with this stage's own once that is known.
@@ -181,6 +162,11 @@ impl StagePages {
 impl PageMemory {
     fn get_page_bytes(&self) -> usize {
         self.layers.len() * self.layer_bytes
+    }
+
+    /// Not zeros, so that the page faults happen here and not on the compute thread.
+    fn allocate_buffer(&self, page_count: usize) -> Vec<u8> {
+        vec![1; page_count * self.get_page_bytes()]
     }
 
     fn record_allocation(&self, allocation: &PageAllocation) {
@@ -205,56 +191,21 @@ impl PageMemory {
         result
     }
 
-    /// Returns `None` if the stage has stopped.
-    async fn write_pages(self: &Arc<Self>, mut writes: Vec<PageWrite>) -> Option<()> {
-        let (layers, page_bytes) = (self.layers.clone(), self.get_page_bytes());
-        let select_writes = self.service.run_blocking(move |store| {
-            writes.retain(|PageWrite { page: (_, key), stamp, is_computed }| {
-                (*is_computed || !store.touch_page(key, layers.clone(), stamp.used_at))
-                    && store.has_room(page_bytes as u64, stamp.used_at)
-            });
-            writes
-        });
-        let writes = select_writes.await?;
-        // Not zeros, so that the page faults happen here and not on the compute thread.
-        let mut bytes = vec![1; writes.len().min(self.batch_page_count) * page_bytes];
-        for batch in writes.chunks(self.batch_page_count) {
-            let (memory, batch, layers) = (self.clone(), batch.to_vec(), self.layers.clone());
-            let export_pages = self.submit_access(move |model| {
-                let pages = batch.into_iter().zip(bytes.chunks_exact_mut(page_bytes));
-                let export_page = |(write, bytes): (PageWrite, _)| {
-                    memory.access_current_page(model, &write.page.0, PageAccess::Export(bytes)).then_some(write)
-                };
-                (Vec::from_iter(pages.map(export_page)), bytes)
-            });
-            let (exported, mut exported_bytes) = export_pages.await.ok()?;
-            let write_files = self.service.run_blocking(move |store| {
-                for (write, bytes) in exported.into_iter().zip(exported_bytes.chunks_exact_mut(page_bytes)) {
-                    if let Some(PageWrite { page: (_, key), stamp, .. }) = write {
-                        store.write_page(&key, layers.clone(), bytes, stamp);
-                    }
-                }
-                exported_bytes
-            });
-            bytes = write_files.await?;
-        }
-        Some(())
-    }
-
     /// Stops at the first page that is missing or late. Imports that are still queued precede the pages' next use.
-    async fn restore_pages(self: Arc<Self>, slot: u32, pages: Vec<KeyedPage>, page_timeout: Duration) -> RestoreResult {
+    async fn restore_pages(self: Arc<Self>, request: RestoreRequest) -> RestoreResult {
+        let RestoreRequest { slot, pages, segment_keys, page_timeout } = request;
         let reader = PageReader::new(self.service.clone(), self.layers.clone(), self.layer_bytes);
         let batches: Vec<Vec<KeyedPage>> = pages.chunks(self.batch_page_count).map(Vec::from).collect();
         // Permits are taken in page order, so that later batches cannot hold all of them.
         let permitted = stream::iter(batches).then(|batch| self.batch_permits.acquire().map(|permit| (batch, permit)));
         let restores = permitted.map(|(batch, permit)| self.restore_batch(&reader, batch).inspect(|_| drop(permit)));
         let mut results = restores.buffered(MAX_BATCH_COUNT).boxed();
-        let mut result = RestoreResult { slot, page_count: 0, remote_page_count: 0 };
+        let mut result = RestoreResult { slot, ..RestoreResult::default() };
         let mut ticks = interval(RESTORE_TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut remaining_time = RESTORE_GRACE_PERIOD;
         for batch in pages.chunks(self.batch_page_count) {
-            remaining_time += page_timeout * batch.len() as u32;
+            remaining_time += page_timeout.max(MIN_PAGE_TIMEOUT) * batch.len() as u32;
             let is_remote = loop {
                 tokio::select! {
                     biased;
@@ -273,7 +224,37 @@ impl PageMemory {
                 break;
             }
         }
+        drop(results);
+        let keys = segment_keys.into_iter().find(|(index, _)| *index == result.page_count);
+        if let Some((&(allocation, _), (_, keys))) = pages.get(result.page_count as usize).zip(keys) {
+            result.segment_row_count = self.restore_segments(allocation, keys).await.unwrap_or(0) as u32;
+        }
         result
+    }
+
+    /// Returns the number of leading rows that were imported.
+    async fn restore_segments(self: &Arc<Self>, allocation: PageAllocation, keys: Vec<PageKey>) -> Option<usize> {
+        let (_permit, memory) = (self.batch_permits.acquire().await, self.clone());
+        let read_segments = self.service.run_blocking(move |store| (memory.read_segments(store, &keys), memory));
+        let ((bytes, row_count), memory) = timeout(RESTORE_GRACE_PERIOD, read_segments).await.ok()??;
+        let import_page =
+            move |model: &mut _| memory.access_current_page(model, &allocation, PageAccess::Import(&bytes));
+        (row_count > 0 && self.submit_access(import_page).await.ok()?).then_some(row_count)
+    }
+
+    /// Returns a page, and its leading rows that segments cover. The size of a segment determines its first row.
+    fn read_segments(&self, store: &PageStore, keys: &[PageKey]) -> (Vec<u8>, usize) {
+        let (mut page, mut row_count) = (vec![0; self.get_page_bytes()], 0);
+        let row_bytes = self.row_layout.get_row_bytes(page.len());
+        for (key, end) in keys.iter().zip(1..PAGE_TOKENS as usize) {
+            let Some(packed) = store.read_segment(key, self.layers.clone(), end * row_bytes) else { continue };
+            let start = end - packed.len() / row_bytes;
+            if start <= row_count {
+                self.row_layout.unpack_rows(&packed, start..end, &mut page);
+                row_count = end;
+            }
+        }
+        (page, row_count)
     }
 
     /// Returns `PageBatch::is_remote` of the pages that were imported.

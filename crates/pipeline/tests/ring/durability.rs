@@ -11,6 +11,11 @@ impl Cluster {
     async fn wait_until_stored(&self, chain: &Chain, tokens: &[u32]) -> PageKey {
         let root_key = get_page_format(MODEL_HASH).derive_root_key(CacheScope::default());
         let key = tokens.chunks(PAGE_TOKENS as usize).fold(root_key, |key, tokens| key.derive_child(tokens));
+        self.wait_for_key(chain, key).await;
+        key
+    }
+
+    async fn wait_for_key(&self, chain: &Chain, key: PageKey) {
         for stage in &chain.stages {
             let store = self.page_services[self.find_node(stage.node)].get_store();
             let wait_for_page = async {
@@ -20,7 +25,6 @@ impl Cluster {
             };
             tokio::time::timeout(Duration::from_secs(60), wait_for_page).await.expect("the page was not stored");
         }
-        key
     }
 }
 
@@ -41,6 +45,48 @@ async fn streams_continue_exactly_across_a_restart_of_each_stage() {
         assert_eq!(outcome.end, Some(GenerationEvent::Finished(FinishReason::Length)));
         assert_eq!(outcome.tokens, cluster.generate_expected(&request));
         assert!(outcome.wait_reasons.contains(&WaitReason::StageUnavailable));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_stage_reads_the_unfinished_page_from_segments_unless_they_are_damaged() {
+    for (stage_index, is_damaged) in [(0, false), (1, false), (2, false), (1, true)] {
+        let mut random = ChaCha8Rng::seed_from_u64(5);
+        let mut cluster = Cluster::start_nodes("qwen3moe", &mut random).await;
+        let chain = cluster.build_chain(1, &PLACEMENT);
+        let mut stages = cluster.start_chain(&chain);
+        let request = make_request(&mut random, &[], 131, 900);
+        // Slows the first stage, so that the page stays unfinished.
+        let compute = cluster.compute_threads[0].clone();
+        let delays = tokio::spawn(async move {
+            loop {
+                compute.run_task(|_| std::thread::sleep(Duration::from_millis(50))).await;
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        });
+        let mut events = cluster.submit_request(3, &request);
+        let outcome = Outcome::default().read_until(&mut events, 1).await;
+        let parent_key = cluster.wait_until_stored(&chain, &request.prompt[..128]).await;
+        cluster.wait_for_key(&chain, parent_key.derive_segment(&request.prompt[128..])).await;
+        stages.remove(stage_index);
+        delays.abort();
+        if is_damaged {
+            let entries = std::fs::read_dir(cluster.directory.path().join("1/0")).unwrap();
+            let files = Vec::from_iter(
+                entries.map(|entry| entry.unwrap().path()).map(|path| (std::fs::read(&path).unwrap(), path)),
+            );
+            let page_bytes = files.iter().map(|(bytes, _)| bytes.len()).max().unwrap();
+            for (bytes, path) in files.iter().filter(|(bytes, _)| bytes.len() < page_bytes) {
+                std::fs::write(path, vec![1; bytes.len()]).unwrap();
+            }
+        }
+        stages.insert(stage_index, cluster.start_stage(&chain, stage_index));
+        assert_eq!(outcome.read_until(&mut events, usize::MAX).await.tokens, cluster.generate_expected(&request));
+        let disk_tokens = cluster.page_services[0].get_status().hits.disk_tokens;
+        assert!(
+            if is_damaged { disk_tokens == 128 } else { (131..192).contains(&disk_tokens) },
+            "{disk_tokens} tokens were read"
+        );
     }
 }
 

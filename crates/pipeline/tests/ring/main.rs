@@ -29,6 +29,7 @@ struct Cluster {
     page_services: Vec<Arc<PageService>>,
     routers: Vec<Router>,
     hosts: Vec<Arc<StageHost>>,
+    compute_threads: Vec<ComputeThread>,
     table: watch::Sender<RoutingTable>,
 }
 
@@ -51,18 +52,20 @@ impl Cluster {
             PageService::start_service(Arc::new(store), transport.clone(), Box::new(move |_| Some(link))).unwrap()
         };
         let page_services: Vec<_> = transports.iter().enumerate().map(start_page_service).collect();
+        let mut compute_threads = Vec::new();
         let start_host = |(transport, page_service): (&Transport, &Arc<PageService>)| {
             let isa = *Isa::list_supported().collect::<Vec<_>>().choose(random).unwrap();
             // Half of the nodes send datagrams. With so short a round trip, some frames also follow on the connection.
             let lossy_link = LinkEstimate { bits_per_second: 1 << 20, round_trip_microseconds: 1, loss_per_million: 1 };
             let link = random.random_bool(0.5).then_some(lossy_link);
             let compute = ComputeThread::start_threads(random.random_range(1..=3), isa).unwrap();
+            compute_threads.push(compute.clone());
             StageHost::start_service(transport.clone(), compute, page_service.clone(), Arc::new(move |_| link), true)
         };
         let hosts = transports.iter().zip(&page_services).map(start_host).collect();
         let table = watch::Sender::default();
         let routers = transports.iter().map(|transport| Router::new(transport.clone(), table.subscribe())).collect();
-        Self { model, shards, reference, transports, directory, page_services, routers, hosts, table }
+        Self { model, shards, reference, transports, directory, page_services, routers, hosts, compute_threads, table }
     }
 
     /// Entries are (node index, first layer).

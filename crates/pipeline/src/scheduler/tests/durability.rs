@@ -18,6 +18,29 @@ impl MockChain {
         self.events[&id].contains(&GenerationEvent::Waiting(reason))
     }
 
+    /// Runs `request` to its end, with `outage` after `token_count` tokens.
+    fn interrupt_request(&mut self, request: &GenerationRequest, token_count: usize, outage: Outage) {
+        self.submit_request(0, request.clone());
+        self.collect_outputs();
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        while self.list_tokens(0).len() < token_count {
+            assert!(self.run_step(&mut random));
+            self.collect_outputs();
+        }
+        self.break_chain(outage);
+        if outage == Outage::FirstStage {
+            self.resubmit_request(0, request);
+        }
+        self.run_until_idle();
+        self.check_output(0, request);
+        assert_eq!(self.segments.len(), 0, "segments remain after the request");
+    }
+
+    fn resubmit_request(&mut self, id: RequestId, request: &GenerationRequest) {
+        let earlier = EarlierOutput { delivered_tokens: self.list_tokens(id), draft_tokens: Vec::new() };
+        self.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
+    }
+
     /// Returns the rows that were computed for the request.
     fn run_request(&mut self, id: RequestId, request: &GenerationRequest) -> u32 {
         self.row_count = 0;
@@ -68,8 +91,7 @@ fn run_random_faults(seed: u64, accepts_stale_pages: bool) -> MockChain {
         chain.collect_outputs();
         for (request, id) in requests.iter().zip(0..).filter(|(_, id)| !cancelled.contains(id)) {
             if let Some(GenerationEvent::Failed(_)) = chain.events[&id].last() {
-                let earlier = EarlierOutput { delivered_tokens: chain.list_tokens(id), draft_tokens: Vec::new() };
-                chain.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
+                chain.resubmit_request(id, request);
             }
         }
     }
@@ -121,6 +143,42 @@ fn follow_up_computes_only_its_new_tokens_after_eviction_or_any_outage() {
         );
         assert_eq!(chain.run_request(2, &follow_up), 31, "{outage:?}");
         assert_eq!(chain.has_waited(2, WaitReason::ReadingPages), outage != Some(Outage::Link));
+    }
+}
+
+#[test]
+fn interrupted_stream_computes_at_most_one_segment_interval_again() {
+    let outages = [Outage::Link, Outage::LaterStage, Outage::FirstStage];
+    for (outage, interval_steps) in outages.into_iter().flat_map(|outage| [(outage, 1), (outage, 5)]) {
+        let mut repeated_counts = BTreeSet::new();
+        for (prompt_length, token_count) in
+            [20, 64, 150].into_iter().flat_map(|length| (1..70).map(move |count| (length, count)))
+        {
+            let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG });
+            chain.step_duration = storage::SEGMENT_INTERVAL / interval_steps;
+            let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], prompt_length, 80);
+            chain.interrupt_request(&request, token_count, outage);
+            let repeated_count = chain.row_count - (prompt_length as u32 + 79);
+            assert!(token_count > 1 || repeated_count == 0, "{outage:?}: a prompt was computed again");
+            repeated_counts.insert(repeated_count);
+        }
+        let expected_counts = 0..if outage == Outage::Link { 1 } else { interval_steps };
+        assert_eq!(repeated_counts, expected_counts.collect(), "{outage:?}");
+    }
+}
+
+#[test]
+fn page_that_accepted_drafts_have_filled_is_restored_from_its_segments() {
+    for token_count in 1..200 {
+        let mut chain = MockChain::new(CONFIG);
+        chain.step_duration = storage::SEGMENT_INTERVAL;
+        let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 220);
+        chain.interrupt_request(&request, token_count, Outage::LaterStage);
+        let computed_count = chain.hits.last().unwrap().computed_tokens;
+        assert!(
+            computed_count <= 1 + u64::from(speculation::MAX_DRAFT_ROWS),
+            "{computed_count} at token {token_count}"
+        );
     }
 }
 

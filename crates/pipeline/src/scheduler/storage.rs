@@ -1,0 +1,81 @@
+//! Which pages and segments the stages store for a session. A segment is consecutive rows of a page that is not full.
+
+use super::session::{Session, SessionState};
+use crate::{
+    ring::frame::StoreRequest,
+    scheduler::prefix_cache::{PAGE_LENGTH, PrefixCache},
+};
+use layerpool_page_store::PageKey;
+use std::time::{Duration, Instant};
+
+/// A restarted stage computes the rows of this much decoding again (`journal/resumed-streams.md`).
+pub const SEGMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What the stages have been told to store.
+pub(super) struct StoredPrefix {
+    position_count: usize,
+    /// Of the last full page.
+    parent_key: PageKey,
+    extended_at: Instant,
+}
+
+impl StoredPrefix {
+    pub fn new(root_key: PageKey, now: Instant) -> Self {
+        Self { position_count: 0, parent_key: root_key, extended_at: now }
+    }
+}
+
+impl Session {
+    /// For the work that has just been issued. A session's first work lists the cached pages too, which renews them on
+    /// disk and restores any that a stage has lost.
+    pub(super) fn build_work_store_request(&mut self, cache: &PrefixCache, now: Instant) -> Option<StoreRequest> {
+        let (end, page_start) = (self.issued_count, self.issued_count - self.issued_count % PAGE_LENGTH);
+        let mut request = self.list_new_pages(cache, page_start, now);
+        let is_due =
+            self.stored.position_count < self.prompt_length || now - self.stored.extended_at >= SEGMENT_INTERVAL;
+        if is_due && end >= self.prompt_length && end > self.stored.position_count {
+            let key = self.stored.parent_key.derive_segment(&self.request.prompt[page_start..end]);
+            let rows = (self.stored.position_count - page_start) as u32..(end - page_start) as u32;
+            request.segment = Some(((cache.get_allocation(&self.table, end / PAGE_LENGTH), key), rows));
+            self.stream.segments.push((end / PAGE_LENGTH, key));
+            (self.stored.position_count, self.stored.extended_at) = (end, now);
+        }
+        // Until its last row is confirmed, a stream may have to continue inside a page.
+        let full_count = self.table.confirmed_count / PAGE_LENGTH;
+        let obsolete = Vec::from_iter(self.stream.segments.extract_if(.., |(page_index, _)| *page_index < full_count));
+        if !obsolete.is_empty() {
+            request.obsolete_segments.extend(obsolete.iter().map(|(_, key)| key));
+            self.deleted_segments = obsolete;
+        }
+        Some(request).filter(StoreRequest::has_effect)
+    }
+
+    /// At the release, the last page replaces its segments even if it is not full.
+    pub(super) fn build_final_store_request(&mut self, cache: &PrefixCache, now: Instant) -> Option<StoreRequest> {
+        if self.state != SessionState::Running || self.table.page_copy.is_some() {
+            return None;
+        }
+        let end = Some(self.table.confirmed_count).filter(|&count| count >= PAGE_LENGTH);
+        let mut request = self.list_new_pages(cache, end.unwrap_or(0), now);
+        request.obsolete_segments.extend(self.stream.segments.drain(..).map(|(_, key)| key));
+        Some(request).filter(StoreRequest::has_effect)
+    }
+
+    fn list_new_pages(&mut self, cache: &PrefixCache, end_position: usize, now: Instant) -> StoreRequest {
+        let first_index = self.stored.position_count / PAGE_LENGTH;
+        let pages = self.request.prompt[..end_position].chunks(PAGE_LENGTH).enumerate().skip(first_index);
+        let pages = pages.map(|(index, tokens)| {
+            let parent_key = self.stored.parent_key.derive_child(tokens);
+            self.stored = StoredPrefix { position_count: end_position, parent_key, extended_at: now };
+            (cache.get_allocation(&self.table, index), parent_key)
+        });
+        StoreRequest {
+            pages: pages.collect(),
+            segment: None,
+            obsolete_segments: Vec::new(),
+            first_index: first_index as u32,
+            first_computed_index: (self.cached_tokens / PAGE_LENGTH) as u32,
+            session_age: now - self.running_since,
+        }
+    }
+}

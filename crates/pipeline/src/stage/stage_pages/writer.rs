@@ -1,0 +1,233 @@
+//! Stores a stage's pages and segments as soon as it has computed them, and never waits for the disk.
+
+use super::PageMemory;
+use crate::ring::frame::{Fence, KeyedPage, StoreRequest, Work};
+use layerpool_engine::{PageAccess, StageModel};
+use layerpool_page_store::{PageKey, PageStore, WriteStamp};
+use layerpool_types::PAGE_TOKENS;
+use parking_lot::Mutex;
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::{Duration, SystemTime},
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Each page counts as used this much earlier than its parent, so that a conversation is evicted from its end.
+const PAGE_AGE_STEP: Duration = Duration::from_millis(10);
+
+#[derive(Clone)]
+pub struct PageWriter {
+    memory: Arc<PageMemory>,
+    queue: mpsc::UnboundedSender<WriteBatch>,
+    /// One permit for each queued page. Behind a slow disk, further pages are not stored.
+    permits: Arc<Semaphore>,
+    /// Of one page each. With one of these, a write does not wait for the compute thread's next step.
+    free_buffers: Arc<Mutex<Vec<Vec<u8>>>>,
+}
+
+struct WriteBatch {
+    writes: Vec<PageWrite>,
+    obsolete_segments: Vec<PageKey>,
+    _permit: OwnedSemaphorePermit,
+}
+
+struct PageWrite {
+    page: KeyedPage,
+    /// Present if only this segment of the page is stored.
+    rows: Option<Range<usize>>,
+    stamp: WriteStamp,
+    /// A computed page replaces its file, which may be the damaged one that caused the computation.
+    is_computed: bool,
+    /// Present if rows are unconfirmed. Work of a later incarnation may overwrite those without a new allocation.
+    incarnation: Option<u64>,
+    /// One of `free_buffers` that holds the page.
+    buffer: Option<Vec<u8>>,
+}
+
+impl PageWriter {
+    pub(super) fn start_task(memory: Arc<PageMemory>, buffer_count: usize) -> (Self, AbortOnDropHandle<()>) {
+        let (queue, mut batches) = mpsc::unbounded_channel();
+        let writer = Self {
+            queue,
+            permits: Arc::new(Semaphore::new(2 * memory.versions.len() + buffer_count)),
+            free_buffers: Arc::new(Mutex::new(vec![memory.allocate_buffer(1); buffer_count])),
+            memory: memory.clone(),
+        };
+        let task_writer = writer.clone();
+        let write_batches = async move {
+            while let Some(batch) = batches.recv().await {
+                task_writer.write_batch(batch).await;
+            }
+        };
+        (writer, memory.service.spawn_task(write_batches))
+    }
+
+    /// Call this on the compute thread, once `work` has passed all layers of the stage.
+    pub fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work) {
+        let Some(mut batch) = work.store_request.as_deref().and_then(|request| self.build_batch(request)) else {
+            return;
+        };
+        let is_enabled = self.memory.service.get_store().has_budget(self.memory.get_page_bytes() as u64);
+        for write in &mut batch.writes {
+            write.incarnation = Some(fence.incarnation);
+            let mut free_buffers = self.free_buffers.lock();
+            write.buffer =
+                free_buffers.pop_if(|buffer| is_enabled && write.is_computed && self.export_page(model, write, buffer));
+        }
+        _ = self.queue.send(batch);
+    }
+
+    /// Every row of `request` must be confirmed.
+    pub fn store_pages(&self, request: &StoreRequest) {
+        if let Some(batch) = self.build_batch(request) {
+            _ = self.queue.send(batch);
+        }
+    }
+
+    fn build_batch(&self, request: &StoreRequest) -> Option<WriteBatch> {
+        let _permit = self.permits.clone().try_acquire_many_owned(request.pages.len().max(1) as u32).ok()?;
+        let (generation, now) = (self.memory.service.get_store().get_generation(), SystemTime::now());
+        let segment = request.segment.iter().filter(|(_, rows)| !rows.is_empty() && rows.end < PAGE_TOKENS);
+        let segment = segment.map(|(page, rows)| (*page, Some(rows.start as usize..rows.end as usize)));
+        let pages = request.pages.iter().map(|&page| (page, None)).chain(segment);
+        let writes = pages.zip(request.first_index..).map(|((page, rows), index)| {
+            let used_at = now.checked_sub(request.session_age.saturating_add(PAGE_AGE_STEP * index)).unwrap_or(now);
+            PageWrite {
+                page,
+                rows,
+                stamp: WriteStamp { generation, used_at },
+                is_computed: index >= request.first_computed_index,
+                incarnation: None,
+                buffer: None,
+            }
+        });
+        Some(WriteBatch { writes: writes.collect(), obsolete_segments: request.obsolete_segments.clone(), _permit })
+    }
+
+    fn export_page(&self, model: &mut StageModel, write: &PageWrite, bytes: &mut [u8]) -> bool {
+        write.incarnation.is_none_or(|incarnation| incarnation == self.memory.work_incarnation.load(SeqCst))
+            && self.memory.access_current_page(model, &write.page.0, PageAccess::Export(bytes))
+    }
+
+    fn write_file(&self, store: &PageStore, write: &PageWrite, page_bytes: &mut [u8]) {
+        let mut packed = write.rows.clone().map(|rows| self.memory.row_layout.pack_rows(page_bytes, rows));
+        let bytes = packed.as_deref_mut().unwrap_or(page_bytes);
+        store.write_page(&write.page.1, self.memory.layers.clone(), bytes, write.stamp);
+    }
+
+    /// Stores the writes that have a buffer, and returns those that need an export.
+    fn write_buffered_pages(&self, store: &PageStore, mut writes: Vec<PageWrite>) -> Vec<PageWrite> {
+        for mut write in writes.extract_if(.., |write| write.buffer.is_some()) {
+            let mut buffer = write.buffer.take().expect("the write has a buffer");
+            self.write_file(store, &write, &mut buffer);
+            self.free_buffers.lock().push(buffer);
+        }
+        writes.retain(|PageWrite { page: (_, key), stamp, is_computed, .. }| {
+            (*is_computed || !store.touch_page(key, self.memory.layers.clone(), stamp.used_at))
+                && store.has_room(self.memory.get_page_bytes() as u64, stamp.used_at)
+        });
+        writes
+    }
+
+    /// Returns `None` if the stage has stopped.
+    async fn write_batch(&self, batch: WriteBatch) -> Option<()> {
+        let (WriteBatch { writes, obsolete_segments, _permit }, writer) = (batch, self.clone());
+        let (PageMemory { service, batch_page_count, .. }, page_bytes) = (&*self.memory, self.memory.get_page_bytes());
+        let mut writes = service.run_blocking(move |store| writer.write_buffered_pages(store, writes)).await?;
+        let mut bytes = self.memory.allocate_buffer(writes.len().min(*batch_page_count));
+        while !writes.is_empty() {
+            let (part, writer) = (Vec::from_iter(writes.drain(..writes.len().min(*batch_page_count))), self.clone());
+            let export_pages = self.memory.submit_access(move |model| {
+                let pages = part.into_iter().zip(bytes.chunks_exact_mut(page_bytes));
+                let export_page = |(write, bytes)| writer.export_page(model, &write, bytes).then_some(write);
+                (Vec::from_iter(pages.map(export_page)), bytes, writer)
+            });
+            let (exported, mut exported_bytes, writer) = export_pages.await.ok()?;
+            let write_files = service.run_blocking(move |store| {
+                for (write, bytes) in exported.iter().zip(exported_bytes.chunks_exact_mut(page_bytes)) {
+                    write.iter().for_each(|write| writer.write_file(store, write, bytes));
+                }
+                exported_bytes
+            });
+            bytes = write_files.await?;
+        }
+        if !obsolete_segments.is_empty() {
+            let layers = self.memory.layers.clone();
+            service.run_blocking(move |store| store.delete_segments(&obsolete_segments, layers)).await?;
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ComputeThread, get_page_format, ring::frame::PageAllocation, stage::stage_pages::StagePages};
+    use layerpool_engine::{ComputePool, Isa, load_all_shards};
+    use layerpool_model::SyntheticSpec;
+    use layerpool_page_store::PageService;
+    use layerpool_transport::testing::create_loopback_cluster;
+    use layerpool_types::{CacheScope, Chain, ChainId, ContentHash, Stage, StageMemory};
+
+    const ALLOCATION: PageAllocation = PageAllocation { page: 0, version: 1 };
+    const MODEL_HASH: ContentHash = ContentHash([1; 32]);
+
+    async fn start_pages(directory: &std::path::Path) -> (StagePages, StageModel) {
+        let file = SyntheticSpec::build_small("llama").open_model().unwrap();
+        let shards = load_all_shards(&file, &mut ComputePool::new(1, Isa::detect_best()).unwrap()).unwrap();
+        let model = StageModel::new(file.get_header(), 0..2, shards, 1).unwrap();
+        let (store, transport) = (PageStore::open_directory(directory), create_loopback_cluster(1).await.remove(0));
+        store.set_budget(u64::MAX);
+        let stage =
+            Stage { node: transport.get_node_id(), first_layer: 0, layer_count: 2, memory: StageMemory::default() };
+        let chain = Chain { epoch: 1, model: MODEL_HASH, slot_count: 1, context_tokens: 64, stages: vec![stage] };
+        let service = PageService::start_service(Arc::new(store), transport, Box::new(|_| None)).unwrap();
+        let compute = ComputeThread::start_threads(1, Isa::detect_best()).unwrap();
+        (StagePages::start_writer(service, (compute, 0), (&chain, &chain.stages[0]), &model), model)
+    }
+
+    fn create_write(rows: Range<usize>, incarnation: Option<u64>) -> PageWrite {
+        let key = get_page_format(MODEL_HASH).derive_root_key(CacheScope::default()).derive_segment(&vec![0; rows.end]);
+        let stamp = WriteStamp { generation: 0, used_at: SystemTime::now() };
+        PageWrite { page: (ALLOCATION, key), rows: Some(rows), stamp, is_computed: true, incarnation, buffer: None }
+    }
+
+    #[tokio::test]
+    async fn late_export_is_skipped_once_later_work_may_have_overwritten_its_rows() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pages, mut model) = start_pages(directory.path()).await;
+        let mut bytes = pages.memory.allocate_buffer(1);
+        for (incarnation, allocations, expected) in [
+            (7, vec![ALLOCATION], [true, true]),
+            (8, vec![], [true, false]),
+            (8, vec![PageAllocation { version: 2, ..ALLOCATION }], [false, false]),
+        ] {
+            pages.prepare_pages(
+                Some(Fence { chain: ChainId { epoch: 1, hash: MODEL_HASH }, incarnation }),
+                &allocations,
+            );
+            let writes = [create_write(0..1, None), create_write(0..1, Some(7))];
+            assert_eq!(writes.map(|write| pages.writer.export_page(&mut model, &write, &mut bytes)), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn segments_may_overlap_and_count_up_to_the_first_gap() {
+        let directory = tempfile::tempdir().unwrap();
+        let (StagePages { memory, writer, .. }, _) = start_pages(directory.path()).await;
+        let (store, mut page) = (memory.service.get_store(), memory.allocate_buffer(1));
+        rand::fill(&mut page[..]);
+        for rows in [0..10, 10..11, 4..20, 21..30] {
+            writer.write_file(store, &create_write(rows, None), &mut page);
+        }
+        let keys = Vec::from_iter((1..40).map(|end| create_write(0..end, None).page.1));
+        let (restored, row_count) = memory.read_segments(store, &keys);
+        assert_eq!(row_count, 20);
+        assert!(memory.row_layout.pack_rows(&restored, 0..20) == memory.row_layout.pack_rows(&page, 0..20));
+        assert_eq!(memory.read_segments(store, &keys[..19]).1, 11);
+        store.delete_segments(&keys, 0..2);
+        assert_eq!((memory.read_segments(store, &keys).1, store.get_status().stored_bytes), (0, 0));
+    }
+}
