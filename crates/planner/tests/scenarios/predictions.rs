@@ -79,3 +79,18 @@ fn lasting_prompt_traffic_moves_layers_to_faster_arithmetic_and_one_long_prompt_
     }
     assert_eq!(simulation.count_changes(ChangeKind::Improvement), 1);
 }
+
+#[test]
+fn the_output_head_goes_to_the_faster_of_two_machines_that_differ_within_their_errors() {
+    for (faster_name, slower_name) in [("a", "f"), ("f", "a")] {
+        let fleet = include_str!("../../../../fleets/six-machines.toml").parse().unwrap();
+        let mut simulation = Simulation::new(fleet, build_workload("studio,layers=12", 6, 32_768));
+        let speed = ComputeSpeed { hardware_class: Some(1), error_percent: 25, ..simulation.fleet.machines[0].speed };
+        for (name, read_bytes_per_second) in [(faster_name, 95_000_000_000), (slower_name, 72_000_000_000)] {
+            simulation.get_node_mut(name).speed = Some(ComputeSpeed { read_bytes_per_second, ..speed });
+        }
+        simulation.pool.average_similar_speeds();
+        simulation.run_until_active();
+        assert_eq!(simulation.list_used_names().last(), Some(&faster_name));
+    }
+}
