@@ -13,7 +13,7 @@ use std::{
     ops::{Add, Sub},
 };
 
-/// Chunks are sized for a chain of this length, since a layer's load must not depend on the other stages.
+/// Chunks are sized and pipelined as in a chain of this length, since no server's cost may depend on the other stages.
 const TYPICAL_STAGE_COUNT: usize = 6;
 /// Encryption, system calls and the wake-up of threads on both ends of a hop, from the pipeline's counters.
 const HOP_OVERHEAD_SECONDS: f64 = 300e-6;
@@ -23,6 +23,8 @@ const LOSS_RECOVERY_SECONDS: f64 = 0.03;
 /// What a wireless hop sustains of its probed rate. A probe ends before losses have shrunk TCP's window, and has the
 /// channel to itself, whereas a stage receives and sends at once.
 const WIRELESS_RATE_FRACTION: f64 = 0.5;
+/// The share of a later chunk's transfer that overlaps with the stages' work. None does where the link is the bottleneck.
+const HIDDEN_TRANSFER_FRACTION: f64 = 0.5;
 /// The size of the frame that returns a token to the first stage.
 const TOKEN_FRAME_BYTES: f64 = 100.0;
 /// A thread's matrix rate over its read rate. A node with a higher ratio has more threads than saturate its memory.
@@ -42,6 +44,8 @@ pub fn predict_tokens_per_second(workload: &Workload, pool: &Pool, stages: &[Sta
 pub(crate) struct Load {
     /// Paid once for all rows of a batch.
     pub batch_seconds: f64,
+    /// The part of `batch_seconds` for which each row delays others even at a fully loaded node.
+    pub unshared_seconds: f64,
     /// Paid for each decode row.
     pub row_seconds: f64,
     /// Paid for each output token's share of the prompts.
@@ -68,7 +72,9 @@ impl Load {
         let prompt_stretch = compute_queue_factor(decode_busy_fraction).min(1.0 + 1.0 / prompt_share);
         let prompt_busy_fraction = arrival_rate * self.prompt_seconds * prompt_stretch;
         let decode_stretch = 1.0 + prompt_share * prompt_busy_fraction.min(1.0);
-        let row_busy_fraction = arrival_rate * self.row_seconds * decode_stretch;
+        // All rows meet on a node that has all layers.
+        let exclusive_seconds = self.row_seconds + (1.0 - self.layer_fraction) * self.unshared_seconds;
+        let row_busy_fraction = arrival_rate * exclusive_seconds * decode_stretch;
         // Chunks leave a stage evenly spaced, so the stages of a chain have one queue between them and not one each.
         let queue_seconds = self.prompt_seconds * (compute_queue_factor(prompt_busy_fraction) - 1.0);
         let serial_seconds = self.prompt_seconds - self.parallel_seconds;
@@ -81,6 +87,7 @@ impl Load {
     fn combine_fields(self, other: Self, operation: impl Fn(f64, f64) -> f64) -> Self {
         Self {
             batch_seconds: operation(self.batch_seconds, other.batch_seconds),
+            unshared_seconds: operation(self.unshared_seconds, other.unshared_seconds),
             row_seconds: operation(self.row_seconds, other.row_seconds),
             prompt_seconds: operation(self.prompt_seconds, other.prompt_seconds),
             parallel_seconds: operation(self.parallel_seconds, other.parallel_seconds),
@@ -125,6 +132,8 @@ pub(crate) struct HopCost {
     pub delay_seconds: f64,
     /// The link's time for each output token: its decode row and its share of the prompts.
     pub transfer_seconds: f64,
+    /// The part of `transfer_seconds` for chunks that the stages can work beside.
+    parallel_seconds: f64,
 }
 
 impl HopCost {
@@ -138,11 +147,15 @@ impl HopCost {
         Self {
             delay_seconds: HOP_OVERHEAD_SECONDS + round_trip_seconds / 2.0 + recovery_seconds,
             transfer_seconds: frame_bytes * 8.0 / (link.bits_per_second.max(1) as f64 * rate_fraction),
+            parallel_seconds: 0.0,
         }
     }
 
+    /// Decode rows overtake prompt chunks, and those share one pipeline and one queue with the stages.
     pub fn get_seconds(self, arrival_rate: f64) -> f64 {
-        self.delay_seconds + self.transfer_seconds * compute_queue_factor(arrival_rate * self.transfer_seconds)
+        let queue_seconds = self.transfer_seconds * (compute_queue_factor(arrival_rate * self.transfer_seconds) - 1.0);
+        let hidden_seconds = HIDDEN_TRANSFER_FRACTION * self.parallel_seconds;
+        self.delay_seconds + self.transfer_seconds - hidden_seconds + queue_seconds / TYPICAL_STAGE_COUNT as f64
     }
 }
 
@@ -233,8 +246,12 @@ impl<'a> CostModel<'a> {
     /// The cost of sending activations over `link`, or only the sampled token if `is_return`.
     pub fn compute_hop_cost(&self, link: LinkEstimate, is_return: bool) -> HopCost {
         let cost = HopCost::from_link(self.profile, link, is_return);
-        let frames_per_token = if is_return { 1.0 } else { 1.0 + self.traffic.prompt_ratio };
-        HopCost { transfer_seconds: frames_per_token * cost.transfer_seconds, ..cost }
+        let prompt_seconds = if is_return { 0.0 } else { self.traffic.prompt_ratio * cost.transfer_seconds };
+        HopCost {
+            transfer_seconds: cost.transfer_seconds + prompt_seconds,
+            parallel_seconds: self.parallel_fraction * prompt_seconds,
+            ..cost
+        }
     }
 
     pub fn predict_tokens_per_second(&self, pool: &Pool, links: &Links, stages: &[Stage]) -> f64 {
@@ -275,8 +292,11 @@ impl<'a> CostModel<'a> {
             let read_seconds = chunks_per_token * self.prefill.count_weight_bytes(shard) / read_rate;
             prompt_seconds -= (prompt_seconds - read_seconds) * spare_seconds / (spare_seconds + prompt_seconds);
         }
+        let batch_seconds = (single_seconds - row_seconds).max(0.0);
         Load {
-            batch_seconds: (single_seconds - row_seconds).max(0.0),
+            batch_seconds,
+            // The rows of a dense model wait for each other, and those of a mixture of experts travel alone.
+            unshared_seconds: if self.profile.expert_count > 0 { batch_seconds / self.decode.row_count } else { 0.0 },
             row_seconds: row_seconds + attention_seconds,
             prompt_seconds,
             parallel_seconds: self.parallel_fraction * prompt_seconds,
