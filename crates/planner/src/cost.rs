@@ -6,7 +6,7 @@
 
 use crate::{Pool, Traffic, Workload, links::Links, pass_time::Batch};
 use layerpool_types::{
-    ChunkCost, ComputeSpeed, LinkEstimate, MAX_PROMPT_TIME_SHARE, ModelProfile, NodeId, ShardProfile, Stage,
+    ChainLoad, ChunkCost, ComputeSpeed, LinkEstimate, MAX_PROMPT_TIME_SHARE, ModelProfile, NodeId, ShardProfile, Stage,
 };
 use std::{
     iter::Sum,
@@ -218,7 +218,7 @@ impl<'a> CostModel<'a> {
             start_position..start_position + traffic.mean_prompt_tokens.ceil() as usize,
             profile.get_max_prompt_rows(session_count),
             TYPICAL_STAGE_COUNT,
-            session_count.saturating_sub(1) as usize,
+            ChainLoad { session_count: session_count.saturating_sub(1) as usize, prompt_count: 0 },
         );
         // Rounding a prompt up to whole chunks adds half a chunk on average.
         let chunk_count = (traffic.mean_prompt_tokens / f64::from(row_limit) + 0.5).max(1.0);

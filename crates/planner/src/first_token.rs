@@ -24,8 +24,12 @@ pub fn predict_first_token_seconds(
     };
     let hops: Vec<HopCost> = (0..stages.len()).map(compute_hop).collect::<Option<_>>()?;
     let max_rows = profile.get_max_prompt_rows(slot_count);
-    let row_limit =
-        ChunkCost::from_profile(profile).choose_row_limit(0..prompt_tokens as usize, max_rows, stages.len(), 0);
+    let row_limit = ChunkCost::from_profile(profile).choose_row_limit(
+        0..prompt_tokens as usize,
+        max_rows,
+        stages.len(),
+        Default::default(),
+    );
     let chunk_count = prompt_tokens.div_ceil(row_limit).max(1);
     let chunk = Batch::new(profile, prompt_tokens.div_ceil(chunk_count));
     let window_chunk_count = (f64::from(WINDOW_BATCH_COUNT * profile.max_batch_rows) / chunk.row_count) as usize;

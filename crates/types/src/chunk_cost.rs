@@ -12,13 +12,24 @@ pub const OPERATIONS_PER_BYTE: f32 = 25.0;
 const MIN_CHUNK_ROWS: u32 = 4;
 
 /// Shorter chunks multiply the reads of a prompt, in time that other sessions would have used.
-const MIN_SHARED_CHUNK_ROWS: u32 = 64;
+const MIN_SHARED_CHUNK_ROWS: u32 = 16;
+
+/// What a second of the slowest stage costs each other prompt, in seconds of waiting.
+const OTHER_PROMPT_DELAY: f32 = 0.7;
 
 /// The time of the slowest stage, as a multiple of the mean.
 const STAGE_IMBALANCE: f32 = 1.5;
 
 /// The largest fraction of the stages' time that is attributed to other sessions.
 const MAX_LOAD: f32 = 0.55;
+
+/// The other sessions of a chain.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ChainLoad {
+    pub session_count: usize,
+    /// Those of them that have no token yet.
+    pub prompt_count: usize,
+}
 
 /// The time of a chunk in one layer, in bytes of memory traffic.
 #[derive(Clone, Copy, Debug)]
@@ -55,25 +66,26 @@ impl ChunkCost {
     /// The longest chunk, of at most `max_rows`, for a prompt whose uncached part is `positions`.
     ///
     /// All chunks pass the slowest stage, in the time that the other sessions leave, and one chunk passes each other stage.
-    /// The result minimizes the sum of both times.
+    /// The result minimizes the sum of both times and of the delay to other prompts.
     pub fn choose_row_limit(
         &self,
         positions: Range<usize>,
         max_rows: u32,
         stage_count: usize,
-        other_session_count: usize,
+        others: ChainLoad,
     ) -> u32 {
         let stage_count = stage_count as f32;
-        let load = MAX_LOAD.min(other_session_count as f32 / stage_count);
+        let load = MAX_LOAD.min(others.session_count as f32 / stage_count);
         let (row_count, mean_position) = (positions.len() as f32, positions.start.midpoint(positions.end) as f32);
+        let bottleneck_weight = (1.0 + OTHER_PROMPT_DELAY * others.prompt_count as f32) / (1.0 - load);
         let estimate_time = |row_limit: u32| {
             let chunk_count = (row_count / row_limit as f32).ceil();
             // The window may hold too few chunks to occupy the slowest stage.
             let chunk_interval = STAGE_IMBALANCE.max(stage_count * row_limit as f32 / self.window_rows as f32);
-            let pass_count = chunk_count * chunk_interval / (1.0 - load) + stage_count - 1.0;
+            let pass_count = chunk_count * chunk_interval * bottleneck_weight + stage_count - 1.0;
             pass_count * self.estimate_time(row_count / chunk_count, mean_position)
         };
-        let min_rows = if other_session_count == 0 { MIN_CHUNK_ROWS } else { MIN_SHARED_CHUNK_ROWS };
+        let min_rows = if others.session_count == 0 { MIN_CHUNK_ROWS } else { MIN_SHARED_CHUNK_ROWS };
         let shorten_limit = |rows: &u32| Some(rows * 3 / 4).filter(|&rows| rows >= min_rows);
         std::iter::successors(Some(max_rows), shorten_limit)
             .min_by(|&left, &right| estimate_time(left).total_cmp(&estimate_time(right)))

@@ -12,7 +12,17 @@ use crate::{
 use layerpool_types::{MAX_PROMPT_TIME_SHARE, ModelProfile};
 use std::ops::Range;
 
-const MIN_BACKGROUND_TIME_SHARE: f32 = 0.3;
+/// The time that a background chunk takes from waiting decode rows, as a multiple of those rows' own. More than the
+/// minimum helps a long prompt only at the stage where its chunks queue, and a short one at every stage.
+const MIN_PROMPT_TIME_SHARE: f32 = 0.1;
+const SHORT_PROMPT_TIME_SHARE: f32 = 0.5;
+const SHORT_PROMPT_ROWS: u32 = 256;
+const BACKLOG_CHUNK_COUNT: usize = 3;
+
+/// A chunk delays the background batch that it joins, so its prompt may be at most this many times as long as the
+/// batch's first. Prompts below `MIN_JOINED_ROWS` count as that long.
+const MAX_JOINED_LENGTH_RATIO: u32 = 2;
+const MIN_JOINED_ROWS: u32 = 32;
 
 /// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
 #[derive(Clone, Copy)]
@@ -21,17 +31,11 @@ pub struct BatchLimits {
     pub decode_rows: u32,
     pub runs_prompts_in_background: bool,
     pub thread_count: usize,
-    /// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own.
-    pub prompt_time_share: f32,
 }
 
 impl BatchLimits {
-    pub fn from_profile(profile: &ModelProfile, slot_count: u32, stage_count: usize, thread_count: usize) -> Self {
-        // With more stages than sessions, background prompts have idle time anyway.
-        let background_share =
-            (slot_count as f32 / stage_count as f32).clamp(MIN_BACKGROUND_TIME_SHARE, MAX_PROMPT_TIME_SHARE);
+    pub fn from_profile(profile: &ModelProfile, slot_count: u32, thread_count: usize) -> Self {
         Self {
-            prompt_time_share: if profile.expert_count > 0 { background_share } else { MAX_PROMPT_TIME_SHARE },
             prompt_rows: profile.get_max_prompt_rows(slot_count),
             decode_rows: profile.get_max_decode_rows(slot_count),
             runs_prompts_in_background: profile.expert_count > 0,
@@ -91,11 +95,15 @@ impl JobQueue {
     fn gather_background_batch(&self, max_rows: u32) -> Option<Batch> {
         let running_slots = || self.background_batches.iter().flat_map(|batch| &batch.slots);
         let running_priority = running_slots().map(|&slot| self.get_priority(&self.slots[slot][0])).min();
-        self.gather_batch(max_rows, |job| {
+        let is_eligible = |job: &Job| {
             !job.work.is_decode()
                 && job.work.row_count <= max_rows
                 && running_priority.is_none_or(|priority| self.get_priority(job) < priority)
-        })
+        };
+        let jobs = self.list_front_jobs().map(|(_, job)| job).filter(|job| is_eligible(job));
+        let first_job = jobs.min_by_key(|job| (self.get_priority(job), job.received_at))?;
+        let max_length = count_unfinished_rows(first_job).max(MIN_JOINED_ROWS).saturating_mul(MAX_JOINED_LENGTH_RATIO);
+        self.gather_batch(max_rows, |job| is_eligible(job) && count_unfinished_rows(job) <= max_length)
     }
 
     fn get_priority(&self, job: &Job) -> PromptPriority {
@@ -135,12 +143,23 @@ impl JobQueue {
         policy.row_limit.saturating_add(self.utilization.is_saturated().into())
     }
 
-    /// A smaller share would raise the rate of tokens and delay first tokens: see `journal/background-prefill.md`.
+    /// Smaller shares would raise the rate of tokens and delay first tokens: see `journal/prompt-time-share.md`.
+    fn get_prompt_time_share(&self) -> f32 {
+        let is_short_prompt = |job: &Job| !job.work.is_decode() && count_unfinished_rows(job) <= SHORT_PROMPT_ROWS;
+        if !self.limits.runs_prompts_in_background || self.slots.iter().any(|jobs| jobs.len() >= BACKLOG_CHUNK_COUNT) {
+            MAX_PROMPT_TIME_SHARE
+        } else if self.list_front_jobs().any(|(_, job)| is_short_prompt(job)) {
+            SHORT_PROMPT_TIME_SHARE
+        } else {
+            MIN_PROMPT_TIME_SHARE
+        }
+    }
+
     pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, background_share: f32) {
         // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
         let accumulated_layer_count =
             if self.limits.runs_prompts_in_background { 1.0 } else { self.layers.len() as f32 / 2.0 };
-        let earned_seconds = (self.limits.prompt_time_share - background_share).max(0.0) * decode_seconds;
+        let earned_seconds = (self.get_prompt_time_share() - background_share).max(0.0) * decode_seconds;
         let credit_limit = earned_seconds * accumulated_layer_count;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
     }

@@ -4,13 +4,8 @@ use super::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
 use crate::ring::frame::{BatchPolicy, Timing, Work, WorkKind};
 use std::time::{Duration, Instant};
 
-const EXPERTS: BatchLimits = BatchLimits {
-    prompt_rows: 100,
-    decode_rows: 4,
-    runs_prompts_in_background: true,
-    thread_count: 1,
-    prompt_time_share: 1.0,
-};
+const EXPERTS: BatchLimits =
+    BatchLimits { prompt_rows: 100, decode_rows: 4, runs_prompts_in_background: true, thread_count: 1 };
 const DENSE: BatchLimits = BatchLimits { runs_prompts_in_background: false, ..EXPERTS };
 const CAPACITY: RowCapacity = RowCapacity { foreground_rows: 132, background_rows: 132 };
 const LAYER_TIME: Duration = Duration::from_millis(10);
@@ -157,19 +152,19 @@ fn a_dense_chunk_joins_decode_rows_once_they_have_earned_it_credit() {
 }
 
 #[test]
-fn a_background_chunk_gets_its_share_of_the_time() {
-    for prompt_time_share in [0.3, 1.0] {
-        let mut stage = TestStage::new(1, BatchLimits { prompt_time_share, ..EXPERTS });
-        stage.push_chunk(0, 100, 5000);
+fn a_background_chunk_gets_more_time_if_its_prompt_is_short_or_its_chunks_queue() {
+    for (chunk_count, remaining_rows, expected_share) in [(2, 5000, 0.1), (1, 150, 0.5), (3, 5000, 1.0)] {
+        let mut stage = TestStage::new(1, EXPERTS);
+        (0..chunk_count).for_each(|_| stage.push_chunk(0, 100, remaining_rows));
         let share = stage.measure_prompt_share(|_| LAYER_TIME);
-        assert!((share - prompt_time_share).abs() < 0.05, "{share}");
+        assert!((share - expected_share).abs() < 0.05, "{share}");
     }
 }
 
 #[test]
 fn a_saturated_stage_gives_chunks_threads_in_place_of_time() {
     let mut stage = TestStage::new(1, BatchLimits { thread_count: 2, ..EXPERTS });
-    stage.push_chunk(0, 100, 5000);
+    (0..3).for_each(|_| stage.push_chunk(0, 100, 5000));
     // The second thread is worth its cost only on a stage that has idle time.
     let share = stage.measure_prompt_share(|thread_count| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]));
     assert_eq!(stage.queue.get_foreground_thread_count(), 1);
@@ -182,12 +177,21 @@ fn a_saturated_stage_gives_chunks_threads_in_place_of_time() {
 #[test]
 fn chunks_share_a_batch_in_the_order_of_their_remaining_rows() {
     let mut stage = TestStage::new(1, EXPERTS);
-    for (slot, remaining_rows) in [900, 0, 300].into_iter().enumerate() {
+    for (slot, remaining_rows) in [400, 200, 300].into_iter().enumerate() {
         stage.push_chunk(slot, 40, remaining_rows);
     }
     // It reads the KV of the slot's first chunk.
     stage.push_chunk(2, 10, 290);
     assert_eq!(stage.select_step(), create_start_step(&[1, 2]));
+}
+
+#[test]
+fn a_chunk_of_a_much_longer_prompt_does_not_join_a_batch() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    for (slot, (row_count, remaining_rows)) in [(2, 0), (20, 0), (20, 100)].into_iter().enumerate() {
+        stage.push_chunk(slot, row_count, remaining_rows);
+    }
+    assert_eq!(stage.select_step(), create_start_step(&[0, 1]));
 }
 
 #[test]

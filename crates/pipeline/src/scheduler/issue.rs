@@ -9,7 +9,7 @@ use crate::{
     ring::frame::{BatchPolicy, WorkKind},
     scheduler::prompt_priority::PromptPriority,
 };
-use layerpool_types::GenerationRequest;
+use layerpool_types::{ChainLoad, GenerationRequest};
 use std::time::Instant;
 
 impl Scheduler {
@@ -55,15 +55,21 @@ impl Scheduler {
             .min()?;
         let session = self.slots[slot].as_ref()?;
         let positions = session.cached_tokens..session.prompt_length;
-        let row_limit = choose_chunk_limit(&self.config, positions, self.count_running() - 1);
+        let row_limit = choose_chunk_limit(&self.config, positions, self.measure_load(session));
         let row_count = choose_chunk_rows(remaining_rows, row_limit);
-        // Room in a full window returns only after a whole trip, so prompts that have chunks in flight leave some.
+        (row_count <= self.count_free_window_rows(session)).then_some((slot, row_count, remaining_rows - row_count))
+    }
+
+    /// Room in a full window returns only after a whole trip, so a session with chunks in flight leaves one chunk's.
+    pub(super) fn count_free_window_rows(&self, session: &Session) -> u32 {
         let reserved_rows = if session.in_flight.is_empty() { 0 } else { self.config.chunk_rows };
-        (self.window_row_count + row_count + reserved_rows <= self.config.window_rows).then_some((
-            slot,
-            row_count,
-            remaining_rows - row_count,
-        ))
+        self.config.window_rows.saturating_sub(self.window_row_count + reserved_rows)
+    }
+
+    pub(super) fn measure_load(&self, session: &Session) -> ChainLoad {
+        let others = self.slots.iter().flatten().filter(|&other| !std::ptr::eq(other, session));
+        let prompts = others.clone().filter(|other| other.request.prompt.len() == other.prompt_length);
+        ChainLoad { session_count: others.count(), prompt_count: prompts.count() }
     }
 
     /// Returns the batch policy, and the fraction that one draft row adds to a step's time under it.

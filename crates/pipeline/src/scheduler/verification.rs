@@ -48,10 +48,9 @@ impl Scheduler {
         let start_position = session.in_flight.back().map_or(session.issued_count, |work| work.end_position);
         let positions = session.prompt_length - 1..prompt.len() + drafts.len();
         let chunk_rows =
-            choose_chunk_limit(&self.config, positions, self.count_running() - 1).min(MAX_VERIFIED_ROWS) as usize;
-        // Only the first chunk may take the room that prompts need, so that neither starves the other.
-        let free_rows = self.config.window_rows.saturating_sub(self.window_row_count) as usize;
-        if !session.in_flight.is_empty() && free_rows < chunk_rows + self.config.chunk_rows as usize {
+            choose_chunk_limit(&self.config, positions, self.measure_load(session)).min(MAX_VERIFIED_ROWS) as usize;
+        let free_rows = self.count_free_window_rows(session) as usize;
+        if !session.in_flight.is_empty() && free_rows < chunk_rows {
             return None;
         }
         let tokens = prompt.iter().chain(drafts).skip(start_position).take(chunk_rows.min(free_rows));

@@ -130,7 +130,7 @@ impl StageHost {
         let stage_count = chain.stages.len();
         let address = StageAddress { chain: chain.compute_id(), stage_index };
         let next_address = StageAddress { stage_index: (stage_index + 1) % stage_count, ..address };
-        let limits = BatchLimits::from_profile(profile, chain.slot_count, stage_count, self.compute.thread_count);
+        let limits = BatchLimits::from_profile(profile, chain.slot_count, self.compute.thread_count);
         let coordinator = (stage_index == 0).then(|| {
             let config = SchedulerConfig::new(&chain, profile, resources.model.get_vocabulary_size() as u32);
             Coordinator::new(SchedulerConfig { is_speculation_enabled: self.is_speculation_enabled, ..config })
