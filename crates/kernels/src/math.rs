@@ -49,19 +49,6 @@ pub fn compute_exp<S: Simd>(simd: S, x: S::Floats) -> S::Floats {
 #[inline(always)]
 pub fn approximate_exp2<S: Simd, const N: usize>(simd: S, exponents: [S::Floats; N]) -> [S::Floats; N] {
     const CHEBYSHEV_FIT: [f32; 5] = [0.009_666_368, 0.055_921_976, 0.240_223_5, 0.693_121, 1.0];
-    evaluate_exp2(simd, &CHEBYSHEV_FIT, exponents)
-}
-
-/// `approximate_exp2` with a relative error below 2e-3, for results that are rounded to 7 bits.
-#[inline(always)]
-pub fn estimate_exp2<S: Simd, const N: usize>(simd: S, exponents: [S::Floats; N]) -> [S::Floats; N] {
-    const MINIMAX_FIT: [f32; 3] = [0.239_86, 0.702_94, 1.0];
-    evaluate_exp2(simd, &MINIMAX_FIT, exponents)
-}
-
-/// `coefficients` approximate `2^x` in `-0.5..=0.5`.
-#[inline(always)]
-fn evaluate_exp2<S: Simd, const N: usize>(simd: S, coefficients: &[f32], exponents: [S::Floats; N]) -> [S::Floats; N] {
     let (mut fractions, mut biased_exponents) = (exponents, exponents);
     for index in 0..N {
         let x = simd.select_maximum(simd.splat_floats(-127.0), exponents[index]);
@@ -69,7 +56,7 @@ fn evaluate_exp2<S: Simd, const N: usize>(simd: S, coefficients: &[f32], exponen
         fractions[index] =
             simd.subtract_floats(x, simd.subtract_floats(biased_exponents[index], simd.splat_floats(EXPONENT_BIAS)));
     }
-    evaluate_scaled(simd, coefficients, fractions, biased_exponents)
+    evaluate_scaled(simd, &CHEBYSHEV_FIT, fractions, biased_exponents)
 }
 
 /// A sum or a maximum whose order of operations does not depend on the lane count: element `i` goes to partial
@@ -106,9 +93,59 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
         self.include_values(vector, self.combine_vectors(self.combine_vectors(a, b), self.combine_vectors(c, d)));
     }
 
+    /// Includes the sums of adjacent partial results of `sum`.
+    #[inline(always)]
+    pub fn include_pair_sums(&mut self, sum: &Sum<S>) {
+        for vector in 0..Self::VECTOR_COUNT {
+            let neighbors =
+                if S::LANES > 1 { self.simd.swap_lanes(sum.partials[vector], 1) } else { sum.partials[vector ^ 1] };
+            self.include_values(vector, self.simd.add_floats(sum.partials[vector], neighbors));
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_partials(&self) -> [f32; MAX_LANES] {
+        read_prefix(bytemuck::cast_slice::<_, f32>(&self.partials))
+    }
+
+    /// Finishes four reductions at once from their `partials`, in another order than `finish_reduction`: adjacent
+    /// partial results are combined first.
+    #[inline(always)]
+    pub fn finish_four(simd: S, partials: &[[f32; MAX_LANES]; 4]) -> [f32; 4] {
+        let mut reduction = Self::new(simd);
+        for vector in 0..Self::VECTOR_COUNT {
+            let mut inputs = [simd.splat_word(0); 4];
+            for index in 0..4 {
+                // With one lane `split_quads` exchanges nothing, so the inputs are transposed here.
+                let (row, lane) =
+                    if S::LANES > 1 { (index, vector * S::LANES) } else { (vector % 4, vector / 4 * 4 + index) };
+                inputs[index] = read_prefix(&partials[row][lane..]);
+            }
+            let [a, b, c, d] = inputs;
+            reduction.partials[vector] = cast(
+                reduction.combine_adjacent([reduction.combine_adjacent([a, b]), reduction.combine_adjacent([c, d])]),
+            );
+        }
+        reduction.halve_partials(4);
+        read_prefix(&reduction.get_partials())
+    }
+
+    #[inline(always)]
+    fn combine_adjacent(&self, vectors: [S::Words; 2]) -> S::Words {
+        let [even, odd] = self.simd.split_quads(vectors);
+        cast(self.combine_vectors(cast(even), cast(odd)))
+    }
+
     #[inline(always)]
     pub fn finish_reduction(mut self) -> f32 {
-        for level in (0..MAX_LANES.ilog2()).rev() {
+        self.halve_partials(1);
+        get_first_lane::<S>(self.partials[0])
+    }
+
+    /// Combines the partial results into the first `result_count`, a power of two.
+    #[inline(always)]
+    fn halve_partials(&mut self, result_count: usize) {
+        for level in (result_count.ilog2()..MAX_LANES.ilog2()).rev() {
             let vector_distance = (1 << level) / S::LANES;
             for index in 0..vector_distance {
                 self.partials[index] =
@@ -119,7 +156,6 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
                     self.combine_vectors(self.partials[0], self.simd.swap_lanes(self.partials[0], 1 << level));
             }
         }
-        get_first_lane::<S>(self.partials[0])
     }
 
     /// Reduces the lanes of one vector.

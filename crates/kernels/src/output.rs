@@ -24,15 +24,21 @@ impl<'a> OutputRows<'a> {
         OutputRows { start, length, row_stride, borrow: PhantomData }
     }
 
+    /// The `first_column` in row 0 that addresses `column` of `row`.
+    #[inline(always)]
+    pub(crate) fn get_offset(&self, row: usize, column: usize) -> usize {
+        row * self.row_stride + column
+    }
+
     /// For prefetching only: the address may be outside the buffer.
     #[inline(always)]
     pub(crate) fn get_address(&self, row: usize, column: usize) -> *const f32 {
-        self.start.wrapping_add(row * self.row_stride + column)
+        self.start.wrapping_add(self.get_offset(row, column))
     }
 
     #[inline(always)]
     pub(crate) fn get_columns(&mut self, row: usize, first_column: usize, column_count: usize) -> &mut [f32] {
-        let offset = row * self.row_stride + first_column;
+        let offset = self.get_offset(row, first_column);
         assert!(offset + column_count <= self.length, "output row {row} exceeds the output length {}", self.length);
         // SAFETY: the range is in bounds, and both constructors grant exclusive access to what a kernel writes.
         unsafe { std::slice::from_raw_parts_mut(self.start.add(offset), column_count) }

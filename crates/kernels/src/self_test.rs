@@ -37,7 +37,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0x1ba1e2df92cc24d7,
     0x6d31286fdfbbd753,
 ];
-const ATTENTION_HASH: u64 = 0x369dc57ab9431be0;
+const ATTENTION_HASH: u64 = 0xc17a95b0ad4ef609;
 const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,26 +1,16 @@
 //! Prefetches the pages that attention reads next, evenly over its steps.
-//!
-//! Each page has two regions: the codes of its values, and everything before them. Regions are numbered in the order of prefetching.
 
 use std::ops::Range;
 
 use super::{CHUNK_PAGES, KvPages};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_lines};
+use crate::simd::Simd;
 
-/// About what memory delivers while the queries are quantized.
-const START_LINES: usize = 64;
+/// About what memory delivers while one query is quantized.
+const QUERY_LINES: usize = 24;
 
-const CHUNK_REGIONS: usize = 2 * CHUNK_PAGES;
-
-/// Runs up to one chunk ahead of the kernel. Its addresses are never dereferenced.
-pub struct Lookahead<'a> {
-    address: *const u8,
-    region_end: *const u8,
-    step_lines: usize,
-    next_region: usize,
-    end_region: usize,
-    stream: &'a PageStream<'a>,
-}
+/// Three for each page of the first chunk, and one for each page of the next.
+const MAX_REGION_COUNT: usize = 4 * CHUNK_PAGES;
 
 /// The pages that one block of queries reads.
 pub struct PageStream<'a> {
@@ -29,92 +19,92 @@ pub struct PageStream<'a> {
     pub distant_chunks: Range<usize>,
 }
 
-impl PageStream<'_> {
-    /// The bytes that are usually read of a region, as its page and a range in it.
+impl<'a> PageStream<'a> {
     #[inline(always)]
-    fn locate_region(&self, region: usize) -> (usize, Range<usize>) {
-        let (shape, chunk, index) = (self.kv.shape, region / CHUNK_REGIONS, region % CHUNK_REGIONS);
-        let is_distant = self.distant_chunks.contains(&chunk);
-        // The CPU's own prefetcher helps in address order, but the first chunk is needed at once, in reading order.
-        let is_first = chunk * CHUNK_PAGES == self.pages.start;
-        let (slot, is_values) =
-            if is_first { (index % CHUNK_PAGES, index >= CHUNK_PAGES) } else { (index / 2, index % 2 == 1) };
-        let bytes = match (is_values, is_distant) {
-            (true, _) => shape.get_value_section_start()..shape.get_page_bytes(),
-            (false, true) => shape.get_key_residual_start(shape.get_coarse_width())..shape.get_value_section_start(),
-            (false, false) => 0..shape.get_value_section_start(),
-        };
-        (chunk * CHUNK_PAGES + slot, bytes)
+    pub fn list_pages(&self, chunk: usize) -> impl ExactSizeIterator<Item = &'a [u8]> {
+        (chunk * CHUNK_PAGES..self.pages.end).take(CHUNK_PAGES).map(|page| self.kv.get_page(page))
+    }
+
+    /// The first byte of each page of `chunk` that is usually read.
+    fn get_first_byte(&self, chunk: usize) -> usize {
+        let shape = self.kv.shape;
+        if self.distant_chunks.contains(&chunk) { shape.get_key_residual_start(shape.get_coarse_width()) } else { 0 }
     }
 }
 
-impl<'a> Lookahead<'a> {
-    /// Prefetches what the first step reads.
+/// Runs up to one chunk ahead of the kernel. Its addresses are never dereferenced.
+pub struct Lookahead {
+    region: Range<usize>,
+    /// Each step prefetches this many times `count_unit_lines`.
+    step_units: usize,
+    /// The indexes in `regions` that follow `region`.
+    queued: Range<usize>,
+    regions: [Range<usize>; MAX_REGION_COUNT],
+}
+
+const fn count_unit_lines<S: Simd>() -> usize {
+    S::LANES.div_ceil(4)
+}
+
+impl Lookahead {
+    /// Queues the first chunk. It is needed at once, and so is prefetched in reading order.
     #[inline(always)]
-    pub fn start_stream(stream: &'a PageStream) -> Self {
-        let PageStream { kv, pages, .. } = stream;
-        for page in pages.clone().take(CHUNK_PAGES) {
-            let scales = &kv.get_page(page)[kv.shape.get_scale_section_start()..kv.shape.get_key_section_start()];
-            prefetch_lines(scales.as_ptr(), 0..scales.len() / CACHE_LINE_BYTES);
-        }
-        let (address, next_region) = (std::ptr::null(), 2 * pages.start);
+    pub fn start_stream<S: Simd>(stream: &PageStream) -> Self {
+        let (shape, chunk) = (stream.kv.shape, stream.pages.start / CHUNK_PAGES);
         let mut lookahead = Lookahead {
-            address,
-            region_end: address,
-            step_lines: START_LINES,
-            next_region,
-            end_region: next_region + 1,
-            stream,
+            region: 0..0,
+            step_units: QUERY_LINES / count_unit_lines::<S>(),
+            queued: 0..0,
+            regions: Default::default(),
         };
-        lookahead.take_steps(1).prefetch_step();
+        let (first_byte, key_residual_start) = (stream.get_first_byte(chunk), shape.get_key_residual_start(0));
+        for page in stream.list_pages(chunk) {
+            let scales = &page[shape.get_scale_section_start()..shape.get_key_start(0)];
+            prefetch_lines(scales.as_ptr(), 0..scales.len() / CACHE_LINE_BYTES);
+            lookahead.queue_region(&page[first_byte.max(key_residual_start)..shape.get_value_section_start()]);
+        }
+        for page in stream.list_pages(chunk) {
+            lookahead.queue_region(&page[first_byte.min(key_residual_start)..key_residual_start]);
+            lookahead.queue_region(&page[shape.get_value_section_start()..]);
+        }
         lookahead
     }
 
-    /// Spreads the regions up to the end of the next chunk over the `step_count` steps of chunk `index`.
     #[inline(always)]
-    pub fn start_chunk(&mut self, index: usize, step_count: usize) {
-        self.end_region = (index + 2) * CHUNK_REGIONS;
-        let mut byte_count = self.region_end.addr().saturating_sub(self.address.addr());
-        for region in self.next_region..self.end_region {
-            byte_count += self.stream.locate_region(region).1.len();
+    fn queue_region(&mut self, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.regions[self.queued.end] = bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len();
+            self.queued.end += 1;
         }
-        self.step_lines = byte_count.div_ceil(step_count * CACHE_LINE_BYTES);
     }
 
-    /// The bytes for the next `step_count` steps, which lie in one region.
+    /// Spreads everything up to the end of the next chunk over the `step_count` steps of chunk `index`. The next chunk
+    /// is in address order, in which the CPU's own prefetcher helps.
     #[inline(always)]
-    pub fn take_steps(&mut self, step_count: usize) -> StepPrefetcher {
-        if self.address >= self.region_end && self.next_region < self.end_region {
-            let (page, bytes) = self.stream.locate_region(self.next_region);
-            if page < self.stream.pages.end {
-                Range { start: self.address, end: self.region_end } =
-                    self.stream.kv.get_page(page)[bytes].as_ptr_range();
+    pub fn start_chunk<S: Simd>(&mut self, stream: &PageStream, index: usize, step_count: usize) {
+        if index * CHUNK_PAGES != stream.pages.start {
+            self.queued = 0..0;
+        }
+        for page in stream.list_pages(index + 1) {
+            self.queue_region(&page[stream.get_first_byte(index + 1)..]);
+        }
+        let byte_count =
+            self.regions[self.queued.clone()].iter().fold(self.region.len(), |sum, region| sum + region.len());
+        self.step_units = byte_count.div_ceil(step_count * count_unit_lines::<S>() * CACHE_LINE_BYTES);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_step<S: Simd>(&mut self) {
+        for _ in 0..self.step_units {
+            if self.region.is_empty() {
+                let Some(index) = self.queued.next() else {
+                    self.step_units = 0;
+                    return;
+                };
+                self.region = self.regions[index].clone();
             }
-            self.next_region += 1;
+            prefetch_lines(std::ptr::without_provenance(self.region.start), 0..count_unit_lines::<S>());
+            self.region.start += count_unit_lines::<S>() * CACHE_LINE_BYTES;
         }
-        let (start, byte_count) = (self.address, step_count * self.step_lines * CACHE_LINE_BYTES);
-        let remaining_bytes = self.region_end.addr().saturating_sub(start.addr());
-        let is_last = 2 * remaining_bytes < 3 * byte_count;
-        let step_lines =
-            if is_last { remaining_bytes.div_ceil(step_count * CACHE_LINE_BYTES) } else { self.step_lines };
-        self.address = start.wrapping_add(step_count * step_lines * CACHE_LINE_BYTES);
-        StepPrefetcher { address: start, step_lines }
-    }
-}
-
-pub struct StepPrefetcher {
-    address: *const u8,
-    step_lines: usize,
-}
-
-impl StepPrefetcher {
-    #[inline(always)]
-    pub fn prefetch_step(&mut self) {
-        let end = self.address.wrapping_add(self.step_lines * CACHE_LINE_BYTES);
-        while self.address < end {
-            prefetch_lines(self.address, 0..2);
-            self.address = self.address.wrapping_add(2 * CACHE_LINE_BYTES);
-        }
-        self.address = end;
     }
 }

@@ -1,25 +1,30 @@
 //! Merges the results of chunks, in order.
 
-use super::softmax::{Softmaxes, TileValues};
+use super::softmax::{BlockValues, Softmaxes};
 use crate::math::approximate_exp2;
 use crate::simd::Simd;
 
-/// For each query of a tile, the factors of its total sum of values and of one chunk's sum.
+/// For each query of a block, the factors of its total sum of values and of one chunk's sum.
+#[repr(align(64))]
 pub struct MergeFactors {
-    total_factors: TileValues,
-    chunk_factors: TileValues,
+    total_factors: BlockValues,
+    chunk_factors: BlockValues,
 }
 
-/// The softmax state of a tile of queries over the chunks merged so far.
-#[derive(Clone, Copy)]
+/// The softmax state of a block of queries over the chunks merged so far.
 pub struct Totals {
-    maximums: TileValues,
-    weight_sums: TileValues,
+    maximums: BlockValues,
+    weight_sums: BlockValues,
+    factors: MergeFactors,
 }
 
 impl Totals {
     /// Before the first chunk. The accompanying sums of values are zero.
-    pub const EMPTY: Totals = Totals { maximums: [f32::NEG_INFINITY; _], weight_sums: [0.0; _] };
+    pub const EMPTY: Totals = Totals {
+        maximums: [f32::NEG_INFINITY; _],
+        weight_sums: [0.0; _],
+        factors: MergeFactors { total_factors: [0.0; _], chunk_factors: [0.0; _] },
+    };
 
     /// Adds one chunk for the first `query_count` queries. The factors of the last chunk also normalize the sums.
     #[inline(always)]
@@ -29,8 +34,7 @@ impl Totals {
         chunk: &Softmaxes,
         query_count: usize,
         is_last: bool,
-    ) -> MergeFactors {
-        let mut factors = MergeFactors { total_factors: [0.0; _], chunk_factors: [0.0; _] };
+    ) -> &MergeFactors {
         for vector in 0..query_count.div_ceil(S::LANES) {
             let lane = vector * S::LANES;
             let (old_maximum, chunk_maximum) =
@@ -51,10 +55,10 @@ impl Totals {
             }
             simd.store_floats(maximum, &mut self.maximums[lane..]);
             simd.store_floats(weight_sum, &mut self.weight_sums[lane..]);
-            simd.store_floats(total_factor, &mut factors.total_factors[lane..]);
-            simd.store_floats(factor, &mut factors.chunk_factors[lane..]);
+            simd.store_floats(total_factor, &mut self.factors.total_factors[lane..]);
+            simd.store_floats(factor, &mut self.factors.chunk_factors[lane..]);
         }
-        factors
+        &self.factors
     }
 }
 

@@ -1,225 +1,155 @@
-//! The rows of the two products of attention, each with 16-bit and with 8-bit codes.
+//! The operands of the two products of attention, each with 8-bit and with 16-bit codes.
 
-use super::PAGE_POSITIONS;
-use super::page::PANEL_WIDTH;
-use super::products::ProductRows;
-use super::queries::Query;
-use super::softmax::{ChunkValues, PageValues};
-use crate::simd::{CodeRange, Simd};
+use bytemuck::{Zeroable, cast_slice};
 
-const COARSE_KEY_CODES: CodeRange = CodeRange { bits: 8, offset: 128 };
+use super::lookahead::Lookahead;
+use super::page::{KEY_OFFSET, Panel};
+use super::products::{Operands, STEP_CODES, STEP_LINES, Tile, finish_coarse_sums, finish_precise_sums};
+use super::queries::{CoarseStep, PreciseStep, Query};
+use super::{CHUNK_PAGES, PAGE_POSITIONS, TILE_QUERIES};
+use crate::simd::Simd;
 
-/// These use only 7 bits, so any two of their products with values fit 16.
-const COARSE_WEIGHT_CODES: CodeRange = CodeRange { bits: 8, offset: 0 };
+const PAGE_STEPS: usize = PAGE_POSITIONS / STEP_CODES;
 
-/// Queries times the keys of the page in `slot`, scaled to scores.
-pub struct ScoreRows<'a, S: Simd> {
+/// A tile of queries, and one part of the keys of a chunk. Each page is a separate product.
+pub struct KeyOperands<'a, Step> {
     pub queries: &'a [Query],
-    /// `line_count` words for each query, `query_stride` apart.
-    pub codes: &'a [u32],
-    pub query_stride: usize,
-    /// The part of the keys.
+    pub steps: &'a [[Step; TILE_QUERIES]],
     pub part: usize,
-    /// The factor with which each query's stored scores, those of a rotary part, are added.
-    pub rotary_factors: Option<&'a [f32]>,
-    pub line_count: usize,
-    pub slot: usize,
-    pub key_scales: &'a PageValues,
-    pub scores: &'a mut [ChunkValues],
-    /// For each query, a vector that holds its largest score so far in some lane.
-    pub maximums: &'a mut [S::Floats],
+    pub panels: &'a [Panel<'a>],
 }
 
-impl<S: Simd> ProductRows<S> for ScoreRows<'_, S> {
-    type Sum = S::PairSum;
+impl<S: Simd> Operands<S> for KeyOperands<'_, CoarseStep> {
+    const IS_PRECISE: bool = false;
 
     #[inline(always)]
-    fn add_products(simd: S, sum: S::PairSum, left: S::Words, right: S::Words) -> S::PairSum {
-        simd.add_pair_products(sum, left, right)
+    fn count_products(&self) -> usize {
+        self.panels.len()
     }
 
     #[inline(always)]
-    fn finish_sum(&self, simd: S, row: usize, sum: S::PairSum) -> S::Words {
-        simd.subtract_words(
-            simd.finish_pair_sum(sum),
-            simd.splat_word(self.queries[row].precise_offsets[self.part] as u32),
-        )
-    }
-
-    #[inline(always)]
-    fn get_left(&self, row: usize, _panel_index: usize) -> &[u32] {
-        &self.codes[row * self.query_stride..][..self.line_count]
-    }
-
-    #[inline(always)]
-    fn write_results<const ROWS: usize, const VECTORS: usize>(
-        &mut self,
+    fn multiply_tile<const ROWS: usize, const VECTORS: usize>(
+        &self,
         simd: S,
-        first_row: usize,
-        first_column: usize,
-        results: [[S::Floats; VECTORS]; ROWS],
-    ) {
-        let (slot, key_scales, mut results) = (self.slot, self.key_scales, results);
-        let (scores, maximums) = (&mut self.scores[first_row..][..ROWS], &mut self.maximums[first_row..][..ROWS]);
-        for vector in 0..VECTORS {
-            let scale = simd.load_floats(&key_scales[first_column + vector * S::LANES..]);
-            for row in 0..ROWS {
-                results[row][vector] = simd.multiply_floats(results[row][vector], scale);
-            }
+        tile: Tile,
+        lookahead: &mut Lookahead,
+    ) -> [[S::Floats; VECTORS]; ROWS] {
+        assert!(!self.steps.is_empty() && tile.first_row <= TILE_QUERIES - ROWS);
+        let (queries, keys) = (&self.queries[tile.first_row..][..ROWS], self.panels[tile.product]);
+        let mut sums = [[S::Words::zeroed(); VECTORS]; ROWS];
+        for row in 0..if S::HAS_NARROW_PRODUCTS { 0 } else { ROWS } {
+            let start = queries[row].coarse_code_sum * (S::UNSIGNED_BYTE_OFFSET - i32::from(KEY_OFFSET));
+            sums[row] = [simd.splat_word(start as u32); VECTORS];
         }
-        if let Some(factors) = self.rotary_factors {
-            for row in 0..ROWS {
-                let factor = simd.splat_floats(factors[first_row + row]);
-                for vector in 0..VECTORS {
-                    let rotary = simd.load_floats(&scores[row][slot][first_column + vector * S::LANES..]);
-                    results[row][vector] = simd.multiply_add(rotary, factor, results[row][vector]);
+        for (step, lines) in self.steps.iter().zip(tile.list_steps(keys.codes, self.steps.len())) {
+            lookahead.prefetch_step::<S>();
+            let rows = &step[tile.first_row..][..ROWS];
+            let get_left = |row: usize| (&rows[row].words, rows[row].narrow_start);
+            tile.add_coarse_step(simd, get_left, false, lines, &mut sums);
+        }
+        finish_coarse_sums(simd, &sums, [Zeroable::zeroed(); VECTORS])
+    }
+}
+
+impl<S: Simd> Operands<S> for KeyOperands<'_, PreciseStep> {
+    const IS_PRECISE: bool = true;
+
+    #[inline(always)]
+    fn count_products(&self) -> usize {
+        self.panels.len()
+    }
+
+    #[inline(always)]
+    fn multiply_tile<const ROWS: usize, const VECTORS: usize>(
+        &self,
+        simd: S,
+        tile: Tile,
+        lookahead: &mut Lookahead,
+    ) -> [[S::Floats; VECTORS]; ROWS] {
+        assert!(!self.steps.is_empty() && tile.first_row <= TILE_QUERIES - ROWS);
+        let (queries, keys) = (&self.queries[tile.first_row..][..ROWS], self.panels[tile.product]);
+        let mut sums = [[Zeroable::zeroed(); VECTORS]; ROWS];
+        let [codes, residuals] = [keys.codes, keys.residuals].map(|bytes| tile.list_steps(bytes, self.steps.len()));
+        for (step, (codes, residuals)) in self.steps.iter().zip(codes.zip(residuals)) {
+            lookahead.prefetch_step::<S>();
+            let rows = &step[tile.first_row..][..ROWS];
+            let get_left = |row: usize, line: usize| rows[row][line];
+            tile.add_precise_step(simd, get_left, KEY_OFFSET, Panel { codes, residuals }, &mut sums);
+        }
+        finish_precise_sums(simd, sums, |row| queries[row].precise_offsets[self.part])
+    }
+}
+
+/// The weights of a block, and the same value panel of each page of a chunk.
+pub struct ValueOperands<'a, const IS_PRECISE: bool> {
+    /// One code for each query and position of the chunk.
+    pub weights: &'a [u64],
+    /// What `RESIDUAL_OFFSET` adds to the precise products of each query.
+    pub offsets: &'a [f32],
+    pub panels: &'a [Panel<'a>],
+    pub column_count: usize,
+}
+
+impl<S: Simd> Operands<S> for ValueOperands<'_, false> {
+    const IS_PRECISE: bool = false;
+    const HAS_NARROW_PANELS: bool = true;
+
+    #[inline(always)]
+    fn count_columns(&self) -> usize {
+        self.column_count
+    }
+
+    #[inline(always)]
+    fn multiply_tile<const ROWS: usize, const VECTORS: usize>(
+        &self,
+        simd: S,
+        tile: Tile,
+        lookahead: &mut Lookahead,
+    ) -> [[S::Floats; VECTORS]; ROWS] {
+        let rows: &[[[[u32; STEP_LINES]; PAGE_STEPS]; CHUNK_PAGES]] =
+            &cast_slice(self.weights)[tile.first_row..][..ROWS];
+        let (mut sums, mut offsets) = ([[Zeroable::zeroed(); VECTORS]; ROWS], [[Zeroable::zeroed(); VECTORS]]);
+        for (slot, panel) in (0..CHUNK_PAGES).zip(self.panels) {
+            for (step, lines) in (0..PAGE_STEPS).zip(tile.list_steps(panel.codes, PAGE_STEPS)) {
+                lookahead.prefetch_step::<S>();
+                tile.add_coarse_step(simd, |row| (&rows[row][slot][step], 0), true, lines, &mut sums);
+                if S::UNSIGNED_BYTE_OFFSET != 0 {
+                    tile.add_coarse_step(simd, |_| (&[0; STEP_LINES], 0), true, lines, &mut offsets);
                 }
             }
         }
-        for row in 0..ROWS {
-            let mut maximum = maximums[row];
-            for vector in 0..VECTORS {
-                simd.store_floats(results[row][vector], &mut scores[row][slot][first_column + vector * S::LANES..]);
-                maximum = simd.select_maximum(results[row][vector], maximum);
-            }
-            maximums[row] = maximum;
-        }
+        finish_coarse_sums(simd, &sums, offsets[0])
     }
 }
 
-pub struct CoarseScoreRows<'a, S: Simd> {
-    pub rows: ScoreRows<'a, S>,
-}
-
-impl<S: Simd> ProductRows<S> for CoarseScoreRows<'_, S> {
-    type Sum = S::Words;
-
-    #[inline(always)]
-    fn get_left(&self, row: usize, panel_index: usize) -> &[u32] {
-        self.rows.get_left(row, panel_index)
-    }
-
-    #[inline(always)]
-    fn start_sum(&self, simd: S, row: usize) -> S::Words {
-        let (negated_sum, zero) = (simd.splat_word(self.rows.queries[row].negated_sum as u32), simd.splat_word(0));
-        simd.start_code_sum(COARSE_KEY_CODES, negated_sum, zero, zero)
-    }
-
-    #[inline(always)]
-    fn add_products(simd: S, sum: S::Words, query: S::Words, keys: S::Words) -> S::Words {
-        simd.add_code_products(COARSE_KEY_CODES, sum, simd.prepare_codes(COARSE_KEY_CODES, keys), query)
-    }
-
-    #[inline(always)]
-    fn finish_sum(&self, simd: S, row: usize, sum: S::Words) -> S::Words {
-        simd.finish_code_sum(COARSE_KEY_CODES, sum, simd.splat_word(self.rows.queries[row].negated_sum as u32))
-    }
-
-    #[inline(always)]
-    fn write_results<const ROWS: usize, const VECTORS: usize>(
-        &mut self,
-        simd: S,
-        first_row: usize,
-        first_column: usize,
-        results: [[S::Floats; VECTORS]; ROWS],
-    ) {
-        self.rows.write_results(simd, first_row, first_column, results);
-    }
-}
-
-/// The sums of values of one query in one panel, of which a narrow panel uses a prefix.
-pub type PanelSums = [f32; PANEL_WIDTH];
-
-/// Weights times one widened panel of the values of the page in `slot`, added to the sums of the pages before it.
-pub struct ValueRows<'a> {
-    /// As `quantize_weights` leaves them.
-    pub weights: &'a [ChunkValues],
-    pub slot: usize,
-    /// One row for each query.
-    pub sums: &'a mut [PanelSums],
-}
-
-impl<S: Simd> ProductRows<S> for ValueRows<'_> {
+impl<S: Simd> Operands<S> for ValueOperands<'_, true> {
+    const IS_PRECISE: bool = true;
     const HAS_NARROW_PANELS: bool = true;
 
-    type Sum = S::PairSum;
-
     #[inline(always)]
-    fn add_products(simd: S, sum: S::PairSum, left: S::Words, right: S::Words) -> S::PairSum {
-        simd.add_pair_products(sum, left, right)
+    fn count_columns(&self) -> usize {
+        self.column_count
     }
 
     #[inline(always)]
-    fn finish_sum(&self, simd: S, _row: usize, sum: S::PairSum) -> S::Words {
-        simd.finish_pair_sum(sum)
-    }
-
-    #[inline(always)]
-    fn get_left(&self, row: usize, _panel_index: usize) -> &[u32] {
-        bytemuck::cast_slice(&self.weights[row][self.slot][..PAGE_POSITIONS / 2])
-    }
-
-    #[inline(always)]
-    fn write_results<const ROWS: usize, const VECTORS: usize>(
-        &mut self,
+    fn multiply_tile<const ROWS: usize, const VECTORS: usize>(
+        &self,
         simd: S,
-        first_row: usize,
-        first_column: usize,
-        results: [[S::Floats; VECTORS]; ROWS],
-    ) {
-        let (is_added, sums) = (self.slot > 0, &mut self.sums[first_row..][..ROWS]);
-        for row in 0..ROWS {
-            for vector in 0..VECTORS {
-                let (lanes, result) = (&mut sums[row][first_column + vector * S::LANES..], results[row][vector]);
-                simd.store_floats(
-                    if is_added { simd.add_floats(simd.load_floats(lanes), result) } else { result },
-                    lanes,
-                );
+        tile: Tile,
+        lookahead: &mut Lookahead,
+    ) -> [[S::Floats; VECTORS]; ROWS] {
+        let rows: &[[[PreciseStep; PAGE_STEPS]; CHUNK_PAGES]] = &cast_slice(self.weights)[tile.first_row..][..ROWS];
+        let mut sums = [[Zeroable::zeroed(); VECTORS]; ROWS];
+        for (slot, panel) in (0..CHUNK_PAGES).zip(self.panels) {
+            let steps = tile.list_steps(panel.codes, PAGE_STEPS).zip(tile.list_steps(panel.residuals, PAGE_STEPS));
+            for (step, (codes, residuals)) in (0..PAGE_STEPS).zip(steps) {
+                lookahead.prefetch_step::<S>();
+                // These codes are in order of position, and the lines in that of `get_value_line`.
+                let get_left = |row: usize, line: usize| rows[row][slot][line][step];
+                tile.add_precise_step(simd, get_left, 0, Panel { codes, residuals }, &mut sums);
             }
         }
-    }
-}
-
-/// Weights times the same panel of all pages of a chunk.
-pub struct CoarseValueRows<'a> {
-    /// As `quantize_coarse_weights` leaves them.
-    pub weights: &'a [ChunkValues],
-    pub sums: &'a mut [PanelSums],
-}
-
-impl<S: Simd> ProductRows<S> for CoarseValueRows<'_> {
-    const HAS_NARROW_PANELS: bool = true;
-
-    type Sum = S::Words;
-
-    #[inline(always)]
-    fn get_left(&self, row: usize, slot: usize) -> &[u32] {
-        bytemuck::cast_slice(&self.weights[row][0][slot * PAGE_POSITIONS / 4..][..PAGE_POSITIONS / 4])
-    }
-
-    #[inline(always)]
-    fn add_products(simd: S, sum: S::Words, weights: S::Words, values: S::Words) -> S::Words {
-        simd.add_code_products(COARSE_WEIGHT_CODES, sum, weights, values)
-    }
-
-    #[inline(always)]
-    fn finish_sum(&self, simd: S, _row: usize, sum: S::Words) -> S::Words {
-        simd.finish_code_sum(COARSE_WEIGHT_CODES, sum, simd.splat_word(0))
-    }
-
-    #[inline(always)]
-    fn write_results<const ROWS: usize, const VECTORS: usize>(
-        &mut self,
-        simd: S,
-        first_row: usize,
-        first_column: usize,
-        results: [[S::Floats; VECTORS]; ROWS],
-    ) {
-        ValueRows { weights: self.weights, slot: 0, sums: self.sums }.write_results(
-            simd,
-            first_row,
-            first_column,
-            results,
-        );
+        let offsets = &self.offsets[tile.first_row..][..ROWS];
+        finish_precise_sums(simd, sums, |row| offsets[row])
     }
 }

@@ -1,158 +1,262 @@
-//! The integer matrix product behind both the scores and the weighted sum of values.
+//! The integer matrix products behind both the scores and the weighted sum of values.
+//!
+//! A row of the left operand is a query or its weights. The right operand is one or more panels of a page.
 
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Zeroable;
 
 use super::lookahead::Lookahead;
-use super::page::PANEL_WIDTH;
+use super::page::{PANEL_WIDTH, Panel};
 use crate::simd::{MAX_LANES, Simd, read_prefix, unroll_eight};
-use crate::tiling::{REGISTER_TILE_ROWS, split_evenly, with_constant_rows};
+use crate::tiling::{REGISTER_TILE_ROWS, with_constant_rows};
 
-/// The lines of one step of the [`Lookahead`].
-const UNROLLED_LINES: usize = 4;
+/// The lines of one step of a product and of the [`Lookahead`].
+pub const STEP_LINES: usize = 4;
 
-/// The rows of a [`PanelProduct`]: its left operand, the width of its codes and the use of its results.
-pub trait ProductRows<S: Simd> {
-    type Sum: Pod;
+/// The codes that one step takes from each row.
+pub const STEP_CODES: usize = 4 * STEP_LINES;
 
-    /// Whether a panel can have fewer than `PANEL_WIDTH` columns.
+/// The location of a register tile in a product.
+#[derive(Clone, Copy)]
+pub struct Tile {
+    /// Selects one of several products with the same rows.
+    pub product: usize,
+    pub first_row: usize,
+    pub first_column: usize,
+    /// The columns of the whole product.
+    pub column_count: usize,
+}
+
+pub trait Operands<S: Simd> {
+    /// Whether the codes have 16 bits, with which a vector of columns takes two sums.
+    const IS_PRECISE: bool;
+    const VECTOR_COUNT: usize = count_row_sums::<S>() / if Self::IS_PRECISE { 2 } else { 1 };
+    /// Whether `count_columns` can be below `PANEL_WIDTH`.
     const HAS_NARROW_PANELS: bool = false;
 
-    /// One word for each line of the panel, which has a multiple of `UNROLLED_LINES`.
-    fn get_left(&self, row: usize, panel_index: usize) -> &[u32];
-
     #[inline(always)]
-    fn start_sum(&self, _simd: S, _row: usize) -> Self::Sum {
-        Zeroable::zeroed()
+    fn count_products(&self) -> usize {
+        1
     }
 
-    fn add_products(simd: S, sum: Self::Sum, left: S::Words, right: S::Words) -> Self::Sum;
+    #[inline(always)]
+    fn count_columns(&self) -> usize {
+        PANEL_WIDTH
+    }
 
-    fn finish_sum(&self, simd: S, row: usize, sum: Self::Sum) -> S::Words;
+    fn multiply_tile<const ROWS: usize, const VECTORS: usize>(
+        &self,
+        simd: S,
+        tile: Tile,
+        lookahead: &mut Lookahead,
+    ) -> [[S::Floats; VECTORS]; ROWS];
+}
 
+pub trait ResultWriter<S: Simd> {
     fn write_results<const ROWS: usize, const VECTORS: usize>(
         &mut self,
         simd: S,
-        first_row: usize,
-        first_column: usize,
+        tile: Tile,
         results: [[S::Floats; VECTORS]; ROWS],
     );
 }
 
-/// For each row and column, the exact sum over the lines of all `panels` of `dot(left[row][line], panel[line][column])`,
-/// converted to `f32`. Each element of `left` and of a panel is a word of codes.
-pub struct PanelProduct<'a, const PANELS: usize> {
-    pub rows: Range<usize>,
-    pub panels: [&'a [u8]; PANELS],
-    /// A multiple of `MAX_LANES`.
-    pub column_count: usize,
+/// The sums in a row of a register tile. 24 fit 32 registers; AVX2 has 16 registers, and NEON needs two for each sum.
+const fn count_row_sums<S: Simd>() -> usize {
+    if S::LANES == MAX_LANES { 4 } else { 2 }
 }
 
-/// About how many steps the products of `row_count` rows with panels of `byte_count` bytes take.
+/// The steps in which `row_count` rows are multiplied with `byte_count` bytes of panels.
 #[inline(always)]
 pub fn count_product_steps<S: Simd>(row_count: usize, byte_count: usize) -> usize {
-    let vector_count = if S::LANES == MAX_LANES { 4 } else { 2 };
-    row_count.div_ceil(REGISTER_TILE_ROWS) * byte_count / (4 * UNROLLED_LINES * vector_count * S::LANES)
+    row_count.div_ceil(REGISTER_TILE_ROWS) * byte_count / (STEP_CODES * count_row_sums::<S>() * S::LANES)
 }
 
-impl<const PANELS: usize> PanelProduct<'_, PANELS> {
-    #[inline(always)]
-    pub fn compute_products<S: Simd, R: ProductRows<S>>(&self, simd: S, rows: &mut R, lookahead: &mut Lookahead) {
-        for tile in split_evenly(self.rows.len(), REGISTER_TILE_ROWS) {
-            let first_row = self.rows.start + tile.start;
-            with_constant_rows!(tile.len(), |ROWS| {
-                // 24 sums fit 32 registers; AVX2 has 16 registers, and NEON needs two for each sum.
-                if const { R::HAS_NARROW_PANELS } && self.column_count < PANEL_WIDTH {
-                    self.compute_tile::<S, ROWS, 1>(simd, rows, first_row, lookahead)
-                } else if const { S::LANES == MAX_LANES } {
-                    self.compute_tile::<S, ROWS, 4>(simd, rows, first_row, lookahead)
-                } else {
-                    self.compute_tile::<S, ROWS, 2>(simd, rows, first_row, lookahead)
-                }
-            });
-        }
-    }
-
-    #[inline(always)]
-    fn compute_tile<S: Simd, const ROWS: usize, const VECTORS: usize>(
-        &self,
-        simd: S,
-        rows: &mut impl ProductRows<S>,
-        first_row: usize,
-        lookahead: &mut Lookahead,
-    ) {
-        simd.call_compiled(
-            #[inline(always)]
-            move || {
-                // Only whole panels take several vectors, and a constant width saves the address arithmetic.
-                let column_count = if VECTORS > 1 { PANEL_WIDTH } else { self.column_count };
-                for tile in 0..column_count / (VECTORS * S::LANES) {
-                    let column = tile * VECTORS * S::LANES;
-                    let mut sums = [[Zeroable::zeroed(); VECTORS]; ROWS];
-                    for row in 0..ROWS {
-                        sums[row] = [rows.start_sum(simd, first_row + row); VECTORS];
-                    }
-                    for (panel_index, panel) in self.panels.iter().enumerate() {
-                        let tile = PanelTile { panel, panel_index, first_row, column_count, first_column: column };
-                        tile.add_products(simd, rows, &mut sums, lookahead);
-                    }
-                    let mut results = [[simd.splat_floats(0.0); VECTORS]; ROWS];
-                    for row in 0..ROWS {
-                        for vector in 0..VECTORS {
-                            results[row][vector] =
-                                simd.convert_integers(rows.finish_sum(simd, first_row + row, sums[row][vector]));
-                        }
-                    }
-                    rows.write_results(simd, first_row, column, results);
-                }
-            },
-        )
+#[inline(always)]
+pub fn compute_products<S: Simd, O: Operands<S>>(
+    simd: S,
+    rows: Range<usize>,
+    operands: &O,
+    writer: &mut impl ResultWriter<S>,
+    lookahead: &mut Lookahead,
+) {
+    // The lengths of the tiles differ by at most one, and those of equal length share a call.
+    let (mut first_row, mut tile_count) = (rows.start, rows.len().div_ceil(REGISTER_TILE_ROWS));
+    while tile_count > 0 {
+        let tile_rows = (rows.end - first_row).div_ceil(tile_count);
+        let run_tile_count = rows.end - first_row - tile_count * (tile_rows - 1);
+        let run = (first_row, run_tile_count);
+        (first_row, tile_count) = (first_row + run_tile_count * tile_rows, tile_count - run_tile_count);
+        with_constant_rows!(tile_rows, |ROWS| {
+            if const { O::HAS_NARROW_PANELS } && operands.count_columns() < PANEL_WIDTH {
+                compute_rows::<S, ROWS, 1, false>(simd, run, operands, writer, lookahead)
+            } else if const { O::VECTOR_COUNT == 4 } {
+                compute_rows::<S, ROWS, 4, true>(simd, run, operands, writer, lookahead)
+            } else if const { O::VECTOR_COUNT == 2 } {
+                compute_rows::<S, ROWS, 2, true>(simd, run, operands, writer, lookahead)
+            } else {
+                compute_rows::<S, ROWS, 1, true>(simd, run, operands, writer, lookahead)
+            }
+        });
     }
 }
 
-/// The part of one panel that a register tile is multiplied with.
-struct PanelTile<'a> {
-    panel: &'a [u8],
-    panel_index: usize,
-    first_row: usize,
-    column_count: usize,
-    first_column: usize,
+#[inline(always)]
+fn compute_rows<S: Simd, const ROWS: usize, const VECTORS: usize, const IS_WHOLE_PANEL: bool>(
+    simd: S,
+    (first_row, tile_count): (usize, usize),
+    operands: &impl Operands<S>,
+    writer: &mut impl ResultWriter<S>,
+    lookahead: &mut Lookahead,
+) {
+    simd.call_compiled(
+        #[inline(always)]
+        move || {
+            // A constant width saves the address arithmetic.
+            let column_count = if IS_WHOLE_PANEL { PANEL_WIDTH } else { operands.count_columns() };
+            for product in 0..operands.count_products() {
+                for row_index in 0..tile_count {
+                    for column_index in 0..column_count / (VECTORS * S::LANES) {
+                        let (first_row, first_column) =
+                            (first_row + row_index * ROWS, column_index * VECTORS * S::LANES);
+                        let tile = Tile { product, first_row, first_column, column_count };
+                        writer.write_results(
+                            simd,
+                            tile,
+                            operands.multiply_tile::<ROWS, VECTORS>(simd, tile, lookahead),
+                        );
+                    }
+                }
+            }
+        },
+    )
 }
 
-impl PanelTile<'_> {
+impl Tile {
+    /// The lines of each of the first `step_count` steps of `section`.
     #[inline(always)]
-    fn add_products<S: Simd, R: ProductRows<S>, const ROWS: usize, const VECTORS: usize>(
+    pub fn list_steps(self, section: &[u8], step_count: usize) -> impl Iterator<Item = &[u8]> {
+        let step_bytes = STEP_CODES * self.column_count;
+        section[..step_count * step_bytes].chunks_exact(step_bytes)
+    }
+
+    #[inline(always)]
+    fn load_words<S: Simd>(self, lines: &[u8], line: usize, vector: usize) -> S::Words {
+        read_prefix(&lines[4 * (line * self.column_count + self.first_column + vector * S::LANES)..])
+    }
+
+    /// One step with 8-bit codes, of which either the left or the right are unsigned. `get_left` gives a row's words,
+    /// and the `start` of `Simd::add_narrow_products`.
+    #[inline(always)]
+    pub fn add_coarse_step<'a, S: Simd, const ROWS: usize, const VECTORS: usize>(
         self,
         simd: S,
-        rows: &R,
-        sums: &mut [[R::Sum; VECTORS]; ROWS],
-        lookahead: &mut Lookahead,
+        get_left: impl Fn(usize) -> (&'a [u32; STEP_LINES], u32),
+        is_left_unsigned: bool,
+        lines: &[u8],
+        sums: &mut [[S::Words; VECTORS]; ROWS],
     ) {
-        let PanelTile { panel, panel_index, first_row, column_count, first_column } = self;
-        let step_count = rows.get_left(first_row, panel_index).len() / UNROLLED_LINES;
-        let mut steps: [&[[u32; UNROLLED_LINES]]; ROWS] = [&[]; ROWS];
-        for row in 0..ROWS {
-            steps[row] = &rows.get_left(first_row + row, panel_index).as_chunks().0[..step_count];
-        }
-        let mut prefetcher = lookahead.take_steps(step_count);
-        for (step, lines) in (0..step_count).zip(panel.chunks_exact(4 * UNROLLED_LINES * column_count)) {
-            prefetcher.prefetch_step();
-            unroll_eight!(|line| {
-                if line < UNROLLED_LINES {
-                    let mut right = [S::Words::zeroed(); VECTORS];
+        let order_factors = |left, right| if is_left_unsigned { [left, right] } else { [right, left] };
+        let mut right = [[S::Words::zeroed(); STEP_LINES]; VECTORS];
+        unroll_eight!(|line| {
+            if line < STEP_LINES {
+                for vector in 0..VECTORS {
+                    right[vector][line] = self.load_words::<S>(lines, line, vector);
+                }
+                for row in 0..if S::HAS_NARROW_PRODUCTS { 0 } else { ROWS } {
+                    let left = simd.splat_word(get_left(row).0[line]);
                     for vector in 0..VECTORS {
-                        right[vector] =
-                            read_prefix(&lines[4 * (line * column_count + first_column + vector * S::LANES)..]);
+                        let [unsigned, signed] = order_factors(left, right[vector][line]);
+                        sums[row][vector] = simd.add_byte_products(sums[row][vector], unsigned, signed);
                     }
-                    for row in 0..ROWS {
-                        let left = simd.splat_word(steps[row][step][line]);
-                        for vector in 0..VECTORS {
-                            sums[row][vector] = R::add_products(simd, sums[row][vector], left, right[vector]);
+                }
+            }
+        });
+        if S::HAS_NARROW_PRODUCTS {
+            // The right operand takes half of the registers, so the sums stay in memory.
+            let sums = std::hint::black_box(sums);
+            for row in 0..ROWS {
+                let (words, start) = get_left(row);
+                let mut factors = [[[S::Words::zeroed(); 2]; STEP_LINES]; VECTORS];
+                for line in 0..STEP_LINES {
+                    let left = simd.load_splat_word(words[line]);
+                    for vector in 0..VECTORS {
+                        factors[vector][line] = order_factors(left, right[vector][line]);
+                    }
+                }
+                for vector in 0..VECTORS {
+                    sums[row][vector] =
+                        simd.add_narrow_products(sums[row][vector], simd.splat_word(start), factors[vector]);
+                }
+            }
+        }
+    }
+
+    /// One step with 16-bit codes. `get_left` takes a row and a line. Inverting `inverted_bits` of the panel's codes
+    /// makes them signed.
+    #[inline(always)]
+    pub fn add_precise_step<S: Simd, const ROWS: usize, const VECTORS: usize>(
+        self,
+        simd: S,
+        get_left: impl Fn(usize, usize) -> u64,
+        inverted_bits: u8,
+        lines: Panel,
+        sums: &mut [[[S::PairSum; 2]; VECTORS]; ROWS],
+    ) {
+        let inverted_bits = simd.splat_word(u32::from_le_bytes([inverted_bits; 4]));
+        unroll_eight!(|line| {
+            if line < STEP_LINES {
+                let mut right = [[S::Words::zeroed(); 2]; VECTORS];
+                for vector in 0..VECTORS {
+                    let codes = simd.xor_words(self.load_words::<S>(lines.codes, line, vector), inverted_bits);
+                    right[vector] = simd.interleave_bytes(self.load_words::<S>(lines.residuals, line, vector), codes);
+                }
+                for row in 0..ROWS {
+                    let left = simd.splat_quad(get_left(row, line));
+                    for vector in 0..VECTORS {
+                        for index in 0..2 {
+                            let sum = &mut sums[row][vector][index];
+                            *sum = simd.add_pair_products(*sum, left[index], right[vector][index]);
                         }
                     }
                 }
-            });
+            }
+        });
+    }
+}
+
+/// Adds the halves of the sums of `add_precise_step`, and subtracts the offset of each row.
+#[inline(always)]
+pub fn finish_precise_sums<S: Simd, const ROWS: usize, const VECTORS: usize>(
+    simd: S,
+    sums: [[[S::PairSum; 2]; VECTORS]; ROWS],
+    get_offset: impl Fn(usize) -> f32,
+) -> [[S::Floats; VECTORS]; ROWS] {
+    let mut results = [[S::Floats::zeroed(); VECTORS]; ROWS];
+    for row in 0..ROWS {
+        for vector in 0..VECTORS {
+            let [low, high] = sums[row][vector];
+            let [first, second] = simd.split_quads([simd.finish_pair_sum(low), simd.finish_pair_sum(high)]);
+            let sum = simd.add_floats(simd.convert_integers(first), simd.convert_integers(second));
+            results[row][vector] = simd.subtract_floats(sum, simd.splat_floats(get_offset(row)));
         }
     }
+    results
+}
+
+/// Subtracts the offset of each column from the sums of `add_coarse_step`.
+#[inline(always)]
+pub fn finish_coarse_sums<S: Simd, const ROWS: usize, const VECTORS: usize>(
+    simd: S,
+    sums: &[[S::Words; VECTORS]; ROWS],
+    offsets: [S::Words; VECTORS],
+) -> [[S::Floats; VECTORS]; ROWS] {
+    let mut results = [[S::Floats::zeroed(); VECTORS]; ROWS];
+    for row in 0..ROWS {
+        for vector in 0..VECTORS {
+            results[row][vector] = simd.convert_integers(simd.subtract_words(sums[row][vector], offsets[vector]));
+        }
+    }
+    results
 }

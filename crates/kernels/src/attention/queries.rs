@@ -4,99 +4,142 @@ use std::f32::consts::LOG2_E;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use super::page::{KEY_RESIDUAL_BITS, WIDE_KEY_OFFSET};
-use super::quantization::{
-    MAX_BYTE_CODE, choose_byte_scale, choose_norm_scale, get_mixing_gain, mix_dimensions, quantize_bytes,
-    quantize_pairs,
-};
-use super::{AttentionQueries, BLOCK_QUERIES, KvShape};
-use crate::simd::Simd;
-use crate::tiling::zero_prefix;
+use bytemuck::{Pod, Zeroable, cast};
 
-/// The words that the codes of a block may take on the stack.
-pub const BLOCK_QUERY_WORDS: usize = 20 * 1024;
+use super::lookahead::Lookahead;
+use super::page::{KEY_OFFSET, RESIDUAL_OFFSET, RESIDUAL_STEPS};
+use super::products::{STEP_CODES, STEP_LINES};
+use super::quantization::{choose_coarse_query_scale, choose_precise_query_scale, get_mixing_gain, mix_dimensions};
+use super::scratch::Scratch;
+use super::{AttentionQueries, KvShape, MAX_HEAD_WIDTH, TILE_QUERIES};
+use crate::math::{Sum, round_products};
+use crate::simd::{ROUNDING_BIAS, Simd, write_prefix};
+use crate::tiling::Aligned;
 
 /// A scale converts the product of the query's codes with a key to a score in units of `ln 2`.
-#[derive(Clone, Copy, bytemuck::Zeroable)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub struct Query {
     pub position_count: usize,
     /// By part of the key.
     pub precise_scales: [f32; 2],
     pub coarse_scale: f32,
-    /// What the offset of the widened keys adds to a product.
-    pub precise_offsets: [i32; 2],
-    /// Minus the sum of the coarse codes, which removes the offset of the keys' codes.
-    pub negated_sum: i32,
+    /// What `RESIDUAL_OFFSET` adds to a product.
+    pub precise_offsets: [f32; 2],
+    pub coarse_code_sum: i32,
 }
 
-pub struct QueryBuffers {
-    words: [MaybeUninit<u32>; BLOCK_QUERY_WORDS],
-    queries: [MaybeUninit<Query>; BLOCK_QUERIES],
+/// The 8-bit codes of `STEP_CODES` dimensions.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct CoarseStep {
+    pub words: [u32; STEP_LINES],
+    /// The `start` of `Simd::add_narrow_products`, which cancels `KEY_OFFSET`.
+    pub narrow_start: u32,
 }
 
-/// In order of position.
+/// The 16-bit codes of `STEP_CODES` dimensions or positions.
+pub type PreciseStep = [u64; STEP_LINES];
+
+/// Queries are in order of position. The codes are ordered by tile, step and query.
 pub struct QueryBlock<'a> {
     pub queries: &'a [Query],
-    pub precise_codes: &'a [u32],
-    pub coarse_codes: &'a [u32],
+    pub precise_steps: &'a [[PreciseStep; TILE_QUERIES]],
+    pub coarse_steps: &'a [[CoarseStep; TILE_QUERIES]],
 }
 
-impl KvShape {
-    /// The words of one query's precise and coarse codes.
-    #[inline(always)]
-    pub(super) fn count_query_words(&self) -> [usize; 2] {
-        [self.key_width / 2, self.get_coarse_width() / 4]
-    }
-}
-
-impl QueryBuffers {
-    #[inline(always)]
-    pub fn new() -> Self {
-        QueryBuffers { words: [MaybeUninit::uninit(); _], queries: [MaybeUninit::uninit(); _] }
+impl<'a> QueryBlock<'a> {
+    pub fn count_scratch_bytes(shape: KvShape, query_count: usize) -> usize {
+        let code_bytes =
+            shape.key_width * size_of::<PreciseStep>() + shape.get_coarse_width() * size_of::<CoarseStep>();
+        query_count * (size_of::<Query>() + code_bytes / STEP_CODES)
     }
 
     #[inline(always)]
-    pub fn quantize_block<S: Simd>(
-        &mut self,
+    pub fn quantize_queries<S: Simd>(
         simd: S,
         shape: KvShape,
         source: &AttentionQueries,
         block: Range<usize>,
         needs_coarse_codes: bool,
-    ) -> QueryBlock<'_> {
-        let [precise_words, coarse_words] = shape.count_query_words();
-        let queries = zero_prefix(&mut self.queries, block.len());
-        let (precise_codes, coarse_codes) = zero_prefix(&mut self.words, block.len() * (precise_words + coarse_words))
-            .split_at_mut(block.len() * precise_words);
-        let mut buffer = [MaybeUninit::uninit(); _];
-        let convert_scale = |scale: f32, width| scale * source.scale * LOG2_E / get_mixing_gain(width) as f32;
+        scratch: &mut Scratch<'a>,
+        lookahead: &mut Lookahead,
+    ) -> Self {
+        let coarse_count = if needs_coarse_codes { shape.get_coarse_width() / STEP_CODES } else { 0 };
+        let queries = scratch.take_slice::<Query>(block.len());
+        let (tile_count, precise_count) = (block.len().div_ceil(TILE_QUERIES), shape.key_width / STEP_CODES);
+        let precise_steps = scratch.take_slice::<[_; TILE_QUERIES]>(tile_count * precise_count);
+        let coarse_steps = scratch.take_slice::<[_; TILE_QUERIES]>(tile_count * coarse_count);
+        let mut buffer = Aligned([MaybeUninit::uninit(); MAX_HEAD_WIDTH]);
+        let convert_scale = |scale: f32, width| scale * (source.scale * LOG2_E / get_mixing_gain(width) as f32);
         for (index, (query, (row, head))) in queries.iter_mut().zip(source.list_heads(block)).enumerate() {
             let values = &source.values[row * source.row_stride + head * shape.key_width..][..shape.key_width];
             query.position_count = source.first_position + row + 1;
             for (part, dimensions) in shape.list_key_parts().enumerate() {
-                let pairs = &mut precise_codes[index * precise_words + dimensions.start / 2..];
-                let mixed = mix_dimensions(simd, &values[dimensions], &mut buffer);
-                let scale = choose_norm_scale(simd, mixed);
-                query.precise_scales[part] = convert_scale(scale, mixed.len()) / (1 << KEY_RESIDUAL_BITS) as f32;
-                query.precise_offsets[part] = quantize_pairs(simd, mixed, scale, pairs).wrapping_mul(WIDE_KEY_OFFSET);
+                lookahead.prefetch_step::<S>();
+                let steps = &mut precise_steps[index / TILE_QUERIES * precise_count + dimensions.start / STEP_CODES..];
+                let mixed = buffer.0[..dimensions.len()].write_copy_of_slice(&values[dimensions]);
+                mix_dimensions(simd, mixed);
+                let scale = choose_precise_query_scale(mixed);
+                let code_sum = quantize_steps(
+                    simd,
+                    mixed,
+                    scale,
+                    #[inline(always)]
+                    |step, words| steps[step][index % TILE_QUERIES] = cast(words.map(|word| word as i16)),
+                );
+                query.precise_scales[part] = convert_scale(scale, mixed.len()) / RESIDUAL_STEPS;
+                query.precise_offsets[part] = code_sum * f32::from(RESIDUAL_OFFSET);
                 if part == 0 && needs_coarse_codes {
-                    let (scale, code_sum) =
-                        quantize_coarsely(simd, mixed, &mut coarse_codes[index * coarse_words..][..coarse_words]);
-                    (query.coarse_scale, query.negated_sum) = (convert_scale(scale, mixed.len()), -code_sum);
+                    let scale = choose_coarse_query_scale(mixed);
+                    query.coarse_code_sum = quantize_steps(
+                        simd,
+                        mixed,
+                        scale,
+                        #[inline(always)]
+                        |step, words| {
+                            coarse_steps[index / TILE_QUERIES * coarse_count + step][index % TILE_QUERIES] =
+                                CoarseStep::new::<S>(words)
+                        },
+                    ) as i32;
+                    query.coarse_scale = convert_scale(scale, mixed.len());
                 }
             }
         }
-        QueryBlock { queries, precise_codes, coarse_codes }
+        QueryBlock { queries, precise_steps, coarse_steps }
     }
 }
 
-/// Returns the scale and the sum of the codes. As in an `InputBlock`, the scale also bounds adjacent pairs.
+/// Calls `store_step` with each step's index and codes, which are in the low 16 bits. Returns the sum of the codes.
 #[inline(always)]
-fn quantize_coarsely<S: Simd>(simd: S, mixed: &[f32], quads: &mut [u32]) -> (f32, i32) {
-    let pair_bits =
-        mixed.as_chunks().0.iter().fold(0, |bits, [first, second]| (first + second).abs().to_bits().max(bits));
-    let scale = choose_byte_scale(mixed).max(f32::from_bits(pair_bits) / MAX_BYTE_CODE as f32);
-    quantize_bytes(simd, mixed, scale, quads);
-    let sum: i32 = bytemuck::cast_slice::<u32, i8>(quads).iter().map(|&code| i32::from(code)).sum();
-    (scale, sum)
+fn quantize_steps<S: Simd>(
+    simd: S,
+    values: &[f32],
+    scale: f32,
+    mut store_step: impl FnMut(usize, [u32; STEP_CODES]),
+) -> f32 {
+    let (factor, mut code_sums) = (simd.splat_floats(1.0 / scale), simd.splat_floats(0.0));
+    for (step, values) in values.as_chunks::<STEP_CODES>().0.iter().enumerate() {
+        let mut words = [0; STEP_CODES];
+        for vector in 0..STEP_CODES / S::LANES {
+            let codes = round_products(simd, simd.load_floats(&values[vector * S::LANES..]), factor);
+            // Sums of integers below 2^24 are exact in any order.
+            code_sums = simd.add_floats(code_sums, simd.subtract_floats(cast(codes), simd.splat_floats(ROUNDING_BIAS)));
+            write_prefix(codes, &mut words[vector * S::LANES..]);
+        }
+        store_step(step, words);
+    }
+    Sum::reduce_vector(simd, code_sums)
+}
+
+impl CoarseStep {
+    #[inline(always)]
+    fn new<S: Simd>(codes: [u32; STEP_CODES]) -> Self {
+        let mut sums = [0i16; 2];
+        for index in 0..if S::HAS_NARROW_PRODUCTS { STEP_CODES } else { 0 } {
+            sums[index / 2 % 2] += codes[index] as i16;
+        }
+        let narrow_start = cast(sums.map(|sum| sum.wrapping_mul(-i16::from(KEY_OFFSET))));
+        CoarseStep { words: cast(codes.map(|code| code as u8)), narrow_start }
+    }
 }

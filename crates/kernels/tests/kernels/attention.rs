@@ -33,10 +33,11 @@ impl Sequence {
     fn generate_random(widths: (usize, usize), position_count: usize, row_count: usize, head_count: usize) -> Sequence {
         let mut generator = SampleGenerator::new(position_count as u64);
         let mut generate_rows = |width| (0..position_count).map(|_| generator.generate_values(width, 1.0)).collect();
-        let (keys, values) = (generate_rows(widths.0), generate_rows(widths.1));
+        let (keys, mut values): (Vec<Vec<f32>>, _) = (generate_rows(widths.0), generate_rows(widths.1));
         let queries = generator.generate_values(row_count * head_count * widths.0, 10.0);
         // A key that exceeds its value by 64 dimensions stands for a latent one.
         let shape = if widths.0 == widths.1 + 64 {
+            values = keys.iter().map(|key| key[..widths.1].to_vec()).collect();
             KvShape::with_latent_keys(widths.1, 64)
         } else {
             KvShape::new(widths.0, widths.1)
@@ -107,9 +108,13 @@ impl Sequence {
 
 #[test]
 fn attention_matches_double_precision() {
-    for (widths, position_count, max_error) in
-        [((64, 64), 5, 1e-3), ((80, 80), 258, 1e-3), ((128, 128), 3000, 4e-2), ((576, 512), 900, 4e-2)]
-    {
+    for (widths, position_count, max_error) in [
+        ((64, 64), 5, 1e-3),
+        ((80, 80), 258, 1e-3),
+        ((576, 512), 500, 1e-3),
+        ((128, 128), 3000, 4e-2),
+        ((576, 512), 900, 4e-2),
+    ] {
         let relative_error = Sequence::generate_random(widths, position_count, 4, 3).assert_accurate(3.0 * max_error);
         assert!(relative_error < max_error, "widths {widths:?} have relative error {relative_error}");
     }
@@ -147,6 +152,29 @@ fn extreme_codes_do_not_overflow() {
     }
 }
 
+/// One dimension becomes equal codes in all after the transform, and `period` concentrates them in fewer.
+#[test]
+fn parallel_keys_and_queries_do_not_overflow_in_distant_chunks() {
+    for (period, sign) in [128, 64, 32, 16, 8, 2].into_iter().flat_map(|period| [(period, 1.0), (period, -1.0)]) {
+        let mut sequence = Sequence::generate_random((128, 128), 3 * CHUNK_POSITIONS, 1, 1);
+        let create_row = |value| (0..128).map(|index| if index % period == 0 { value } else { 0.0 }).collect();
+        sequence.queries = create_row(0.2);
+        for (position, (key, value)) in sequence.keys.iter_mut().zip(&mut sequence.values).enumerate() {
+            let sign = if (position / PAGE_POSITIONS).is_multiple_of(2) { sign } else { -sign };
+            (*key, *value) = (create_row(sign), vec![sign; 128]);
+        }
+        sequence.assert_accurate(1e-2);
+        for isa in Isa::list_supported() {
+            assert_eq!(get_bits(&sequence.attend_all(isa)), get_bits(&sequence.attend_all(Isa::Scalar)), "{isa}");
+        }
+    }
+}
+
+#[test]
+fn a_latent_vector_is_stored_once() {
+    assert_eq!(KvShape::with_latent_keys(512, 64).unwrap().get_page_bytes(), PAGE_POSITIONS * (2 * 576 + 4));
+}
+
 #[test]
 fn invalid_widths_are_refused() {
     for width in [0, 100, 1040] {
@@ -160,7 +188,7 @@ proptest! {
 
     #[test]
     fn bits_do_not_depend_on_instruction_set_batch_split_or_stale_bytes(
-        widths in prop::sample::select(vec![(16, 16), (64, 64), (48, 80), (128, 128), (576, 32), (96, 32)]),
+        widths in prop::sample::select(vec![(16, 16), (64, 64), (48, 80), (128, 128), (576, 32), (96, 32), (144, 80)]),
         first_position in prop_oneof![0usize..800, 240usize..260, 1500usize..1600],
         // The second case has more heads than a tile or a block has queries.
         (row_count, head_count) in prop_oneof![3 => (1usize..24, 1usize..14), 1 => (1usize..3, 40usize..160)],
