@@ -46,7 +46,7 @@ quotes instead, and the parser removes them. How much that costs in quality is u
 | 20,000 constants | 59 to 83 ms | 0.1 ms |
 | A free string | 2 to 4 ms | 0.07 ms |
 
-A token of a real-size model takes more than 100 ms, so masks are computed in line. One slice of the vocabulary is used
+A token of a real-size model takes more than 100 ms, so masks are not computed ahead. One slice of the vocabulary is used
 instead of llguidance's four, since each slice keeps its own copies of the trie.
 
 ## What went wrong
@@ -64,5 +64,7 @@ The guess was that llguidance's own limits make any schema safe. Five inputs sho
 Two limits remain. A string with a length bound needs new lexer states for each character, and reached the limit of
 50,000 after 1,560 random tokens; the default of 250,000 would allow up to 500 MB per session. A pattern that forces a
 million characters takes 2.4 s to reach the same limit, on the last stage if it is not at the start of the output.
+That, and the first compilation, used to stop the stage's other sessions. Moving only the compiler to another thread would
+have left the slow masks, so a session with a grammar now has its own sampling thread, which gets a copy of the logits.
 
 Given the schema `{"type": "object"}` in its prompt, SmolLM2 answered with a schema. `json_object` now gets a plain sentence.

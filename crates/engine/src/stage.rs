@@ -26,7 +26,7 @@ pub struct StageModel {
     embedding: Option<Arc<LoadedShard>>,
     layers: Arc<StageLayers>,
     head: Option<(Head, Arc<LoadedShard>)>,
-    grammar_compiler: Option<GrammarCompiler>,
+    grammar_compiler: Option<Arc<GrammarCompiler>>,
     cache: Arc<Mutex<KvCache>>,
     /// Those that no background layer holds. The first is never lent, and also serves the head.
     workspaces: Vec<Workspace>,
@@ -77,13 +77,17 @@ impl StageModel {
     /// Lets the samplers of a stage that has the head apply grammars.
     pub fn with_vocabulary(mut self, vocabulary: &Vocabulary) -> Result<Self, EngineError> {
         if self.head.is_some() {
-            self.grammar_compiler = Some(GrammarCompiler::new(Arc::new(Tokenizer::new(vocabulary)?)));
+            self.grammar_compiler = Some(Arc::new(GrammarCompiler::new(Arc::new(Tokenizer::new(vocabulary)?))));
         }
         Ok(self)
     }
 
     pub fn create_sampler(&self, parameters: SamplingParameters) -> Sampler {
-        Sampler::new(parameters, self.grammar_compiler.as_ref())
+        Sampler::new(parameters, self.grammar_compiler.as_deref())
+    }
+
+    pub fn get_grammar_compiler(&self) -> Option<Arc<GrammarCompiler>> {
+        self.grammar_compiler.clone()
     }
 
     /// The values in one row of activations.

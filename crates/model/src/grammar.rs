@@ -10,7 +10,7 @@ use llguidance::{Matcher, ParserFactory};
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
-/// A grammar travels with the first chunk of its prompt, and the last stage compiles it between two layers.
+/// A grammar travels with the first chunk of its prompt.
 pub(crate) const MAX_GRAMMAR_BYTES: usize = 256 << 10;
 /// A state takes 1 to 2 kB.
 const MAX_LEXER_STATE_COUNT: usize = 50_000;

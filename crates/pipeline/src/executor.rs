@@ -2,6 +2,7 @@
 
 pub mod compute;
 mod queue;
+mod sampling;
 mod selection;
 #[cfg(test)]
 mod tests;
@@ -13,13 +14,14 @@ pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 
 use crate::{
     ring::{
-        frame::{Audit, Completion, Fence, Frame, Work},
+        frame::{Audit, Fence, Frame, SessionSetup, Work},
         link::FrameSender,
     },
     stage::{stage_pages::PageWriter, statistics::Statistics},
 };
-use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Sampler, Segment, StageModel};
-use layerpool_types::{Chain, SampledToken};
+use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
+use layerpool_types::Chain;
+use sampling::SessionSampler;
 use std::{
     ops::{Range, RangeInclusive},
     sync::Arc,
@@ -66,7 +68,7 @@ struct Slot {
     page_table: Vec<u32>,
     /// Where the next work may start: after any number of accepted draft rows. `None` until a session has opened.
     next_positions: Option<RangeInclusive<u32>>,
-    sampler: Option<Sampler>,
+    sampler: Option<SessionSampler>,
 }
 
 pub struct Executor {
@@ -150,6 +152,8 @@ impl Executor {
     pub fn forward_audit(&self, fence: Fence, mut audit: Audit) {
         let jobs = self.queue.slots.get(audit.slot as usize).into_iter().flatten();
         audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
+        let sampler = self.slots.get(audit.slot as usize).and_then(|slot| slot.sampler.as_ref());
+        audit.is_found |= sampler.is_some_and(SessionSampler::has_unfinished_work);
         self.outbound.send_frame(Frame::Audit(fence, audit));
     }
 
@@ -169,13 +173,13 @@ impl Executor {
         let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
         match &work.session_setup {
             Some(session_setup) if self.queue.slots[work.slot as usize].is_empty() => {
-                *slot = Slot {
-                    sampler: Some(self.resources.model.create_sampler(session_setup.sampling.clone())),
-                    ..Slot::default()
-                };
-                if let Some(sampler) = &mut slot.sampler {
-                    session_setup.generated_tokens.iter().for_each(|&token| sampler.accept_token(token));
-                }
+                let (outbound, fence) = (self.outbound.clone(), self.fence.expect("jobs exist only under a fence"));
+                let sampler = SessionSampler::start_session(
+                    SessionSetup::clone(session_setup),
+                    self.resources.model.get_grammar_compiler(),
+                    Box::new(move |completion| outbound.send_frame(Frame::Completion(fence, completion))),
+                )?;
+                *slot = Slot { sampler: Some(sampler), ..Slot::default() };
                 if let Some(copy) = session_setup.page_copy {
                     self.resources.model.copy_page(copy.source, copy.destination)?;
                 }
@@ -268,7 +272,7 @@ impl Executor {
         let fence = self.fence.expect("jobs exist only under a fence");
         jobs.iter().for_each(|job| self.page_writer.store_work(&mut self.resources.model, fence, &job.work));
         if batch.layer + 1 == self.chain.get_layer_count() {
-            return self.complete_jobs(pool, fence, jobs);
+            return self.complete_jobs(pool, jobs);
         }
         for mut job in jobs {
             self.queue.record_timing(&mut job, Duration::ZERO, Instant::now());
@@ -277,7 +281,7 @@ impl Executor {
         Ok(())
     }
 
-    fn complete_jobs(&mut self, pool: &mut ComputePool, fence: Fence, jobs: Vec<Job>) -> Result<(), Violation> {
+    fn complete_jobs(&mut self, pool: &mut ComputePool, jobs: Vec<Job>) -> Result<(), Violation> {
         let started_at = Instant::now();
         let hidden_size = self.resources.model.get_hidden_size();
         let (mut job_indexes, mut rows) = (Vec::new(), Vec::new());
@@ -285,27 +289,14 @@ impl Executor {
             rows.extend(activations.chunks(hidden_size).skip(work.row_count as usize - work.count_sampled_rows()));
             job_indexes.resize(rows.len(), job_index);
         }
-        let mut tokens: Vec<Vec<SampledToken>> = vec![Vec::new(); jobs.len()];
         pool.reserve_threads(self.queue.get_foreground_thread_count());
         self.resources.model.compute_logits(pool, &rows, |row_index, logits| {
-            let (work, tokens) = (&jobs[job_indexes[row_index]].work, &mut tokens[job_indexes[row_index]]);
-            // The sampler never sees a row after a rejected one, so its penalties count delivered tokens only.
-            let is_accepted = tokens.iter().zip(&work.draft_tokens).all(|(token, &draft)| token.id == draft);
-            if is_accepted && let Some(sampler) = &mut self.slots[work.slot as usize].sampler {
-                tokens.push(sampler.sample_token(logits, work.get_certain_end_position() + tokens.len() as u32));
-            }
+            let work = &jobs[job_indexes[row_index]].work;
+            self.slots[work.slot as usize].sampler.iter_mut().for_each(|sampler| sampler.sample_row(work, logits));
         })?;
-        for (mut job, tokens) in jobs.into_iter().zip(tokens) {
+        for mut job in jobs {
             self.queue.record_timing(&mut job, started_at.elapsed(), Instant::now());
-            let Work { slot, timing, .. } = job.work;
-            let completion = Completion {
-                slot,
-                end_position: job.work.get_end_position(),
-                decode_serial: job.work.get_decode_serial(),
-                tokens,
-                timing,
-            };
-            self.outbound.send_frame(Frame::Completion(fence, completion));
+            self.slots[job.work.slot as usize].sampler.iter_mut().for_each(|sampler| sampler.complete_work(&job.work));
         }
         Ok(())
     }

@@ -311,3 +311,18 @@ async fn waiting_request_fails_when_another_model_activates() {
     cluster.table.send_replace(RoutingTable { routes: vec![route], ..RoutingTable::default() });
     assert_eq!(collect_outcome(events).await.end, Some(GenerationEvent::Failed(GenerationError::ModelChanged)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_grammar_delays_no_other_session() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let _stages = cluster.start_chain(&cluster.build_chain(1, &Cluster::create_random_placement(&mut random)));
+    let [mut slow_request, request] = [1, 20].map(|token_count| make_request(&mut random, &[], 2, token_count));
+    // The first mask takes seconds, and then exceeds the limit of lexer states.
+    slow_request.sampling.grammar = Some("start: /a{1000000}/".into());
+    let expected = cluster.generate_expected(&request);
+    let mut slow_events = cluster.submit_request(0, &slow_request);
+    assert_eq!(collect_outcome(cluster.submit_request(0, &request)).await.tokens, expected);
+    let events = Vec::from_iter(std::iter::from_fn(|| slow_events.try_recv().ok()));
+    assert!(!events.iter().any(|event| matches!(event, GenerationEvent::Token(_))), "{events:?}");
+}
