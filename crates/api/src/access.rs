@@ -9,11 +9,14 @@ use axum::extract::{ConnectInfo, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, header, uri::Authority};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use layerpool_types::KeyId;
+use layerpool_types::{GenerationError, KeyId};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 const OWNER_NAME: &str = "owner";
+/// Shorter than the timeouts of the pages, so that they can show why the node is not ready.
+const STATUS_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How far a listener is exposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,6 +158,25 @@ pub async fn require_chat_permission(
     match permission {
         Permission::Denied(error) => Err(error),
         _ => Ok(next.run(request).await),
+    }
+}
+
+pub async fn require_confirmed_key(
+    State(state): State<Arc<ApiState>>,
+    Extension(caller): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    confirm_key(&state, &caller, STATUS_CONFIRMATION_TIMEOUT).await?;
+    Ok(next.run(request).await)
+}
+
+/// A restarted node accepts no revocable key until it knows whether that key was revoked meanwhile.
+pub async fn confirm_key(state: &ApiState, caller: &Caller, timeout: Duration) -> Result<(), ApiError> {
+    let Some(key_id) = caller.key_id else { return Ok(()) };
+    match tokio::time::timeout(timeout, state.policy.clone().wait_for(|policy| !policy.is_unconfirmed)).await {
+        Ok(Ok(policy)) => policy.keys.get(&key_id).map_or(Ok(()), |key| key.check_validity()),
+        _ => Err(GenerationError::Unavailable(state.backend.get_status().explanation).into()),
     }
 }
 

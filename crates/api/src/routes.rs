@@ -2,6 +2,7 @@
 
 use crate::access::{
     Exposure, allow_cross_origin, authenticate_request, require_admin_permission, require_chat_permission,
+    require_confirmed_key,
 };
 use crate::caller::Caller;
 use crate::error::ApiError;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 type SharedState = State<Arc<ApiState>>;
 
 pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
-    let mut router = protocols::build_router()
+    let mut router = protocols::build_model_router()
         .route("/cluster/status", get(async |State(state): SharedState| Json(state.backend.get_status())))
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
         .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))
@@ -32,6 +33,9 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
         .route("/cluster/requests", get(request_list::list_requests))
         .route("/cluster/sharing", get(get_sharing))
         .route("/metrics", get(metrics::get_metrics))
+        .route_layer(from_fn_with_state(state.clone(), require_confirmed_key))
+        // A generation request waits longer for the confirmation, as an open request.
+        .merge(protocols::build_router())
         .route_layer(from_fn(require_chat_permission));
     if exposure != Exposure::Shared {
         let admin_router = Router::new()

@@ -5,6 +5,7 @@ mod body;
 pub use body::BodyQueues;
 
 use crate::ServedModel;
+use crate::access::confirm_key;
 use crate::activity::RequestTracker;
 use crate::caller::Caller;
 use crate::error::ApiError;
@@ -15,7 +16,6 @@ use body::{BodyPermit, discard_body, read_body};
 use layerpool_types::{GenerationError, GenerationRequest};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::timeout;
 
 /// A body may have this many bytes for each token of the context, and at least `MIN_BODY_LIMIT_BYTES`.
 const BODY_BYTES_PER_TOKEN: usize = 64;
@@ -79,17 +79,8 @@ async fn admit_request<'a>(
 ) -> Result<(RequestTracker, BodyPermit<'a>), ApiError> {
     let mut tracker =
         state.activity.track_request(state.open_requests.open_request(caller, state.capacity.request_count)?);
-    confirm_key(state, caller).await.inspect_err(|error| tracker.outcome = error.code)?;
+    confirm_key(state, caller, CONFIRMATION_TIMEOUT).await.inspect_err(|error| tracker.outcome = error.code)?;
     let permit = state.body_queues.acquire_permit(caller.get_queue_key(), body_bytes).await;
     let permit = permit.inspect_err(|error| tracker.outcome = error.code)?;
     Ok((tracker, permit))
-}
-
-/// A restarted node generates nothing for a key until it knows whether that key was revoked meanwhile.
-async fn confirm_key(state: &ApiState, caller: &Caller) -> Result<(), ApiError> {
-    let Some(key_id) = caller.key_id else { return Ok(()) };
-    match timeout(CONFIRMATION_TIMEOUT, state.policy.clone().wait_for(|policy| !policy.is_unconfirmed)).await {
-        Ok(Ok(policy)) => policy.keys.get(&key_id).map_or(Ok(()), |key| key.check_validity()),
-        _ => Err(GenerationError::Unavailable(state.backend.get_status().explanation).into()),
-    }
 }

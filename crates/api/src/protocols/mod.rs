@@ -50,8 +50,10 @@ pub fn build_router() -> Router<Arc<ApiState>> {
         .route("/v1/responses", serve_protocol(responses::Responses::default()))
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
-        .route("/v1/models", get(models::list_models))
-        .route("/v1/models/{*name}", get(models::get_model))
+}
+
+pub fn build_model_router() -> Router<Arc<ApiState>> {
+    Router::new().route("/v1/models", get(models::list_models)).route("/v1/models/{*name}", get(models::get_model))
 }
 
 fn serve_protocol<P: Protocol>(protocol: P) -> MethodRouter<Arc<ApiState>> {

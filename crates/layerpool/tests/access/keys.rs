@@ -80,3 +80,27 @@ async fn administrator_sees_cancels_and_revokes_from_another_node() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_missed_a_revocation_never_accepts_the_key() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let leader = cluster.nodes[0].endpoint.fetch_status().await?.leader.context("there is no leader")?;
+    let leader_index = cluster.find_node(&leader)?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut([leader_index, 1 - leader_index])?;
+    member.run_cli(&["drain"])?;
+    let endpoint = attach_key(&member.endpoint, &create_key(leader, "Ana")?);
+    request_answer(&endpoint).await?;
+    wait_until("the member lists the key", TIMEOUT, async || {
+        member.run_cli(&["keys", "list"])?.find("Ana").context("the key is missing")
+    })
+    .await?;
+    member.interrupt_process()?;
+    member.wait_for_clean_exit(TIMEOUT).await?;
+    leader.run_cli(&["keys", "revoke", "Ana"])?;
+    leader.pause_process()?;
+    member.start_process()?;
+    wait_until("the member answers", TIMEOUT, async || member.endpoint.fetch_status().await).await?;
+    check_error_code(&endpoint, Some("not_serving")).await?;
+    leader.resume_process()?;
+    wait_for_error_code(&endpoint, Some("key_revoked")).await
+}
