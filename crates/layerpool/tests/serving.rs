@@ -158,6 +158,30 @@ async fn restarted_node_is_healthy_only_once_its_layers_are_in_memory() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_node_reports_serving_while_a_stage_reloads_without_a_leader() -> Result<()> {
+    let testbed = Testbed::create_uniform(3, "200 MB", Isolation::Loopback)?;
+    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 64);
+    options.node_arguments.push(testbed.write_placement([("node-0", 96)])?);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..3)?;
+    cluster.nodes[1..].iter_mut().for_each(|node| node.extra_arguments.clear());
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    let weight_bytes = cluster.wait_until_serving(TIMEOUT).await?.chains[0].stages[0].weight_bytes;
+    cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    cluster.nodes.iter_mut().for_each(|node| node.kill_process());
+    // Two of three restarted voters elect no leader.
+    let [stage, observer] = cluster.nodes.get_disjoint_mut([0, 1])?;
+    observer.start_process()?;
+    stage.start_process()?;
+    let is_serving = async || observer.endpoint.fetch_status().await.is_ok_and(|status| status.state == "serving");
+    let poll_observer = async { while !is_serving().await && observer.endpoint.check_health().await.is_err() {} };
+    tokio::time::timeout(TIMEOUT, poll_observer).await?;
+    let resident_bytes = stage.measure_resources()?.anonymous_bytes;
+    assert!(resident_bytes >= weight_bytes, "{resident_bytes} bytes are resident, expected {weight_bytes}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pool_that_is_too_small_waits_and_reports_the_missing_bytes() -> Result<()> {
     let testbed = Testbed::create_uniform(3, "130 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::prepare_nodes(&testbed, &create_options(), 0..3)?;

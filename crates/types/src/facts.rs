@@ -16,6 +16,9 @@ pub struct NodeFacts {
     pub cpu_share_percent: Option<u8>,
     pub availability: Availability,
     pub model_preparation: Option<ModelPreparation>,
+    /// An active chain has a stage on this node that is not in memory. The committed state shows that only after a
+    /// delay, and not at all without a leader.
+    pub has_unloaded_stage: bool,
     /// Verified shards that this node can serve from its disk, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
     /// The port on which this node serves the cluster's share link.

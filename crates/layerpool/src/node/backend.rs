@@ -1,6 +1,6 @@
 //! Presents the node to the HTTP API.
 
-use super::{Node, admin, doctor, names::DisplayNames};
+use super::{Node, admin, doctor, names::DisplayNames, status::is_chain_intact};
 use layerpool_api::{
     AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, LocalSharing, OpenRequests, PlanRecord,
     RequestSummary, ServedModel,
@@ -21,7 +21,7 @@ impl Backend for Node {
     }
 
     fn is_serving(&self) -> bool {
-        let view = self.context.get_view();
+        let (view, members) = (self.context.get_view(), self.context.get_members());
         let is_usable = |chain: &ChainView| {
             // The committed state lags behind this node's own stages, most of all after a restart.
             let is_linked = matches!(
@@ -29,7 +29,7 @@ impl Backend for Node {
                 Some(ChainReport::Loaded { is_linked: true, .. })
             );
             let is_member = self.context.list_own_stages(&chain.chain).next().is_some();
-            chain.phase == ChainPhase::Active && !chain.is_broken && (is_linked || !is_member)
+            chain.phase == ChainPhase::Active && is_chain_intact(chain, &members) && (is_linked || !is_member)
         };
         view.condition == ClusterCondition::Serving && view.chains.iter().any(is_usable) && self.get_model().is_ok()
     }

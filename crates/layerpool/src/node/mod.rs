@@ -107,6 +107,7 @@ impl Node {
             cpu_share_percent: None,
             availability: Availability::Available,
             model_preparation: None,
+            has_unloaded_stage: true,
             holdings: store.watch_holdings().borrow().clone(),
             ..NodeFacts::default()
         };
@@ -149,6 +150,7 @@ impl Node {
             load_thread_count: thread_count.min(MAX_CONCURRENT_LOAD_COUNT),
         });
         tokio::spawn(worker.clone().reconcile_chains());
+        tokio::spawn(worker.clone().publish_load_state());
         if let Some(speed_monitor) = speed_monitor {
             tokio::spawn(speed_monitor.repeat_measurements(worker.clone()));
         }

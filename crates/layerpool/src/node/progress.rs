@@ -2,9 +2,10 @@
 //!
 //! An empty datagram is a query, and any other is a reply. Progress changes too often for gossip or the committed state.
 
-use super::context::NodeContext;
+use super::{context::NodeContext, status::is_chain_intact};
 use layerpool_api::Progress;
 use layerpool_control::ControlView;
+use layerpool_membership::MemberMap;
 use layerpool_transport::Service;
 use layerpool_types::{ChainId, ChainPhase, ChainReport, NodeId, WorkerReport};
 use parking_lot::Mutex;
@@ -56,14 +57,15 @@ impl LoadProgress {
     }
 
     /// The replies appear in the next status.
-    pub fn request_progress(&self, view: &ControlView) {
+    pub fn request_progress(&self, view: &ControlView, members: &MemberMap) {
         let mut progress = self.peer_progress.lock();
         if progress.query_time.is_some_and(|time| time.elapsed() < QUERY_INTERVAL) {
             return;
         }
         progress.query_time = Some(Instant::now());
         progress.replies.retain(|_, (time, _)| time.elapsed() < REPLY_LIFETIME);
-        let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Pending || chain.is_broken);
+        let chains =
+            view.chains.iter().filter(|chain| chain.phase == ChainPhase::Pending || !is_chain_intact(chain, members));
         let nodes = chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node).take(MAX_QUERY_COUNT);
         for node in nodes.filter(|&node| node != self.context.get_id()).collect::<BTreeSet<_>>() {
             self.context.transport.send_datagram(node, Service::Status, &[]);
@@ -76,11 +78,6 @@ impl LoadProgress {
             false => self.peer_progress.lock().replies.get(&node)?.1.clone(),
         };
         reports.into_iter().find_map(|(id, progress)| (id == chain).then_some(progress))
-    }
-
-    pub fn is_own_load_pending(&self, chain: ChainId) -> bool {
-        let reports = self.reports.borrow();
-        matches!(reports.get(&chain), None | Some(ChainReport::Fetching { .. } | ChainReport::Loading { .. }))
     }
 
     fn list_own_progress(&self) -> ProgressReports {

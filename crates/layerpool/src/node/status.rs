@@ -14,7 +14,7 @@ use layerpool_membership::{MemberMap, MemberState};
 use layerpool_pipeline::StageHost;
 use layerpool_planner::{compute_node_bytes, sum_model_disk_bytes};
 use layerpool_transport::Incompatibility;
-use layerpool_types::{Availability, Chain, ChainPhase, NodeId};
+use layerpool_types::{Availability, Chain, ChainPhase, NodeId, Stage};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -30,7 +30,7 @@ impl StatusBuilder {
     pub fn build_status(&self) -> api::ClusterStatus {
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let names = DisplayNames::new(&view, &members);
-        self.progress.request_progress(&view);
+        self.progress.request_progress(&view, &members);
         let describe_chains = |is_pending| {
             let chains = view.chains.iter().filter(|chain| (chain.phase == ChainPhase::Pending) == is_pending);
             chains.map(|chain| self.describe_current_chain(chain, &members, &names)).collect()
@@ -44,12 +44,7 @@ impl StatusBuilder {
         let download = self.shards.get_download_shortfall().filter(|_| view.requested_workload.is_none());
         let model_preparation = self.shards.find_model_preparation(&members, &names);
         let chains: Vec<_> = describe_chains(false);
-        let (state, explanation) = match describe_state(&view, &chains, model_preparation.as_ref()) {
-            (api::ClusterState::Serving, _) if self.is_reload_required(&view) => {
-                (api::ClusterState::Loading, format!("Reloading plan {}", view.active_epoch))
-            }
-            description => description,
-        };
+        let (state, explanation) = describe_state(&view, &chains, model_preparation.as_ref());
         let member_statuses = describe_members(&view, &members, &names);
         api::ClusterStatus {
             cluster_id: self.context.transport.get_cluster_id().to_string(),
@@ -113,18 +108,10 @@ impl StatusBuilder {
         plans.collect()
     }
 
-    /// After this node's restart, the committed state lists its chains as intact until the leader has its report.
-    fn is_reload_required(&self, view: &ControlView) -> bool {
-        view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken).all(|chain| {
-            chain.chain.stages.iter().any(|stage| stage.node == self.context.get_id())
-                && self.progress.is_own_load_pending(chain.id)
-        })
-    }
-
     fn describe_current_chain(&self, view: &ChainView, members: &MemberMap, names: &DisplayNames) -> api::ChainStatus {
         let state = match view.phase {
             ChainPhase::Pending => api::ChainState::Loading,
-            ChainPhase::Active if view.is_broken => api::ChainState::Broken,
+            ChainPhase::Active if !is_chain_intact(view, members) => api::ChainState::Broken,
             ChainPhase::Active => api::ChainState::Serving,
             ChainPhase::Draining => api::ChainState::Draining,
         };
@@ -143,13 +130,24 @@ impl StatusBuilder {
     }
 }
 
+/// Whether the committed state and the facts of each stage's node agree that `chain` has all its layers.
+pub fn is_chain_intact(chain: &ChainView, members: &MemberMap) -> bool {
+    let is_loaded = |stage: &Stage| members.get(&stage.node).is_some_and(|member| !member.facts.has_unloaded_stage);
+    !chain.is_broken && chain.chain.stages.iter().all(is_loaded)
+}
+
 /// The committed state knows nothing of a model until its source has been read, nor of a restarted node's reload.
 fn describe_state(
     view: &ControlView,
     chains: &[api::ChainStatus],
     preparation: Option<&api::PreparationStatus>,
 ) -> (api::ClusterState, String) {
+    let mut explanation = view.explanation.clone();
     let state = match view.condition {
+        ClusterCondition::Serving if chains.iter().all(|chain| chain.state != api::ChainState::Serving) => {
+            explanation = format!("Waiting for the machines of plan {} to load their layers", view.active_epoch);
+            api::ClusterState::Waiting
+        }
         ClusterCondition::Waiting => api::ClusterState::Waiting,
         ClusterCondition::Loading => api::ClusterState::Loading,
         ClusterCondition::Serving => api::ClusterState::Serving,
@@ -171,7 +169,7 @@ fn describe_state(
         Some(api::PreparationStatus { node, progress: None }) => {
             (state, format!("Waiting for more machines; {node} downloads the model once the pool can hold it"))
         }
-        None => (state, view.explanation.clone()),
+        None => (state, explanation),
     }
 }
 

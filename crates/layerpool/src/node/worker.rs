@@ -63,6 +63,27 @@ impl Worker {
         }
     }
 
+    /// Keeps `NodeFacts::has_unloaded_stage` current.
+    pub async fn publish_load_state(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+        let (mut views, mut reports) = (self.context.control.watch_view(), self.reports.subscribe());
+        // The default view precedes the stored state.
+        views.wait_for(|view| **view != ControlView::default()).await?;
+        let mut published_value = None;
+        loop {
+            let (view, report) = (views.borrow_and_update().clone(), reports.borrow_and_update().clone());
+            let has_unloaded_stage = self.context.list_own_chains(&view).any(|chain| {
+                chain.phase == ChainPhase::Active && !matches!(report.get(&chain.id), Some(ChainReport::Loaded { .. }))
+            });
+            if published_value.replace(has_unloaded_stage) != Some(has_unloaded_stage) {
+                self.context.membership.update_facts(|facts| facts.has_unloaded_stage = has_unloaded_stage);
+            }
+            tokio::select! {
+                result = views.changed() => result?,
+                result = reports.changed() => result?,
+            }
+        }
+    }
+
     fn list_pins(&self, view: &ControlView) -> Vec<(ContentHash, ShardSet)> {
         let workloads = view.workload.iter().chain(&view.requested_workload);
         let mut pins: BTreeMap<_, _> =
