@@ -1,7 +1,9 @@
 #![cfg(target_os = "linux")]
 
 use layerpool_fleet::Fleet;
+use layerpool_testbed::faults::Disk;
 use layerpool_testbed::{Isolation, Network, Testbed, TestbedOptions, skip_unless_root, wait_until};
+use std::fs::File;
 use std::net::UdpSocket;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -70,4 +72,27 @@ fn dropped_testbed_ends_its_processes() {
         assert!(Instant::now() < deadline, "the process outlived its testbed");
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+#[test]
+fn disk_works_after_a_power_loss_while_another_namespace_has_its_mount() -> anyhow::Result<()> {
+    if skip_unless_root("disk_works_after_a_power_loss_while_another_namespace_has_its_mount") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(1, "1G", Isolation::Loopback)?;
+    let mount_point = testbed.get_directory().join("node-0/disk");
+    let disk = Disk::mount_new_image(&mount_point, 32 << 20)?;
+    File::create(mount_point.join("synced"))?.sync_all()?;
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-c", "echo; exec cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut holder = command.spawn()?;
+    std::io::Read::read_exact(holder.stdout.as_mut().unwrap(), &mut [0])?;
+    File::create(mount_point.join("unsynced"))?;
+    disk.cut_power()?;
+    disk.restore_power()?;
+    let result = std::fs::write(mount_point.join("later"), "x");
+    holder.wait()?;
+    result?;
+    assert_eq!(["synced", "unsynced"].map(|name| mount_point.join(name).exists()), [true, false]);
+    Ok(())
 }

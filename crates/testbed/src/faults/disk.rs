@@ -48,7 +48,15 @@ impl Disk {
                 result = unmount();
             }
         }
-        result.and_then(|_| self.mount_image())
+        result?;
+        // Another mount namespace may have a copy of the mount. `mount` would then reuse the image's loop device, and
+        // with it the file system that was shut down.
+        let (image_path, copy_path) = (self.get_image_path(), self.mount_point.with_extension("copy"));
+        if !run_to_completion(Command::new("losetup").arg("--associated").arg(&image_path))?.is_empty() {
+            run_to_completion(Command::new("cp").args([&image_path, &copy_path]))?;
+            std::fs::rename(copy_path, image_path)?;
+        }
+        self.mount_image()
     }
 
     /// Allocates all free space to one file.
