@@ -12,10 +12,11 @@ pub struct DeathLog {
 }
 
 impl DeathLog {
-    /// Makes every node, from its next start, log each death that it declares or accepts.
+    /// Makes every node, from its next start, log each death that it declares or accepts, and its plans as leader.
     pub fn enable_on_nodes(cluster: &mut Cluster) -> Self {
         for node in &mut cluster.nodes {
-            node.environment.push(("LAYERPOOL_LOG".into(), "warn,layerpool_membership::driver=info".into()));
+            let filter = "warn,layerpool_membership::driver=info,layerpool_control::coordinator=info";
+            node.environment.push(("LAYERPOOL_LOG".into(), filter.into()));
         }
         Self { offsets: vec![0; cluster.nodes.len()], evicted: BTreeSet::new() }
     }
