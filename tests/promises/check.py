@@ -1,0 +1,197 @@
+"""Checks a file of `record.py` or `inject_faults.py` against the promises, and prints each violation."""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+from client import record_request
+from traffic import SCHEMA
+
+# An observer notices an outage up to this long after a request does.
+OBSERVATION_DELAY_SECONDS = 3
+LENGTH_REASONS = ("length", "incomplete", "max_tokens")
+
+
+def describe_request(record):
+    return f"{record['path']} to {record['node']} from {record['start_time']:.3f} to {record['end_time']:.3f}"
+
+
+def has_output(record):
+    return "output_time" in record or record["outcome"] == "completed"
+
+
+def has_overlap(record, interval, margin=0):
+    return interval["start_time"] - margin <= record["end_time"] and record["start_time"] <= interval["end_time"]
+
+
+def check_plans(events):
+    """An epoch stands for one plan, whose chains cover every layer once within the budgets."""
+    plans, budgets, layer_counts = {}, Counter(), set()
+    for status in events["status"]:
+        budgets |= Counter(status["budgets"])
+        for epoch, chains in status["plans"]:
+            if plans.setdefault(epoch, chains) != chains:
+                yield f"epoch {epoch} is both {plans[epoch]} and {chains}"
+    for epoch, stages in ((epoch, stages) for epoch, chains in plans.items() for stages in chains):
+        next_layer, assigned_bytes = 0, Counter()
+        for node, first_layer, layer_count, byte_count in stages:
+            assigned_bytes[node] += byte_count
+            if first_layer != next_layer or assigned_bytes[node] > budgets[node]:
+                yield f"epoch {epoch} skips a layer or exceeds the budget of {node}: {stages}"
+            next_layer += layer_count
+        layer_counts.add(next_layer)
+    if len(layer_counts) != 1:
+        yield f"the chains have {layer_counts} layers"
+    for record in filter(has_output, events["request"]):
+        if len(record["epochs"]) != 1 or record["epochs"][0] not in plans:
+            yield f"{describe_request(record)} has the epochs {record['epochs']}, expected one committed epoch"
+            continue
+        output_time = record.get("output_time", record["end_time"])
+        halts = (halt for halt in events["halt"] if halt["start_time"] < record["start_time"])
+        halted_nodes = {halt["name"] for halt in halts if output_time < halt["end_time"]}
+        if all(halted_nodes & {stage[0] for stage in stages} for stages in plans[record["epochs"][0]]):
+            yield f"{describe_request(record)} got output while {halted_nodes} did not run"
+    for fault in events["fault"]:
+        epoch = max((status["epoch"] for status in events["status"] if status["time"] < fault["start_time"]), default=0)
+        if fault["epoch"] < epoch:
+            yield f"the cluster recovered to epoch {fault['epoch']} after epoch {epoch} had activated"
+
+
+def check_outcomes(events):
+    """Every request ends explicitly, and fails only because of an unplanned fault."""
+    faults = [fault for fault in events["fault"] if not fault["is_planned"]]
+    for record in events["request"]:
+        outcome, error = record["outcome"], record.get("error", {})
+        if outcome in ("completed", "cancelled"):
+            continue
+        outages = (outage for outage in events["outage"] + events["halt"] if record["node"] in outage["nodes"])
+        was_node_down = any(has_overlap(record, outage, OBSERVATION_DELAY_SECONDS) for outage in outages)
+        is_explicit = error.get("retryable") or outcome in ("unreachable", "broken", "timeout") and was_node_down
+        if not is_explicit or events["fault"] and not any(has_overlap(record, fault) for fault in faults):
+            yield f"{describe_request(record)} ended with {outcome} {error}"
+
+
+def check_cache(events):
+    """Cached tokens come only from the request's own scope, and probes find what must be stored."""
+    scopes = defaultdict(list)
+    for record in events["request"]:
+        scopes[tuple(record.get("scope", ()))].append(record)
+    for scope, records in scopes.items():
+        for record in (record for record in records if "cached_tokens" in record):
+            low, high = record.get("expected_cached_tokens", [0, record["token_counts"][0]])
+            if scope:
+                others = (
+                    other for other in records if other is not record and other["start_time"] < record["end_time"]
+                )
+                pairs = ([record["prompt"], other["prompt"] + other["text"]] for other in others)
+                schema_tokens = record["token_counts"][0] - len(record["prompt"])
+                high = max((len(os.path.commonprefix(pair)) + schema_tokens for pair in pairs), default=0)
+            if not low <= record["cached_tokens"] <= high:
+                yield f"{describe_request(record)} has {record['cached_tokens']} cached tokens, expected {low} to {high}"
+
+
+def check_keys(events):
+    """Every node comes to refuse a revoked key, and never accepts it again."""
+    statuses = {}
+    for event in events["key"]:
+        if statuses.get((event["node"], event["name"])) == 401:
+            yield f"a revoked key was accepted again: {event}"
+        statuses[event["node"], event["name"]] = event["status"]
+    yield from (f"{node} never refused the key {name}" for (node, name), status in statuses.items() if status != 401)
+
+
+def check_schemas(events):
+    for record in events["request"]:
+        field = record.get("constrained_field")
+        if field and record["outcome"] == "completed" and record["finish"] not in LENGTH_REASONS:
+            for value in json.loads(f"[{record[field].replace('}{', '},{')}]") or [{}]:
+                patterns = {name: definition["pattern"] for name, definition in SCHEMA["properties"].items()}
+                if value.keys() != patterns.keys() or not all(re.match(patterns[name], value[name]) for name in value):
+                    yield f"{describe_request(record)} does not match its schema: {record[field]!r}"
+
+
+def compare_records(record, expected):
+    """A completed response equals the reference's, and any other is a prefix of it."""
+    is_complete = record["outcome"] == "completed"
+    for name in ["text", "call", "logprobs"] + ["finish", "token_counts"] * is_complete:
+        if record.get(name) != (expected.get(name) if is_complete else expected[name][: len(record[name])]):
+            yield f"{describe_request(record)}: {name} is {record.get(name)!r:.400}, expected {expected.get(name)!r:.400}"
+
+
+def compare_with_reference(records, options):
+    command = [options.binary, "reference", f"--model={options.model}", f"--context={options.context}"]
+    command += [f"--threads={options.threads}", "--api-listen=127.0.0.1:0"]
+    violations = []
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            address = re.search("http://(.*)/v1", process.stdout.readline())[1]
+            for record in records:
+                is_whole = record["outcome"] == "completed" or record["call"]
+                cancel_length = None if is_whole else max(len(record["text"]), len(record["logprobs"])) + 1
+                expected = record_request(address, "", record["path"], record["body"], cancel_length)
+                violations += compare_records(record, expected)
+        finally:
+            process.kill()
+    return violations
+
+
+def count_coverage(events):
+    counts = Counter(faults=sum(len(fault["kinds"]) for fault in events["fault"]))
+    counts["overlapping faults"] = sum(len(fault["kinds"]) - 1 for fault in events["fault"])
+    counts["recoveries with fewer slots"] = sum(fault["lacks_slots"] for fault in events["fault"])
+    counts["epochs"] = len({status["epoch"] for status in events["status"]} - {0})
+    counts["revoked keys"] = len({event["name"] for event in events["key"]})
+    for record in events["request"]:
+        counts.update(["requests", record.get("error", {}).get("code", record["outcome"])])
+        if has_output(record):
+            counts[record["path"]] += 1
+            counts["constrained"] += bool(record.get("constrained_field"))
+            counts["retries"] += bool(record.get("attempt_index"))
+            counts["cache probes"] += "expected_cached_tokens" in record
+            counts["read pages"] += any(reason == "reading-pages" for reason, _ in record["waits"])
+            counts["resumed"] += any(0 < length < len(record["text"]) for _, length in record["waits"])
+    return dict(counts)
+
+
+def read_events(lines):
+    events = defaultdict(list)
+    for event in map(json.loads, lines):
+        events[event["type"]].append(event)
+    return events
+
+
+def list_violations(events):
+    violations = [event["message"] for event in events["violation"]]
+    if not any(record["outcome"] == "completed" for record in events["request"]):
+        violations.append("no request completed")
+    checks = (check_plans, check_outcomes, check_cache, check_keys, check_schemas)
+    return violations + [violation for check in checks for violation in check(events)]
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=argparse.FileType())
+    parser.add_argument("--binary", required=True, help="the layerpool executable of the reference")
+    parser.add_argument("--model", default="synthetic:sparse")
+    parser.add_argument("--context", type=int, default=2048)
+    parser.add_argument("--processes", type=int, default=1, help="each holds the whole model")
+    parser.add_argument("--threads", type=int, default=1, help="of each process")
+    parser.add_argument("--part", default="1/1", metavar="K/N", help="compare only this share with the reference")
+    options = parser.parse_args()
+    events = read_events(options.record)
+    violations = list_violations(events)
+    print(count_coverage(events), *violations, sep="\n", flush=True)
+    part_number, part_count = map(int, options.part.split("/"))
+    records = list(filter(has_output, events["request"]))[part_number - 1 :: part_count]
+    with ThreadPoolExecutor(options.processes) as executor:
+        shares = (records[index :: options.processes] for index in range(options.processes))
+        for differences in executor.map(lambda share: compare_with_reference(share, options), shares):
+            print("".join(line + "\n" for line in differences), end="")
+            violations += differences
+    byte_count = sum(len(record["text"] + record["call"]) for record in records)
+    print(f"Compared {len(records)} responses with {byte_count} bytes of output; {len(violations)} violations")
+    raise SystemExit(bool(violations))
