@@ -12,14 +12,14 @@ use std::{
     slice::from_ref,
 };
 
-/// A node is well connected if its link has at least this fraction of the rate of the chain's slowest link.
+/// A node is well connected if its link has at least this fraction of the slowest rate among the members that stay.
 const WELL_CONNECTED_FRACTION: f64 = 0.5;
 /// Over all rounds. Six members with small disks took six rounds to reach a stable assignment.
 const MAX_REPAIR_COUNT: usize = 48;
 
 /// The shards that each node should fetch in the background, so that every shard is on two machines.
 ///
-/// A copy goes to the node that would take the layer over. Only chain members and nodes as well connected count,
+/// A copy goes to the node that would take the layer over. Only well connected nodes count,
 /// since the others are usually laptops that leave at night. Those get a second copy if no other disk has room, and a
 /// third one for a loss that would cost slots without them. Replica chains are each other's copies.
 pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
@@ -53,7 +53,8 @@ fn choose_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     let context = Context::new(&state, 0, inputs);
     let members: BTreeSet<NodeId> = list_nodes(from_ref(&layout)).collect();
     let get_rate = |id: &NodeId| nodes.get(id).map_or(0.0, |node| node.get_uplink().bits_per_second as f64);
-    let min_rate = members.iter().map(get_rate).fold(f64::INFINITY, f64::min) * WELL_CONNECTED_FRACTION;
+    let lasting_members = members.iter().filter(|&&id| !context.is_expected_to_leave(id));
+    let min_rate = lasting_members.map(get_rate).reduce(f64::min).unwrap_or(0.0) * WELL_CONNECTED_FRACTION;
     let is_well_connected = |id: &NodeId| get_rate(id) >= min_rate;
     let receivers = nodes.iter().filter(|(_, node)| node.is_present && node.availability == Availability::Available);
     let mut free_bytes: BTreeMap<NodeId, u64> =

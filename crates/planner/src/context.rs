@@ -2,23 +2,16 @@
 
 use crate::{
     ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Traffic, Workload, compute_stage_memory, cost::CostModel,
-    get_shard_disk_bytes, get_usable_bytes, links::Links,
+    get_shard_disk_bytes, get_usable_bytes, links::Links, objective::Horizon,
 };
 use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    slice::from_ref,
 };
-
-/// How much a plan with fewer slots than sessions loses beyond its lower throughput: requests queue even when the
-/// chain has time for them, and the prefix cache is smaller.
-const MISSING_SLOT_FACTOR: f64 = 0.85;
 
 /// Prefers shards that are already on disk where speed is nearly equal.
 const DEFAULT_MOVEMENT_SURCHARGE: f64 = 0.01;
-/// A gain in speed must repay its transfers within half a working day, which is how long a laptop may stay.
-const PAYBACK_SECONDS: f64 = 4.0 * 3600.0;
 
 /// Backups and failure reports search one repair for each member, which takes cubic time. In a plan with more members
 /// than this, they try only the seed orders and stop at the first small repair.
@@ -32,7 +25,9 @@ pub(crate) struct Context<'a> {
     /// `SearchOptions::movement_surcharge` for whole plans.
     pub movement_surcharge: f64,
     pub is_failure_hypothetical: bool,
-    traffic: Traffic,
+    /// For the choice between whole plans.
+    pub horizon: Horizon,
+    pub traffic: Traffic,
     state: &'a PolicyState,
     now_ms: u64,
     /// Nodes outside the current chains, and hops, are excluded from this penalty on.
@@ -81,6 +76,7 @@ impl<'a> Context<'a> {
             layer_count,
             movement_surcharge: DEFAULT_MOVEMENT_SURCHARGE,
             is_failure_hypothetical: false,
+            horizon: Horizon::PLAN,
             traffic: Traffic::from_pool(workload, pool),
             state,
             now_ms,
@@ -113,6 +109,10 @@ impl<'a> Context<'a> {
         CostModel::new(&self.workload.profile, self.traffic, session_count)
     }
 
+    pub fn get_node_penalty(&self, id: NodeId) -> f64 {
+        self.state.get_node_penalty(id, self.now_ms)
+    }
+
     /// The hop's estimate and penalty, or `None` if no chain may use it.
     pub fn get_usable_hop(&self, hop: Hop) -> Option<(LinkEstimate, f64)> {
         let penalty = self.state.get_hop_penalty(hop, self.now_ms);
@@ -127,7 +127,7 @@ impl<'a> Context<'a> {
     pub fn build_host(&self, id: NodeId) -> Option<Host<'a>> {
         let node = self.pool.nodes.get(&id).filter(|node| node.can_hold_layers())?;
         let assigned = self.assigned_shards.get(&id);
-        let penalty = self.state.get_node_penalty(id, self.now_ms);
+        let penalty = self.get_node_penalty(id);
         if assigned.is_none() && (penalty >= self.penalty_limit || node.availability == Availability::OnBattery) {
             return None;
         }
@@ -193,21 +193,6 @@ impl<'a> Context<'a> {
         layouts.iter().map(|layout| self.predict_throughput(layout.slot_count, &layout.stages)).sum()
     }
 
-    /// The value of `layouts` for `session_count` sessions: their throughput, less for missing slots.
-    pub fn score_layouts(&self, layouts: &[ChainLayout], session_count: u32) -> f64 {
-        let slot_fraction = f64::from(count_slots(layouts)) / f64::from(session_count);
-        let factor = if slot_fraction < 1.0 { MISSING_SLOT_FACTOR * slot_fraction.sqrt() } else { 1.0 };
-        self.sum_throughput(layouts) * factor
-    }
-
-    /// Whether `larger`, which has more slots than `smaller`, adds a wireless node and has the lower score.
-    pub fn is_slowed_by_wireless_nodes(&self, larger: &ChainLayout, smaller: &ChainLayout) -> bool {
-        let is_new = |id: &NodeId| smaller.stages.iter().all(|stage| stage.node != *id);
-        let compute_score = |layout| self.score_layouts(from_ref(layout), larger.slot_count);
-        list_nodes(from_ref(larger)).filter(is_new).any(|id| !self.pool.nodes[&id].get_uplink().is_wired())
-            && compute_score(larger) < compute_score(smaller)
-    }
-
     /// The shards that each node of `layouts` must fetch.
     pub fn list_missing_shards(&self, layouts: &[ChainLayout]) -> Vec<(NodeId, ShardKey)> {
         let stages = layouts.iter().flat_map(|layout| &layout.stages);
@@ -218,11 +203,6 @@ impl<'a> Context<'a> {
     pub fn sum_missing_bytes(&self, layouts: &[ChainLayout]) -> u64 {
         let missing = self.list_missing_shards(layouts);
         missing.iter().map(|&(_, key)| get_shard_disk_bytes(&self.workload.profile, key)).sum()
-    }
-
-    /// The factor of speed that repays the transfers of `layouts`.
-    pub fn compute_payback_gain(&self, layouts: &[ChainLayout]) -> f64 {
-        1.0 + self.estimate_transfer_seconds(layouts) / PAYBACK_SECONDS
     }
 
     /// The time of the busiest link, when each missing shard leaves its best connected holder once.

@@ -43,6 +43,8 @@ pub struct Change {
     /// Shard bytes that the added chains' nodes do not have on disk.
     pub transfer_bytes: u64,
     pub transfer_seconds: f64,
+    /// The time after the transfers in which the slowest stage loads its new layers and their cached pages.
+    pub reload_seconds: f64,
     /// The disk budget that each node which adds shards needs for them and those that it keeps meanwhile.
     pub required_disk_bytes: BTreeMap<NodeId, u64>,
     /// Hops of the added chains that were never measured. Measure them and decide again before committing.
@@ -82,8 +84,8 @@ pub enum PlacementError {
     RepeatedFailures { nodes: Vec<NodeId> },
     #[error("more slots need a long transfer, which first waits for the lost machine to return")]
     TransferDelayed,
-    #[error("more slots need machines on Wi-Fi, which would lower the total speed")]
-    SlowedByWireless { helpful_nodes: Vec<NodeId> },
+    #[error("more slots need machines on Wi-Fi or slow ones, which would lower the total speed")]
+    SlowSubstitutes { helpful_nodes: Vec<NodeId> },
     #[error("the forced placement is not possible: {0}")]
     Forced(String),
 }
@@ -94,7 +96,7 @@ impl PlacementError {
         match self {
             Self::Memory { helpful_nodes, .. }
             | Self::Disk { helpful_nodes, .. }
-            | Self::SlowedByWireless { helpful_nodes }
+            | Self::SlowSubstitutes { helpful_nodes }
             | Self::NoSource { helpful_nodes, .. } => helpful_nodes,
             _ => &[],
         }

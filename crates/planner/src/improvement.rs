@@ -10,8 +10,9 @@ use crate::{
     repair::build_shifting_hosts,
     replicas::search_plan,
     search_trigger::SearchTrigger,
+    sum_model_disk_bytes,
 };
-use layerpool_types::{ChainId, ChainPhase, NodeId, Stage};
+use layerpool_types::{ChainId, ChainPhase, MAX_DOWNLOAD_COUNT, NodeId, Stage};
 use std::collections::BTreeSet;
 
 /// Longer than two of the one-minute swings of shaky Wi-Fi, and short enough to react within five minutes.
@@ -30,6 +31,10 @@ const HOP_LIFETIME_MS: u64 = 600_000;
 const MIN_GAIN: f64 = 1.2;
 /// A node that the current plan's search could not consider is no measurement noise, so a smaller gain suffices.
 const MIN_NEW_NODE_GAIN: f64 = 1.08;
+/// These two margins are for throughput. Of either, this much must remain in expected tokens.
+const MIN_TOKEN_GAIN: f64 = 1.02;
+/// The first plan leaves out a node that takes this long to fill, whatever its speed, so it counts as new afterwards.
+const MIN_DEFERRED_FILL_SECONDS: f64 = 1200.0;
 /// A chain that is still loading serves nobody, and is replaced without an evaluation if a new node gains this much.
 const MIN_PENDING_GAIN: f64 = 2.0;
 /// So is one with this much loading left, if a faster plan needs under half as long.
@@ -72,7 +77,10 @@ impl ImprovementSearch {
         let build_context = || Context::new(state, now_ms, inputs).with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT);
         let chain_ids: Vec<ChainId> = inputs.chains.iter().map(|current| current.chain.compute_id()).collect();
         if chain_ids != self.chain_ids {
-            let known_nodes = list_measured_nodes(&build_context());
+            let mut known_nodes = list_measured_nodes(&build_context());
+            if self.chain_ids.is_empty() && is_plan_pending(inputs) {
+                known_nodes.retain(|id| estimate_fill_seconds(inputs, id) < MIN_DEFERRED_FILL_SECONDS);
+            }
             let next_search_ms = now_ms + SAMPLE_INTERVAL_MS;
             *self = Self { chain_ids, known_nodes, next_search_ms, search_count: self.search_count, ..Self::default() };
         }
@@ -86,7 +94,7 @@ impl ImprovementSearch {
         if now_ms >= self.next_search_ms {
             self.next_search_ms = now_ms + SEARCH_INTERVAL_MS;
             self.search_layouts(
-                &build_context().with_measurements_since(now_ms.saturating_sub(HOP_LIFETIME_MS)),
+                &mut build_context().with_measurements_since(now_ms.saturating_sub(HOP_LIFETIME_MS)),
                 now_ms,
                 inputs,
             );
@@ -112,7 +120,7 @@ impl ImprovementSearch {
         Decision { changes, stale_hops, error: None }
     }
 
-    fn search_layouts(&mut self, context: &Context, now_ms: u64, inputs: Inputs) {
+    fn search_layouts(&mut self, context: &mut Context, now_ms: u64, inputs: Inputs) {
         let considered_nodes = list_measured_nodes(context);
         let replaced = match &self.candidate {
             // Only a node that arrived during the evaluation can displace it. Machines that are switched on one after
@@ -139,13 +147,17 @@ impl ImprovementSearch {
         if current.len() > 1 {
             hosts.iter_mut().for_each(|host| host.current_layers = None);
         }
-        let Some(added) = search_plan(context, &hosts, count_slots(&current)) else { return };
+        let (slot_count, is_pending) = (count_slots(&current), is_plan_pending(inputs));
+        let is_serving = !is_pending || inputs.chains.iter().any(|current| current.has_serving_predecessor);
+        if is_serving {
+            context.horizon.interim_rate = context.estimate_token_rate(&current, slot_count);
+        }
+        let Some(added) = search_plan(context, &hosts, slot_count) else { return };
         // Splitting one replica into several would use up the spares that the whole plan reserves.
         if added.len() > 1 && replaced.len() < inputs.chains.len() {
             return;
         }
-        let (current_throughput, added_throughput) =
-            (value_current_chains(context, &current), context.sum_throughput(&added));
+        let (current_throughput, added_throughput) = (context.sum_throughput(&current), context.sum_throughput(&added));
         if let Some(candidate) = &mut self.candidate
             && added_throughput < context.sum_throughput(&candidate.added) * MIN_NEW_NODE_GAIN.sqrt()
         {
@@ -153,9 +165,16 @@ impl ImprovementSearch {
             return;
         }
         let has_new_node = list_nodes(&added).any(|id| !self.known_nodes.contains(&id) && !used.contains(&id));
-        let is_pending = inputs.chains.iter().all(|current| current.phase == ChainPhase::Pending);
-        let payback_gain = context.compute_payback_gain(&added);
-        let mut min_gain = payback_gain.max(if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN });
+        let mut min_gain = if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN };
+        let estimate_tokens = |layouts| context.estimate_tokens(layouts, slot_count, context.horizon);
+        // The gain in throughput at which both plans would deliver equally many tokens. An unusable plan has none.
+        let break_even_gain =
+            added_throughput / current_throughput * estimate_tokens(&current) / estimate_tokens(&added);
+        if break_even_gain.is_finite() {
+            // A plan that serves is replaced only for speed, and only if a gain remains after the costs.
+            min_gain =
+                if is_serving { min_gain.max(MIN_TOKEN_GAIN * break_even_gain) } else { min_gain * break_even_gain };
+        }
         if replaced.len() < inputs.chains.len() {
             // Spares are shared by all replicas, so each further node must bring its share of the speed.
             min_gain *= (list_nodes(&added).count() as f64 / list_nodes(&current).count() as f64).max(1.0);
@@ -191,7 +210,7 @@ impl Candidate {
         let can_hold = |stage: &Stage| {
             context.build_host(stage.node).is_some_and(|host| host.memory_bytes >= stage.memory.get_total_bytes())
         };
-        let current_throughput = value_current_chains(context, &list_layouts(inputs, &self.replaced));
+        let current_throughput = context.sum_throughput(&list_layouts(inputs, &self.replaced));
         self.best_current_throughput = self.best_current_throughput.max(current_throughput);
         self.worst_added_throughput = self.worst_added_throughput.min(context.sum_throughput(&self.added));
         self.is_passed |= now_ms.saturating_sub(self.started_ms) >= EVALUATION_MS;
@@ -221,9 +240,14 @@ impl Candidate {
     }
 }
 
-/// The throughput of `layouts`, less for the transfers that a pending chain still needs.
-fn value_current_chains(context: &Context, layouts: &[ChainLayout]) -> f64 {
-    context.sum_throughput(layouts) / context.compute_payback_gain(layouts)
+fn is_plan_pending(inputs: Inputs) -> bool {
+    inputs.chains.iter().all(|current| current.phase == ChainPhase::Pending)
+}
+
+fn estimate_fill_seconds(inputs: Inputs, id: &NodeId) -> f64 {
+    let node = &inputs.pool.nodes[id];
+    let byte_count = node.budget_bytes.min(sum_model_disk_bytes(&inputs.workload.profile));
+    8.0 * byte_count as f64 / node.estimate_download_rate(MAX_DOWNLOAD_COUNT)
 }
 
 fn list_layouts(inputs: Inputs, indexes: &[usize]) -> Vec<ChainLayout> {

@@ -109,6 +109,8 @@ pub struct CurrentChain {
     pub phase: ChainPhase,
     /// Set for a failed hop or a refusal. A chain with an absent or paused node is broken in any case.
     pub is_broken: bool,
+    /// A chain that this pending one replaces still serves, so its transfers delay nobody.
+    pub has_serving_predecessor: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

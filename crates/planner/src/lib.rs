@@ -3,7 +3,7 @@
 //!
 //! [`Planner::decide_changes`] is the entry point. `policy` and `improvement` decide when to search; `replicas` and
 //! `repair` choose the hosts of a chain; `search` orders them; `cuts` picks the subset and the layer ranges; `cost`
-//! predicts the speed. `docs/placement.md` describes the behavior.
+//! predicts the speed; `objective` compares the results. `docs/placement.md` describes the behavior.
 
 mod backup;
 mod capacity;
@@ -22,6 +22,7 @@ mod improvement;
 mod inputs;
 mod links;
 mod memory;
+mod objective;
 mod pass_time;
 mod penalty;
 mod policy;
@@ -44,6 +45,7 @@ pub use explain::explain_nodes;
 pub use first_token::predict_first_token_seconds;
 pub use inputs::*;
 pub use memory::*;
+pub use objective::compute_wait_seconds;
 pub use penalty::PolicyState;
 pub use policy::Planner;
 pub use repair::{FailureOutcome, assess_failure};

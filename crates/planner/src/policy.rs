@@ -2,7 +2,7 @@
 
 use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, PlacementError, PolicyState, PoolNode,
-    Workload, compute_stage_memory,
+    Workload, compute_stage_memory, compute_wait_seconds,
     context::{Context, Host, list_nodes},
     forced::build_forced_layout,
     improvement::ImprovementSearch,
@@ -26,9 +26,6 @@ const MIN_CONFIRMED_FRACTION: f64 = 0.99;
 const MIN_CONFIRMED_REPLICA_FRACTION: f64 = 0.9;
 /// In a large pool some node is always changing, so proposals stand until one node in this many has.
 const CHANGED_NODE_RATIO: usize = 20;
-
-/// A restoration first waits this fraction of its transfer time, in case the lost node returns with its shards.
-const RESTORATION_WAIT_FRACTION: f64 = 0.25;
 
 /// A first plan that loads for longer than this, or uses a slow node, waits for the exploratory hops too.
 const MIN_EXPLORED_TRANSFER_SECONDS: f64 = 60.0;
@@ -100,7 +97,7 @@ impl Planner {
         let waited_seconds = now_ms.saturating_sub(*self.incomplete_since_ms.get_or_insert(now_ms)) as f64 / 1e3;
         let is_due = |change: &Change| {
             change.kind != ChangeKind::Restoration
-                || waited_seconds >= change.transfer_seconds * RESTORATION_WAIT_FRACTION
+                || waited_seconds >= compute_wait_seconds(0.0, change.transfer_seconds)
         };
         let (changes, delayed): (Vec<_>, Vec<_>) =
             proposals.into_iter().map(|proposal| proposal.into_change(&context)).partition(is_due);
@@ -215,6 +212,7 @@ impl Proposal {
             replaced,
             transfer_bytes: context.sum_missing_bytes(&added),
             transfer_seconds,
+            reload_seconds: context.estimate_reload_seconds(&added),
             required_disk_bytes: context.compute_required_disk_bytes(&added),
             unmeasured_hops,
             added,

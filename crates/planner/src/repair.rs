@@ -5,6 +5,7 @@ use crate::{
     capacity::Capacity,
     compute_stage_overhead_bytes,
     context::{Context, Host, count_slots, list_nodes, list_slot_counts},
+    objective::Horizon,
     search::{SearchOptions, search_chain, shortlist_hosts},
     shortfall::check_sources,
     sum_model_disk_bytes,
@@ -21,8 +22,6 @@ const TRANSFER_SURCHARGE: f64 = 0.25;
 const MAX_MOVEMENT_RATIO: f64 = 1.25;
 /// One that reassigns more, to nodes that have the shards, must have this multiple of a smaller repair's score.
 const MIN_REASSIGNMENT_GAIN: f64 = 1.5;
-/// A transfer of this length, during which nothing serves, is worth half the speed. Slots can be restored afterwards.
-const OUTAGE_SECONDS: f64 = 120.0;
 /// A repair that both transfers and gives up slots must end the outage this much sooner than one with more slots.
 const MIN_SAVED_OUTAGE_SECONDS: f64 = 120.0;
 /// A repair that moves only the lost layers, keeps all slots, and meets these two limits ends the search.
@@ -97,7 +96,7 @@ pub(crate) fn repair_chain<'a>(
             && former_throughput > 0.0
             && context.sum_throughput(from_ref(&repair.layout)) >= former_throughput * SUFFICIENT_SPEED_FRACTION
     };
-    let (mut best, mut larger_layouts): (Option<Repair>, Vec<ChainLayout>) = (None, Vec::new());
+    let (mut best, mut restorable_rate): (Option<Repair>, f64) = (None, 0.0);
     for slot_count in list_slot_counts(broken.slot_count) {
         let capacity = Capacity::new(context, slot_count);
         let filling = build_filling_hosts(&capacity, &broken_chain.kept, &broken_chain.is_lost, spares);
@@ -115,11 +114,9 @@ pub(crate) fn repair_chain<'a>(
             }
         }
         let select_better = |a: Repair, b: Repair| if b.compute_rank(goal) > a.compute_rank(goal) { b } else { a };
-        let layouts: Vec<ChainLayout> = repairs.iter().map(|repair| repair.layout.clone()).collect();
+        let max_rate = repairs.iter().map(|repair| repair.token_rate).fold(restorable_rate, f64::max);
         let Some(repair) = repairs.into_iter().reduce(select_better) else { continue };
-        let is_restorable =
-            larger_layouts.iter().any(|larger| !context.is_slowed_by_wireless_nodes(larger, &repair.layout));
-        larger_layouts.extend(layouts);
+        let is_restorable = std::mem::replace(&mut restorable_rate, max_rate) >= repair.token_rate;
         match &best {
             _ if goal == RepairGoal::KeepSlots => return Some(repair.layout),
             Some(best)
@@ -142,7 +139,9 @@ struct Repair {
     /// The transferred bytes over the lost bytes.
     movement_ratio: f64,
     transfer_seconds: f64,
+    /// The expected tokens until a better plan has loaded, less for moved bytes.
     score: f64,
+    token_rate: f64,
 }
 
 impl Repair {
@@ -203,24 +202,23 @@ impl<'a> BrokenChain<'a> {
         hosts.sort_by_cached_key(|host| !host.node.shards.iter().any(is_lost));
         let options = SearchOptions {
             movement_surcharge: MOVEMENT_SURCHARGE * capacity.model_disk_bytes as f64 / self.lost_bytes,
-            download_surcharge: 1.0 / OUTAGE_SECONDS,
+            download_surcharge: 1.0 / Horizon::REPAIR.seconds,
             step_budget,
         };
         let layout = search_chain(capacity, &shortlist_hosts(capacity, hosts), options)?;
         let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / self.lost_bytes;
         let transfer_seconds = context.estimate_transfer_seconds(from_ref(&layout));
-        let surcharge = match movement_ratio > 0.0 {
-            true => TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio + transfer_seconds / OUTAGE_SECONDS,
-            false => 0.0,
-        };
-        let score = context.score_layouts(from_ref(&layout), self.slot_count) / (1.0 + surcharge);
+        let surcharge =
+            if movement_ratio > 0.0 { TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio } else { 0.0 };
+        let score = context.estimate_tokens(from_ref(&layout), self.slot_count, Horizon::REPAIR) / (1.0 + surcharge);
+        let token_rate = context.estimate_token_rate(from_ref(&layout), self.slot_count);
         let sum_reassigned_bytes = |stage: &Stage| -> u64 {
             let is_assigned = |key| context.is_assigned(stage.node, key);
             stage.get_layers().map(|layer| context.sum_layer_disk_bytes(layer as usize, is_assigned)).sum()
         };
         let reassigned_bytes: u64 = layout.stages.iter().map(sum_reassigned_bytes).sum();
         let is_small = movement_ratio == 0.0 || reassigned_bytes as f64 <= MAX_MOVEMENT_RATIO * self.lost_bytes;
-        Some(Repair { layout, is_small, movement_ratio, transfer_seconds, score })
+        Some(Repair { layout, is_small, movement_ratio, transfer_seconds, score, token_rate })
     }
 }
 

@@ -17,11 +17,8 @@ const SPARE_PERCENT: usize = 15;
 const MIN_REPLICA_GAIN: f64 = 1.05;
 /// Spares that are offered to each chain of a plan with several.
 const OFFERED_SPARE_COUNT: usize = 6;
-/// A load of up to two minutes or so does not affect the choice of nodes.
-const MIN_CONSIDERED_PAYBACK_GAIN: f64 = 1.01;
-/// The least gain for which layers are sent over Wi-Fi. A smaller one is within the error of a wireless hop's
-/// prediction, and does not repay that hop's effect on a lone session and on the p99 gap.
-const MIN_WIRELESS_GAIN: f64 = 1.15;
+/// A shorter transfer does not affect the choice of nodes.
+const MIN_CONSIDERED_TRANSFER_SECONDS: f64 = 120.0;
 /// The local search of a whole plan.
 const STEP_BUDGET: usize = 60_000_000;
 
@@ -32,7 +29,7 @@ pub(crate) fn search_plan<'a>(
     session_count: u32,
 ) -> Option<Vec<ChainLayout>> {
     let max_used_count = hosts.len() - hosts.len() * SPARE_PERCENT / 100;
-    let single = search_repaying_chain(context, hosts, session_count);
+    let single = search_most_tokens(context, hosts, session_count);
     let mut best = single.map(|layouts| ((true, context.sum_throughput(&layouts)), layouts));
     for chain_count in list_chain_counts(session_count).skip(1) {
         let Some(layouts) = pack_replicas(context, hosts, session_count, chain_count) else { continue };
@@ -50,27 +47,24 @@ pub(crate) fn search_plan<'a>(
     Some(layouts)
 }
 
-/// The fastest single chain, unless the speed of the nodes on its slowest links does not repay loading them.
-fn search_repaying_chain<'a>(context: &Context<'a>, hosts: &[Host<'a>], slot_count: u32) -> Option<Vec<ChainLayout>> {
+/// The single chain with the most expected tokens: the fastest one, or the fastest without the slowest links.
+fn search_most_tokens<'a>(context: &Context<'a>, hosts: &[Host<'a>], slot_count: u32) -> Option<Vec<ChainLayout>> {
     let get_rate = |id: NodeId| context.pool.nodes[&id].get_downlink().bits_per_second;
-    let compute_min_gain = |layouts: &[ChainLayout]| {
-        let missing = context.list_missing_shards(layouts);
-        let is_wired = missing.iter().all(|(id, _)| context.pool.nodes[id].get_downlink().is_wired());
-        context.compute_payback_gain(layouts) * if is_wired { 1.0 } else { MIN_WIRELESS_GAIN }
+    let search_hosts = |is_included: &dyn Fn(NodeId) -> bool| {
+        let hosts = hosts.iter().filter(|host| is_included(host.id)).cloned().collect();
+        Some(vec![search_single_chain(context, hosts, slot_count, STEP_BUDGET)?])
     };
-    let get_value = |layouts: &[ChainLayout]| context.sum_throughput(layouts) / compute_min_gain(layouts);
-    let mut best = vec![search_single_chain(context, hosts.to_vec(), slot_count, STEP_BUDGET)?];
-    let mut latest = best.clone();
-    while compute_min_gain(&latest) > MIN_CONSIDERED_PAYBACK_GAIN {
-        let slowest_rate = list_nodes(&latest).map(get_rate).min()?;
-        let faster_hosts = hosts.iter().filter(|host| get_rate(host.id) / 2 > slowest_rate).cloned().collect();
-        let Some(layout) = search_single_chain(context, faster_hosts, slot_count, STEP_BUDGET) else { break };
-        latest = vec![layout];
-        if get_value(&latest) > get_value(&best) {
-            best = latest.clone();
-        }
+    let search_faster_links = |layouts: &Vec<ChainLayout>| {
+        let is_slow = context.estimate_transfer_seconds(layouts) > MIN_CONSIDERED_TRANSFER_SECONDS;
+        let slowest_rate = list_nodes(layouts).map(get_rate).min().filter(|_| is_slow)?;
+        search_hosts(&|id| get_rate(id) / 2 > slowest_rate)
+    };
+    let mut candidates = Vec::from_iter(std::iter::successors(search_hosts(&|_| true), search_faster_links));
+    if list_nodes(candidates.first()?).any(|id| context.is_expected_to_leave(id)) {
+        candidates.extend(search_hosts(&|id| !context.is_expected_to_leave(id)));
     }
-    Some(best)
+    let attach_tokens = |layouts: Vec<_>| (context.estimate_tokens(&layouts, slot_count, context.horizon), layouts);
+    candidates.into_iter().map(attach_tokens).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, layouts)| layouts)
 }
 
 pub(crate) fn search_single_chain<'a>(

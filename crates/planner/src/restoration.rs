@@ -1,9 +1,9 @@
 //! Brings back the slots that a repair gave up. They return whenever they fit, as a first plan has them whatever its
 //! speed; predictions rest on measurements, and a wrong one must not keep a slot away. The exception is a single chain
-//! that would be slowed by wireless nodes standing in for an absent one.
+//! that would deliver fewer tokens with smaller nodes standing in for an absent one.
 
 use crate::{
-    ChainLayout, ChangeKind, Inputs, PlacementError, PolicyState, PoolNode,
+    ChainLayout, ChangeKind, Inputs, PlacementError, PolicyState,
     context::{Context, count_slots, list_nodes, list_slot_counts},
     list_hops,
     penalty::RESTORATION_PENALTY_LIMIT,
@@ -27,24 +27,13 @@ pub(crate) fn propose_restoration(
 ) -> Result<Proposal, PlacementError> {
     let mut stable = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
     stable.movement_surcharge = MOVEMENT_SURCHARGE;
-    let unrestricted = Context::new(state, now_ms, inputs);
     if let Some(proposal) = search_more_slots(&stable, inputs, healths) {
-        // Wireless nodes that stand in for a penalized node are no reason to wait for an absent one.
-        let is_replacing_unstable_node = || {
-            search_more_slots(&unrestricted, inputs, healths).is_some_and(|other| {
-                count_slots(&other.added) >= count_slots(&proposal.added)
-                    && !list_unstable_nodes(&stable, &other.added).is_empty()
-                    && check_wireless_gain(&unrestricted, inputs, &other).is_ok()
-            })
-        };
-        return match check_wireless_gain(&stable, inputs, &proposal) {
-            Err(error) if !is_replacing_unstable_node() => Err(error),
-            _ => Ok(proposal),
-        };
+        return check_gain(&stable, inputs, proposal);
     }
+    let unrestricted = Context::new(state, now_ms, inputs);
     if let Some(proposal) = search_more_slots(&unrestricted, inputs, healths) {
         return match list_unstable_nodes(&stable, &proposal.added) {
-            nodes if nodes.is_empty() => check_wireless_gain(&unrestricted, inputs, &proposal).map(|()| proposal),
+            nodes if nodes.is_empty() => check_gain(&unrestricted, inputs, proposal),
             nodes => Err(PlacementError::RepeatedFailures { nodes }),
         };
     }
@@ -55,22 +44,27 @@ pub(crate) fn propose_restoration(
     })
 }
 
-fn check_wireless_gain(context: &Context, inputs: Inputs, proposal: &Proposal) -> Result<(), PlacementError> {
+fn check_gain(context: &Context, inputs: Inputs, proposal: Proposal) -> Result<Proposal, PlacementError> {
     match list_awaited_nodes(context, inputs, &proposal.added) {
-        helpful_nodes if helpful_nodes.is_empty() || proposal.kind == ChangeKind::Repair => Ok(()),
-        helpful_nodes => Err(PlacementError::SlowedByWireless { helpful_nodes }),
+        helpful_nodes if helpful_nodes.is_empty() || proposal.kind == ChangeKind::Repair => Ok(proposal),
+        helpful_nodes => Err(PlacementError::SlowSubstitutes { helpful_nodes }),
     }
 }
 
-/// If wireless nodes make `added` worse than the only current chain, the unavailable nodes that have more memory than they.
+/// If new nodes make `added` worse than the only current chain, the unavailable nodes that have more memory than they.
+/// One with the name of an available node is that machine's identity from before it lost its disk, and never returns.
 fn list_awaited_nodes(context: &Context, inputs: Inputs, added: &[ChainLayout]) -> Vec<NodeId> {
-    let ([current], [added]) = (inputs.chains, added) else { return Vec::new() };
-    let nodes = &inputs.pool.nodes;
-    let wireless = added.stages.iter().map(|stage| &nodes[&stage.node]).filter(|node| !node.get_uplink().is_wired());
-    let max_budget_bytes = wireless.map(|node| node.budget_bytes).max().unwrap_or(0);
-    let is_slowed = context.is_slowed_by_wireless_nodes(added, &(&current.chain).into());
-    let is_awaited = |node: &PoolNode| is_slowed && !node.can_hold_layers() && node.budget_bytes > max_budget_bytes;
-    nodes.iter().filter(|(_, node)| is_awaited(node)).map(|(&id, _)| id).collect()
+    let ([current], [_]) = (inputs.chains, added) else { return Vec::new() };
+    let (nodes, current) = (&inputs.pool.nodes, [ChainLayout::from(&current.chain)]);
+    let estimate_rate = |layouts| context.estimate_token_rate(layouts, count_slots(added));
+    let new_nodes = list_nodes(added).filter(|&id| list_nodes(&current).all(|member| member != id));
+    let max_budget_bytes = new_nodes.map(|id| nodes[&id].budget_bytes).max();
+    let is_slower = max_budget_bytes.is_some() && estimate_rate(added) < estimate_rate(&current);
+    let is_available = |name: &String| nodes.values().any(|node| node.name == *name && node.can_hold_layers());
+    let awaited = nodes
+        .iter()
+        .filter(|(_, node)| is_slower && Some(node.budget_bytes) > max_budget_bytes && !is_available(&node.name));
+    awaited.map(|(&id, _)| id).collect()
 }
 
 /// The nodes of `layouts` that `stable` excludes, or else both ends of each hop that it excludes.

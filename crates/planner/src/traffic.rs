@@ -14,6 +14,7 @@ pub struct Traffic {
     /// Prompt tokens that miss the cache, per output token and per request.
     pub prompt_ratio: f64,
     pub mean_prompt_tokens: f64,
+    pub mean_output_tokens: f64,
     /// The mean position in its session of such a prompt token, and of an output token.
     pub mean_prompt_position: f64,
     pub mean_context_tokens: f64,
@@ -31,6 +32,7 @@ impl Traffic {
             observed_request_count: totals.request_count - PRIOR_REQUEST_COUNT,
             prompt_ratio: compute_mean(totals.prompt_tokens, totals.output_tokens),
             mean_prompt_tokens: compute_mean(totals.prompt_tokens, totals.request_count),
+            mean_output_tokens: compute_mean(totals.output_tokens, totals.request_count),
             mean_prompt_position: compute_mean(totals.prompt_position_sum, totals.prompt_tokens),
             mean_context_tokens: compute_mean(totals.output_position_sum, totals.output_tokens),
         }

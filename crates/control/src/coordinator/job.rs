@@ -79,9 +79,13 @@ pub(super) struct PoolReport {
 impl PlanJob {
     pub fn run_planner(mut self) -> PlanOutcome {
         let policy = self.state.policy.get_row(&()).cloned().unwrap_or_default();
+        let serving =
+            self.state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active && !status.is_broken);
+        let successors: BTreeSet<&ChainId> = serving.flat_map(|(_, _, status)| &status.successors).collect();
         let chains = self.state.list_chains().filter_map(|(id, chain, status)| {
             let is_broken = *self.preconditions.chains.get(&id)?;
-            Some(CurrentChain { chain: Chain::clone(chain), phase: status.phase, is_broken })
+            let has_serving_predecessor = successors.contains(&id);
+            Some(CurrentChain { chain: Chain::clone(chain), phase: status.phase, is_broken, has_serving_predecessor })
         });
         let chains: Vec<CurrentChain> = chains.collect();
         let result = match self.planners.take() {

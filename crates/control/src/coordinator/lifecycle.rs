@@ -3,7 +3,7 @@
 use super::{
     Step,
     diagnosis::{Diagnoses, Diagnosis},
-    grace::compute_answer_deadline,
+    grace::{RepairCost, compute_repair_time},
     hops::Hops,
 };
 use crate::{
@@ -116,7 +116,7 @@ fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
 /// Whether a draining chain has no request left that could still complete.
 fn is_drain_complete(now: Duration, diagnosis: &Diagnosis) -> bool {
     let is_awaited = match diagnosis.is_faulty() {
-        true => compute_answer_deadline(diagnosis).is_some_and(|deadline| now < deadline),
+        true => compute_repair_time(diagnosis, RepairCost::default()).is_some_and(|deadline| now < deadline),
         false => diagnosis.answer_age.is_some(),
     };
     !diagnosis.has_requests || diagnosis.is_interrupted && !is_awaited

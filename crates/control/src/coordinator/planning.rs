@@ -4,7 +4,7 @@ use super::{
     Step,
     budget_check::BudgetCheck,
     diagnosis::{Diagnoses, Diagnosis},
-    grace::compute_repair_time,
+    grace::{RepairCost, compute_repair_time},
     health::Health,
     hops::Hops,
     job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Preconditions, Proposal},
@@ -325,7 +325,8 @@ impl Planning {
     ) -> Option<Duration> {
         diagnosis.interruption_time.filter(|_| diagnosis.is_faulty() && diagnosis.refusals.is_empty())?;
         let is_costly = change.transfer_bytes > 0 || loses_slots;
-        let grace_end = compute_repair_time(diagnosis, is_costly.then_some(change.transfer_seconds));
+        let &Change { transfer_seconds, reload_seconds, .. } = change;
+        let grace_end = compute_repair_time(diagnosis, RepairCost { is_costly, transfer_seconds, reload_seconds });
         let is_cold = self.is_cold_start && diagnosis.silent_nodes.iter().any(|node| !health.has_reported(node));
         let cold_period = if is_costly { COLD_GRACE_PERIOD } else { COLD_TAKEOVER_PERIOD };
         grace_end.max(is_cold.then_some(self.start_time + cold_period))

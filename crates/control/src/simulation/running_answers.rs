@@ -24,7 +24,7 @@ impl World {
 fn stage_that_is_frozen_cut_off_or_down_for_up_to_thirty_seconds_keeps_its_plan() {
     assert_seeds_pass(72, |seed| {
         let fault_index = seed / 3 % 3;
-        let mut world = World::start_answering(seed, if fault_index == 2 { 90 } else { 2 });
+        let mut world = World::start_answering(seed, if fault_index == 2 { 12 } else { 2 });
         let (chain_ids, target) = (world.list_chain_ids(), world.list_stage_machines()[seed as usize % 3]);
         let others = (0..WIRED_FLEET.len()).filter(|index| *index != target);
         match fault_index {
@@ -77,7 +77,7 @@ fn new_leader_continues_the_wait_for_a_frozen_stage() {
 
 #[test]
 fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
-    for (answer_seconds, expected_seconds) in [(8, 0..2), (40, 20..23), (600, 60..63)] {
+    for (answer_seconds, expected_seconds) in [(8, 0..2), (12, 35..38), (100, 50..53), (600, 60..63)] {
         let mut world = World::start_answering(1, answer_seconds);
         world.kill_processes([world.find_target()]);
         let seconds = world.wait_until(90, |world| world.get_epoch() == 2).as_secs();

@@ -38,15 +38,36 @@ fn a_large_but_slow_machine_stays_a_spare() {
 }
 
 #[test]
-fn a_laptop_gets_layers_only_for_a_large_gain() {
-    let has_laptop = |read_gb_per_second: u32| {
+fn a_laptop_gets_layers_only_if_they_repay_its_transfers_and_departures() {
+    let has_laptop = |read_gb_per_second: f64, has_shards: bool, failure_count: u64| {
         let laptop = format!("laptop 1 1.5 {read_gb_per_second} WIFI");
         let mut simulation = build_simulation(&["wired 2 4 2 CABLE", &laptop]);
         simulation.workload.session_count = 1;
+        let id = simulation.find_node("laptop-0");
+        if has_shards {
+            simulation.pool.set_source(id, &simulation.workload);
+        }
+        (1..=failure_count).for_each(|index| simulation.state.record_node_failure(id, index * 60_000));
+        simulation.now_seconds = failure_count * 60;
         simulation.run_until_active();
         simulation.list_used_names().contains(&"laptop-0")
     };
-    assert!(!has_laptop(3) && has_laptop(20));
+    assert!(has_laptop(2.3, true, 0) && !has_laptop(2.3, false, 0));
+    assert!(has_laptop(3.0, false, 0) && !has_laptop(3.0, false, 2));
+}
+
+#[test]
+fn laptops_that_gain_a_little_at_full_load_stay_out_because_they_slow_a_lone_session() {
+    let mut simulation = build_simulation(&["wired 2 4 12 CABLE", "laptop 1 0.9 12 WIFI"]);
+    simulation.pool.set_source(simulation.find_node("laptop-0"), &simulation.workload);
+    simulation.run_until_active();
+    assert!(!simulation.list_used_names().contains(&"laptop-0"));
+    let speed = simulation.predict_speed();
+    let stages = [("wired-0", 40), ("wired-1", 40), ("laptop-0", 16)];
+    let stages = stages.map(|(node, layer_count)| ForcedStage { node: node.to_owned(), layer_count });
+    simulation.workload.forced_placement = Some(stages.into());
+    simulation.run_seconds(3);
+    assert!(simulation.predict_speed() > speed, "{} against {speed} tokens/s", simulation.predict_speed());
 }
 
 #[test]

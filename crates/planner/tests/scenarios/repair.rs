@@ -10,7 +10,7 @@ fn sum_held_bytes(simulation: &Simulation, node: NodeId) -> u64 {
     shards.map(|key| get_shard_disk_bytes(&simulation.workload.profile, key)).sum()
 }
 
-fn fetch_backups(simulation: &mut Simulation) {
+pub fn fetch_backups(simulation: &mut Simulation) {
     for (id, keys) in assign_backups(simulation.get_inputs()) {
         simulation.pool.nodes.get_mut(&id).unwrap().shards.extend(keys);
     }
@@ -24,7 +24,7 @@ fn build_chain(simulation: &Simulation, slot_count: u32, [first, second]: [usize
         Stage { node: build_node_id(index), first_layer, layer_count: 48, memory }
     });
     let chain = ChainLayout { slot_count, stages: stages.into() }.into_chain(1, &simulation.workload);
-    CurrentChain { chain, phase: ChainPhase::Active, is_broken: false }
+    CurrentChain { chain, phase: ChainPhase::Active, is_broken: false, has_serving_predecessor: false }
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn a_slot_that_needs_slow_laptops_waits_for_the_lost_workstation() {
     let helpful_nodes = vec![simulation.find_node("workstation-1")];
     assert_eq!(
         (simulation.count_slots(), &simulation.error),
-        (5, &Some(PlacementError::SlowedByWireless { helpful_nodes }))
+        (5, &Some(PlacementError::SlowSubstitutes { helpful_nodes }))
     );
     simulation.set_presence("workstation-1", true);
     simulation.run_seconds(10);

@@ -2,7 +2,7 @@
 //!
 //! `LAYERPOOL_NOISE_HOURS=24 cargo test --release -p layerpool-planner noise -- --nocapture`
 
-use crate::{placement::build_simulation, simulation::*};
+use crate::{placement::build_simulation, repair::fetch_backups, simulation::*};
 use layerpool_fleet::Fleet;
 use layerpool_planner::*;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -202,5 +202,24 @@ fn machines_that_start_over_five_minutes_end_near_the_best_plan() {
             "{preset}, worst of {order_count} orders: speed {worst_speed:.3}x, {worst_bytes:.2}x the model moved, {most_plans} plans"
         );
         assert!(worst_speed >= 0.9 && worst_bytes <= 2.0);
+    }
+}
+
+#[test]
+fn the_real_size_studio_serves_from_its_cables_first_and_adds_laptops_only_on_good_wifi() {
+    for (megabit_count, has_backups, expected_counts) in [(20, true, (0, 1)), (150, true, (4, 2)), (150, false, (4, 2))]
+    {
+        let mut fleet = Fleet::load_studio();
+        let laptops = fleet.machines.iter_mut().filter(|machine| machine.name.starts_with("large-laptop"));
+        laptops.for_each(|machine| machine.links[0].min_bits_per_second = Some(megabit_count * 1_000_000));
+        let mut simulation = Simulation::new(fleet, build_workload("studio", 6, 32_768));
+        simulation.run_until_active();
+        assert!(simulation.list_used_names().iter().all(|name| !name.contains("laptop")));
+        if has_backups {
+            fetch_backups(&mut simulation);
+        }
+        simulation.run_seconds(1500);
+        let laptop_count = simulation.list_used_names().iter().filter(|name| name.contains("laptop")).count();
+        assert_eq!((laptop_count, simulation.history.len()), expected_counts, "{megabit_count} Mbit/s");
     }
 }

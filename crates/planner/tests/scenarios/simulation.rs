@@ -174,12 +174,20 @@ impl Simulation {
         if changes.is_empty() {
             return;
         }
+        let was_serving =
+            self.chains.iter().any(|current| current.phase == ChainPhase::Active || current.has_serving_predecessor);
         let replaced: BTreeSet<usize> = changes.iter().flat_map(|change| change.replaced.clone()).collect();
         replaced.into_iter().rev().for_each(|index| drop(self.chains.remove(index)));
         for change in changes {
             for layout in &change.added {
                 let chain = layout.clone().into_chain(self.history.len() as u64 + 1, &self.workload);
-                self.chains.push(CurrentChain { chain, phase: ChainPhase::Pending, is_broken: false });
+                let has_serving_predecessor = was_serving && change.kind != ChangeKind::Repair;
+                self.chains.push(CurrentChain {
+                    chain,
+                    phase: ChainPhase::Pending,
+                    is_broken: false,
+                    has_serving_predecessor,
+                });
             }
             self.history.push((self.now_seconds, change));
         }

@@ -119,8 +119,12 @@ impl PlanReport {
         let (change, error) = (result.as_ref().ok(), result.as_ref().err());
         let layouts = change.map_or(&[][..], |change| &change.added);
         let chains = layouts.iter().map(|layout| layout.clone().into_chain(1, workload));
-        let chains =
-            Vec::from_iter(chains.map(|chain| CurrentChain { chain, phase: ChainPhase::Active, is_broken: false }));
+        let chains = Vec::from_iter(chains.map(|chain| CurrentChain {
+            chain,
+            phase: ChainPhase::Active,
+            is_broken: false,
+            has_serving_predecessor: false,
+        }));
         Self {
             problem: error.map(ToString::to_string),
             shortfall_bytes: match error {
