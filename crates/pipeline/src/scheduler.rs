@@ -308,7 +308,7 @@ impl Scheduler {
             session_setup,
             new_pages: session.table.pages[session.announced_page_count..].to_vec(),
             allocations: std::mem::take(&mut session.table.allocations),
-            store_request: session.build_work_store_request(&self.cache, now).map(Box::new),
+            store_request: session.build_work_store_request(&self.cache, &self.prefill_rate, now).map(Box::new),
             next_layer: 0,
             timing: Timing::default(),
         };

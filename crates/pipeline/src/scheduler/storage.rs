@@ -1,6 +1,9 @@
 //! Which pages and segments the stages store for a session. A segment is consecutive rows of a page that is not full.
 
-use super::session::{Session, SessionState};
+use super::{
+    progress::PrefillRate,
+    session::{Session, SessionState},
+};
 use crate::{
     ring::frame::StoreRequest,
     scheduler::prefix_cache::{PAGE_LENGTH, PrefixCache},
@@ -10,6 +13,8 @@ use std::time::{Duration, Instant};
 
 /// A restarted stage computes the rows of this much decoding again (`journal/resumed-streams.md`).
 pub const SEGMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// The last rows of a prompt are stored at once if computing them takes this long, which is far above the cost of a file.
+const MIN_PROMPT_SEGMENT_DURATION: Duration = Duration::from_millis(5);
 
 /// What the stages have been told to store.
 pub(super) struct StoredPrefix {
@@ -28,14 +33,20 @@ impl StoredPrefix {
 impl Session {
     /// For the work that has just been issued. A session's first work lists the cached pages too, which renews them on
     /// disk and restores any that a stage has lost.
-    pub(super) fn build_work_store_request(&mut self, cache: &PrefixCache, now: Instant) -> Option<StoreRequest> {
+    pub(super) fn build_work_store_request(
+        &mut self,
+        cache: &PrefixCache,
+        rate: &PrefillRate,
+        now: Instant,
+    ) -> Option<StoreRequest> {
         let (end, page_start) = (self.issued_count, self.issued_count - self.issued_count % PAGE_LENGTH);
         let mut request = self.list_new_pages(cache, page_start, now);
-        let is_due =
-            self.stored.position_count < self.prompt_length || now - self.stored.extended_at >= SEGMENT_INTERVAL;
-        if is_due && end >= self.prompt_length && end > self.stored.position_count {
+        let positions = self.stored.position_count..end;
+        let is_due = now - self.stored.extended_at >= SEGMENT_INTERVAL
+            || (end == self.prompt_length && rate.estimate_duration(positions.clone()) >= MIN_PROMPT_SEGMENT_DURATION);
+        if is_due && end >= self.prompt_length && !positions.is_empty() {
             let key = self.stored.parent_key.derive_segment(&self.request.prompt[page_start..end]);
-            let rows = (self.stored.position_count - page_start) as u32..(end - page_start) as u32;
+            let rows = (positions.start - page_start) as u32..(end - page_start) as u32;
             request.segment = Some(((cache.get_allocation(&self.table, end / PAGE_LENGTH), key), rows));
             self.stream.segments.push((end / PAGE_LENGTH, key));
             (self.stored.position_count, self.stored.extended_at) = (end, now);

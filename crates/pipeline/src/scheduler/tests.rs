@@ -2,6 +2,7 @@
 //! overwritten or wrongly shared page changes the output.
 
 mod durability;
+mod reuse;
 
 use super::*;
 use crate::{
@@ -40,6 +41,10 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     prompt_cost: PromptCost { per_token: 100.0, per_token_and_position: 1.0 },
     is_speculation_enabled: true,
 };
+
+/// A prompt token is estimated at 20 ms.
+const SLOW_CONFIG: SchedulerConfig =
+    SchedulerConfig { prompt_cost: PromptCost { per_token: 1e11, ..CONFIG.prompt_cost }, ..CONFIG };
 
 fn extend_hash(hash: u64, token: u32) -> u64 {
     (hash ^ u64::from(token + 1)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(23)

@@ -53,6 +53,8 @@ async fn restarted_stage_reads_the_unfinished_page_from_segments_unless_they_are
     for (stage_index, is_damaged) in [(0, false), (1, false), (2, false), (1, true)] {
         let mut random = ChaCha8Rng::seed_from_u64(5);
         let mut cluster = Cluster::start_nodes("qwen3moe", &mut random).await;
+        // Makes the end of the prompt worth a segment.
+        cluster.profile.layers[0].matrix_operations = 100_000_000_000;
         let chain = cluster.build_chain(1, &PLACEMENT);
         let mut stages = cluster.start_chain(&chain);
         let request = make_request(&mut random, &[], 131, 900);

@@ -22,6 +22,7 @@ const HOST_COUNT: usize = 4;
 
 struct Cluster {
     model: ModelFile,
+    profile: ModelProfile,
     shards: Vec<Arc<LoadedShard>>,
     reference: Reference,
     transports: Vec<Transport>,
@@ -65,7 +66,20 @@ impl Cluster {
         let hosts = transports.iter().zip(&page_services).map(start_host).collect();
         let table = watch::Sender::default();
         let routers = transports.iter().map(|transport| Router::new(transport.clone(), table.subscribe())).collect();
-        Self { model, shards, reference, transports, directory, page_services, routers, hosts, compute_threads, table }
+        let profile = build_profile(model.get_header()).unwrap();
+        Self {
+            model,
+            profile,
+            shards,
+            reference,
+            transports,
+            directory,
+            page_services,
+            routers,
+            hosts,
+            compute_threads,
+            table,
+        }
     }
 
     /// Entries are (node index, first layer).
@@ -104,7 +118,7 @@ impl Cluster {
             chain.clone(),
             stage_index,
             StageResources { model, reservation: Arc::new(()) },
-            &build_profile(header).unwrap(),
+            &self.profile,
         );
         stage.set_phase(ChainPhase::Active);
         stage

@@ -14,7 +14,7 @@ impl MockChain {
         assert!(matches!(self.events[&id].last(), Some(GenerationEvent::Finished(_))), "request {id}");
     }
 
-    fn has_waited(&self, id: RequestId, reason: WaitReason) -> bool {
+    pub(super) fn has_waited(&self, id: RequestId, reason: WaitReason) -> bool {
         self.events[&id].contains(&GenerationEvent::Waiting(reason))
     }
 
@@ -42,7 +42,7 @@ impl MockChain {
     }
 
     /// Returns the rows that were computed for the request.
-    fn run_request(&mut self, id: RequestId, request: &GenerationRequest) -> u32 {
+    pub(super) fn run_request(&mut self, id: RequestId, request: &GenerationRequest) -> u32 {
         self.row_count = 0;
         self.submit_request(id, request.clone());
         self.run_until_idle();
@@ -54,7 +54,7 @@ impl MockChain {
 /// Returns the chain, all of whose outputs were checked.
 fn run_random_faults(seed: u64, accepts_stale_pages: bool) -> MockChain {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let mut chain = MockChain::new(CONFIG);
+    let mut chain = MockChain::new(SLOW_CONFIG);
     chain.accepts_stale_pages = accepts_stale_pages;
     let (mut requests, mut cancelled) = (Vec::<GenerationRequest>::new(), BTreeSet::new());
     for id in 0..60 {
@@ -154,7 +154,7 @@ fn interrupted_stream_computes_at_most_one_segment_interval_again() {
         for (prompt_length, token_count) in
             [20, 64, 150].into_iter().flat_map(|length| (1..70).map(move |count| (length, count)))
         {
-            let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG });
+            let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..SLOW_CONFIG });
             chain.step_duration = storage::SEGMENT_INTERVAL / interval_steps;
             let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], prompt_length, 80);
             chain.interrupt_request(&request, token_count, outage);
@@ -170,7 +170,7 @@ fn interrupted_stream_computes_at_most_one_segment_interval_again() {
 #[test]
 fn page_that_accepted_drafts_have_filled_is_restored_from_its_segments() {
     for token_count in 1..200 {
-        let mut chain = MockChain::new(CONFIG);
+        let mut chain = MockChain::new(SLOW_CONFIG);
         chain.step_duration = storage::SEGMENT_INTERVAL;
         let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 220);
         chain.interrupt_request(&request, token_count, Outage::LaterStage);
