@@ -96,7 +96,8 @@ fn multiply_groups<S: Simd, const TYPE: u32>(
     let mut unpacked = [UnpackedSegment::zeroed(); STRIP_SEGMENTS];
     let mut sum_buffer = Aligned([MaybeUninit::<RowSums>::uninit(); PASS_ROWS]);
     let tile_count = passes.clone().map(|pass| pass.len().div_ceil(row_limit)).sum();
-    for mut group in product.list_groups(tile_count, passes.len() > 1) {
+    let reread_bytes = if passes.len() > 1 { product.shape.get_group_bytes() } else { 0 };
+    for mut group in product.list_groups(tile_count, reread_bytes) {
         for pass in passes.clone() {
             let mut rows: [&[InputBlock]; PASS_ROWS] = [&[]; _];
             for (row, index) in rows.iter_mut().zip(pass.clone()) {

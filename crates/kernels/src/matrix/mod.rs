@@ -1,5 +1,6 @@
 //! Packed weight matrices and their products.
 
+mod alternating;
 mod batch;
 mod bit_fields;
 mod codebook;
@@ -136,6 +137,10 @@ pub fn multiply_matrix(
 fn multiply_quantized<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, rows: InputRows<InputBlock>) {
     if const { batch::is_costly_to_unpack::<S, TYPE>() } && rows.get_row_count() >= MIN_UNPACKED_ROWS {
         batch::multiply_batch::<S, TYPE>(simd, product, rows)
+    } else if const { alternating::is_limited_by_memory::<S, TYPE>() }
+        && alternating::is_faster(product.shape, rows.get_row_count())
+    {
+        alternating::multiply_rows::<S, TYPE>(simd, product, rows)
     } else {
         product.compute_tiles::<S, QuantizedKernel<TYPE>>(simd, rows)
     }

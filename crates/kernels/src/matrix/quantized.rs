@@ -50,29 +50,41 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
     fn multiply_tile<const ROWS: usize>(
         simd: S,
         group: &[u8],
-        mut rows: [&[InputBlock]; ROWS],
+        rows: [&[InputBlock]; ROWS],
         prefetcher: &mut Prefetcher,
     ) -> [RowSums; ROWS] {
-        let format = const { BlockFormat::from_ggml_id(TYPE) };
-        for row in &mut rows {
-            *row = &row[..group.len() / format.get_packed_bytes() * format.count_segments()];
-        }
-        let mut sums = Aligned([[0.0; GROUP_ROWS]; ROWS]);
-        visit_segments::<S, TYPE>(
-            simd,
-            group,
-            #[inline(always)]
-            |index, segment| {
-                let mut inputs = [&rows[0][0]; ROWS];
-                for row in 0..ROWS {
-                    // SAFETY: every row has been cut to one element for each segment of `group`, which `index` counts.
-                    inputs[row] = unsafe { rows[row].get_unchecked(index) };
-                }
-                add_segment::<S, TYPE, ROWS>(simd, segment, inputs, &mut sums.0, prefetcher);
-            },
-        );
-        sums.0
+        add_blocks::<S, TYPE, ROWS>(simd, group, rows, [[0.0; GROUP_ROWS]; ROWS], prefetcher)
     }
+}
+
+/// Advances the recurrences of a tile by the packed `blocks`.
+#[inline(always)]
+pub fn add_blocks<S: Simd, const TYPE: u32, const ROWS: usize>(
+    simd: S,
+    blocks: &[u8],
+    mut rows: [&[InputBlock]; ROWS],
+    sums: [RowSums; ROWS],
+    prefetcher: &mut Prefetcher,
+) -> [RowSums; ROWS] {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    for row in &mut rows {
+        *row = &row[..blocks.len() / format.get_packed_bytes() * format.count_segments()];
+    }
+    let mut sums = Aligned(sums);
+    visit_segments::<S, TYPE>(
+        simd,
+        blocks,
+        #[inline(always)]
+        |index, segment| {
+            let mut inputs = [&rows[0][0]; ROWS];
+            for row in 0..ROWS {
+                // SAFETY: every row has been cut to one element for each segment of `blocks`, which `index` counts.
+                inputs[row] = unsafe { rows[row].get_unchecked(index) };
+            }
+            add_segment::<S, TYPE, ROWS>(simd, segment, inputs, &mut sums.0, prefetcher);
+        },
+    );
+    sums.0
 }
 
 /// Advances the recurrences of a tile by one segment.

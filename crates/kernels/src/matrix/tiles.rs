@@ -42,7 +42,8 @@ impl<'a> Product<'a, '_> {
     #[inline(always)]
     pub fn compute_tiles<S: Simd, K: TileKernel<S>>(&mut self, simd: S, inputs: InputRows<K::Input>) {
         let tiles = split_evenly(inputs.get_row_count(), K::ROW_LIMIT);
-        for mut group in self.list_groups(tiles.len(), tiles.len() > 1) {
+        let reread_bytes = if tiles.len() > 1 { self.shape.get_group_bytes() } else { 0 };
+        for mut group in self.list_groups(tiles.len(), reread_bytes) {
             for tile in tiles.clone() {
                 with_constant_rows!(tile.len(), |ROWS| if const { ROWS <= K::ROW_LIMIT } {
                     // One function for each row count compiles much faster than one for all.
@@ -55,13 +56,13 @@ impl<'a> Product<'a, '_> {
         }
     }
 
-    /// Each group's prefetcher is shared by `tile_count` tiles. It runs just ahead of a single pass over the weights,
-    /// and through the next group if the weights are read again.
+    /// Each group's prefetcher is shared by `tile_count` tiles. It runs ahead of the `reread_bytes` that all
+    /// of them read before any continues.
     #[inline(always)]
-    pub fn list_groups(&self, tile_count: usize, is_read_again: bool) -> impl Iterator<Item = Group<'a>> + use<'a> {
+    pub fn list_groups(&self, tile_count: usize, reread_bytes: usize) -> impl Iterator<Item = Group<'a>> + use<'a> {
         let (shape, packed, first_index, group_bytes) =
             (self.shape, self.packed, self.groups.start, self.shape.get_group_bytes());
-        let distance = if is_read_again { group_bytes } else { 0 }.max(PREFETCH_DISTANCE_BYTES);
+        let distance = reread_bytes.max(PREFETCH_DISTANCE_BYTES);
         let prefetcher = Prefetcher::new(packed.as_ptr().wrapping_add(distance), tile_count);
         self.groups.clone().map(move |index| Group {
             bytes: &packed[index * group_bytes..][..group_bytes],
