@@ -4,14 +4,16 @@ use bytemuck::cast;
 
 use crate::Isa;
 use crate::math::{find_largest_magnitude, round_product};
-use crate::simd::{Simd, dispatch};
+use crate::simd::{Simd, dispatch, read_prefix, write_prefix};
 
 pub const INPUT_BLOCK_COLUMNS: usize = 32;
 
 /// 32 input values as 8-bit codes with one scale. Every quantized tensor type reads this one format.
 ///
-/// The scale keeps each code within 127 in magnitude, and also the sum of codes `2i` and `2i + 1` within 128. AVX2 then
-/// multiplies them with unsigned 8-bit weights without saturation.
+/// The scale bounds the codes, so that AVX2 can sum their products with 8-bit weights in 16 bits:
+///
+/// - Each code is within 127 in magnitude, and the sum of codes `2i` and `2i + 1` within 128.
+/// - The magnitudes of an *octet* sum to at most 255. Each half of the block has two octets: its even and its odd pairs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
 pub struct InputBlock {
@@ -19,10 +21,45 @@ pub struct InputBlock {
     pub(crate) scale: f32,
     /// `scale` times the sum of the codes, which multiplies the minimum of a weight block.
     pub(crate) scaled_sum: f32,
-    /// Minus the sum of the codes, which removes the offset of unsigned weight codes.
-    pub(crate) negated_sum: i32,
-    /// The same for the first 16 codes.
-    pub(crate) negated_half_sum: i32,
+    /// Multiples of sums of codes, which remove the offset of unsigned weight codes. With `HAS_NARROW_PRODUCTS`, -128
+    /// times the sum of each octet. Otherwise -128 times the sum of the block, and -32 times that of its first half.
+    offset_terms: [u32; 2],
+}
+
+impl InputBlock {
+    /// The code sum of `-offset * code` over the `part`-th 16 or 32 columns. `offset` is zero or a power of two.
+    #[inline(always)]
+    pub(crate) fn load_offset_term<S: Simd>(&self, simd: S, offset: u8, part_columns: usize, part: usize) -> S::Words {
+        let Some(exponent) = offset.checked_ilog2() else { return simd.splat_word(0) };
+        let terms = [simd.load_splat_word(self.offset_terms[0]), simd.load_splat_word(self.offset_terms[1])];
+        let first = simd.shift_code_sum(terms[0], 7 - exponent);
+        if S::HAS_NARROW_PRODUCTS {
+            let second = simd.shift_code_sum(terms[1], 7 - exponent);
+            return if part_columns == INPUT_BLOCK_COLUMNS {
+                simd.add_code_sums(first, second)
+            } else {
+                [first, second][part]
+            };
+        }
+        let half = if exponent > 5 {
+            simd.shift_left(terms[1], exponent as usize - 5)
+        } else {
+            simd.shift_code_sum(terms[1], 5 - exponent)
+        };
+        if part_columns == INPUT_BLOCK_COLUMNS { first } else { [half, simd.subtract_words(first, half)][part] }
+    }
+
+    #[inline(always)]
+    fn store_sums<S: Simd>(&mut self, _simd: S) {
+        let halves: [[u64; 2]; 2] = cast(self.codes);
+        let ([a, b], [c, d]) = (sum_octets(halves[0]), sum_octets(halves[1]));
+        self.scaled_sum = self.scale * (a + b + c + d) as f32;
+        self.offset_terms = if S::HAS_NARROW_PRODUCTS {
+            cast([a, b, c, d].map(|sum| (-128 * sum) as i16))
+        } else {
+            cast([-128 * (a + b + c + d), -32 * (a + b)])
+        };
+    }
 }
 
 /// Blocks from one quantized input row to the next. Rows whose size is a multiple of a large power of two would all
@@ -74,7 +111,7 @@ impl<'a, T> InputRows<'a, T> {
     }
 }
 
-/// Quantizes `values`, which are whole blocks of one row, into the start of `blocks`.
+/// Quantizes `values`, which are whole blocks of one row, into the start of `blocks`, for products with the same `isa`.
 pub fn quantize_input(isa: Isa, values: &[f32], blocks: &mut [InputBlock]) {
     let (values, tail) = values.as_chunks::<INPUT_BLOCK_COLUMNS>();
     assert!(tail.is_empty(), "values has {} elements after its last whole block", tail.len());
@@ -90,9 +127,7 @@ pub fn quantize_input(isa: Isa, values: &[f32], blocks: &mut [InputBlock]) {
             block.codes = round_codes(values, factor);
         }
         for block in blocks.iter_mut() {
-            let [first_sum, second_sum] = cast::<_, [[u64; 2]; 2]>(block.codes).map(sum_codes);
-            block.scaled_sum = block.scale * (first_sum + second_sum) as f32;
-            (block.negated_sum, block.negated_half_sum) = (-first_sum - second_sum, -first_sum);
+            block.store_sums(simd);
         }
     })
 }
@@ -100,18 +135,48 @@ pub fn quantize_input(isa: Isa, values: &[f32], blocks: &mut [InputBlock]) {
 /// The magnitude that becomes code 127.
 #[inline(always)]
 fn find_code_bound<S: Simd>(simd: S, values: &[f32; INPUT_BLOCK_COLUMNS]) -> f32 {
+    /// Rounding adds at most 4 to this.
+    const OCTET_BOUND: f32 = 248.0;
+    let (mut bounds, pair_sums) =
+        (take_magnitudes(simd, values), take_magnitudes(simd, &add_partners(simd, values, 1)));
+    let octet_sums = add_partners(simd, &add_partners(simd, &add_partners(simd, &bounds, 1), 4), 8);
+    for vector in 0..INPUT_BLOCK_COLUMNS / S::LANES {
+        let offset = vector * S::LANES;
+        let octet =
+            simd.multiply_floats(simd.load_floats(&octet_sums[offset..]), simd.splat_floats(127.0 / OCTET_BOUND));
+        // The lower bound keeps the reciprocal finite. The order of the operands preserves NaN.
+        let own = simd.select_maximum(simd.splat_floats(1e-30), simd.load_floats(&bounds[offset..]));
+        let pair = simd.select_maximum(own, simd.load_floats(&pair_sums[offset..]));
+        simd.store_floats(simd.select_maximum(pair, octet), &mut bounds[offset..]);
+    }
+    find_largest_magnitude(&bounds)
+}
+
+#[inline(always)]
+fn take_magnitudes<S: Simd>(simd: S, values: &[f32; INPUT_BLOCK_COLUMNS]) -> [f32; INPUT_BLOCK_COLUMNS] {
     let mut magnitudes = [0.0; INPUT_BLOCK_COLUMNS];
     for vector in 0..INPUT_BLOCK_COLUMNS / S::LANES {
         let offset = vector * S::LANES;
-        let own = simd.load_floats(&values[offset..]);
-        let adjacent = if S::LANES == 1 { simd.load_floats(&values[offset ^ 1..]) } else { simd.swap_lanes(own, 1) };
-        let pair = simd.add_floats(own, adjacent);
-        let (own, pair) = (simd.mask_words(cast(own), u32::MAX >> 1), simd.mask_words(cast(pair), u32::MAX >> 1));
-        // The lower bound keeps the reciprocal finite. The order of the operands preserves NaN.
-        let own = simd.select_maximum(simd.splat_floats(1e-30), cast(own));
-        simd.store_floats(simd.select_maximum(own, cast(pair)), &mut magnitudes[offset..]);
+        write_prefix(simd.mask_words(read_prefix(&values[offset..]), u32::MAX >> 1), &mut magnitudes[offset..]);
     }
-    find_largest_magnitude(&magnitudes)
+    magnitudes
+}
+
+/// Adds element `i ^ distance` to element `i`.
+#[inline(always)]
+fn add_partners<S: Simd>(simd: S, values: &[f32; INPUT_BLOCK_COLUMNS], distance: usize) -> [f32; INPUT_BLOCK_COLUMNS] {
+    let mut sums = [0.0; INPUT_BLOCK_COLUMNS];
+    for vector in 0..INPUT_BLOCK_COLUMNS / S::LANES {
+        let offset = vector * S::LANES;
+        let own = simd.load_floats(&values[offset..]);
+        let partner = if distance < S::LANES {
+            simd.swap_lanes(own, distance)
+        } else {
+            simd.load_floats(&values[offset ^ distance..])
+        };
+        simd.store_floats(simd.add_floats(own, partner), &mut sums[offset..]);
+    }
+    sums
 }
 
 #[inline(always)]
@@ -123,14 +188,15 @@ fn round_codes(values: &[f32; INPUT_BLOCK_COLUMNS], factor: f32) -> [i8; INPUT_B
     codes
 }
 
-/// Sums 16 codes, as unsigned bytes in four 16-bit fields of one word.
+/// Sums each octet of 16 codes, as unsigned bytes in four 16-bit fields of one word.
 #[inline(always)]
-fn sum_codes(words: [u64; 2]) -> i32 {
+fn sum_octets(words: [u64; 2]) -> [i32; 2] {
     const LOW_BYTES: u64 = 0x00FF_00FF_00FF_00FF;
     let mut fields = 0;
     for word in words {
         let unsigned = word ^ u64::from_le_bytes([0x80; 8]);
         fields += (unsigned & LOW_BYTES) + ((unsigned >> 8) & LOW_BYTES);
     }
-    (fields.wrapping_mul(0x0001_0001_0001_0001) >> 48) as i32 - 16 * 128
+    let sums = (fields + (fields >> 32)) as i32;
+    [(sums & 0xFFFF) - 8 * 128, (sums >> 16) - 8 * 128]
 }

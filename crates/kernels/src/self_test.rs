@@ -5,37 +5,38 @@ use crate::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use crate::*;
 
 const MATRIX_ROW_COUNT: usize = GROUP_ROWS + 3;
-const MATRIX_COLUMN_COUNT: usize = 512;
+/// Enough for tiles to alternate.
+const MATRIX_COLUMN_COUNT: usize = 1024;
 /// Tiles of 4 and 3 rows.
 const MATRIX_INPUT_COUNT: usize = 7;
-/// Each tile size has its own code. These reach the other sizes, and both sizes of a batch that is unpacked first.
-const BATCH_SIZES: [usize; 5] = [1, 2, 5, 6, MIN_UNPACKED_ROWS + 1];
+/// Each tile size has its own code. These reach the other sizes, also where tiles alternate or are unpacked first.
+const BATCH_SIZES: [usize; 6] = [1, 2, 5, 6, 11, MIN_UNPACKED_ROWS + 1];
 
 /// In the order of [`TensorType::ALL`].
 const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
-    0x415a2120c166e6c8,
-    0x1c3cd8e480e2ccfc,
-    0x0cecf57d2d3f35a4,
-    0xa79190c9cd7b0493,
-    0x8ead87b4339d1ef7,
-    0x0a8cdb3893b42273,
-    0x4ab423e095d848bb,
-    0xdaeafd6cfe48b3df,
-    0x706fadd7faa48e45,
-    0x84343f0bd837f203,
-    0x9a8ce24a310ea966,
-    0xff238dacee052c47,
-    0xcb4e761f9b15c251,
-    0x01941f7320ae5d12,
-    0xfacffbd84128fe15,
-    0x08496016782c0683,
-    0xdebbc55585d6c39e,
-    0xfbe03e1e9fa4f3cf,
-    0x95db3129f63dc383,
-    0x191aae7192c28040,
-    0xe82ed96b19e74bbe,
-    0x1ba1e2df92cc24d7,
-    0x6d31286fdfbbd753,
+    0x28199e1c7180f540,
+    0x38238c18922db934,
+    0x94c4e7b7f13f438a,
+    0xa6e22880eab9a23f,
+    0x2e7d84e3c4600aeb,
+    0xd800c489d415a8bf,
+    0x18cd2a23f5719c5d,
+    0xb73a1ca6758ea8b7,
+    0xe39803ba6493884f,
+    0x7049cbc49ab53893,
+    0xb8b3760b7eb289b1,
+    0x62b64241c968ecdd,
+    0x35237e1a45c28f37,
+    0x7a5730876004b928,
+    0x631c37e67e387bb5,
+    0x3ab82e6391dbe81b,
+    0xd04d71f0bd769f10,
+    0xe6385ee1b228ef4c,
+    0x8adfbbbe6804e080,
+    0x63d4e753ab737f41,
+    0x60e42d15c5efb12f,
+    0xc27186e401db8064,
+    0x0748e3071d296532,
 ];
 const ATTENTION_HASH: u64 = 0xc17a95b0ad4ef609;
 const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;

@@ -10,8 +10,8 @@ use crate::{ComputePool, EngineError};
 use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable};
 use layerpool_kernels::{
-    GROUP_ROWS, INPUT_BLOCK_COLUMNS, MatrixInput, MatrixShape, OutputRows, apply_silu_gate, choose_block_stride,
-    multiply_matrix, quantize_input,
+    GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, OutputRows, apply_silu_gate,
+    choose_block_stride, multiply_matrix, quantize_input,
 };
 use std::ops::Range;
 
@@ -169,20 +169,32 @@ impl FeedForward {
                     );
                 }
                 apply_silu_gate(isa, gate, up);
-                for (assignment, values) in tile.zip(gate.chunks_exact(GROUP_ROWS)) {
-                    // SAFETY: `hidden` is borrowed exclusively, and only this task has this assignment and group.
-                    unsafe {
-                        if hidden.blocks.get_width() > 0 {
-                            quantize_input(isa, values, hidden.blocks.get_part(assignment, group..group + 1));
-                        } else {
-                            hidden
-                                .values
-                                .get_part(assignment, columns.clone())
-                                .copy_from_slice(&values[..columns.len()]);
-                        }
-                    }
-                }
+                // SAFETY: `hidden` is borrowed exclusively, and only this task has these assignments and columns.
+                unsafe { store_hidden(isa, gate, hidden, tile, columns.clone()) };
             }
         });
+    }
+}
+
+/// Stores `GROUP_ROWS` of `values` for each of `assignments`, in the form that `hidden` has.
+///
+/// # Safety
+/// Nothing else accesses these `columns` of these rows of `hidden`.
+unsafe fn store_hidden(isa: Isa, values: &[f32], hidden: &InputRows, assignments: Range<usize>, columns: Range<usize>) {
+    if hidden.blocks.get_width() == 0 {
+        for (assignment, values) in assignments.zip(values.chunks_exact(GROUP_ROWS)) {
+            // SAFETY: the caller guarantees exclusive access.
+            unsafe { hidden.values.get_part(assignment, columns.clone()) }.copy_from_slice(&values[..columns.len()]);
+        }
+        return;
+    }
+    // One call for all blocks overlaps their latencies.
+    let mut blocks = ArrayVec::<InputBlock, TILE_ROWS>::new();
+    blocks.extend(assignments.clone().map(|_| InputBlock::default()));
+    quantize_input(isa, values, &mut blocks);
+    let group = columns.start / GROUP_ROWS;
+    for (assignment, block) in assignments.zip(&blocks) {
+        // SAFETY: the caller guarantees exclusive access.
+        unsafe { hidden.blocks.get_part(assignment, group..group + 1)[0] = *block };
     }
 }

@@ -14,8 +14,6 @@
 
 use std::sync::atomic::{Ordering, compiler_fence};
 
-use bytemuck::Zeroable;
-
 use super::GROUP_ROWS;
 use super::segment::{Factor, Segment, visit_segments};
 use super::tiles::{RowSums, TileKernel};
@@ -64,13 +62,13 @@ pub fn add_blocks<S: Simd, const TYPE: u32, const ROWS: usize>(
     blocks: &[u8],
     mut rows: [&[InputBlock]; ROWS],
     sums: [RowSums; ROWS],
-    prefetcher: &mut Prefetcher,
+    shared_prefetcher: &mut Prefetcher,
 ) -> [RowSums; ROWS] {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     for row in &mut rows {
         *row = &row[..blocks.len() / format.get_packed_bytes() * format.count_segments()];
     }
-    let mut sums = Aligned(sums);
+    let (mut sums, mut prefetcher) = (Aligned(sums), *shared_prefetcher);
     visit_segments::<S, TYPE>(
         simd,
         blocks,
@@ -81,9 +79,10 @@ pub fn add_blocks<S: Simd, const TYPE: u32, const ROWS: usize>(
                 // SAFETY: every row has been cut to one element for each segment of `blocks`, which `index` counts.
                 inputs[row] = unsafe { rows[row].get_unchecked(index) };
             }
-            add_segment::<S, TYPE, ROWS>(simd, segment, inputs, &mut sums.0, prefetcher);
+            add_segment::<S, TYPE, ROWS>(simd, segment, inputs, &mut sums.0, &mut prefetcher);
         },
     );
+    *shared_prefetcher = prefetcher;
     sums.0
 }
 
@@ -124,6 +123,8 @@ fn add_products<S: Simd, W: Segment<S>, const TYPE: u32, const ROWS: usize, cons
     let slice_bytes = format.get_packed_bytes() / format.count_segments() * VECTORS * S::LANES / GROUP_ROWS;
     let prefetch_bytes = slice_bytes.div_ceil(W::MIN_TILE_COUNT);
     let mut dots = [[simd.splat_word(0); VECTORS]; ROWS];
+    let steps_per_sum = if S::HAS_NARROW_PRODUCTS && range.bits == 8 { 4 } else { steps_per_part };
+    let mut code_sums = dots;
     let mut terms = [[simd.splat_floats(0.0); VECTORS]; ROWS];
     unroll_eight!(|step| {
         if const { S::LANES < MAX_LANES } {
@@ -138,13 +139,18 @@ fn add_products<S: Simd, W: Segment<S>, const TYPE: u32, const ROWS: usize, cons
         }
         for row in 0..ROWS {
             let input_codes = simd.splat_word(read_prefix(&inputs[row].codes[4 * step..]));
-            let negated_sum = load_negated_sum(simd, inputs[row], format.part_columns, part);
+            let offset_term = inputs[row].load_offset_term(simd, range.offset, 4 * steps_per_sum, step / steps_per_sum);
             for vector in 0..VECTORS {
-                dots[row][vector] = if step.is_multiple_of(steps_per_part) {
-                    simd.start_code_sum(range, negated_sum, codes[vector], input_codes)
+                let (sum, dot) = (&mut code_sums[row][vector], &mut dots[row][vector]);
+                *sum = if step.is_multiple_of(steps_per_sum) {
+                    simd.start_code_sum(range, offset_term, codes[vector], input_codes)
                 } else {
-                    simd.add_code_products(range, dots[row][vector], codes[vector], input_codes)
+                    simd.add_code_products(range, *sum, codes[vector], input_codes)
                 };
+                if (step + 1).is_multiple_of(steps_per_sum) {
+                    let wide = simd.widen_code_sum(*sum);
+                    *dot = if step % steps_per_part < steps_per_sum { wide } else { simd.add_words(*dot, wide) };
+                }
             }
         }
         if (step + 1).is_multiple_of(steps_per_part) {
@@ -178,12 +184,13 @@ fn add_part<S: Simd, const TYPE: u32>(
     part: usize,
 ) -> S::Floats {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
-    let negated_sum = load_negated_sum(simd, input, format.part_columns, part);
-    let dot = simd.convert_integers(simd.finish_code_sum(format.codes, dot, negated_sum));
+    let dot = simd.convert_integers(dot);
     let term = if part == 0 { simd.multiply_floats(dot, scale) } else { simd.multiply_add(dot, scale, term) };
     if format.has_minimum && format.part_columns < INPUT_BLOCK_COLUMNS {
-        let input_sum = simd.convert_integers(simd.subtract_words(Zeroable::zeroed(), negated_sum));
-        return simd.multiply_add(minimum, input_sum, term);
+        // A factor of -32 in one operand and its reciprocal in the other are both exact.
+        let input_sum = simd.widen_code_sum(input.load_offset_term(simd, 32, format.part_columns, part));
+        let minimum = simd.multiply_floats(minimum, simd.splat_floats(-1.0 / 32.0));
+        return simd.multiply_add(minimum, simd.convert_integers(input_sum), term);
     }
     term
 }
@@ -221,16 +228,4 @@ fn load_scales<S: Simd, const TYPE: u32, const VECTORS: usize>(
         }
     }
     scales
-}
-
-/// Minus the sum of the input codes in `part`.
-#[inline(always)]
-fn load_negated_sum<S: Simd>(simd: S, input: &InputBlock, part_columns: usize, part: usize) -> S::Words {
-    let (whole, half) =
-        (simd.load_splat_word(input.negated_sum as u32), simd.load_splat_word(input.negated_half_sum as u32));
-    match (part_columns, part) {
-        (INPUT_BLOCK_COLUMNS, _) => whole,
-        (_, 0) => half,
-        _ => simd.subtract_words(whole, half),
-    }
 }

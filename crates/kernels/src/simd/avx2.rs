@@ -45,6 +45,7 @@ where
 
         fn splat_word(word: u32) -> __m256i { _mm256_set1_epi32(word as i32) }
         fn load_splat_word(word: u32) -> __m256i { hide_value(_mm256_set1_epi32(word as i32)) }
+        fn add_words(a: __m256i, b: __m256i) -> __m256i { _mm256_add_epi32(a, b) }
         fn subtract_words(a: __m256i, b: __m256i) -> __m256i { _mm256_sub_epi32(a, b) }
         fn mask_words(words: __m256i, mask: u32) -> __m256i { _mm256_and_si256(words, _mm256_set1_epi32(mask as i32)) }
         fn or_words(a: __m256i, b: __m256i) -> __m256i { _mm256_or_si256(a, b) }
@@ -63,29 +64,29 @@ where
         fn load_u16(bytes: &[u8]) -> __m256i { _mm256_cvtepu16_epi32(read_prefix(bytes)) }
         fn load_i8(bytes: &[u8]) -> __m256i { _mm256_cvtepi8_epi32(_mm_cvtsi64_si128(read_prefix(bytes))) }
 
-        // `vpmaddubsw` adds two products into 16 bits. The bound on adjacent codes of an `InputBlock` keeps that below
-        // 2^(bits + 7), so codes of fewer than 8 bits are summed in 16-bit lanes and widened once.
-        fn start_code_sum(range: CodeRange, _negated_input_sum: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
+        // `vpmaddubsw` adds two products into 16 bits. By the bounds of an `InputBlock` it does not saturate, and a
+        // complete sum fits 16 bits, although partial sums wrap.
+        fn start_code_sum(range: CodeRange, offset_term: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
             if HAS_VNNI {
-                add_products_fused(_mm256_setzero_si256(), codes, inputs)
-            } else if range.bits == 8 {
-                _mm256_madd_epi16(_mm256_maddubs_epi16(codes, inputs), _mm256_set1_epi16(1))
+                add_products_fused(offset_term, codes, inputs)
+            } else if range.offset > 0 {
+                add_halves(_mm256_maddubs_epi16(codes, inputs), offset_term)
             } else {
                 _mm256_maddubs_epi16(codes, inputs)
             }
         }
-        fn add_code_products(range: CodeRange, sum: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
-            if HAS_VNNI {
-                add_products_fused(sum, codes, inputs)
-            } else if range.bits == 8 {
-                add_products_wide(sum, codes, inputs, _mm256_set1_epi16(1))
-            } else {
-                add_products_narrow(sum, codes, inputs)
-            }
+        fn add_code_products(_range: CodeRange, sum: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
+            if HAS_VNNI { add_products_fused(sum, codes, inputs) } else { add_products_narrow(sum, codes, inputs) }
         }
-        fn finish_code_sum(range: CodeRange, sum: __m256i, negated_input_sum: __m256i) -> __m256i {
-            let wide = if HAS_VNNI || range.bits == 8 { sum } else { _mm256_madd_epi16(sum, _mm256_set1_epi16(1)) };
-            _mm256_add_epi32(wide, _mm256_mullo_epi32(negated_input_sum, _mm256_set1_epi32(range.offset.into())))
+        fn add_code_sums(a: __m256i, b: __m256i) -> __m256i {
+            if HAS_VNNI { _mm256_add_epi32(a, b) } else { _mm256_add_epi16(a, b) }
+        }
+        fn shift_code_sum(sum: __m256i, bit_count: u32) -> __m256i {
+            let bit_count = _mm_cvtsi32_si128(bit_count as i32);
+            if HAS_VNNI { _mm256_sra_epi32(sum, bit_count) } else { _mm256_sra_epi16(sum, bit_count) }
+        }
+        fn widen_code_sum(sum: __m256i) -> __m256i {
+            if HAS_VNNI { sum } else { _mm256_madd_epi16(sum, _mm256_set1_epi16(1)) }
         }
 
         fn add_pair_products(sum: __m256i, a: __m256i, b: __m256i) -> __m256i {
@@ -137,9 +138,7 @@ define_assembly! {
 }
 
 define_assembly! {
-    fn add_products_wide(sum, codes, inputs, ones): __m256i, ymm_reg, "avx2",
-    "vpmaddubsw {product}, {codes}, {inputs}; vpmaddwd {product}, {product}, {ones}; vpaddd {sum}, {sum}, {product}",
-    product
+    fn add_halves(sum, term): __m256i, ymm_reg, "avx2", "vpaddw {sum}, {sum}, {term}"
 }
 
 define_assembly! {

@@ -42,6 +42,7 @@ impl Simd for Avx512 {
 
         fn splat_word(word: u32) -> __m512i { _mm512_set1_epi32(word as i32) }
         fn load_splat_word(word: u32) -> __m512i { hide_value(_mm512_set1_epi32(word as i32)) }
+        fn add_words(a: __m512i, b: __m512i) -> __m512i { _mm512_add_epi32(a, b) }
         fn subtract_words(a: __m512i, b: __m512i) -> __m512i { _mm512_sub_epi32(a, b) }
         fn mask_words(words: __m512i, mask: u32) -> __m512i { _mm512_and_si512(words, _mm512_set1_epi32(mask as i32)) }
         fn or_words(a: __m512i, b: __m512i) -> __m512i { _mm512_or_si512(a, b) }
@@ -79,8 +80,11 @@ impl Simd for Avx512 {
         fn load_u16(bytes: &[u8]) -> __m512i { _mm512_cvtepu16_epi32(read_prefix(bytes)) }
         fn load_i8(bytes: &[u8]) -> __m512i { _mm512_cvtepi8_epi32(read_prefix(bytes)) }
 
-        fn start_code_sum(range: CodeRange, negated_input_sum: __m512i, codes: __m512i, inputs: __m512i) -> __m512i {
-            add_byte_products(_mm512_mullo_epi32(negated_input_sum, _mm512_set1_epi32(range.offset.into())), codes, inputs)
+        fn shift_code_sum(sum: __m512i, bit_count: u32) -> __m512i {
+            _mm512_srav_epi32(sum, _mm512_set1_epi32(bit_count as i32))
+        }
+        fn start_code_sum(_range: CodeRange, offset_term: __m512i, codes: __m512i, inputs: __m512i) -> __m512i {
+            add_byte_products(offset_term, codes, inputs)
         }
         fn add_code_products(_range: CodeRange, sum: __m512i, codes: __m512i, inputs: __m512i) -> __m512i {
             add_byte_products(sum, codes, inputs)

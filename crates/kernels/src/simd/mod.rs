@@ -150,6 +150,7 @@ pub trait Simd: Compile {
     fn convert_integers(self, integers: Self::Words) -> Self::Floats;
 
     fn splat_word(self, word: u32) -> Self::Words;
+    fn add_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn subtract_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn mask_words(self, words: Self::Words, mask: u32) -> Self::Words;
     fn or_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
@@ -188,21 +189,22 @@ pub trait Simd: Compile {
         codes
     }
 
-    /// The first `add_code_products` of a sum, whose form is this instruction set's choice. `negated_input_sum` is minus
-    /// the sum of all input codes that the sum will include.
+    /// The first `add_code_products` of a *code sum*, which has two 16-bit integers in each lane with
+    /// `HAS_NARROW_PRODUCTS`, and otherwise one of 32 bits. `offset_term` is the code sum of `-offset * input` over all
+    /// inputs that the sum will include.
     #[inline(always)]
     fn start_code_sum(
         self,
         range: CodeRange,
-        _negated_input_sum: Self::Words,
+        _offset_term: Self::Words,
         codes: Self::Words,
         inputs: Self::Words,
     ) -> Self::Words {
         self.add_code_products(range, self.splat_word(0), codes, inputs)
     }
 
-    /// Adds the four products `(code - offset) * input` of each lane, where `inputs` come from an `InputBlock`. One
-    /// sum takes at most 8 calls, and at most 4 for 6-bit codes.
+    /// Adds the four products `(code - offset) * input` of each lane, where `inputs` come from one `InputBlock`. With
+    /// `HAS_NARROW_PRODUCTS`, a sum of 8-bit codes takes only half of the block.
     fn add_code_products(
         self,
         range: CodeRange,
@@ -211,9 +213,17 @@ pub trait Simd: Compile {
         inputs: Self::Words,
     ) -> Self::Words;
 
-    /// Converts a sum to signed 32-bit integers.
     #[inline(always)]
-    fn finish_code_sum(self, _range: CodeRange, sum: Self::Words, _negated_input_sum: Self::Words) -> Self::Words {
+    fn add_code_sums(self, a: Self::Words, b: Self::Words) -> Self::Words {
+        self.add_words(a, b)
+    }
+
+    /// Divides a code sum by `2^bit_count`.
+    fn shift_code_sum(self, sum: Self::Words, bit_count: u32) -> Self::Words;
+
+    /// Converts a code sum to signed 32-bit integers.
+    #[inline(always)]
+    fn widen_code_sum(self, sum: Self::Words) -> Self::Words {
         sum
     }
 

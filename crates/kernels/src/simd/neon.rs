@@ -36,6 +36,7 @@ impl Simd for Neon {
         fn convert_integers(integers: uint32x4_t) -> float32x4_t { vcvtq_f32_s32(cast(integers)) }
 
         fn splat_word(word: u32) -> uint32x4_t { vdupq_n_u32(word) }
+        fn add_words(a: uint32x4_t, b: uint32x4_t) -> uint32x4_t { vaddq_u32(a, b) }
         fn subtract_words(a: uint32x4_t, b: uint32x4_t) -> uint32x4_t { vsubq_u32(a, b) }
         fn mask_words(words: uint32x4_t, mask: u32) -> uint32x4_t { vandq_u32(words, vdupq_n_u32(mask)) }
         fn or_words(a: uint32x4_t, b: uint32x4_t) -> uint32x4_t { vorrq_u32(a, b) }
@@ -59,6 +60,9 @@ impl Simd for Neon {
         // `sdot` takes signed codes, so the offset is subtracted from the codes and not from the sum.
         fn prepare_codes(range: CodeRange, codes: uint32x4_t) -> uint32x4_t {
             cast(vsubq_u8(cast(codes), vdupq_n_u8(range.offset)))
+        }
+        fn shift_code_sum(sum: uint32x4_t, bit_count: u32) -> uint32x4_t {
+            cast(vshlq_s32(cast(sum), vdupq_n_s32(-(bit_count as i32))))
         }
         fn add_code_products(_range: CodeRange, sum: uint32x4_t, codes: uint32x4_t, inputs: uint32x4_t) -> uint32x4_t {
             add_byte_products(sum, codes, inputs)

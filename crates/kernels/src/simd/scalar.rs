@@ -64,6 +64,10 @@ impl Simd for Scalar {
         word
     }
 
+    fn add_words(self, a: u32, b: u32) -> u32 {
+        a.wrapping_add(b)
+    }
+
     fn subtract_words(self, a: u32, b: u32) -> u32 {
         a.wrapping_sub(b)
     }
@@ -109,6 +113,10 @@ impl Simd for Scalar {
         let (codes, inputs): ([u8; 4], [i8; 4]) = (cast(codes), cast(inputs));
         let multiply = |index: usize| (i32::from(codes[index]) - i32::from(range.offset)) * i32::from(inputs[index]);
         sum.wrapping_add_signed((0..4).map(multiply).sum())
+    }
+
+    fn shift_code_sum(self, sum: u32, bit_count: u32) -> u32 {
+        (sum as i32 >> bit_count) as u32
     }
 
     #[inline]

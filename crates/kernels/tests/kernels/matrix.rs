@@ -52,11 +52,11 @@ impl Product {
 fn products_match_dequantized_weights() {
     for tensor_type in TensorType::ALL {
         let mut product = Product::generate_random(tensor_type, 37, 1024, 3);
-        // Six standard deviations of the rounding noise of these inputs.
+        // Over four standard deviations of the rounding noise of these inputs.
         product.assert_accurate(Isa::Scalar, 1.5e-3);
         // These integers quantize exactly, which leaves only the rounding of the sums.
         for block in product.values.chunks_mut(INPUT_BLOCK_COLUMNS) {
-            block.iter_mut().for_each(|value| *value = (*value * 31.0).round());
+            block.iter_mut().for_each(|value| *value = (*value * 9.0).round());
             (block[4], block[5]) = (-1.0, 127.0);
         }
         product.assert_accurate(Isa::Scalar, 1e-6);
@@ -78,15 +78,23 @@ fn extreme_codes_do_not_overflow() {
                     product.source_rows[index] = previous;
                 }
             }
-            // Adjacent inputs quantize to 64 each, which is the bound of their sum, and so 1/127 too large.
-            product.values.fill(input_value);
-            product.assert_accurate(Isa::Scalar, 0.008);
-            for isa in Isa::list_supported() {
-                assert_eq!(
-                    product.multiply_groups(isa, 0..1, None),
-                    product.multiply_groups(Isa::Scalar, 0..1, None),
-                    "{isa}"
-                );
+            // Equal values; the bound of a pair's sum, which rounds to 128; and that of an octet, which rounds to 251.
+            let octets = [
+                [1.0; 8],
+                [1.0, 1.0, 0.0, 0.0, 1.0, 0.875, 0.0, 0.0],
+                [31.6, 31.6, 31.6, 31.6, 31.6, 31.6, 31.6, 26.8],
+            ];
+            for octet in octets {
+                for (column, value) in product.values.iter_mut().enumerate() {
+                    *value = input_value * octet[column % 16 / 4 * 2 + column % 2];
+                }
+                if octet[0] == 1.0 {
+                    product.assert_accurate(Isa::Scalar, 0.008);
+                }
+                let expected = product.multiply_groups(Isa::Scalar, 0..1, None);
+                for isa in Isa::list_supported() {
+                    assert_eq!(product.multiply_groups(isa, 0..1, None), expected, "{isa}, {tensor_type}, {octet:?}");
+                }
             }
         }
     }
