@@ -120,7 +120,7 @@ impl<'a> Chunk<'a> {
         self.page_count = self.stream.list_pages(index).len();
         let page_bytes = PAGE_POSITIONS * (shape.key_width + shape.value_width) * if self.is_distant { 1 } else { 2 };
         let step_count = self.page_count * count_product_steps::<S>(query_count, page_bytes) + query_count;
-        self.lookahead.start_chunk::<S>(self.stream, index, step_count);
+        self.lookahead.start_chunk(self.stream, index, step_count);
         for (slot, page) in self.stream.list_pages(index).enumerate() {
             self.pages[slot] = page;
             let sections = page[shape.get_scale_section_start()..][..2 * PAGE_POSITIONS * SCALE_SECTION_COUNT]

@@ -4,10 +4,12 @@ use std::ops::Range;
 
 use super::{CHUNK_PAGES, KvPages};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_lines};
-use crate::simd::Simd;
+
+/// Prefetched at a time. It divides every section of a page.
+const UNIT_BYTES: usize = 4 * CACHE_LINE_BYTES;
 
 /// About what memory delivers while one query is quantized.
-const QUERY_LINES: usize = 24;
+const QUERY_BYTES: isize = 1536;
 
 /// Three for each page of the first chunk, and one for each page of the next.
 const MAX_REGION_COUNT: usize = 4 * CHUNK_PAGES;
@@ -35,25 +37,22 @@ impl<'a> PageStream<'a> {
 /// Runs up to one chunk ahead of the kernel. Its addresses are never dereferenced.
 pub struct Lookahead {
     region: Range<usize>,
-    /// Each step prefetches this many times `count_unit_lines`.
-    step_units: usize,
+    step_bytes: isize,
+    /// What the steps so far should have prefetched, minus what they have.
+    due_bytes: isize,
     /// The indexes in `regions` that follow `region`.
     queued: Range<usize>,
     regions: [Range<usize>; MAX_REGION_COUNT],
 }
 
-const fn count_unit_lines<S: Simd>() -> usize {
-    S::LANES.div_ceil(4)
-}
-
 impl Lookahead {
     /// Queues the first chunk. It is needed at once, and so is prefetched in reading order.
     #[inline(always)]
-    pub fn start_stream<S: Simd>(stream: &PageStream) -> Self {
+    pub fn start_stream(stream: &PageStream) -> Self {
         let (shape, chunk) = (stream.kv.shape, stream.pages.start / CHUNK_PAGES);
         let mut lookahead = Lookahead {
             region: 0..0,
-            step_units: QUERY_LINES / count_unit_lines::<S>(),
+            step_bytes: QUERY_BYTES, due_bytes: 0,
             queued: 0..0,
             regions: Default::default(),
         };
@@ -81,7 +80,7 @@ impl Lookahead {
     /// Spreads everything up to the end of the next chunk over the `step_count` steps of chunk `index`. The next chunk
     /// is in address order, in which the CPU's own prefetcher helps.
     #[inline(always)]
-    pub fn start_chunk<S: Simd>(&mut self, stream: &PageStream, index: usize, step_count: usize) {
+    pub fn start_chunk(&mut self, stream: &PageStream, index: usize, step_count: usize) {
         if index * CHUNK_PAGES != stream.pages.start {
             self.queued = 0..0;
         }
@@ -90,21 +89,23 @@ impl Lookahead {
         }
         let byte_count =
             self.regions[self.queued.clone()].iter().fold(self.region.len(), |sum, region| sum + region.len());
-        self.step_units = byte_count.div_ceil(step_count * count_unit_lines::<S>() * CACHE_LINE_BYTES);
+        (self.step_bytes, self.due_bytes) = (byte_count.div_ceil(step_count) as isize, 0);
     }
 
     #[inline(always)]
-    pub fn prefetch_step<S: Simd>(&mut self) {
-        for _ in 0..self.step_units {
+    pub fn prefetch_step(&mut self) {
+        self.due_bytes += self.step_bytes;
+ while self.due_bytes > 0 {
             if self.region.is_empty() {
                 let Some(index) = self.queued.next() else {
-                    self.step_units = 0;
+                    (self.step_bytes, self.due_bytes) = (0, 0);
                     return;
                 };
                 self.region = self.regions[index].clone();
             }
-            prefetch_lines(std::ptr::without_provenance(self.region.start), 0..count_unit_lines::<S>());
-            self.region.start += count_unit_lines::<S>() * CACHE_LINE_BYTES;
+            prefetch_lines(std::ptr::without_provenance(self.region.start), 0..UNIT_BYTES / CACHE_LINE_BYTES);
+            self.region.start += UNIT_BYTES;
+ self.due_bytes -= UNIT_BYTES as isize;
         }
     }
 }

@@ -42,7 +42,7 @@ impl<S: Simd> Operands<S> for KeyOperands<'_, CoarseStep> {
             sums[row] = [simd.splat_word(start as u32); VECTORS];
         }
         for (step, lines) in self.steps.iter().zip(tile.list_steps(keys.codes, self.steps.len())) {
-            lookahead.prefetch_step::<S>();
+            lookahead.prefetch_step();
             let rows = &step[tile.first_row..][..ROWS];
             let get_left = |row: usize| (&rows[row].words, rows[row].narrow_start);
             tile.add_coarse_step(simd, get_left, false, lines, &mut sums);
@@ -71,7 +71,7 @@ impl<S: Simd> Operands<S> for KeyOperands<'_, PreciseStep> {
         let mut sums = [[Zeroable::zeroed(); VECTORS]; ROWS];
         let [codes, residuals] = [keys.codes, keys.residuals].map(|bytes| tile.list_steps(bytes, self.steps.len()));
         for (step, (codes, residuals)) in self.steps.iter().zip(codes.zip(residuals)) {
-            lookahead.prefetch_step::<S>();
+            lookahead.prefetch_step();
             let rows = &step[tile.first_row..][..ROWS];
             let get_left = |row: usize, line: usize| rows[row][line];
             tile.add_precise_step(simd, get_left, KEY_OFFSET, Panel { codes, residuals }, &mut sums);
@@ -111,7 +111,7 @@ impl<S: Simd> Operands<S> for ValueOperands<'_, false> {
         let (mut sums, mut offsets) = ([[Zeroable::zeroed(); VECTORS]; ROWS], [[Zeroable::zeroed(); VECTORS]]);
         for (slot, panel) in (0..CHUNK_PAGES).zip(self.panels) {
             for (step, lines) in (0..PAGE_STEPS).zip(tile.list_steps(panel.codes, PAGE_STEPS)) {
-                lookahead.prefetch_step::<S>();
+                lookahead.prefetch_step();
                 tile.add_coarse_step(simd, |row| (&rows[row][slot][step], 0), true, lines, &mut sums);
                 if S::UNSIGNED_BYTE_OFFSET != 0 {
                     tile.add_coarse_step(simd, |_| (&[0; STEP_LINES], 0), true, lines, &mut offsets);
@@ -143,7 +143,7 @@ impl<S: Simd> Operands<S> for ValueOperands<'_, true> {
         for (slot, panel) in (0..CHUNK_PAGES).zip(self.panels) {
             let steps = tile.list_steps(panel.codes, PAGE_STEPS).zip(tile.list_steps(panel.residuals, PAGE_STEPS));
             for (step, (codes, residuals)) in (0..PAGE_STEPS).zip(steps) {
-                lookahead.prefetch_step::<S>();
+                lookahead.prefetch_step();
                 // These codes are in order of position, and the lines in that of `get_value_line`.
                 let get_left = |row: usize, line: usize| rows[row][slot][line][step];
                 tile.add_precise_step(simd, get_left, 0, Panel { codes, residuals }, &mut sums);

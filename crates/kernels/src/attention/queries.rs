@@ -76,7 +76,7 @@ impl<'a> QueryBlock<'a> {
             let values = &source.values[row * source.row_stride + head * shape.key_width..][..shape.key_width];
             query.position_count = source.first_position + row + 1;
             for (part, dimensions) in shape.list_key_parts().enumerate() {
-                lookahead.prefetch_step::<S>();
+                lookahead.prefetch_step();
                 let steps = &mut precise_steps[index / TILE_QUERIES * precise_count + dimensions.start / STEP_CODES..];
                 let mixed = buffer.0[..dimensions.len()].write_copy_of_slice(&values[dimensions]);
                 mix_dimensions(simd, mixed);

@@ -92,7 +92,7 @@ impl<S: Simd> TileScores<'_, S> {
             let (mut weight_sum, mut scaled_sum, mut scaled_maximum) =
                 (Sum::new(simd), Sum::new(simd), Maximum::new(simd));
             let (maximum, query_scale) = (simd.splat_floats(maximums[row]), simd.splat_floats(self.query_scales[row]));
-            lookahead.prefetch_step::<S>();
+            lookahead.prefetch_step();
             for (products, scales) in products[..self.page_count].iter_mut().zip(self.value_scales) {
                 for vector in 0..MAX_LANES / S::LANES {
                     let mut exponents = load_vectors(simd, products, vector);
@@ -118,7 +118,7 @@ impl<S: Simd> TileScores<'_, S> {
             offsets[row] *= factors[row] * f32::from(RESIDUAL_OFFSET);
         }
         for ((weights, codes), factor) in self.products.iter().zip(codes).zip(&factors) {
-            lookahead.prefetch_step::<S>();
+            lookahead.prefetch_step();
             for (weights, codes) in weights[..self.page_count].iter().zip(codes.as_chunks_mut::<PAGE_POSITIONS>().0) {
                 let weights = *weights;
                 for position in 0..PAGE_POSITIONS {
@@ -145,7 +145,7 @@ impl<S: Simd> TileScores<'_, S> {
         for (row, products) in (0..TILE_QUERIES).zip(&mut *self.products) {
             let (mut weight_sum, mut largest_sum) = (Sum::new(simd), Maximum::new(simd));
             let (query_scale, bias) = (simd.splat_floats(self.query_scales[row]), simd.splat_floats(biases[row]));
-            lookahead.prefetch_step::<S>();
+            lookahead.prefetch_step();
             for (products, scales) in products.iter_mut().zip(self.value_scales) {
                 let mut page_sums = Sum::new(simd);
                 for vector in 0..MAX_LANES / S::LANES {
