@@ -8,6 +8,7 @@ use crate::{ComputePool, EngineError};
 use layerpool_kernels::{KvPages, KvShape, PAGE_POSITIONS, store_position};
 use layerpool_model::ModelConfig;
 use layerpool_platform::HugePageBuffer;
+use std::io::{Read, Write};
 
 const _: () = assert!(PAGE_POSITIONS == layerpool_types::PAGE_TOKENS as usize);
 
@@ -62,7 +63,7 @@ pub enum PageAccess<'a> {
     Import(&'a [u8]),
 }
 
-/// Ordered by layer, KV head and page, so that attention over consecutive pages reads consecutive addresses.
+/// Ordered by layer and KV head, so that attention over consecutive pages reads consecutive addresses.
 pub(crate) struct KvCache {
     memory: HugePageBuffer,
     pub geometry: KvGeometry,
@@ -86,11 +87,13 @@ impl KvCache {
 
     /// The parts of `page`, ordered by layer and KV head.
     fn list_page_parts(&mut self, page: usize) -> impl Iterator<Item = &mut [u8]> {
-        self.memory.chunks_exact_mut(self.geometry.shape.get_page_bytes()).skip(page).step_by(self.page_count)
+        let parts = self.geometry.shape.locate_page(page, self.page_count);
+        let heads = self.memory.chunks_exact_mut(self.page_count * self.geometry.shape.get_page_bytes());
+        heads.flat_map(move |head| head.get_disjoint_mut(parts.clone()).expect("page is below page_count"))
     }
 
     pub fn access_page(&mut self, page: usize, access: PageAccess) -> Result<(), EngineError> {
-        let (page_count, part_bytes) = (self.page_count, self.geometry.shape.get_page_bytes());
+        let page_count = self.page_count;
         ensure_argument!(page < page_count, "page {page} is not below page_count {page_count}");
         let page_bytes = self.memory.len() / page_count;
         let check_length = |length: usize| {
@@ -100,22 +103,26 @@ impl KvCache {
         let parts = self.list_page_parts(page);
         match access {
             PageAccess::Clear => parts.for_each(|part| part.fill(0)),
-            PageAccess::Export(bytes) => {
+            PageAccess::Export(mut bytes) => {
                 check_length(bytes.len())?;
-                parts.zip(bytes.chunks_exact_mut(part_bytes)).for_each(|(part, bytes)| bytes.copy_from_slice(part));
+                parts.for_each(|part| bytes.write_all(part).expect("the length was checked"));
             }
-            PageAccess::Import(bytes) => {
+            PageAccess::Import(mut bytes) => {
                 check_length(bytes.len())?;
-                parts.zip(bytes.chunks_exact(part_bytes)).for_each(|(part, bytes)| part.copy_from_slice(bytes));
+                parts.for_each(|part| bytes.read_exact(part).expect("the length was checked"));
             }
         }
         Ok(())
     }
 
     pub fn copy_page(&mut self, source_page: usize, destination_page: usize) {
-        let page_bytes = self.geometry.shape.get_page_bytes();
-        for head in self.memory.chunks_exact_mut(self.page_count * page_bytes) {
-            head.copy_within(source_page * page_bytes..(source_page + 1) * page_bytes, destination_page * page_bytes);
+        let (shape, page_count) = (self.geometry.shape, self.page_count);
+        for head in self.memory.chunks_exact_mut(page_count * shape.get_page_bytes()) {
+            let [sources, destinations] =
+                [source_page, destination_page].map(|page| shape.locate_page(page, page_count));
+            for (source, destination) in sources.into_iter().zip(destinations) {
+                head.copy_within(source, destination.start);
+            }
         }
     }
 }
@@ -131,15 +138,14 @@ impl LayerCache<'_> {
     pub fn store_rows(&mut self, pool: &mut ComputePool, rows: &[BatchRow], keys: &Rows<f32>, values: &Rows<f32>) {
         let (isa, heads) = (pool.get_isa(), &self.heads);
         let KvGeometry { shape, key_width, value_width, kv_head_count, .. } = self.geometry;
-        let page_bytes = shape.get_page_bytes();
         let store_head = |kv_head: usize| {
             // SAFETY: the cache is borrowed exclusively, and this closure is called once for each KV head.
             let pages = unsafe { heads.get_part(kv_head, 0..heads.get_width()) };
             for (row_index, row) in rows.iter().enumerate() {
                 let key = &keys.get_row(row_index)[kv_head * key_width..][..key_width];
                 let value = &values.get_row(row_index)[kv_head * value_width..][..value_width];
-                let page = &mut pages[row.page as usize * page_bytes..][..page_bytes];
-                store_position(isa, shape, page, row.position as usize, key, value);
+                let index = row.page as usize * PAGE_POSITIONS + row.position as usize % PAGE_POSITIONS;
+                store_position(isa, shape, pages, index, key, value);
             }
         };
         if rows.len() * kv_head_count <= MAX_SERIAL_STORES {
@@ -149,13 +155,15 @@ impl LayerCache<'_> {
         }
     }
 
-    pub fn get_page(&self, kv_head: usize, page: u32) -> &[u8] {
-        let page_bytes = self.geometry.shape.get_page_bytes();
-        &self.heads.get_row(kv_head)[page as usize * page_bytes..][..page_bytes]
+    /// The part of `page` that attention reads at any distance.
+    pub fn get_main_part(&self, kv_head: usize, page: u32) -> &[u8] {
+        let (shape, memory) = (self.geometry.shape, self.heads.get_row(kv_head));
+        let [main, _] = shape.locate_page(page as usize, memory.len() / shape.get_page_bytes());
+        &memory[main]
     }
 
     pub fn get_pages<'b>(&'b self, kv_head: usize, page_table: &'b [u32]) -> KvPages<'b> {
         let shape = self.geometry.shape;
-        KvPages { shape, memory: self.heads.get_row(kv_head), page_stride: shape.get_page_bytes(), page_table }
+        KvPages { shape, memory: self.heads.get_row(kv_head), page_table }
     }
 }

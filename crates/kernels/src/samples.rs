@@ -59,7 +59,7 @@ impl SampleGenerator {
         for position in 0..position_count {
             let key = self.generate_values(shape.get_key_width(), 1.0);
             let value = self.generate_values(shape.get_value_width(), 1.0);
-            store_position(isa, shape, &mut memory[position / PAGE_POSITIONS * page_bytes..], position, &key, &value);
+            store_position(isa, shape, &mut memory, position, &key, &value);
         }
         memory
     }

@@ -120,7 +120,7 @@ impl Benchmark<'_> {
     }
 
     fn print_attention_rows(&mut self, shape: KvShape) {
-        let (isa, context, page_stride) = (self.isa, self.options.context, shape.get_page_bytes());
+        let (isa, context) = (self.isa, self.options.context);
         let mut generator = SampleGenerator::new(2);
         let pages = generator.generate_pages(isa, shape, context);
         self.cold_memory.fill_with_copies(&pages);
@@ -140,7 +140,7 @@ impl Benchmark<'_> {
                 let operation_count = 4 * row_stride * (first_position + 1..=context).sum::<usize>();
                 let work = Work { byte_count: pages.len(), operation_count, operand_type: OperandType::Integer16 };
                 self.print_cell(work, |memory| {
-                    let pages = KvPages { shape, memory, page_stride, page_table: &page_table };
+                    let pages = KvPages { shape, memory, page_table: &page_table };
                     compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, row_stride));
                 });
             }

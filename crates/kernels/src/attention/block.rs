@@ -70,7 +70,12 @@ fn attend_block<S: Simd>(
     let chunks = partial_chunks.clone().unwrap_or(0..distant_chunks.end + 1);
     let end_page = (last_position / PAGE_POSITIONS + 1).min(chunks.end * CHUNK_PAGES);
     let needs_coarse_codes = !distant_chunks.is_empty();
-    let stream = PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page, distant_chunks };
+    let stream = PageStream {
+        kv: pages,
+        memory_page_count: pages.memory.len() / shape.get_page_bytes(),
+        pages: chunks.start * CHUNK_PAGES..end_page,
+        distant_chunks,
+    };
     let mut lookahead = Lookahead::start_stream(&stream);
     let starts = scratch.take_slice::<usize>(block.len());
     for (start, (row, head)) in starts.iter_mut().zip(queries.list_heads(block.clone())) {

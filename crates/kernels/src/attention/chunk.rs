@@ -10,7 +10,8 @@ use bytemuck::cast_slice_mut;
 use super::lookahead::{Lookahead, PageStream};
 use super::operands::{KeyOperands, ValueOperands};
 use super::page::{
-    KEY_OFFSET, KEY_SCALES, PANEL_BYTES, PANEL_WIDTH, Panel, ROTARY_SCALES, SCALE_SECTION_COUNT, transpose_keys,
+    KEY_OFFSET, KEY_SCALES, PANEL_BYTES, PANEL_WIDTH, Page, Panel, ROTARY_SCALES, SCALE_BYTES, SCALE_SECTION_COUNT,
+    transpose_keys,
 };
 use super::products::{STEP_CODES, compute_products, count_product_steps};
 use super::quantization::MIN_SCALE;
@@ -36,7 +37,7 @@ pub struct Chunk<'a> {
     block: QueryBlock<'a>,
     first_position: usize,
     /// The block sees the first `page_count`.
-    pages: [&'a [u8]; CHUNK_PAGES],
+    pages: [Page<'a>; CHUNK_PAGES],
     page_count: usize,
     is_distant: bool,
     /// A query with a larger `coarse_scale` uses the precise keys.
@@ -72,7 +73,7 @@ impl<'a> Chunk<'a> {
             lookahead,
             block,
             first_position: 0,
-            pages: [&[]; _],
+            pages: Default::default(),
             page_count: 0,
             is_distant: false,
             max_coarse_scale: 0.0,
@@ -123,8 +124,7 @@ impl<'a> Chunk<'a> {
         self.lookahead.start_chunk(self.stream, index, step_count);
         for (slot, page) in self.stream.list_pages(index).enumerate() {
             self.pages[slot] = page;
-            let sections = page[shape.get_scale_section_start()..][..2 * PAGE_POSITIONS * SCALE_SECTION_COUNT]
-                .chunks_exact(2 * PAGE_POSITIONS);
+            let sections = page.main[..SCALE_BYTES].chunks_exact(2 * PAGE_POSITIONS);
             for (section, scales) in sections.zip(&mut self.scales[..SCALE_SECTION_COUNT]) {
                 for vector in 0..PAGE_POSITIONS / S::LANES {
                     let offset = vector * S::LANES;

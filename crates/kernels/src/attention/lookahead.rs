@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use super::{CHUNK_PAGES, KvPages};
+use super::page::{Page, SCALE_BYTES};
+use super::{CHUNK_PAGES, KvPages, PAGE_POSITIONS};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_lines};
 
 /// Prefetched at a time. It divides every section of a page.
@@ -11,26 +12,32 @@ const UNIT_BYTES: usize = 4 * CACHE_LINE_BYTES;
 /// About what memory delivers while one query is quantized.
 const QUERY_BYTES: isize = 1536;
 
-/// Three for each page of the first chunk, and one for each page of the next.
-const MAX_REGION_COUNT: usize = 4 * CHUNK_PAGES;
+/// Four for each page of the first chunk, and two for each page of the next.
+const MAX_REGION_COUNT: usize = 6 * CHUNK_PAGES;
 
 /// The pages that one block of queries reads.
 pub struct PageStream<'a> {
     pub kv: &'a KvPages<'a>,
+    pub memory_page_count: usize,
     pub pages: Range<usize>,
     pub distant_chunks: Range<usize>,
 }
 
 impl<'a> PageStream<'a> {
     #[inline(always)]
-    pub fn list_pages(&self, chunk: usize) -> impl ExactSizeIterator<Item = &'a [u8]> {
-        (chunk * CHUNK_PAGES..self.pages.end).take(CHUNK_PAGES).map(|page| self.kv.get_page(page))
+    pub fn list_pages(&self, chunk: usize) -> impl ExactSizeIterator<Item = Page<'a>> {
+        (chunk * CHUNK_PAGES..self.pages.end).take(CHUNK_PAGES).map(|index| {
+            let [main, residuals] =
+                self.kv.shape.locate_page(self.kv.page_table[index] as usize, self.memory_page_count);
+            Page { main: &self.kv.memory[main], residuals: &self.kv.memory[residuals] }
+        })
     }
 
-    /// The first byte of each page of `chunk` that is usually read.
-    fn get_first_byte(&self, chunk: usize) -> usize {
-        let shape = self.kv.shape;
-        if self.distant_chunks.contains(&chunk) { shape.get_key_residual_start(shape.get_coarse_width()) } else { 0 }
+    /// `list_pages` without the residuals that are rarely read.
+    #[inline(always)]
+    fn list_prefetched_pages(&self, chunk: usize) -> impl Iterator<Item = Page<'a>> {
+        let is_distant = self.distant_chunks.contains(&chunk);
+        self.list_pages(chunk).map(move |page| if is_distant { Page { residuals: &[], ..page } } else { page })
     }
 }
 
@@ -52,19 +59,23 @@ impl Lookahead {
         let (shape, chunk) = (stream.kv.shape, stream.pages.start / CHUNK_PAGES);
         let mut lookahead = Lookahead {
             region: 0..0,
-            step_bytes: QUERY_BYTES, due_bytes: 0,
+            step_bytes: QUERY_BYTES,
+            due_bytes: 0,
             queued: 0..0,
             regions: Default::default(),
         };
-        let (first_byte, key_residual_start) = (stream.get_first_byte(chunk), shape.get_key_residual_start(0));
         for page in stream.list_pages(chunk) {
-            let scales = &page[shape.get_scale_section_start()..shape.get_key_start(0)];
-            prefetch_lines(scales.as_ptr(), 0..scales.len() / CACHE_LINE_BYTES);
-            lookahead.queue_region(&page[first_byte.max(key_residual_start)..shape.get_value_section_start()]);
+            prefetch_lines(page.main.as_ptr(), 0..SCALE_BYTES / CACHE_LINE_BYTES);
         }
-        for page in stream.list_pages(chunk) {
-            lookahead.queue_region(&page[first_byte.min(key_residual_start)..key_residual_start]);
-            lookahead.queue_region(&page[shape.get_value_section_start()..]);
+        for is_keys in [true, false] {
+            for Page { main, residuals } in stream.list_prefetched_pages(chunk) {
+                let codes = main[SCALE_BYTES..].split_at(shape.get_key_start(shape.key_width) - SCALE_BYTES);
+                let residuals =
+                    residuals.split_at_checked(PAGE_POSITIONS * shape.get_coarse_width()).unwrap_or_default();
+                for (keys, values) in [codes, residuals] {
+                    lookahead.queue_region(if is_keys { keys } else { values });
+                }
+            }
         }
         lookahead
     }
@@ -84,8 +95,9 @@ impl Lookahead {
         if index * CHUNK_PAGES != stream.pages.start {
             self.queued = 0..0;
         }
-        for page in stream.list_pages(index + 1) {
-            self.queue_region(&page[stream.get_first_byte(index + 1)..]);
+        for page in stream.list_prefetched_pages(index + 1) {
+            self.queue_region(page.main);
+            self.queue_region(page.residuals);
         }
         let byte_count =
             self.regions[self.queued.clone()].iter().fold(self.region.len(), |sum, region| sum + region.len());
@@ -95,7 +107,7 @@ impl Lookahead {
     #[inline(always)]
     pub fn prefetch_step(&mut self) {
         self.due_bytes += self.step_bytes;
- while self.due_bytes > 0 {
+        while self.due_bytes > 0 {
             if self.region.is_empty() {
                 let Some(index) = self.queued.next() else {
                     (self.step_bytes, self.due_bytes) = (0, 0);
@@ -105,7 +117,7 @@ impl Lookahead {
             }
             prefetch_lines(std::ptr::without_provenance(self.region.start), 0..UNIT_BYTES / CACHE_LINE_BYTES);
             self.region.start += UNIT_BYTES;
- self.due_bytes -= UNIT_BYTES as isize;
+            self.due_bytes -= UNIT_BYTES as isize;
         }
     }
 }

@@ -100,18 +100,10 @@ impl KvShape {
 #[derive(Clone, Copy)]
 pub struct KvPages<'a> {
     pub shape: KvShape,
-    /// Page `p` starts at byte `p * page_stride`. An alignment of 64 bytes is fastest.
+    /// Whole pages, as `store_position` writes them. An alignment of 64 bytes is fastest.
     pub memory: &'a [u8],
-    pub page_stride: usize,
     /// Position `t` is in page `page_table[t / PAGE_POSITIONS]`.
     pub page_table: &'a [u32],
-}
-
-impl<'a> KvPages<'a> {
-    #[inline(always)]
-    fn get_page(&self, index: usize) -> &'a [u8] {
-        &self.memory[self.page_table[index] as usize * self.page_stride..][..self.shape.get_page_bytes()]
-    }
 }
 
 /// Queries at consecutive positions, for any subset of the heads that share one KV head.

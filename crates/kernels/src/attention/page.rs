@@ -1,16 +1,21 @@
 //! The layout of a KV page. Each 32-bit word holds the four 8-bit codes that one instruction sums over. A *residual* has
 //! eight further bits of a code, in the same layout.
 //!
-//! | Section | Contents |
-//! | --- | --- |
-//! | residuals | of the values, then of the keys |
-//! | scales | one BF16 for each position: of the keys, then of the values or a rotary part |
-//! | keys | codes plus 128: for each four adjacent dimensions, a *line* of one word for each position |
-//! | values | panels of up to 64 dimensions: for each four adjacent positions, a line of one word for each dimension |
+//! | Part | Section | Contents |
+//! | --- | --- | --- |
+//! | main | scales | one BF16 for each position: of the keys, then of the values or a rotary part |
+//! | main | rotary residuals | |
+//! | main | keys | codes plus 128: for each four adjacent dimensions, a *line* of one word for each position |
+//! | main | values | panels of up to 64 dimensions: for each four adjacent positions, a line of one word for each dimension |
+//! | residuals | keys, values | |
 //!
 //! Latent keys are also the values, so their pages have no value sections.
+//!
+//! The memory of several pages holds all main parts, then all residual parts. Distant chunks read only the former, and
+//! the CPU's prefetcher would otherwise run on into the latter.
 
 use std::mem::MaybeUninit;
+use std::ops::Range;
 
 use super::quantization::{choose_byte_scale, choose_key_scale, mix_dimensions, quantize_with_residuals};
 use super::{KvShape, MAX_HEAD_WIDTH, PAGE_POSITIONS};
@@ -31,6 +36,13 @@ pub const RESIDUAL_STEPS: f32 = 256.0;
 pub const KEY_SCALES: usize = 0;
 pub const ROTARY_SCALES: usize = 1;
 pub const SCALE_SECTION_COUNT: usize = 2;
+pub const SCALE_BYTES: usize = 2 * PAGE_POSITIONS * SCALE_SECTION_COUNT;
+
+#[derive(Clone, Copy, Default)]
+pub struct Page<'a> {
+    pub main: &'a [u8],
+    pub residuals: &'a [u8],
+}
 
 /// Lines of codes, and their residuals. Both slices may continue past the panel.
 #[derive(Clone, Copy, Default)]
@@ -50,44 +62,45 @@ impl KvShape {
         if self.is_latent { KEY_SCALES } else { KEY_SCALES + 1 }
     }
 
-    #[inline(always)]
-    pub(super) fn get_key_residual_start(&self, dimension: usize) -> usize {
-        PAGE_POSITIONS * (self.get_stored_value_width() + dimension)
-    }
-
-    #[inline(always)]
-    pub(super) fn get_scale_section_start(&self) -> usize {
-        self.get_key_residual_start(self.key_width)
-    }
-
+    /// In the main part. The values start at the `dimension` after the last.
     #[inline(always)]
     pub(super) fn get_key_start(&self, dimension: usize) -> usize {
-        self.get_scale_section_start() + PAGE_POSITIONS * (2 * SCALE_SECTION_COUNT + dimension)
+        SCALE_BYTES + PAGE_POSITIONS * (self.key_width - self.get_coarse_width() + dimension)
     }
 
+    /// Bytes of the main part and of the residual part of a page.
     #[inline(always)]
-    pub(super) fn get_value_section_start(&self) -> usize {
-        self.get_key_start(self.key_width)
+    fn get_part_bytes(&self) -> [usize; 2] {
+        let value_width = self.get_stored_value_width();
+        [self.get_key_start(self.key_width + value_width), PAGE_POSITIONS * (self.get_coarse_width() + value_width)]
     }
 
     /// Bytes of one page of one KV head, a multiple of 64. The contents are opaque.
     #[inline(always)]
     pub fn get_page_bytes(&self) -> usize {
-        self.get_value_section_start() + PAGE_POSITIONS * self.get_stored_value_width()
+        self.get_part_bytes().iter().sum()
+    }
+
+    /// The two parts of `page` in the memory of `page_count` pages. Joined, they are the memory of one page.
+    #[inline(always)]
+    pub fn locate_page(&self, page: usize, page_count: usize) -> [Range<usize>; 2] {
+        let [main_bytes, residual_bytes] = self.get_part_bytes();
+        let (main_start, residual_start) = (page * main_bytes, page_count * main_bytes + page * residual_bytes);
+        [main_start..main_start + main_bytes, residual_start..residual_start + residual_bytes]
     }
 
     #[inline(always)]
-    pub(super) fn get_key_panel<'a>(&self, page: &'a [u8], first_dimension: usize) -> Panel<'a> {
-        Panel {
-            codes: &page[self.get_key_start(first_dimension)..],
-            residuals: &page[self.get_key_residual_start(first_dimension)..],
-        }
+    pub(super) fn get_key_panel<'a>(&self, page: &Page<'a>, first_dimension: usize) -> Panel<'a> {
+        let is_rotary = first_dimension == self.get_coarse_width();
+        let residuals =
+            if is_rotary { &page.main[SCALE_BYTES..] } else { &page.residuals[PAGE_POSITIONS * first_dimension..] };
+        Panel { codes: &page.main[self.get_key_start(first_dimension)..], residuals }
     }
 
     #[inline(always)]
-    pub(super) fn get_value_panel<'a>(&self, page: &'a [u8], first_dimension: usize) -> Panel<'a> {
-        let residuals = &page[PAGE_POSITIONS * first_dimension..];
-        Panel { codes: &residuals[self.get_value_section_start()..], residuals }
+    pub(super) fn get_value_panel<'a>(&self, page: &Page<'a>, first_dimension: usize) -> Panel<'a> {
+        let start = PAGE_POSITIONS * (self.key_width + first_dimension);
+        Panel { codes: &page.main[SCALE_BYTES + start..], residuals: &page.residuals[start..] }
     }
 }
 
@@ -98,14 +111,17 @@ pub fn get_value_line(quad: usize) -> usize {
     quad % 4 * 4 + quad / 4
 }
 
-/// Writes one key and value to `page` (`get_page_bytes` bytes), at `position % PAGE_POSITIONS`. With latent keys,
-/// `value` is the start of `key`.
-pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize, key: &[f32], value: &[f32]) {
+/// Writes one key and value to the pages in `memory` (`get_page_bytes` bytes each), at position `index % PAGE_POSITIONS`
+/// of page `index / PAGE_POSITIONS`. With latent keys, `value` is the start of `key`.
+pub fn store_position(isa: Isa, shape: KvShape, memory: &mut [u8], index: usize, key: &[f32], value: &[f32]) {
     assert_eq!((key.len(), value.len()), (shape.key_width, shape.value_width), "key or value has the wrong length");
-    let slot = position % PAGE_POSITIONS;
-    let store_scale = |page: &mut [u8], section: usize, scale: f32| {
-        let offset = shape.get_scale_section_start() + 2 * (section * PAGE_POSITIONS + slot);
-        write_prefix((scale.to_bits() >> 16) as u16, &mut page[offset..]);
+    let (slot, page_count) = (index % PAGE_POSITIONS, memory.len() / shape.get_page_bytes());
+    let [main, residual_part] = memory
+        .get_disjoint_mut(shape.locate_page(index / PAGE_POSITIONS, page_count))
+        .unwrap_or_else(|_| panic!("index {index} exceeds page_count {page_count}"));
+    let store_scale = |main: &mut [u8], section: usize, scale: f32| {
+        let offset = 2 * (section * PAGE_POSITIONS + slot);
+        write_prefix((scale.to_bits() >> 16) as u16, &mut main[offset..]);
     };
     dispatch!(isa, |simd| {
         let mut bytes = [MaybeUninit::uninit(); 2 * MAX_HEAD_WIDTH];
@@ -115,16 +131,20 @@ pub fn store_position(isa: Isa, shape: KvShape, page: &mut [u8], position: usize
             mix_dimensions(simd, mixed);
             let scale = choose_key_scale(mixed);
             let (codes, residuals) = quantize_with_residuals(mixed, scale, KEY_OFFSET, &mut bytes);
-            store_scale(page, section, scale);
-            store_key_bytes(&mut page[shape.get_key_residual_start(dimensions.start)..], slot, residuals);
-            store_key_bytes(&mut page[shape.get_key_start(dimensions.start)..], slot, codes);
+            store_scale(main, section, scale);
+            store_key_bytes(
+                if section == KEY_SCALES { residual_part } else { &mut main[SCALE_BYTES..] },
+                slot,
+                residuals,
+            );
+            store_key_bytes(&mut main[shape.get_key_start(dimensions.start)..], slot, codes);
         }
         if !shape.is_latent {
             let scale = choose_byte_scale(value);
             let (codes, residuals) = quantize_with_residuals(value, scale, 0, &mut bytes);
-            store_scale(page, shape.get_value_scale_section(), scale);
-            store_value_bytes(&mut page[shape.get_value_section_start()..], slot, codes);
-            store_value_bytes(page, slot, residuals);
+            store_scale(main, shape.get_value_scale_section(), scale);
+            store_value_bytes(&mut main[shape.get_key_start(shape.key_width)..], slot, codes);
+            store_value_bytes(&mut residual_part[PAGE_POSITIONS * shape.key_width..], slot, residuals);
         }
     })
 }

@@ -25,7 +25,7 @@ struct Cache {
 impl Cache {
     fn get_pages(&self) -> KvPages<'_> {
         let Cache { shape, memory, page_table } = self;
-        KvPages { shape: *shape, memory, page_stride: shape.get_page_bytes(), page_table }
+        KvPages { shape: *shape, memory, page_table }
     }
 }
 
@@ -51,8 +51,8 @@ impl Sequence {
         let page_table: Vec<u32> = (0..page_count as u32).rev().collect();
         let mut memory = vec![stale_byte; page_count * page_bytes];
         for position in 0..position_count {
-            let page = &mut memory[page_table[position / PAGE_POSITIONS] as usize * page_bytes..][..page_bytes];
-            store_position(isa, self.shape, page, position, &self.keys[position], &self.values[position]);
+            let index = page_table[position / PAGE_POSITIONS] as usize * PAGE_POSITIONS + position % PAGE_POSITIONS;
+            store_position(isa, self.shape, &mut memory, index, &self.keys[position], &self.values[position]);
         }
         Cache { shape: self.shape, memory, page_table }
     }
