@@ -38,7 +38,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xc27186e401db8064,
     0x0748e3071d296532,
 ];
-const ATTENTION_HASH: u64 = 0xc17a95b0ad4ef609;
+const ATTENTION_HASH: u64 = 0x225166cf5834627f;
 const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

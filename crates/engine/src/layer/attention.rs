@@ -1,17 +1,18 @@
 //! Runs the tasks of an attention plan on one layer's cache.
 
 use super::LayerContext;
-use super::attention_plan::{AttentionPlan, Division, Job, Task};
+use super::attention_plan::{AttentionPlan, Division, Job, MAX_DIVIDED_HEADS, Task};
 use crate::ComputePool;
 use crate::arena::Arena;
 use crate::kv_cache::{KvGeometry, LayerCache};
 use crate::pool::Share;
 use crate::rows::Rows;
 use layerpool_kernels::{
-    AttentionQueries, CHUNK_POSITIONS, PAGE_POSITIONS, compute_attention, compute_attention_chunks,
-    merge_attention_chunks,
+    AttentionQueries, CHUNK_POSITIONS, PAGE_POSITIONS, accumulate_attention_chunks, compute_attention,
+    compute_attention_chunks, merge_attention_chunks,
 };
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const CHUNK_PAGES: usize = CHUNK_POSITIONS / PAGE_POSITIONS;
 
@@ -49,6 +50,9 @@ impl Attention<'_, '_> {
     pub fn run_tasks(&self, pool: &mut ComputePool) {
         let (isa, plan) = (pool.get_isa(), self.plan);
         let KvGeometry { shape, key_width, value_width, kv_head_count, heads_per_kv_head } = plan.geometry;
+        // For each divided head, the leading chunks that are merged in its first partial result. A thread takes adjacent
+        // tasks in order, so most tasks extend that result instead of writing one for each chunk.
+        let merged_counts = &[const { AtomicUsize::new(0) }; MAX_DIVIDED_HEADS];
         pool.run_tasks(plan.task_count, &move |task_index| {
             let Task { job, kv_head, rows, heads, chunks } = plan.get_task(task_index);
             let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
@@ -61,10 +65,17 @@ impl Attention<'_, '_> {
                 first_position: job.span.start_position + rows.start,
                 scale: self.scale,
             };
-            match self.locate_partials(job, kv_head, chunks.clone()) {
-                Some(range) => {
-                    // SAFETY: each job has its own range, and within it only this task has this KV head and chunks.
-                    let partials = unsafe { self.partials.get_part(0, range) };
+            match self.locate_partials(job, kv_head) {
+                Some((head, locate_chunks)) if merged_counts[head].load(Ordering::Acquire) == chunks.start => {
+                    // SAFETY: each head has its own range. Its first partial result is accessed only by the task that
+                    // starts at `merged_counts[head]`, until that task advances the count.
+                    let partial = unsafe { self.partials.get_part(0, locate_chunks(0..1)) };
+                    accumulate_attention_chunks(isa, &pages, &queries, chunks.clone(), partial);
+                    merged_counts[head].store(chunks.end, Ordering::Release);
+                }
+                Some((_, locate_chunks)) => {
+                    // SAFETY: only this task has this head and these chunks, which do not include the first.
+                    let partials = unsafe { self.partials.get_part(0, locate_chunks(chunks.clone())) };
                     compute_attention_chunks(isa, &pages, &queries, chunks, partials);
                 }
                 None => {
@@ -77,22 +88,28 @@ impl Attention<'_, '_> {
         if plan.partial_length > 0 {
             pool.run_tasks(plan.jobs.len() * kv_head_count, &move |task_index| {
                 let (job, kv_head) = (&plan.jobs[task_index / kv_head_count], task_index % kv_head_count);
-                if let Some(range) = self.locate_partials(job, kv_head, 0..job.span.count_chunks()) {
+                if let Some((head, locate_chunks)) = self.locate_partials(job, kv_head) {
+                    let separate_chunks = merged_counts[head].load(Ordering::Acquire)..job.span.count_chunks();
+                    let partials =
+                        [0..1, separate_chunks].map(|chunks| &self.partials.as_slice()[locate_chunks(chunks)]);
                     let width = heads_per_kv_head * value_width;
                     // SAFETY: the output is borrowed exclusively, and only this task has this row and KV head.
                     let output =
                         unsafe { self.output.get_part(job.span.first_row, kv_head * width..(kv_head + 1) * width) };
-                    merge_attention_chunks(isa, shape, &self.partials.as_slice()[range], output);
+                    merge_attention_chunks(isa, shape, &partials, output);
                 }
             });
         }
     }
 
-    /// `None` if the job is not divided by chunks.
-    fn locate_partials(&self, job: &Job, kv_head: usize, chunks: Range<usize>) -> Option<Range<usize>> {
-        let Division::Chunks { partial_offset } = job.division else { return None };
+    /// The index of the divided head, and a map from its chunks to their range in `partials`. `None` if the job is not
+    /// divided by chunks.
+    fn locate_partials(&self, job: &Job, kv_head: usize) -> Option<(usize, impl Fn(Range<usize>) -> Range<usize>)> {
+        let Division::Chunks { partial_offset, first_divided_head } = job.division else { return None };
         let length = self.plan.geometry.get_partial_length();
-        let get_index = |chunk| partial_offset + (kv_head * job.span.count_chunks() + chunk) * length;
-        Some(get_index(chunks.start)..get_index(chunks.end))
+        let start = partial_offset + kv_head * job.span.count_chunks() * length;
+        Some((first_divided_head + kv_head, move |chunks: Range<usize>| {
+            start + chunks.start * length..start + chunks.end * length
+        }))
     }
 }

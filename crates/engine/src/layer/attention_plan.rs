@@ -25,8 +25,11 @@ const MIN_TASK_PAIRS: usize = 1024;
 /// A call of the kernels has a fixed cost and starts with a cold chunk, so extra tasks get at least this many.
 const MIN_TASK_CHUNKS: usize = 4;
 
-/// A row whose partial results exceed this has enough heads to be divided by heads alone.
-const MAX_PARTIAL_BYTES: usize = 4 << 20;
+/// Holds a row of 96 heads of 128 at 32,768 positions. A row whose partial results exceed it is divided by heads.
+const MAX_PARTIAL_BYTES: usize = 8 << 20;
+
+/// The most pairs of a row and a KV head that are divided by chunks.
+pub(super) const MAX_DIVIDED_HEADS: usize = 128;
 
 /// Room for the partial results of four rows at `context_limit`. Further rows are divided by heads.
 pub(crate) fn count_partial_values(geometry: &KvGeometry, context_limit: u32) -> usize {
@@ -56,7 +59,7 @@ pub(crate) enum Division {
     /// Tasks write their rows and heads of the output.
     Queries { row_part_count: usize, head_part_count: usize },
     /// Tasks write partial results of a single row, by KV head and chunk, which a second phase merges.
-    Chunks { partial_offset: usize },
+    Chunks { partial_offset: usize, first_divided_head: usize },
 }
 
 pub(crate) struct Task<'a> {
@@ -94,6 +97,7 @@ impl<'a> AttentionPlan<'a> {
         let KvGeometry { kv_head_count, heads_per_kv_head, .. } = self.geometry;
         let thread_pairs = spans.clone().map(|span| span.count_pairs()).sum::<usize>() * kv_head_count / thread_count;
         let min_pairs = MIN_TASK_PAIRS.div_ceil(heads_per_kv_head);
+        let mut divided_head_count = 0;
         for span in spans {
             // The fewest tasks per KV head with which no thread gets more than its share, and a better number.
             let required_count = span.count_pairs().div_ceil((thread_pairs + 1).max(min_pairs));
@@ -107,9 +111,12 @@ impl<'a> AttentionPlan<'a> {
                 && thread_count > 1
                 && chunk_task_count > 1
                 && (heads_per_kv_head < MIN_TASK_QUERIES || span.count_chunks() >= preferred_count)
+                && divided_head_count + kv_head_count <= MAX_DIVIDED_HEADS
                 && self.partial_length + partial_length <= max_partial_length;
             let (division, tasks_per_kv_head) = if divides_chunks {
-                let division = Division::Chunks { partial_offset: self.partial_length };
+                let division =
+                    Division::Chunks { partial_offset: self.partial_length, first_divided_head: divided_head_count };
+                divided_head_count += kv_head_count;
                 self.partial_length += partial_length;
                 (division, chunk_task_count)
             } else {

@@ -6,30 +6,40 @@ use bytemuck::Zeroable;
 
 use super::chunk::Chunk;
 use super::lookahead::{Lookahead, PageStream};
-use super::merge::Totals;
-use super::quantization::{get_mixing_gain, mix_dimensions};
+use super::merge::{PARTIAL_FIELD_COUNT, Totals};
 use super::queries::QueryBlock;
 use super::results::SumWriter;
 use super::scratch::{MAX_SCRATCH_BYTES, Scratch, call_with_scratch};
 use super::softmax::Softmaxes;
 use super::{
-    AttentionQueries, BLOCK_QUERIES, CHUNK_PAGES, CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS,
-    PARTIAL_FIELD_COUNT, TILE_QUERIES,
+    AttentionQueries, BLOCK_QUERIES, CHUNK_PAGES, CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS, TILE_QUERIES,
 };
 use crate::simd::{Simd, dispatch};
 use crate::tiling::split_evenly;
 use crate::{Isa, OutputRows};
 
-pub struct Destination<'a> {
-    pub output: OutputRows<'a>,
-    /// Each of these chunks has its partial result in a row of `output`. With `None`, all chunks are merged.
-    pub partial_chunks: Option<Range<usize>>,
+/// A call with this many chunks also prefetches the next, with which the same thread usually continues.
+const MIN_CONTINUED_CHUNKS: usize = 4;
+
+pub enum Destination {
+    /// The results over all chunks.
+    Results,
+    /// One row for the partial result of each of these chunks.
+    Partials(Range<usize>),
+    /// One partial result, which covers the chunks before these and receives these.
+    MergedPartial(Range<usize>),
 }
 
-pub fn attend_queries(isa: Isa, pages: &KvPages, queries: &AttentionQueries, mut destination: Destination) {
+pub fn attend_queries(
+    isa: Isa,
+    pages: &KvPages,
+    queries: &AttentionQueries,
+    destination: Destination,
+    mut output: OutputRows,
+) {
     for block in split_queries(pages.shape, queries) {
         call_with_scratch(count_scratch_bytes(pages.shape, block.len().div_ceil(TILE_QUERIES)), &mut |scratch| {
-            dispatch!(isa, |simd| attend_block(simd, pages, queries, block.clone(), &mut destination, scratch))
+            dispatch!(isa, |simd| attend_block(simd, pages, queries, block.clone(), &destination, &mut output, scratch))
         });
     }
 }
@@ -62,13 +72,18 @@ fn attend_block<S: Simd>(
     pages: &KvPages,
     queries: &AttentionQueries,
     block: Range<usize>,
-    Destination { output, partial_chunks }: &mut Destination,
+    destination: &Destination,
+    output: &mut OutputRows,
     mut scratch: Scratch,
 ) {
     let (shape, last_position) = (pages.shape, queries.get_position(block.end - 1));
     let distant_chunks = 1..last_position / CHUNK_POSITIONS;
-    let chunks = partial_chunks.clone().unwrap_or(0..distant_chunks.end + 1);
-    let end_page = (last_position / PAGE_POSITIONS + 1).min(chunks.end * CHUNK_PAGES);
+    let chunks = match destination {
+        Destination::Results => 0..distant_chunks.end + 1,
+        Destination::Partials(chunks) | Destination::MergedPartial(chunks) => chunks.clone(),
+    };
+    let end_chunk = chunks.end + usize::from(chunks.len() >= MIN_CONTINUED_CHUNKS);
+    let end_page = (last_position / PAGE_POSITIONS + 1).min(end_chunk * CHUNK_PAGES);
     let needs_coarse_codes = !distant_chunks.is_empty();
     let stream = PageStream {
         kv: pages,
@@ -81,9 +96,13 @@ fn attend_block<S: Simd>(
     for (start, (row, head)) in starts.iter_mut().zip(queries.list_heads(block.clone())) {
         *start = output.get_offset(row, head * shape.value_width);
     }
-    let merged_starts = if partial_chunks.is_none() { &*starts } else { &[] };
-    for &start in merged_starts {
-        output.get_columns(0, start, shape.value_width).fill(0.0);
+    let (mut totals, mut softmaxes) = (Totals::new(), Softmaxes::zeroed());
+    let (first_field, field_count) =
+        (queries.head_count * shape.value_width + block.start * PARTIAL_FIELD_COUNT, block.len() * PARTIAL_FIELD_COUNT);
+    match destination {
+        Destination::Partials(_) => {}
+        _ if chunks.start > 0 => totals.softmaxes.read_fields(output.get_columns(0, first_field, field_count)),
+        _ => starts.iter().for_each(|&start| output.get_columns(0, start, shape.value_width).fill(0.0)),
     }
     let quantized = simd.call_compiled(
         #[inline(always)]
@@ -100,35 +119,24 @@ fn attend_block<S: Simd>(
         },
     );
     let mut chunk = Chunk::new(&stream, &mut lookahead, quantized, scratch);
-    let (mut totals, mut softmaxes) = (Totals::EMPTY, Softmaxes::zeroed());
-    for chunk_index in chunks.clone() {
+    for (row, chunk_index) in chunks.enumerate() {
         chunk.compute_weights(simd, chunk_index, &mut softmaxes);
-        let (row, factors) = if partial_chunks.is_some() {
-            let (row, column) = (
-                chunk_index - chunks.start,
-                queries.head_count * shape.value_width + block.start * PARTIAL_FIELD_COUNT,
-            );
-            let fields = output.get_columns(row, column, block.len() * PARTIAL_FIELD_COUNT).as_chunks_mut().0;
-            for (query, fields) in fields.iter_mut().enumerate() {
-                *fields = [softmaxes.maximums[query], softmaxes.weight_sums[query], softmaxes.value_scales[query]];
-            }
-            (row, None)
+        let (origin, totals) = if let Destination::Partials(_) = destination {
+            softmaxes.write_fields(output.get_columns(row, first_field, field_count));
+            (output.get_offset(row, 0), None)
         } else {
-            (0, Some(totals.add_chunk(simd, &softmaxes, block.len(), chunk_index + 1 == chunks.end)))
+            totals.add_chunk(simd, &softmaxes, block.len());
+            (0, Some(&totals))
         };
-        chunk.sum_values(simd, SumWriter { origin: output.get_offset(row, 0), output, starts, factors });
+        chunk.sum_values(simd, SumWriter { output, starts, origin, totals });
     }
-    for &start in merged_starts {
-        restore_values(simd, shape, output.get_columns(0, start, shape.value_width));
-    }
-}
-
-/// Inverts the transform that latent values have as keys, in one head's merged `result`.
-#[inline(always)]
-pub fn restore_values<S: Simd>(simd: S, shape: KvShape, result: &mut [f32]) {
-    if shape.is_latent {
-        mix_dimensions(simd, result);
-        let factor = 1.0 / get_mixing_gain(result.len()) as f32;
-        result.iter_mut().for_each(|value| *value *= factor);
+    match destination {
+        Destination::Partials(_) => {}
+        Destination::MergedPartial(_) => totals.softmaxes.write_fields(output.get_columns(0, first_field, field_count)),
+        Destination::Results => {
+            for (query, &start) in starts.iter().enumerate() {
+                totals.normalize_sums(simd, shape, query, output.get_columns(0, start, shape.value_width));
+            }
+        }
     }
 }

@@ -18,8 +18,8 @@ mod softmax;
 
 use std::ops::Range;
 
-use self::block::{Destination, attend_queries, restore_values};
-use self::merge::Totals;
+use self::block::{Destination, attend_queries};
+use self::merge::{PARTIAL_FIELD_COUNT, Totals};
 pub use self::page::store_position;
 use self::softmax::Softmaxes;
 use crate::simd::{MAX_LANES, dispatch};
@@ -39,9 +39,6 @@ const MAX_HEAD_WIDTH: usize = 1024;
 
 /// The most queries that share one pass over the pages.
 const BLOCK_QUERIES: usize = 8 * TILE_QUERIES;
-
-/// The partial result of a chunk has the sums of values of all heads, and then for each its fields of [`Softmaxes`].
-const PARTIAL_FIELD_COUNT: usize = 3;
 
 /// The widths of one KV head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,7 +119,7 @@ pub struct AttentionQueries<'a> {
 
 /// Writes head `h` of row `r` to output row `r`, columns `h * value_width..(h + 1) * value_width`.
 pub fn compute_attention(isa: Isa, pages: &KvPages<'_>, queries: &AttentionQueries<'_>, output: OutputRows<'_>) {
-    attend_queries(isa, pages, queries, Destination { output, partial_chunks: None });
+    attend_queries(isa, pages, queries, Destination::Results, output);
 }
 
 /// The partial results of one query row for `chunks`, a subrange of `0..=first_position / CHUNK_POSITIONS`, so that
@@ -134,39 +131,60 @@ pub fn compute_attention_chunks(
     chunks: Range<usize>,
     partials: &mut [f32],
 ) {
-    let chunk_length = pages.shape.get_partial_length(queries.head_count);
-    assert_eq!(queries.row_count, 1, "partial results are defined for one query row");
-    assert!(chunks.end <= queries.first_position / CHUNK_POSITIONS + 1, "chunks {chunks:?} exceed the query position");
-    assert_eq!(partials.len(), chunks.len() * chunk_length, "partials has the wrong length");
-    let output = OutputRows::new(partials, chunk_length);
-    attend_queries(isa, pages, queries, Destination { output, partial_chunks: Some(chunks) });
+    let output = select_partials(pages.shape, queries, &chunks, partials, chunks.len());
+    attend_queries(isa, pages, queries, Destination::Partials(chunks), output);
 }
 
-/// Merges the partial results of all chunks, in order, into the bits that `compute_attention` gives. `output` has
-/// `value_width` elements for each head.
-pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[f32], output: &mut [f32]) {
-    let (sum_count, chunk_length) = (output.len(), shape.get_partial_length(output.len() / shape.value_width));
-    let chunk_count = partials.len() / chunk_length;
-    assert!(chunk_count > 0 && partials.len().is_multiple_of(chunk_length), "partials has the wrong length");
+/// `compute_attention_chunks` with less memory traffic: merges `chunks` into one `partial`, in which earlier calls
+/// have merged all earlier chunks.
+pub fn accumulate_attention_chunks(
+    isa: Isa,
+    pages: &KvPages<'_>,
+    queries: &AttentionQueries<'_>,
+    chunks: Range<usize>,
+    partial: &mut [f32],
+) {
+    let output = select_partials(pages.shape, queries, &chunks, partial, 1);
+    attend_queries(isa, pages, queries, Destination::MergedPartial(chunks), output);
+}
+
+fn select_partials<'a>(
+    shape: KvShape,
+    queries: &AttentionQueries,
+    chunks: &Range<usize>,
+    partials: &'a mut [f32],
+    partial_count: usize,
+) -> OutputRows<'a> {
+    let partial_length = shape.get_partial_length(queries.head_count);
+    assert_eq!(queries.row_count, 1, "partial results are defined for one query row");
+    assert!(chunks.end <= queries.first_position / CHUNK_POSITIONS + 1, "chunks {chunks:?} exceed the query position");
+    assert_eq!(partials.len(), partial_count * partial_length, "partials has the wrong length");
+    OutputRows::new(partials, partial_length)
+}
+
+/// Merges the partial results in `partials`, which cover all chunks in order, into the bits that `compute_attention`
+/// gives. `output` has `value_width` elements for each head.
+pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[&[f32]], output: &mut [f32]) {
+    let (sum_count, partial_length) = (output.len(), shape.get_partial_length(output.len() / shape.value_width));
+    assert!(partials.iter().all(|run| run.len().is_multiple_of(partial_length)), "partials has the wrong length");
     dispatch!(isa, |simd| {
         output.fill(0.0);
         for (block_index, output) in output.chunks_mut(BLOCK_QUERIES * shape.value_width).enumerate() {
             let (first_head, head_count) = (block_index * BLOCK_QUERIES, output.len() / shape.value_width);
-            let (mut totals, mut softmaxes): (_, Softmaxes) = (Totals::EMPTY, bytemuck::Zeroable::zeroed());
-            for (chunk_index, partial) in partials.chunks_exact(chunk_length).enumerate() {
-                let fields = &partial[sum_count..].as_chunks::<PARTIAL_FIELD_COUNT>().0[first_head..][..head_count];
-                for (head, &fields) in fields.iter().enumerate() {
-                    [softmaxes.maximums[head], softmaxes.weight_sums[head], softmaxes.value_scales[head]] = fields;
-                }
-                let factors = totals.add_chunk(simd, &softmaxes, head_count, chunk_index + 1 == chunk_count);
+            let (mut totals, mut softmaxes): (_, Softmaxes) = (Totals::new(), bytemuck::Zeroable::zeroed());
+            for partial in partials.iter().flat_map(|run| run.chunks_exact(partial_length)) {
+                softmaxes.read_fields(
+                    &partial[sum_count + first_head * PARTIAL_FIELD_COUNT..][..head_count * PARTIAL_FIELD_COUNT],
+                );
+                totals.add_chunk(simd, &softmaxes, head_count);
                 let sums = partial[first_head * shape.value_width..].chunks_exact(shape.value_width);
                 for (head, (total_sums, sums)) in output.chunks_exact_mut(shape.value_width).zip(sums).enumerate() {
-                    factors.merge_sums(simd, head, total_sums, sums);
+                    totals.merge_sums(simd, head, total_sums, sums);
                 }
             }
-        }
-        for head in output.chunks_exact_mut(shape.value_width) {
-            restore_values(simd, shape, head);
+            for (head, sums) in output.chunks_exact_mut(shape.value_width).enumerate() {
+                totals.normalize_sums(simd, shape, head, sums);
+            }
         }
     })
 }

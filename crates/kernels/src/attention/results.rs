@@ -1,7 +1,7 @@
 //! Stores the results of the two products of attention as they leave the registers.
 
 use super::BLOCK_QUERIES;
-use super::merge::MergeFactors;
+use super::merge::Totals;
 use super::products::{ResultWriter, Tile};
 use super::softmax::ChunkValues;
 use crate::OutputRows;
@@ -62,7 +62,7 @@ pub struct SumWriter<'a, 'b> {
     pub starts: &'a [usize],
     pub origin: usize,
     /// Merges the sums into those in `output`. Otherwise they replace them.
-    pub factors: Option<&'a MergeFactors>,
+    pub totals: Option<&'a Totals>,
 }
 
 impl<S: Simd> ResultWriter<S> for SumWriter<'_, '_> {
@@ -74,7 +74,7 @@ impl<S: Simd> ResultWriter<S> for SumWriter<'_, '_> {
         results: [[S::Floats; VECTORS]; ROWS],
     ) {
         let (starts, origin) = (&self.starts[first_row..][..ROWS], self.origin + first_column);
-        let Some(factors) = self.factors else {
+        let Some(totals) = self.totals else {
             return unroll_eight!(|row| {
                 if row < ROWS {
                     let sums = self.output.get_columns(0, origin + starts[row], VECTORS * S::LANES);
@@ -86,7 +86,7 @@ impl<S: Simd> ResultWriter<S> for SumWriter<'_, '_> {
         unroll_eight!(|row| {
             if row < ROWS {
                 let sums = self.output.get_columns(0, origin + starts[row], VECTORS * S::LANES);
-                factors.merge_sums(simd, first_row + row, sums, bytemuck::cast_slice(&results[row]));
+                totals.merge_sums(simd, first_row + row, sums, bytemuck::cast_slice(&results[row]));
             }
         });
     }

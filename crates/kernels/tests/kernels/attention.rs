@@ -212,9 +212,18 @@ proptest! {
             compute_attention_chunks(isa, &cache.get_pages(), &queries, other_chunks, other_partials);
             compute_attention_chunks(isa, &cache.get_pages(), &queries, 0..1, first_partial);
             let mut merged = vec![f32::NAN; heads.len() * widths.1];
-            merge_attention_chunks(isa, sequence.shape, &partials, &mut merged);
+            merge_attention_chunks(isa, sequence.shape, &[&partials], &mut merged);
             let expected = &expected[(row * head_count + heads.start) * widths.1..][..merged.len()];
             prop_assert_eq!(get_bits(&merged), get_bits(expected), "{}", isa);
+
+            // Each prefix of the chunks, accumulated in runs of up to two.
+            let (chunk_count, mut prefix) = (partials.len() / partial_length, vec![f32::NAN; partial_length]);
+            for start in (0..chunk_count).step_by(2) {
+                let end = chunk_count.min(start + 2);
+                accumulate_attention_chunks(isa, &cache.get_pages(), &queries, start..end, &mut prefix);
+                merge_attention_chunks(isa, sequence.shape, &[&prefix, &partials[end * partial_length..]], &mut merged);
+                prop_assert_eq!(get_bits(&merged), get_bits(expected), "{}", isa);
+            }
         }
     }
 }
