@@ -119,8 +119,9 @@ impl<'a> Chunk<'a> {
         let (shape, query_count) = (self.stream.kv.shape, self.block.queries.len());
         (self.first_position, self.is_distant) = (index * CHUNK_POSITIONS, self.stream.distant_chunks.contains(&index));
         self.page_count = self.stream.list_pages(index).len();
-        let page_bytes = PAGE_POSITIONS * (shape.key_width + shape.value_width) * if self.is_distant { 1 } else { 2 };
-        let step_count = self.page_count * count_product_steps::<S>(query_count, page_bytes) + query_count;
+        let page_codes = PAGE_POSITIONS * (shape.key_width + shape.value_width);
+        let step_count =
+            self.page_count * count_product_steps::<S>(query_count, page_codes, !self.is_distant) + query_count;
         self.lookahead.start_chunk(self.stream, index, step_count);
         for (slot, page) in self.stream.list_pages(index).enumerate() {
             self.pages[slot] = page;

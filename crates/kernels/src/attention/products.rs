@@ -31,7 +31,7 @@ pub struct Tile {
 pub trait Operands<S: Simd> {
     /// Whether the codes have 16 bits, with which a vector of columns takes two sums.
     const IS_PRECISE: bool;
-    const VECTOR_COUNT: usize = count_row_sums::<S>() / if Self::IS_PRECISE { 2 } else { 1 };
+    const VECTOR_COUNT: usize = count_tile_vectors::<S>(Self::IS_PRECISE);
     /// Whether `count_columns` can be below `PANEL_WIDTH`.
     const HAS_NARROW_PANELS: bool = false;
 
@@ -62,15 +62,19 @@ pub trait ResultWriter<S: Simd> {
     );
 }
 
-/// The sums in a row of a register tile. 24 fit 32 registers; AVX2 has 16 registers, and NEON needs two for each sum.
-const fn count_row_sums<S: Simd>() -> usize {
-    if S::LANES == MAX_LANES { 4 } else { 2 }
+/// The vectors of columns in a register tile. 24 sums fit 32 registers; AVX2 has 16 registers, and NEON needs two for
+/// each sum.
+const fn count_tile_vectors<S: Simd>(is_precise: bool) -> usize {
+    if S::HAS_NARROW_PRODUCTS && !is_precise {
+        return PANEL_WIDTH / S::LANES;
+    }
+    (if S::LANES == MAX_LANES { 4 } else { 2 }) / if is_precise { 2 } else { 1 }
 }
 
-/// The steps in which `row_count` rows are multiplied with `byte_count` bytes of panels.
+/// The steps in which `row_count` rows are multiplied with `code_count` codes of panels.
 #[inline(always)]
-pub fn count_product_steps<S: Simd>(row_count: usize, byte_count: usize) -> usize {
-    row_count.div_ceil(REGISTER_TILE_ROWS) * byte_count / (STEP_CODES * count_row_sums::<S>() * S::LANES)
+pub fn count_product_steps<S: Simd>(row_count: usize, code_count: usize, is_precise: bool) -> usize {
+    row_count.div_ceil(REGISTER_TILE_ROWS) * code_count / (STEP_CODES * count_tile_vectors::<S>(is_precise) * S::LANES)
 }
 
 #[inline(always)]
@@ -91,6 +95,8 @@ pub fn compute_products<S: Simd, O: Operands<S>>(
         with_constant_rows!(tile_rows, |ROWS| {
             if const { O::HAS_NARROW_PANELS } && operands.count_columns() < PANEL_WIDTH {
                 compute_rows::<S, ROWS, 1, false>(simd, run, operands, writer, lookahead)
+            } else if const { O::VECTOR_COUNT == 8 } {
+                compute_rows::<S, ROWS, 8, true>(simd, run, operands, writer, lookahead)
             } else if const { O::VECTOR_COUNT == 4 } {
                 compute_rows::<S, ROWS, 4, true>(simd, run, operands, writer, lookahead)
             } else if const { O::VECTOR_COUNT == 2 } {
@@ -158,36 +164,45 @@ impl Tile {
         sums: &mut [[S::Words; VECTORS]; ROWS],
     ) {
         let order_factors = |left, right| if is_left_unsigned { [left, right] } else { [right, left] };
-        let mut right = [[S::Words::zeroed(); STEP_LINES]; VECTORS];
-        unroll_eight!(|line| {
-            if line < STEP_LINES {
-                for vector in 0..VECTORS {
-                    right[vector][line] = self.load_words::<S>(lines, line, vector);
-                }
-                for row in 0..if S::HAS_NARROW_PRODUCTS { 0 } else { ROWS } {
-                    let left = simd.splat_word(get_left(row).0[line]);
+        if !S::HAS_NARROW_PRODUCTS {
+            return unroll_eight!(|line| {
+                if line < STEP_LINES {
+                    let mut right = [S::Words::zeroed(); VECTORS];
                     for vector in 0..VECTORS {
-                        let [unsigned, signed] = order_factors(left, right[vector][line]);
-                        sums[row][vector] = simd.add_byte_products(sums[row][vector], unsigned, signed);
+                        right[vector] = self.load_words::<S>(lines, line, vector);
                     }
+                    for row in 0..ROWS {
+                        let left = simd.splat_word(get_left(row).0[line]);
+                        for vector in 0..VECTORS {
+                            let [unsigned, signed] = order_factors(left, right[vector]);
+                            sums[row][vector] = simd.add_byte_products(sums[row][vector], unsigned, signed);
+                        }
+                    }
+                }
+            });
+        }
+        // All lines of two vectors take half of the registers, so the sums stay in memory.
+        let vector_count = VECTORS.min(2);
+        for first_vector in (0..VECTORS).step_by(vector_count) {
+            // Keeps the compiler from copying all broadcast words to the stack.
+            std::hint::black_box(&mut *sums);
+            let mut right = [[S::Words::zeroed(); STEP_LINES]; 2];
+            for line in 0..STEP_LINES {
+                for vector in 0..vector_count {
+                    right[vector][line] = self.load_words::<S>(lines, line, first_vector + vector);
                 }
             }
-        });
-        if S::HAS_NARROW_PRODUCTS {
-            // The right operand takes half of the registers, so the sums stay in memory.
-            let sums = std::hint::black_box(sums);
             for row in 0..ROWS {
                 let (words, start) = get_left(row);
-                let mut factors = [[[S::Words::zeroed(); 2]; STEP_LINES]; VECTORS];
+                let mut factors = [[[S::Words::zeroed(); 2]; STEP_LINES]; 2];
                 for line in 0..STEP_LINES {
-                    let left = simd.load_splat_word(words[line]);
-                    for vector in 0..VECTORS {
-                        factors[vector][line] = order_factors(left, right[vector][line]);
+                    for vector in 0..vector_count {
+                        factors[vector][line] = order_factors(simd.splat_word(words[line]), right[vector][line]);
                     }
                 }
-                for vector in 0..VECTORS {
-                    sums[row][vector] =
-                        simd.add_narrow_products(sums[row][vector], simd.splat_word(start), factors[vector]);
+                for vector in 0..vector_count {
+                    let sum = &mut sums[row][first_vector + vector];
+                    *sum = simd.add_narrow_products(*sum, simd.splat_word(start), factors[vector]);
                 }
             }
         }
