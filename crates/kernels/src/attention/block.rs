@@ -91,7 +91,8 @@ fn attend_block<S: Simd>(
         pages: chunks.start * CHUNK_PAGES..end_page,
         distant_chunks,
     };
-    let mut lookahead = Lookahead::start_stream(&stream);
+    let is_continued = matches!(destination, Destination::MergedPartial(_)) && chunks.start > 0;
+    let mut lookahead = Lookahead::start_stream(&stream, is_continued && end_chunk > chunks.end);
     let starts = scratch.take_slice::<usize>(block.len());
     for (start, (row, head)) in starts.iter_mut().zip(queries.list_heads(block.clone())) {
         *start = output.get_offset(row, head * shape.value_width);

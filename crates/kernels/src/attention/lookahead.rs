@@ -9,8 +9,11 @@ use crate::prefetch::{CACHE_LINE_BYTES, prefetch_lines};
 /// Prefetched at a time. It divides every section of a page.
 const UNIT_BYTES: usize = 4 * CACHE_LINE_BYTES;
 
-/// About what memory delivers while one query is quantized.
-const QUERY_BYTES: isize = 1536;
+/// Prefetched at once at the start. A longer burst is slower.
+const START_BYTES: isize = 4096;
+
+/// About what memory delivers during one step of quantizing a query.
+const QUERY_BYTES: isize = 768;
 
 /// Four for each page of the first chunk, and two for each page of the next.
 const MAX_REGION_COUNT: usize = 6 * CHUNK_PAGES;
@@ -53,17 +56,20 @@ pub struct Lookahead {
 }
 
 impl Lookahead {
-    /// Queues the first chunk. It is needed at once, and so is prefetched in reading order.
+    /// Queues the first chunk, unless it `is_prefetched`. It is needed at once, and so is prefetched in reading order.
     #[inline(always)]
-    pub fn start_stream(stream: &PageStream) -> Self {
+    pub fn start_stream(stream: &PageStream, is_prefetched: bool) -> Self {
         let (shape, chunk) = (stream.kv.shape, stream.pages.start / CHUNK_PAGES);
         let mut lookahead = Lookahead {
             region: 0..0,
             step_bytes: QUERY_BYTES,
-            due_bytes: 0,
+            due_bytes: START_BYTES,
             queued: 0..0,
             regions: Default::default(),
         };
+        if is_prefetched {
+            return lookahead;
+        }
         for page in stream.list_pages(chunk) {
             prefetch_lines(page.main.as_ptr(), 0..SCALE_BYTES / CACHE_LINE_BYTES);
         }
@@ -77,6 +83,7 @@ impl Lookahead {
                 }
             }
         }
+        lookahead.prefetch_step();
         lookahead
     }
 
@@ -101,6 +108,8 @@ impl Lookahead {
         }
         let byte_count =
             self.regions[self.queued.clone()].iter().fold(self.region.len(), |sum, region| sum + region.len());
+        // Chunk 0 is read while it is prefetched, so prefetching has to gain a lead.
+        let step_count = if index == 0 { step_count - step_count / 3 } else { step_count };
         (self.step_bytes, self.due_bytes) = (byte_count.div_ceil(step_count) as isize, 0);
     }
 

@@ -82,7 +82,7 @@ impl Totals {
     pub fn normalize_sums<S: Simd>(&self, simd: S, shape: KvShape, query: usize, sums: &mut [f32]) {
         let mut factor = 1.0 / self.softmaxes.weight_sums[query];
         if shape.is_latent {
-            mix_dimensions(simd, sums);
+            mix_dimensions(simd, sums, shape.value_width);
             factor /= get_mixing_gain(sums.len()) as f32;
         }
         // The addition clears the sign of a zero, which merging a partial result again does not preserve.

@@ -128,7 +128,7 @@ pub fn store_position(isa: Isa, shape: KvShape, memory: &mut [u8], index: usize,
         let mut floats = [MaybeUninit::uninit(); MAX_HEAD_WIDTH];
         for (dimensions, section) in shape.list_key_parts().zip(KEY_SCALES..) {
             let mixed = floats[..dimensions.len()].write_copy_of_slice(&key[dimensions.clone()]);
-            mix_dimensions(simd, mixed);
+            mix_dimensions(simd, mixed, dimensions.len());
             let scale = choose_key_scale(mixed);
             let (codes, residuals) = quantize_with_residuals(mixed, scale, KEY_OFFSET, &mut bytes);
             store_scale(main, section, scale);

@@ -54,7 +54,7 @@ pub fn choose_key_scale(values: &[f32]) -> f32 {
 pub fn choose_precise_query_scale(values: &[f32]) -> f32 {
     let max_key_norm = (MAX_KEY_RMS + 1.0) * RESIDUAL_STEPS * (values.len() as f32 / 2.0).sqrt();
     let code_norm = 0.99 * (i32::MAX as f32 / max_key_norm).min(i16::MAX.into());
-    round_scale_up(measure_norms(values).1 / code_norm)
+    round_scale_up(measure_norms(values).1 * (1.0 / code_norm))
 }
 
 /// The scale of a query's 8-bit codes. It also bounds the sums of adjacent pairs, for `Simd::add_byte_products`.
@@ -95,10 +95,10 @@ pub fn get_mixing_gain(width: usize) -> usize {
     1 << width.trailing_zeros()
 }
 
-/// A Hadamard transform of blocks of `get_mixing_gain` values. It spreads an outlier over its block, so that one scale
-/// suits all dimensions.
+/// A Hadamard transform of blocks of `get_mixing_gain(width)` values. It spreads an outlier over its block, so that one
+/// scale suits all dimensions.
 #[inline(always)]
-pub fn mix_dimensions<S: Simd>(simd: S, values: &mut [f32]) {
+pub fn mix_dimensions<S: Simd>(simd: S, values: &mut [f32], width: usize) {
     for lanes in values.chunks_exact_mut(S::LANES) {
         let mut vector = simd.load_floats(lanes);
         for level in 0..S::LANES.ilog2() {
@@ -107,14 +107,14 @@ pub fn mix_dimensions<S: Simd>(simd: S, values: &mut [f32]) {
         }
         simd.store_floats(vector, lanes);
     }
-    for level in S::LANES.ilog2()..get_mixing_gain(values.len()).ilog2() {
-        for block in values.chunks_exact_mut(2 << level) {
-            let (low, high) = block.split_at_mut(1 << level);
-            for (low, high) in low.chunks_exact_mut(S::LANES).zip(high.chunks_exact_mut(S::LANES)) {
-                let (first, second) = (simd.load_floats(low), simd.load_floats(high));
-                simd.store_floats(simd.add_floats(first, second), low);
-                simd.store_floats(simd.subtract_floats(first, second), high);
-            }
+    for level in S::LANES.ilog2()..get_mixing_gain(width).ilog2() {
+        let (vector_count, distance) = (values.len() / S::LANES, (1 << level) / S::LANES);
+        for pair in 0..vector_count / 2 {
+            let low = (pair + (pair & !(distance - 1))) * S::LANES;
+            let high = low + distance * S::LANES;
+            let (first, second) = (simd.load_floats(&values[low..]), simd.load_floats(&values[high..]));
+            simd.store_floats(simd.add_floats(first, second), &mut values[low..]);
+            simd.store_floats(simd.subtract_floats(first, second), &mut values[high..]);
         }
     }
 }

@@ -7,10 +7,10 @@ use bytemuck::Pod;
 use crate::prefetch::CACHE_LINE_BYTES;
 use crate::tiling::{Aligned, zero_prefix};
 
-pub const MAX_SCRATCH_BYTES: usize = 256 << 10;
+pub const MAX_SCRATCH_BYTES: usize = 288 << 10;
 
 /// A function touches every memory page of its stack frame, which a short decode cannot amortize.
-const SMALL_SCRATCH_BYTES: usize = 32 << 10;
+const SMALL_SCRATCH_BYTES: usize = 40 << 10;
 
 /// Covers the padding of all slices to whole cache lines.
 const PADDING_BYTES: usize = 1024;
