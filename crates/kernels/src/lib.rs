@@ -15,7 +15,6 @@ mod block_format;
 mod codebook_format;
 mod elementwise;
 mod input;
-mod interleaving;
 mod isa;
 mod math;
 mod matrix;
@@ -36,7 +35,6 @@ pub use elementwise::{
     add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum, normalize_heads,
 };
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};
-pub use interleaving::{run_interleaved, run_suspendable};
 pub use isa::{Isa, IsaError};
 pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};
 pub use output::OutputRows;

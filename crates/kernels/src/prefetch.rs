@@ -90,15 +90,3 @@ pub fn prefetch_for_writing(address: *const f32) {
         std::arch::asm!("prfm pstl1keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags));
     }
 }
-
-/// Prefetches into the second-level cache.
-#[inline(always)]
-pub fn prefetch_for_later(address: usize) {
-    // SAFETY: a prefetch never faults and changes no architectural state.
-    unsafe {
-        #[cfg(target_arch = "x86_64")]
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(std::ptr::without_provenance(address));
-        #[cfg(target_arch = "aarch64")]
-        std::arch::asm!("prfm pldl2keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags));
-    }
-}

@@ -56,7 +56,6 @@ impl ComputePool {
     pub fn run_background_tasks(&mut self, duration: Duration) {
         let (start_time, pass_count) = (Instant::now(), self.count_background_passes());
         self.store_reserved_count(0);
-        while super::interleaving::resume_suspended_task() {}
         while pass_count > 0 && self.count_background_passes() == pass_count {
             let phase = &self.shared.background;
             phase.run_tasks(0, || start_time.elapsed() >= duration);

@@ -5,7 +5,6 @@
 //! for tasks and never for threads, so a worker that is parked or preempted between tasks delays nothing.
 
 mod background;
-mod interleaving;
 mod lookahead;
 mod phase;
 mod queue;
@@ -55,7 +54,6 @@ struct SharedState {
     lookaheads: Box<[CachePadded<Lookahead>]>,
     work_signal: CachePadded<Signal>,
     spin_nanoseconds: AtomicU64,
-    is_interleaving: AtomicBool,
     is_stopping: AtomicBool,
 }
 
@@ -86,7 +84,6 @@ impl ComputePool {
             lookaheads: (0..thread_count).map(|_| CachePadded::default()).collect(),
             work_signal: CachePadded::default(),
             spin_nanoseconds: AtomicU64::new(DEFAULT_SPIN_DURATION.as_nanos() as u64),
-            is_interleaving: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         });
         let mut pool = Self::from_shared_state(shared, isa);
@@ -116,11 +113,6 @@ impl ComputePool {
 
     pub fn get_isa(&self) -> Isa {
         self.isa
-    }
-
-    /// Whether foreground matrix products run background tasks while their weights arrive.
-    pub fn set_interleaving(&self, is_enabled: bool) {
-        self.shared.is_interleaving.store(is_enabled, Ordering::Relaxed);
     }
 
     /// Sets how long a worker without a task spins before it parks.
@@ -166,13 +158,13 @@ impl ComputePool {
     /// Like `run_tasks`, but even in a background pass the caller's thread does nothing else meanwhile.
     pub(crate) fn run_exclusive_tasks(&mut self, task_count: usize, function: &TaskFunction<'_>) {
         if self.phase_thread_count == 1 || task_count <= 1 {
-            return self.shared.run_foreground_tasks(0, || (0..task_count).for_each(function));
+            return (0..task_count).for_each(function);
         }
         let phase = &self.shared.foreground;
         // SAFETY: only the caller's thread gets here, and this call neither returns nor unwinds while a task is pending.
         unsafe { phase.assign_tasks(task_count, self.phase_thread_count, function) };
         self.wake_workers();
-        self.shared.run_foreground_tasks(0, || phase.run_tasks(0, || false));
+        phase.run_tasks(0, || false);
         self.cursor.load_ranges(&self.shared.lookaheads[0]);
         while !phase.completion_signal.wait_until(CALLER_SPIN_DURATION, &mut self.cursor, || phase.is_complete()) {}
     }
@@ -197,7 +189,7 @@ impl SharedState {
         Duration::from_nanos(self.spin_nanoseconds.load(Ordering::Relaxed))
     }
 
-    fn run_worker(self: &Arc<Self>, worker_index: usize) {
+    fn run_worker(&self, worker_index: usize) {
         let is_stopping = || self.is_stopping.load(Ordering::Acquire);
         let mut cursor = LookaheadCursor::default();
         let has_foreground_tasks = || self.foreground.has_assigned_tasks(worker_index);
@@ -205,10 +197,8 @@ impl SharedState {
         let has_background_tasks = || !is_reserved() && self.background.has_unclaimed_tasks();
         while !is_stopping() {
             if has_foreground_tasks() {
-                self.run_foreground_tasks(worker_index, || self.foreground.run_tasks(worker_index, || false));
+                self.foreground.run_tasks(worker_index, || false);
                 cursor.load_ranges(&self.lookaheads[worker_index]);
-            } else if interleaving::resume_suspended_task() {
-                continue;
             } else if has_background_tasks() {
                 self.background.run_tasks(worker_index, || is_reserved() || has_foreground_tasks());
             }

@@ -115,7 +115,6 @@ impl Lookahead {
 
     #[inline(always)]
     pub fn prefetch_step(&mut self) {
-        crate::interleaving::prefetch_awaited_weights();
         self.due_bytes += self.step_bytes;
         while self.due_bytes > 0 {
             if self.region.is_empty() {

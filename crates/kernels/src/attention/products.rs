@@ -92,7 +92,6 @@ pub fn compute_products<S: Simd, O: Operands<S>>(
         let run_tile_count = rows.end - first_row - tile_count * (tile_rows - 1);
         let run = (first_row, run_tile_count);
         (first_row, tile_count) = (first_row + run_tile_count * tile_rows, tile_count - run_tile_count);
-        crate::interleaving::poll_suspension();
         with_constant_rows!(tile_rows, |ROWS| {
             if const { O::HAS_NARROW_PANELS } && operands.count_columns() < PANEL_WIDTH {
                 compute_rows::<S, ROWS, 1, false>(simd, run, operands, writer, lookahead)

@@ -107,7 +107,6 @@ fn multiply_groups<S: Simd, const TYPE: u32>(
             let sums = zero_prefix(&mut sum_buffer.0, pass.len());
             for (strip_index, blocks) in group.bytes.chunks(strips.byte_count).enumerate() {
                 let segment_count = (strips.unpack)(simd, blocks, &mut unpacked);
-                crate::interleaving::poll_suspension();
                 let segments = &unpacked[..segment_count];
                 let strip = Strip { segments, first_segment: strip_index * STRIP_SEGMENTS };
                 for tile in split_evenly(pass.len(), row_limit) {

@@ -116,14 +116,7 @@ pub fn multiply_matrix(
     output: OutputRows<'_>,
 ) {
     assert!(groups.end <= shape.get_group_count(), "groups {groups:?} exceed row_count {}", shape.row_count);
-    let weights = &packed[groups.start * shape.group_bytes..][..groups.len() * shape.group_bytes];
-    crate::interleaving::wait_for_weights(weights, || {
-        compute_product(isa, Product { shape, packed, groups, output }, input)
-    });
-}
-
-fn compute_product(isa: Isa, mut product: Product, input: MatrixInput) {
-    let shape = product.shape;
+    let mut product = Product { shape, packed, groups, output };
     with_constant_type!(shape.tensor_type, |TYPE|
         float: {
             let rows = InputRows::new(input.values, shape.column_count, input.row_indices);

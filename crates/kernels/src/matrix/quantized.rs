@@ -171,7 +171,6 @@ fn add_products<S: Simd, W: Segment<S>, const TYPE: u32, const ROWS: usize, cons
         }
     });
     prefetcher.advance_bytes(slice_bytes);
-    crate::interleaving::prefetch_awaited_weights();
 }
 
 /// Scales the dot product of `part`, and adds it to the `term` of the parts before it.

@@ -52,7 +52,6 @@ impl<'a> Product<'a, '_> {
                         || compute_tile::<S, K, ROWS>(simd, &mut group, &inputs, tile.start, &mut self.output),
                     )
                 });
-                crate::interleaving::poll_suspension();
             }
         }
     }
