@@ -89,7 +89,7 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
         }
         let is_pausing = throttle.pause_for_owner();
         let is_idle = !executors.values().any(|executor| executor.has_work());
-        let mut first_command = None;
+        let (mut first_command, idle_start) = (None, is_idle.then(Instant::now));
         if is_idle {
             *step_started_at.lock() = None;
             let Some(command) = wait_for_command(&mut pool, commands) else { return };
@@ -105,7 +105,9 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
                     executors.get_mut(&id).into_iter().for_each(|e| e.reset_sessions(&mut pool, fence))
                 }
                 Command::Submit(id, submission) => {
-                    let wake_time = if is_idle { submission.received_at.elapsed() } else { Duration::ZERO };
+                    // Work that arrived during the previous step was queueing until its end.
+                    let wake_time =
+                        idle_start.map_or(Duration::ZERO, |time| time.max(submission.received_at).elapsed());
                     if let Some(executor) = executors.get_mut(&id) {
                         executor.accept_work(&mut pool, submission, wake_time);
                     }
