@@ -25,6 +25,13 @@ use tokio_util::time::{DelayQueue, delay_queue::Key};
 /// Frames whose pieces are collected at one time.
 const MAX_ASSEMBLY_COUNT: usize = 64;
 
+/// A loss of a percent takes many pings to show, but keeps a probe below this rate.
+const LOSSLESS_BITS_PER_SECOND: u64 = 300_000_000;
+
+fn may_lose_packets(link: LinkEstimate) -> bool {
+    !link.is_wired() && (link.loss_per_million > 0 || link.bits_per_second < LOSSLESS_BITS_PER_SECOND)
+}
+
 /// The current estimate of the path from this node to another.
 pub type HopEstimator = Arc<dyn Fn(NodeId) -> Option<LinkEstimate> + Send + Sync>;
 
@@ -67,7 +74,7 @@ pub struct RelaySender {
 }
 
 impl RelaySender {
-    /// Sends `frame` to the stage at `address` on `node`: through `fallback` if the hop is wired or datagrams fail.
+    /// Sends `frame` to the stage at `address` on `node`: through `fallback` if the hop is lossless or datagrams fail.
     pub fn send_frame(
         &self,
         node: NodeId,
@@ -75,7 +82,7 @@ impl RelaySender {
         frame: Frame,
         fallback: &mpsc::UnboundedSender<Frame>,
     ) {
-        match (self.estimate_hop)(node).filter(|link| !link.is_wired()) {
+        match (self.estimate_hop)(node).filter(|&link| may_lose_packets(link)) {
             Some(link) => {
                 let timeout = 2 * Duration::from_micros(link.round_trip_microseconds.into());
                 _ = self.frames.send(OutgoingFrame { node, address, frame, timeout, fallback: fallback.clone() });
