@@ -11,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from client import record_request
 from traffic import SCHEMA
 
-# An observer notices an outage up to this long after a request does.
-OBSERVATION_DELAY_SECONDS = 3
+# An observer may notice an outage this late, and a started process may take this long to listen.
+OUTAGE_MARGIN_SECONDS = 3
 LENGTH_REASONS = ("length", "incomplete", "max_tokens")
 
 
@@ -25,7 +25,9 @@ def has_output(record):
 
 
 def has_overlap(record, interval, margin=0):
-    return interval["start_time"] - margin <= record["end_time"] and record["start_time"] <= interval["end_time"]
+    return (
+        interval["start_time"] - margin <= record["end_time"] and record["start_time"] <= interval["end_time"] + margin
+    )
 
 
 def check_plans(events):
@@ -69,7 +71,7 @@ def check_outcomes(events):
         if outcome in ("completed", "cancelled"):
             continue
         outages = (outage for outage in events["outage"] + events["halt"] if record["node"] in outage["nodes"])
-        was_node_down = any(has_overlap(record, outage, OBSERVATION_DELAY_SECONDS) for outage in outages)
+        was_node_down = any(has_overlap(record, outage, OUTAGE_MARGIN_SECONDS) for outage in outages)
         is_explicit = error.get("retryable") or outcome in ("unreachable", "broken", "timeout") and was_node_down
         if not is_explicit or events["fault"] and not any(has_overlap(record, fault) for fault in faults):
             yield f"{describe_request(record)} ended with {outcome} {error}"
@@ -83,7 +85,8 @@ def check_cache(events):
     for scope, records in scopes.items():
         for record in (record for record in records if "cached_tokens" in record):
             low, high = record.get("expected_cached_tokens", [0, record["token_counts"][0]])
-            if scope:
+            # An interrupted prefill finds its own pages, and only a stream reports interruptions.
+            if scope and record["body"]["stream"] and all(reason == "reading-pages" for reason, _ in record["waits"]):
                 others = (
                     other for other in records if other is not record and other["start_time"] < record["end_time"]
                 )
