@@ -50,6 +50,8 @@ pub(crate) struct Load {
     pub row_seconds: f64,
     /// Paid for each output token's share of the prompts.
     pub prompt_seconds: f64,
+    /// `prompt_seconds` over the number of other sessions, which adds a session's own prompts to theirs.
+    pub own_prompt_seconds: f64,
     /// The part of `prompt_seconds` for chunks that other stages can work beside.
     pub parallel_seconds: f64,
     /// The node's share of the layers.
@@ -76,7 +78,10 @@ impl Load {
         let exclusive_seconds = self.row_seconds + (1.0 - self.layer_fraction) * self.unshared_seconds;
         let row_busy_fraction = arrival_rate * exclusive_seconds * decode_stretch;
         // Chunks leave a stage evenly spaced, so the stages of a chain have one queue between them and not one each.
-        let queue_seconds = self.prompt_seconds * (compute_queue_factor(prompt_busy_fraction) - 1.0);
+        // A stage's share of it must still keep all sessions together within the stage's capacity.
+        let own_busy_fraction = (1.0 - self.layer_fraction) * arrival_rate * self.own_prompt_seconds * prompt_stretch;
+        let queue_seconds =
+            self.prompt_seconds * (compute_queue_factor(prompt_busy_fraction + own_busy_fraction) - 1.0);
         let serial_seconds = self.prompt_seconds - self.parallel_seconds;
         // Decode rows take nearly equal times, which halves their wait.
         decode_seconds * decode_stretch * (1.0 + compute_queue_factor(row_busy_fraction)) / 2.0
@@ -90,6 +95,7 @@ impl Load {
             unshared_seconds: operation(self.unshared_seconds, other.unshared_seconds),
             row_seconds: operation(self.row_seconds, other.row_seconds),
             prompt_seconds: operation(self.prompt_seconds, other.prompt_seconds),
+            own_prompt_seconds: operation(self.own_prompt_seconds, other.own_prompt_seconds),
             parallel_seconds: operation(self.parallel_seconds, other.parallel_seconds),
             layer_fraction: operation(self.layer_fraction, other.layer_fraction),
             joining_row_count: self.joining_row_count.max(other.joining_row_count),
@@ -299,6 +305,7 @@ impl<'a> CostModel<'a> {
             unshared_seconds: if self.profile.expert_count > 0 { batch_seconds / self.decode.row_count } else { 0.0 },
             row_seconds: row_seconds + attention_seconds,
             prompt_seconds,
+            own_prompt_seconds: prompt_seconds / f64::from(self.session_count.max(2) - 1),
             parallel_seconds: self.parallel_fraction * prompt_seconds,
             layer_fraction: 0.0,
             joining_row_count: self.decode.row_count - 1.0,

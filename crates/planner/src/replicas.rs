@@ -60,7 +60,7 @@ fn search_most_tokens<'a>(context: &Context<'a>, hosts: &[Host<'a>], slot_count:
         search_hosts(&|id| get_rate(id) / 2 > slowest_rate)
     };
     let mut candidates = Vec::from_iter(std::iter::successors(search_hosts(&|_| true), search_faster_links));
-    if list_nodes(candidates.first()?).any(|id| context.is_expected_to_leave(id)) {
+    if list_nodes(candidates.last()?).any(|id| context.is_expected_to_leave(id)) {
         candidates.extend(search_hosts(&|id| !context.is_expected_to_leave(id)));
     }
     let attach_tokens = |layouts: Vec<_>| (context.estimate_tokens(&layouts, slot_count, context.horizon), layouts);
