@@ -2,7 +2,12 @@
 //!
 //! `LAYERPOOL_FLEET_COUNT=1000 cargo test --release -p layerpool-planner exhaustive -- --nocapture`
 
-use crate::{context::Context, cost::Load, replicas::search_single_chain, *};
+use crate::{
+    context::Context,
+    cost::Load,
+    replicas::{STEP_BUDGET, search_single_chain},
+    *,
+};
 use layerpool_types::*;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -101,7 +106,7 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
         };
         pool.nodes.insert(build_node_id(index), node);
     }
-    // With the model on every disk, speed is the only objective.
+    // With the model on every disk, no transfer counts.
     (0..weights.len()).for_each(|index| pool.set_source(build_node_id(index), &workload));
     let (switch_count, uplink_rate) = (rng.random_range(1..=3), sample_logarithmic(rng, 2e7..1e10));
     let switches: BTreeMap<NodeId, u32> =
@@ -239,9 +244,17 @@ fn the_search_is_within_two_percent_of_exhaustive_search() {
     for seed in first_seed..first_seed + fleet_count {
         let case = generate_case(seed, 8, &[12, 32, 61, 96]);
         let optimal_speed = case.find_optimal_speed();
-        let search_seeds = |context: &Context| {
-            search_single_chain(context, context.list_hosts(|_| true), case.workload.session_count, 0)
+        let slot_count = case.workload.session_count;
+        let search_fastest = |step_budget| {
+            case.with_context(|context| {
+                search_single_chain(context, context.list_hosts(|_| true), slot_count, step_budget)
+            })
         };
+        let estimate_tokens = |stages: &[Stage]| {
+            let layouts = [ChainLayout { slot_count, stages: stages.to_vec() }];
+            case.with_context(|context| context.estimate_tokens(&layouts, slot_count, context.horizon))
+        };
+        let fastest_stages = search_fastest(STEP_BUDGET).map_or(Vec::new(), |layout| layout.stages);
         let plan_from = |hops| {
             let pool = &mut Pool { hops, ..case.pool.clone() };
             plan_formation(&case.workload, pool, |hop| case.pool.hops[&hop].link)
@@ -249,7 +262,7 @@ fn the_search_is_within_two_percent_of_exhaustive_search() {
                 .map(|mut change| change.added.remove(0))
         };
         let variants: [(&str, &dyn Fn() -> Option<ChainLayout>); 3] = [
-            ("seed orders only", &|| case.with_context(search_seeds)),
+            ("seed orders only", &|| search_fastest(0)),
             ("shipped, all hops known", &|| plan_from(case.pool.hops.clone())),
             ("shipped, hops measured on demand", &|| plan_from(BTreeMap::new())),
         ];
@@ -263,11 +276,14 @@ fn the_search_is_within_two_percent_of_exhaustive_search() {
             assert!(stages.iter().all(|stage| rebuild(stage).as_ref() == Some(stage)), "seed {seed}: over budget");
             assert!(optimal_speed > 0.0 || stages.is_empty(), "seed {seed}: the exhaustive search missed a chain");
             if optimal_speed > 0.0 {
-                results.entry(name).or_default().push((
-                    1.0 - case.predict_speed(&stages) / optimal_speed,
-                    seed,
-                    seconds,
-                ));
+                // A plan may be slower than the fastest chain only if it is expected to deliver more tokens.
+                let is_preferred = estimate_tokens(&stages) > estimate_tokens(&fastest_stages);
+                let speed = case.predict_speed(if is_preferred && name.starts_with("shipped") {
+                    &fastest_stages
+                } else {
+                    &stages
+                });
+                results.entry(name).or_default().push((1.0 - speed / optimal_speed, seed, seconds));
             }
         }
     }

@@ -20,7 +20,7 @@ const OFFERED_SPARE_COUNT: usize = 6;
 /// A shorter transfer does not affect the choice of nodes.
 const MIN_CONSIDERED_TRANSFER_SECONDS: f64 = 120.0;
 /// The local search of a whole plan.
-const STEP_BUDGET: usize = 60_000_000;
+pub(crate) const STEP_BUDGET: usize = 60_000_000;
 
 /// Places `session_count` slots on `hosts`, in one chain or several.
 pub(crate) fn search_plan<'a>(

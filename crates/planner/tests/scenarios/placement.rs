@@ -58,16 +58,23 @@ fn a_laptop_gets_layers_only_if_they_repay_its_transfers_and_departures() {
 
 #[test]
 fn laptops_that_gain_a_little_at_full_load_stay_out_because_they_slow_a_lone_session() {
-    let mut simulation = build_simulation(&["wired 2 4 12 CABLE", "laptop 1 0.9 12 WIFI"]);
-    simulation.pool.set_source(simulation.find_node("laptop-0"), &simulation.workload);
-    simulation.run_until_active();
-    assert!(!simulation.list_used_names().contains(&"laptop-0"));
-    let speed = simulation.predict_speed();
-    let stages = [("wired-0", 40), ("wired-1", 40), ("laptop-0", 16)];
-    let stages = stages.map(|(node, layer_count)| ForcedStage { node: node.to_owned(), layer_count });
-    simulation.workload.forced_placement = Some(stages.into());
-    simulation.run_seconds(3);
-    assert!(simulation.predict_speed() > speed, "{} against {speed} tokens/s", simulation.predict_speed());
+    let compute_rejected_gain = |read_gb_per_second: f64| {
+        let mut simulation = build_simulation(&[
+            &format!("wired 2 4 {read_gb_per_second} CABLE"),
+            &format!("laptop 1 0.9 {read_gb_per_second} WIFI"),
+        ]);
+        simulation.pool.set_source(simulation.find_node("laptop-0"), &simulation.workload);
+        simulation.run_until_active();
+        let speed = simulation.predict_speed();
+        let stages = [("wired-0", 40), ("wired-1", 40), ("laptop-0", 16)];
+        let stages = stages.map(|(node, layer_count)| ForcedStage { node: node.to_owned(), layer_count });
+        simulation.workload.forced_placement = Some(stages.into());
+        simulation.run_seconds(3);
+        simulation.predict_speed() / speed
+    };
+    let gains = Vec::from_iter((40..60).map(|index| compute_rejected_gain(f64::from(index) / 4.0)));
+    // Departures alone would reject a gain of 0.4%.
+    assert!((1.006..1.05).contains(&gains.iter().copied().fold(0.0, f64::max)), "{gains:.3?}");
 }
 
 #[test]
