@@ -2,6 +2,7 @@
 
 use crate::caller::Caller;
 use crate::error::ApiError;
+use crate::keys::KEY_PREFIX;
 use crate::server::ApiState;
 use crate::{KeyStatus, KeyType};
 use axum::Extension;
@@ -13,10 +14,15 @@ use layerpool_types::{GenerationError, KeyId};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Semaphore;
 
 const OWNER_NAME: &str = "owner";
 /// Shorter than the timeouts of the pages, so that they can show why the node is not ready.
 const STATUS_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const NEW_KEY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Bounds the connections that invalid keys can occupy.
+static NEW_KEY_PERMITS: Semaphore = Semaphore::const_new(16);
 
 /// How far a listener is exposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +52,15 @@ pub async fn authenticate_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let permission = match identify_caller(&state, request.headers(), peer.ip().to_canonical()) {
+    let identify = |headers: &HeaderMap| identify_caller(&state, headers, peer.ip().to_canonical());
+    let mut identity = identify(request.headers());
+    if identity.is_none() && exposure != Exposure::Loopback {
+        identity = match wait_for_new_key(&state, request.headers()).await {
+            Ok(()) => identify(request.headers()),
+            Err(error) => Some(Err(error)),
+        };
+    }
+    let permission = match identity {
         Some(Ok((permission, caller))) => {
             request.extensions_mut().insert(caller);
             permission
@@ -67,6 +81,22 @@ pub async fn authenticate_request(
     };
     request.extensions_mut().insert(permission);
     Ok(next.run(request).await)
+}
+
+/// A key that another node has just created reaches this one after a delay, and a restarted node may have missed it.
+async fn wait_for_new_key(state: &ApiState, headers: &HeaderMap) -> Result<(), ApiError> {
+    let Some(id) = list_keys(headers).find(|key| key.starts_with(KEY_PREFIX)).map(KeyId::hash_key) else {
+        return Ok(());
+    };
+    let mut policy = state.policy.clone();
+    if let Ok(_permit) = NEW_KEY_PERMITS.try_acquire() {
+        _ = tokio::time::timeout(NEW_KEY_TIMEOUT, policy.wait_for(|policy| policy.keys.contains_key(&id))).await;
+    }
+    let policy = policy.borrow();
+    if policy.is_unconfirmed && !policy.keys.contains_key(&id) {
+        return Err(GenerationError::Unavailable("this machine has not reached its cluster yet".to_owned()).into());
+    }
+    Ok(())
 }
 
 /// Returns `None` if the request has no key that is or was valid.

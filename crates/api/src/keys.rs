@@ -10,6 +10,8 @@ use layerpool_types::KeyId;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+pub const KEY_PREFIX: &str = "lp-";
+
 /// The body of `POST /admin/keys`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,7 +28,7 @@ pub struct CreateKeyReply {
 }
 
 pub fn generate_key() -> String {
-    format!("lp-{}", hex::encode(rand::random::<[u8; 16]>()))
+    format!("{KEY_PREFIX}{}", hex::encode(rand::random::<[u8; 16]>()))
 }
 
 pub async fn create_key(

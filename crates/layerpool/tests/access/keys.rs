@@ -82,7 +82,7 @@ async fn administrator_sees_cancels_and_revokes_from_another_node() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn node_that_missed_a_revocation_never_accepts_the_key() -> Result<()> {
+async fn restarted_node_neither_accepts_a_revoked_key_nor_rejects_a_new_one() -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;
     let leader = cluster.nodes[0].endpoint.fetch_status().await?.leader.context("there is no leader")?;
     let leader_index = cluster.find_node(&leader)?;
@@ -94,13 +94,23 @@ async fn node_that_missed_a_revocation_never_accepts_the_key() -> Result<()> {
         member.run_cli(&["keys", "list"])?.find("Ana").context("the key is missing")
     })
     .await?;
+    let shared_endpoint = share_on_loopback(member)?;
     member.interrupt_process()?;
     member.wait_for_clean_exit(TIMEOUT).await?;
     leader.run_cli(&["keys", "revoke", "Ana"])?;
+    let new_endpoint = attach_key(&shared_endpoint, &create_key(leader, "Ben")?);
     leader.pause_process()?;
     member.start_process()?;
     wait_until("the member answers", TIMEOUT, async || member.endpoint.fetch_status().await).await?;
     check_error_code(&endpoint, Some("not_serving")).await?;
+    check_error_code(&new_endpoint, Some("not_serving")).await?;
     leader.resume_process()?;
-    wait_for_error_code(&endpoint, Some("key_revoked")).await
+    wait_for_error_code(&endpoint, Some("key_revoked")).await?;
+    for index in 0..10 {
+        member.pause_process()?;
+        let endpoint = attach_key(&shared_endpoint, &create_key(leader, &index.to_string())?);
+        let resume_member = async { member.resume_process() };
+        tokio::try_join!(check_error_code(&endpoint, None), resume_member)?;
+    }
+    Ok(())
 }
