@@ -63,6 +63,10 @@ impl Index {
         }
     }
 
+    pub fn remove_all_files(&mut self) {
+        *self = Self { revision: self.revision, ..Self::default() };
+    }
+
     /// Least recently used first.
     pub fn list_by_use(&self) -> impl DoubleEndedIterator<Item = (FileId, FileEntry)> {
         self.eviction_order.iter().map(|&(_, id)| (id, self.files[&id]))

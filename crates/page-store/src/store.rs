@@ -97,11 +97,13 @@ impl PageStore {
 
     /// Deletes all pages unless they are of `generation`, which counts the cluster's clearings.
     pub fn set_generation(&self, generation: u64) {
-        let writer = self.writer.lock();
+        let _writer = self.writer.lock();
         if self.get_generation() != generation {
-            self.evict_while(&writer, |_, _| true);
+            // Deleting the files can take a minute, during which no request may find them.
+            self.lock_index().remove_all_files();
             self.generation.store(generation, Relaxed);
             self.delete_other_generations();
+            self.used_bytes.store(0, Relaxed);
         }
     }
 
