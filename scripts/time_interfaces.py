@@ -48,7 +48,7 @@ def run_on_node(node: Path, *arguments: object, expected_status: int = 0) -> str
     return run_command(*arguments, f"--data-dir={node}", expected_status=expected_status)
 
 
-def send_request(node: Path, path: str, body: str | None = None, expected_status: int = 200) -> None:
+def send_request(node: Path, path: str, body: str | None = None, expected_status: int = 200) -> bytes:
     connection = http.client.HTTPConnection((node / "api-address").read_text().strip(), timeout=TIMEOUT_SECONDS)
     headers = {
         "Content-Type": "application/json",
@@ -59,13 +59,15 @@ def send_request(node: Path, path: str, body: str | None = None, expected_status
     text = response.read()
     if response.status != expected_status:
         raise ConnectionError(f"{path}: status {response.status}, expected {expected_status}: {text[:200]!r}")
+    return text
 
 
 def wait_until_serving(node: Path) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while True:
         try:
-            return send_request(node, "/health")
+            send_request(node, "/health")
+            return
         except OSError:
             if time.monotonic() > deadline:
                 raise
@@ -114,7 +116,7 @@ def format_chat(texts: list[str], **fields: object) -> str:
 
 
 def time_requests(node: Path) -> None:
-    def prepare_chat(texts: list[str], **fields: object) -> Callable[[], None]:
+    def prepare_chat(texts: list[str], **fields: object) -> Callable[[], object]:
         send_chat = partial(send_request, node, CHAT_PATH, format_chat(texts, **fields))
         send_chat()
         return send_chat
@@ -122,13 +124,13 @@ def time_requests(node: Path) -> None:
     def send_new_prompt(token_count: int) -> None:
         send_request(node, CHAT_PATH, format_chat([str(next(PROMPT_NUMBERS)).ljust(token_count, "x")]))
 
-    def prepare_token_ids(count: int) -> Callable[[], None]:
+    def prepare_token_ids(count: int) -> Callable[[], object]:
         return partial(send_request, node, "/v1/completions", json.dumps({"prompt": [120] * count, "max_tokens": 1}))
 
-    def prepare_stop_strings(count: int) -> Callable[[], None]:
+    def prepare_stop_strings(count: int) -> Callable[[], object]:
         return prepare_chat(["x"], max_tokens=100, stop=[str(index).ljust(256, "x") for index in range(count)])
 
-    def prepare_stream(count: int) -> Callable[[], None]:
+    def prepare_stream(count: int) -> Callable[[], object]:
         return prepare_chat(["x"], max_tokens=count, stream=True, logprobs=True, top_logprobs=20)
 
     def prepare_concurrent_chats(count: int) -> Callable[[], object]:
@@ -151,6 +153,100 @@ def time_requests(node: Path) -> None:
     print_scaling("100 output tokens; stop strings", 6, prepare_stop_strings)
     print_scaling("`chat`; cached bytes", 3200, prepare_command)
     print_scaling("Chats of one token; number at once", 12, prepare_concurrent_chats)
+
+
+def time_protocols(node: Path) -> None:
+    def prepare_post(path: str, **fields: object) -> Callable[[], object]:
+        send_body = partial(send_request, node, path, json.dumps(fields))
+        send_body()
+        return send_body
+
+    def list_messages(count: int) -> object:
+        return json.loads(format_chat(["x"] * (count + 1)))["messages"]
+
+    def prepare_schema(count: int) -> Callable[[], object]:
+        schema = {"type": "object", "properties": {str(index): {"type": "null"} for index in range(count)}}
+        response_format = {"type": "json_schema", "schema": schema}
+        return prepare_post(CHAT_PATH, messages=list_messages(0), max_tokens=1, response_format=response_format)
+
+    def prepare_tools(count: int) -> Callable[[], object]:
+        tools = [{"type": "function", "function": {"name": f"f{index}"}} for index in range(count)]
+        return prepare_post(CHAT_PATH, messages=list_messages(0), max_tokens=1, tools=tools, tool_choice="required")
+
+    print_scaling(
+        "`/v1/responses`; cached messages",
+        200,
+        lambda count: prepare_post("/v1/responses", input=list_messages(count), max_output_tokens=1),
+    )
+    print_scaling(
+        "`/v1/messages`; cached messages",
+        200,
+        lambda count: prepare_post("/v1/messages", messages=list_messages(count), max_tokens=1),
+    )
+    print_scaling(
+        "`/v1/messages/count_tokens`; messages",
+        200,
+        lambda count: prepare_post("/v1/messages/count_tokens", messages=list_messages(count)),
+    )
+    print_scaling("First token under a cached schema; optional properties", 50, prepare_schema)
+    print_scaling("First token of a forced call; cached tools", 20, prepare_tools)
+    print_scaling(
+        "`/chat/markdown`; list items",
+        200,
+        lambda count: prepare_post("/chat/markdown", text="- a **b** `c`\n" * count),
+    )
+
+
+def time_open_requests(node: Path, request_count: int) -> list[str]:
+    def list_ids() -> list[str]:
+        return [request["id"] for request in json.loads(send_request(node, "/cluster/requests"))["requests"]]
+
+    with ThreadPoolExecutor(request_count) as executor:
+        for _ in range(request_count):
+            executor.submit(send_request, node, CHAT_PATH, format_chat(["x"], max_tokens=30_000), 410)
+        wait_for_status(node, lambda status: status["requests"]["waiting_count"] >= request_count - 2)
+        times = [measure_median(list_ids), measure_median(partial(run_on_node, node, "status"))]
+        ids = iter(list_ids())
+        times.append(measure_median(lambda: run_on_node(node, "cancel", next(ids))))
+        while remaining_ids := list_ids():
+            run_on_node(node, "cancel", remaining_ids[0])
+    return times
+
+
+def time_cache(node: Path, page_count: int) -> list[str]:
+    run_on_node(node, "cache", "clear")
+    for _ in range(page_count // 10):
+        body = format_chat([str(next(PROMPT_NUMBERS)).ljust(600, "x")])
+        send_request(node, CHAT_PATH, body)
+    times = [measure_median(partial(run_on_node, node, "cache"))]
+    start = time.perf_counter()
+    run_on_node(node, "cache", "clear")
+    assert json.loads(send_request(node, CHAT_PATH, body))["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+    return [*times, format_seconds(time.perf_counter() - start)]
+
+
+def time_answer_check(node: Path, answer_count: int) -> list[str]:
+    path = ROOT / "answers.jsonl"
+    with path.open("w") as file:
+        for seed in range(answer_count):
+            body = format_chat([str(seed).ljust(200, "x")], max_tokens=50, seed=seed)
+            text = json.loads(send_request(node, CHAT_PATH, body))["choices"][0]["message"]["content"]
+            print(json.dumps({"request": json.loads(body), "text": text, "finish_reason": "length"}), file=file)
+    return [measure_median(partial(run_command, "reference", "--model=synthetic:micro", f"--check={path}"), 1)]
+
+
+def print_scaling_rows(names: list[str], unit: str, size: int, measure_times: Callable[[int], list[str]]) -> None:
+    for name, *times in zip(names, measure_times(size), measure_times(10 * size)):
+        print_row(f"{name}; {unit}", f"{size:,}", *times)
+
+
+def time_node_state(node: Path) -> None:
+    print_scaling_rows(
+        ["`/cluster/requests`", "`status`", "`cancel`"], "open requests", 12, partial(time_open_requests, node)
+    )
+    print_scaling_rows(["`cache`", "`cache clear`, and a request that misses"], "pages", 500, partial(time_cache, node))
+    print_scaling_rows(["`keys create`", "`keys list`", "`keys revoke`"], "keys", 40, partial(time_keys, node))
+    print_scaling_rows(["`reference --check`"], "answers", 36, partial(time_answer_check, node))
 
 
 def prepare_plan(machine_count: int, expected_status: int = 0) -> Callable[[], str]:
@@ -202,6 +298,12 @@ def time_model_commands(preset: str) -> Iterator[tuple[str, str]]:
             yield end_step("`up --join`, until it answers")
             run_on_node(source, "drain")
             yield end_step("`drain` to that node")
+            run_on_node(source, "resume")
+            run_on_node(member, "pause", "--handover")
+            yield end_step("`pause --handover`, back to the first node")
+            run_on_node(member, "resume")
+            run_on_node(source, "drain")
+            end_step("second drain")
             run_on_node(source, "leave")
             yield end_step("`leave`")
     end_step("exit")
@@ -239,8 +341,7 @@ def time_vocabularies() -> None:
         "100 output tokens",
         "The same with `top_p`, `top_logprobs` and 1,024 biases",
     ]
-    for name, *times in zip(names, time_vocabulary(15_000), time_vocabulary(150_000)):
-        print_row(f"{name}; vocabulary entries", "15,000", *times)
+    print_scaling_rows(names, "vocabulary entries", 15_000, time_vocabulary)
 
 
 def wait_for_status(node: Path, is_expected: Callable[[dict[str, Any]], bool]) -> None:
@@ -284,13 +385,14 @@ def time_fixed_inputs(node: Path) -> None:
     print_row("`demo`", measure_median(partial(run_command, "demo"), 1))
 
 
-def time_keys(node: Path) -> None:
-    """Times the commands with ten times a studio's 40 keys."""
-    names = [f"person-{index}" for index in range(400)]
+def time_keys(node: Path, key_count: int) -> list[str]:
+    names = [f"person-{key_count}-{index}" for index in range(key_count)]
     created_names, revoked_names = iter(names), iter(names)
-    print_row("`keys create`", measure_median(lambda: run_on_node(node, "keys", "create", next(created_names)), 400))
-    print_row("`keys list`", measure_median(partial(run_on_node, node, "keys", "list")))
-    print_row("`keys revoke`", measure_median(lambda: run_on_node(node, "keys", "revoke", next(revoked_names))))
+    return [
+        measure_median(lambda: run_on_node(node, "keys", "create", next(created_names)), key_count),
+        measure_median(partial(run_on_node, node, "keys", "list")),
+        measure_median(lambda: run_on_node(node, "keys", "revoke", next(revoked_names))),
+    ]
 
 
 def time_refusals(node: Path) -> None:
@@ -332,6 +434,7 @@ if __name__ == "__main__":
     time_vocabularies()
     with run_node("micro", "--new", "--model=synthetic:micro", "--sessions=2", "--memory=2GB") as micro_node:
         time_requests(micro_node)
+        time_protocols(micro_node)
+        time_node_state(micro_node)
         time_fixed_inputs(micro_node)
-        time_keys(micro_node)
         time_refusals(micro_node)
