@@ -5,12 +5,12 @@ use crate::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use crate::*;
 
 const MATRIX_ROW_COUNT: usize = GROUP_ROWS + 3;
-/// Enough for tiles to alternate.
+/// Enough for two strips.
 const MATRIX_COLUMN_COUNT: usize = 1024;
 /// Tiles of 4 and 3 rows.
 const MATRIX_INPUT_COUNT: usize = 7;
-/// Each tile size has its own code. These reach the other sizes, also where tiles alternate or are unpacked first.
-const BATCH_SIZES: [usize; 6] = [1, 2, 5, 6, 11, MIN_UNPACKED_ROWS + 1];
+/// Each tile size has its own code. These reach the other sizes, also in packed and in unpacked strips.
+const BATCH_SIZES: [usize; 7] = [1, 2, 5, 6, 11, MIN_UNPACKED_ROWS + 1, 17];
 
 /// In the order of [`TensorType::ALL`].
 const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [

@@ -7,7 +7,7 @@ use std::mem::MaybeUninit;
 use bytemuck::Zeroable;
 
 use super::quantized::{NARROW_TILE_ROWS, QuantizedKernel, add_segment};
-use super::segment::{MIN_UNPACKED_TILE_COUNT, UnpackedSegment, visit_segments};
+use super::segment::{UnpackedSegment, visit_segments};
 use super::tiles::{Product, RowSums, TileKernel};
 use crate::block_format::{BlockFormat, MAX_BLOCK_COLUMNS};
 use crate::input::InputRows;
@@ -17,6 +17,9 @@ use crate::tiling::{Aligned, split_evenly, with_constant_rows, zero_prefix};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 
 const STRIP_SEGMENTS: usize = MAX_BLOCK_COLUMNS / INPUT_BLOCK_COLUMNS;
+
+/// The fewest tiles for which unpacking first is faster.
+const MIN_UNPACKED_TILE_COUNT: usize = 3;
 
 /// From this many rows, every tile has one of the two largest sizes.
 pub const MIN_UNPACKED_ROWS: usize = MIN_UNPACKED_TILE_COUNT * (NARROW_TILE_ROWS - 1);
@@ -155,7 +158,7 @@ impl Strip<'_> {
                         // A pass has more rows than the CPU prefetches by itself.
                         prefetch_lines(std::ptr::from_ref(inputs[row]).wrapping_add(STRIP_SEGMENTS).cast(), 0..1);
                     }
-                    add_segment::<S, TYPE, ROWS>(simd, segment, inputs, sums, &mut prefetcher);
+                    add_segment::<S, TYPE, ROWS, MIN_UNPACKED_TILE_COUNT>(simd, segment, inputs, sums, &mut prefetcher);
                 }
                 *shared_prefetcher = prefetcher;
             },

@@ -1,6 +1,5 @@
 //! Packed weight matrices and their products.
 
-mod alternating;
 mod batch;
 mod bit_fields;
 mod codebook;
@@ -8,6 +7,7 @@ mod float;
 mod layout;
 mod quantized;
 mod segment;
+mod strips;
 mod tiles;
 
 use std::ops::Range;
@@ -137,10 +137,9 @@ pub fn multiply_matrix(
 fn multiply_quantized<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, rows: InputRows<InputBlock>) {
     if const { batch::is_costly_to_unpack::<S, TYPE>() } && rows.get_row_count() >= MIN_UNPACKED_ROWS {
         batch::multiply_batch::<S, TYPE>(simd, product, rows)
-    } else if const { alternating::is_limited_by_memory::<S, TYPE>() }
-        && alternating::is_faster(product.shape, rows.get_row_count())
+    } else if const { strips::supports_type::<S, TYPE>() } && strips::supports_size(product.shape, rows.get_row_count())
     {
-        alternating::multiply_rows::<S, TYPE>(simd, product, rows)
+        strips::multiply_rows::<S, TYPE>(simd, product, rows)
     } else {
         product.compute_tiles::<S, QuantizedKernel<TYPE>>(simd, rows)
     }

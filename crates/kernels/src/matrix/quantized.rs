@@ -51,13 +51,13 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
         rows: [&[InputBlock]; ROWS],
         prefetcher: &mut Prefetcher,
     ) -> [RowSums; ROWS] {
-        add_blocks::<S, TYPE, ROWS>(simd, group, rows, [[0.0; GROUP_ROWS]; ROWS], prefetcher)
+        add_blocks::<S, TYPE, ROWS, 1>(simd, group, rows, [[0.0; GROUP_ROWS]; ROWS], prefetcher)
     }
 }
 
 /// Advances the recurrences of a tile by the packed `blocks`.
 #[inline(always)]
-pub fn add_blocks<S: Simd, const TYPE: u32, const ROWS: usize>(
+pub fn add_blocks<S: Simd, const TYPE: u32, const ROWS: usize, const MIN_TILE_COUNT: usize>(
     simd: S,
     blocks: &[u8],
     mut rows: [&[InputBlock]; ROWS],
@@ -79,16 +79,16 @@ pub fn add_blocks<S: Simd, const TYPE: u32, const ROWS: usize>(
                 // SAFETY: every row has been cut to one element for each segment of `blocks`, which `index` counts.
                 inputs[row] = unsafe { rows[row].get_unchecked(index) };
             }
-            add_segment::<S, TYPE, ROWS>(simd, segment, inputs, &mut sums.0, &mut prefetcher);
+            add_segment::<S, TYPE, ROWS, MIN_TILE_COUNT>(simd, segment, inputs, &mut sums.0, &mut prefetcher);
         },
     );
     *shared_prefetcher = prefetcher;
     sums.0
 }
 
-/// Advances the recurrences of a tile by one segment.
+/// Advances the recurrences of a tile by one segment. At least `MIN_TILE_COUNT` tiles share `prefetcher`.
 #[inline(always)]
-pub fn add_segment<S: Simd, const TYPE: u32, const ROWS: usize>(
+pub fn add_segment<S: Simd, const TYPE: u32, const ROWS: usize, const MIN_TILE_COUNT: usize>(
     simd: S,
     segment: impl Segment<S>,
     inputs: [&InputBlock; ROWS],
@@ -98,20 +98,20 @@ pub fn add_segment<S: Simd, const TYPE: u32, const ROWS: usize>(
     // More vectors of weights share each broadcast of the input, if the registers hold their dot products.
     if const { S::LANES < MAX_LANES && ROWS <= 2 } {
         for slice in 0..GROUP_ROWS / (4 * S::LANES) {
-            add_products::<S, _, TYPE, ROWS, 4>(simd, segment, inputs, sums, slice, prefetcher);
+            add_products::<S, TYPE, ROWS, MIN_TILE_COUNT, 4>(simd, segment, inputs, sums, slice, prefetcher);
         }
     } else {
         for slice in 0..GROUP_ROWS / (2 * S::LANES) {
-            add_products::<S, _, TYPE, ROWS, 2>(simd, segment, inputs, sums, slice, prefetcher);
+            add_products::<S, TYPE, ROWS, MIN_TILE_COUNT, 2>(simd, segment, inputs, sums, slice, prefetcher);
         }
     }
 }
 
 /// Advances the recurrences of the `slice`-th `VECTORS` vectors of outputs by one segment.
 #[inline(always)]
-fn add_products<S: Simd, W: Segment<S>, const TYPE: u32, const ROWS: usize, const VECTORS: usize>(
+fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const MIN_TILE_COUNT: usize, const VECTORS: usize>(
     simd: S,
-    segment: W,
+    segment: impl Segment<S>,
     inputs: [&InputBlock; ROWS],
     sums: &mut [RowSums; ROWS],
     slice: usize,
@@ -121,7 +121,7 @@ fn add_products<S: Simd, W: Segment<S>, const TYPE: u32, const ROWS: usize, cons
     let (range, steps_per_part, first_lane) = (format.codes, format.part_columns / 4, slice * VECTORS * S::LANES);
     // Zen 3 loses a quarter of its bandwidth unless prefetches are evenly spaced: one part for each step, and one more.
     let slice_bytes = format.get_packed_bytes() / format.count_segments() * VECTORS * S::LANES / GROUP_ROWS;
-    let prefetch_bytes = slice_bytes.div_ceil(W::MIN_TILE_COUNT);
+    let prefetch_bytes = slice_bytes.div_ceil(MIN_TILE_COUNT);
     let mut dots = [[simd.splat_word(0); VECTORS]; ROWS];
     let steps_per_sum = if S::HAS_NARROW_PRODUCTS && range.bits == 8 { 4 } else { steps_per_part };
     let mut code_sums = dots;

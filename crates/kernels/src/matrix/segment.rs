@@ -12,9 +12,6 @@ use crate::block_format::{BlockFormat, MAX_SUBSCALES};
 use crate::simd::{Simd, read_prefix, unroll_eight, write_prefix};
 use crate::tiling::{Aligned, zero_prefix};
 
-/// The fewest tiles for which unpacking first is faster.
-pub const MIN_UNPACKED_TILE_COUNT: usize = 3;
-
 /// A factor that each part of a segment has.
 #[derive(Clone, Copy)]
 pub enum Factor {
@@ -24,9 +21,6 @@ pub enum Factor {
 
 /// `lane` is the first of the `S::LANES` rows of the group that a result holds.
 pub trait Segment<S: Simd>: Copy {
-    /// The fewest tiles that use a segment, and so share its prefetch instructions.
-    const MIN_TILE_COUNT: usize;
-
     /// Columns `4 * step..4 * step + 4`, as `add_code_products` takes them.
     fn load_codes(self, simd: S, step: usize, lane: usize) -> S::Words;
 
@@ -96,8 +90,6 @@ fn load_block_factor<S: Simd, const TYPE: u32>(simd: S, block: &[u8], section: u
 }
 
 impl<S: Simd, const TYPE: u32> Segment<S> for PackedSegment<'_, TYPE> {
-    const MIN_TILE_COUNT: usize = 1;
-
     #[inline(always)]
     fn load_codes(self, simd: S, step: usize, lane: usize) -> S::Words {
         let format = const { BlockFormat::from_ggml_id(TYPE) };
@@ -153,8 +145,6 @@ impl UnpackedSegment {
 }
 
 impl<S: Simd> Segment<S> for &UnpackedSegment {
-    const MIN_TILE_COUNT: usize = MIN_UNPACKED_TILE_COUNT;
-
     #[inline(always)]
     fn load_codes(self, _simd: S, step: usize, lane: usize) -> S::Words {
         read_prefix(&self.codes[step][lane..])

@@ -87,12 +87,7 @@ fn compute_tile<S: Simd, K: TileKernel<S>, const ROWS: usize>(
         group.prefetch_output(output, first_row + row);
     }
     let sums = K::multiply_tile(simd, group.bytes, rows, &mut group.prefetcher);
-    if group.column_count == GROUP_ROWS {
-        group.write_whole_sums(output, first_row, &sums);
-    } else {
-        // The copy lets the sums stay in registers in the usual case.
-        group.write_sums(output, first_row, &{ sums });
-    }
+    group.write_tile(output, first_row, sums);
 }
 
 /// One packed group and its output columns.
@@ -118,9 +113,13 @@ impl Group<'_> {
         }
     }
 
-    /// `write_sums` for a group of `GROUP_ROWS` columns.
+    /// `write_sums` for sums in registers.
     #[inline(always)]
-    fn write_whole_sums<const ROWS: usize>(&self, output: &mut OutputRows, first_row: usize, sums: &[RowSums; ROWS]) {
+    pub fn write_tile<const ROWS: usize>(&self, output: &mut OutputRows, first_row: usize, sums: [RowSums; ROWS]) {
+        if self.column_count < GROUP_ROWS {
+            // The copy lets the sums stay in registers in the usual case.
+            return self.write_sums(output, first_row, &{ sums });
+        }
         for row in 0..ROWS {
             output.get_columns(first_row + row, self.first_column, GROUP_ROWS).copy_from_slice(&sums[row]);
         }

@@ -126,15 +126,15 @@ fn invalid_shapes_are_refused() {
     assert!(matches!(MatrixShape::new(TensorType::F32, usize::MAX / 64, 64), Err(ShapeError::MatrixSize { .. })));
 }
 
-/// Every tile size, and batches on both sides of the limits for unpacking first, alternating and one pass.
+/// Every tile size, and batches on both sides of the limits for unpacking first, for strips and for one pass.
 #[test]
 fn every_batch_size_gives_the_bits_of_single_rows() {
     for tensor_type in TensorType::ALL {
-        let minimum_column_count: usize = if tensor_type == TensorType::Q8_0 { 800 } else { 288 };
+        let minimum_column_count: usize = if tensor_type == TensorType::Q8_0 { 3104 } else { 288 };
         let column_count = minimum_column_count.next_multiple_of(tensor_type.get_block_columns());
         let product = Product::generate_random(tensor_type, GROUP_ROWS + 1, column_count, 7);
         let rows: Vec<Vec<f32>> = (0..7).map(|row| product.multiply_groups(Isa::Scalar, 0..2, Some(&[row]))).collect();
-        for batch_size in (1..=19).chain([80, 81]) {
+        for batch_size in (1..=17).chain([80, 81, 512, 513]) {
             let row_indices: Vec<u32> = (0..7).cycle().take(batch_size).collect();
             let expected: Vec<f32> = row_indices.iter().flat_map(|&row| rows[row as usize].clone()).collect();
             for isa in Isa::list_supported() {
