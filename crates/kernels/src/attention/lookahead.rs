@@ -13,7 +13,7 @@ const UNIT_BYTES: usize = 4 * CACHE_LINE_BYTES;
 const START_BYTES: isize = 4096;
 
 /// About what memory delivers during one step of quantizing a query.
-const QUERY_BYTES: isize = 768;
+const QUERY_BYTES: isize = 256;
 
 /// Four for each page of the first chunk, and two for each page of the next.
 const MAX_REGION_COUNT: usize = 6 * CHUNK_PAGES;
@@ -95,6 +95,11 @@ impl Lookahead {
         }
     }
 
+    #[inline(always)]
+    fn count_queued_bytes(&self) -> usize {
+        self.regions[self.queued.clone()].iter().fold(self.region.len(), |sum, region| sum + region.len())
+    }
+
     /// Spreads everything up to the end of the next chunk over the `step_count` steps of chunk `index`. The next chunk
     /// is in address order, in which the CPU's own prefetcher helps.
     #[inline(always)]
@@ -102,14 +107,13 @@ impl Lookahead {
         if index * CHUNK_PAGES != stream.pages.start {
             self.queued = 0..0;
         }
+        // The first rows read all values of a panel, so the rest of this chunk is due after two thirds of its steps.
+        let min_byte_count = self.count_queued_bytes() * 3 / 2;
         for page in stream.list_prefetched_pages(index + 1) {
             self.queue_region(page.main);
             self.queue_region(page.residuals);
         }
-        let byte_count =
-            self.regions[self.queued.clone()].iter().fold(self.region.len(), |sum, region| sum + region.len());
-        // Chunk 0 is read while it is prefetched, so prefetching has to gain a lead.
-        let step_count = if index == 0 { step_count - step_count / 3 } else { step_count };
+        let byte_count = self.count_queued_bytes().max(min_byte_count);
         (self.step_bytes, self.due_bytes) = (byte_count.div_ceil(step_count) as isize, 0);
     }
 

@@ -77,7 +77,7 @@ impl Totals {
         }
     }
 
-    /// Converts the sums of `query` over all chunks to its result. Latent values lose the transform that they have as keys.
+    /// Converts the sums of `query` over all chunks to its result. Inverts the transform of latent keys.
     #[inline(always)]
     pub fn normalize_sums<S: Simd>(&self, simd: S, shape: KvShape, query: usize, sums: &mut [f32]) {
         let mut factor = 1.0 / self.softmaxes.weight_sums[query];

@@ -1,12 +1,12 @@
-//! The layout of a KV page. Each 32-bit word holds the four 8-bit codes that one instruction sums over. A *residual* has
-//! eight further bits of a code, in the same layout.
+//! The layout of a KV page. Each 32-bit word holds the four 8-bit codes that one instruction sums over.
+//! A *residual* has eight further bits of a code, in the same layout.
 //!
 //! | Part | Section | Contents |
 //! | --- | --- | --- |
 //! | main | scales | one BF16 for each position: of the keys, then of the values or a rotary part |
 //! | main | rotary residuals | |
 //! | main | keys | codes plus 128: for each four adjacent dimensions, a *line* of one word for each position |
-//! | main | values | panels of up to 64 dimensions: for each four adjacent positions, a line of one word for each dimension |
+//! | main | values | panels of up to 64 dimensions: for each four positions, a line of one word for each dimension |
 //! | residuals | keys, values | |
 //!
 //! Latent keys are also the values, so their pages have no value sections.
@@ -111,8 +111,8 @@ pub fn get_value_line(quad: usize) -> usize {
     quad % 4 * 4 + quad / 4
 }
 
-/// Writes one key and value to the pages in `memory` (`get_page_bytes` bytes each), at position `index % PAGE_POSITIONS`
-/// of page `index / PAGE_POSITIONS`. With latent keys, `value` is the start of `key`.
+/// Writes one key and value to the pages in `memory` (`get_page_bytes` bytes each), at position
+/// `index % PAGE_POSITIONS` of page `index / PAGE_POSITIONS`. With latent keys, `value` is the start of `key`.
 pub fn store_position(isa: Isa, shape: KvShape, memory: &mut [u8], index: usize, key: &[f32], value: &[f32]) {
     assert_eq!((key.len(), value.len()), (shape.key_width, shape.value_width), "key or value has the wrong length");
     let (slot, page_count) = (index % PAGE_POSITIONS, memory.len() / shape.get_page_bytes());

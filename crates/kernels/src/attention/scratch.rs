@@ -21,8 +21,8 @@ impl<'a> Scratch<'a> {
     /// Returns `length` zeroed elements that start a cache line.
     #[inline(always)]
     pub fn take_slice<T: Pod>(&mut self, length: usize) -> &'a mut [T] {
-        let (bytes, byte_count);
-        byte_count = length * size_of::<T>();
+        let byte_count = length * size_of::<T>();
+        let bytes;
         (bytes, self.0) = std::mem::take(&mut self.0).split_at_mut(byte_count.next_multiple_of(CACHE_LINE_BYTES));
         bytemuck::cast_slice_mut(zero_prefix(bytes, byte_count))
     }
