@@ -16,6 +16,8 @@ the day; `docs/` has the current ones.
 - [IQ1 to IQ3 and MXFP4](kernels-codebooks.md)
 - [Attention and the KV cache](kernels-attention.md)
 - [8-bit attention for distant positions](attention-precision.md)
+- [Attention at long contexts](attention-long-context.md)
+- [One copy of DeepSeek's compressed KV](attention-latent-cache.md)
 - [The compute pool](engine-pool.md)
 - [The forward pass: phases, prefetching and memory](engine-decode.md)
 - [Why `moe` decodes below three quarters of its roofline](decode-roofline.md)

@@ -37,8 +37,8 @@ errors of several nats, and we had no such weights to test.
 
 DeepSeek's key is a latent vector and a rotary part of another magnitude, so each has its own scale. We first stored the latent without residuals, in the two layouts that
 the products need: 1,158 bytes for a position, the size of one 16-bit copy (commit 15af76b). On random weights the logit error against Transformers rose from under 1% of their
-deviation to between 9 and 37%, and we had no real weights to show that harmless. So it has residuals too, and takes 2,182 bytes as before. One true copy needs a transposition
-for each tile, which by instruction count adds half to the time of attention, to save under 2% of a V3 cluster's memory.
+deviation to between 9 and 37%, and we had no real weights to show that harmless. So it got residuals too, and took 2,182 bytes until it was
+[stored once](attention-latent-cache.md).
 
 ## Results
 
@@ -64,4 +64,4 @@ One Zen 5 core on cold pages, in GOP/s, medians of three alternating runs:
 We had computed 1.75 times for prefill and got 1.6. The products now run at their peak, and take only 58% of the time. AVX2 needs two multiplications for an 8-bit product, so it
 gains little. Short contexts lose about 4 µs for each KV head and layer, because codes are widened to 16 bits for each tile, and the prefetch schedule that had been tuned for them is now a general one.
 
-Looking up the next region to prefetch inside the inner loop halved the decode rate. It now happens once for each panel.
+Looking up the next region to prefetch inside the inner loop halved the decode rate. [Later work](attention-long-context.md) replaced the prefetch, the widening and the 7-bit weights.

@@ -106,6 +106,4 @@ The exponentials use the addition ports, which are idle during the products. Int
 products of the next could hide about a tenth of the time on AVX-512, but only on a core that runs nothing else, and AVX2 has
 neither the ports nor the registers. It was not built.
 
-The deepseek2 value is a prefix
-of its key, but is stored a second time (2,180 bytes for each position instead of about 1,154), because the two products sum
-over different axes and need different pairings. Sharing it needs a second product kernel with queries in the lanes.
+The deepseek2 value is a prefix of its key. This kernel stored it a second time, and a later one [does not](attention-latent-cache.md).
