@@ -40,11 +40,11 @@ pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};
 pub use output::OutputRows;
 pub use prefetch::{CACHE_LINE_BYTES, prefetch_lines};
 pub use rope::{RopeStyle, apply_rope, fill_rope_table};
-pub use self_test::{SelfTestError, run_self_test};
+pub use self_test::{SelfTestError, compute_numerics_fingerprint, run_self_test};
 pub use tensor_type::TensorType;
 
 /// Incremented whenever any result bit changes. All nodes of a cluster must have the same value.
-pub const NUMERICS_VERSION: u32 = 3;
+pub const NUMERICS_VERSION: u32 = 4;
 
 /// A tensor or head shape that the kernels do not support.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -74,11 +74,19 @@ pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
     check_results("elementwise functions", &run_elementwise_kernels(isa), ELEMENTWISE_HASH)
 }
 
-/// FNV-1a over 32-bit words.
+/// Differs between releases whose results differ, even if only the known hashes were updated.
+pub fn compute_numerics_fingerprint() -> u32 {
+    let hashes = MATRIX_HASHES.into_iter().chain([ATTENTION_HASH, ELEMENTWISE_HASH, NUMERICS_VERSION.into()]);
+    hash_words(hashes) as u32
+}
+
+/// FNV-1a.
+fn hash_words(words: impl Iterator<Item = u64>) -> u64 {
+    words.fold(0xCBF2_9CE4_8422_2325, |hash, word| (hash ^ word).wrapping_mul(0x100_0000_01B3))
+}
+
 fn hash_values(values: &[f32]) -> u64 {
-    values
-        .iter()
-        .fold(0xCBF2_9CE4_8422_2325, |hash, value| (hash ^ u64::from(value.to_bits())).wrapping_mul(0x100_0000_01B3))
+    hash_words(values.iter().map(|value| value.to_bits().into()))
 }
 
 /// A seeded matrix and `MATRIX_INPUT_COUNT` input rows.

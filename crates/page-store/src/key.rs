@@ -9,19 +9,19 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PageFormat {
     pub model: ContentHash,
-    pub numerics_version: u32,
+    pub numerics_fingerprint: u32,
 }
 
 impl PageFormat {
     /// The parent of the first page of every conversation in `scope`.
     pub fn derive_root_key(self, scope: CacheScope) -> PageKey {
-        let hash = ContentHash::hash_value(&("layerpool page root", scope, self.model, self.numerics_version));
+        let hash = ContentHash::hash_value(&("layerpool page root", scope, self.model, self.numerics_fingerprint));
         PageKey { format_tag: self.compute_tag(), chained_hash: hash.0 }
     }
 
     /// Lets a node that has no key select the pages of one model.
     pub(crate) fn compute_tag(self) -> FormatTag {
-        let hash = ContentHash::hash_value(&(self.model, self.numerics_version));
+        let hash = ContentHash::hash_value(&(self.model, self.numerics_fingerprint));
         std::array::from_fn(|index| hash.0[index])
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 use tempfile::TempDir;
 
-const FORMAT: PageFormat = PageFormat { model: ContentHash([1; 32]), numerics_version: 2 };
+const FORMAT: PageFormat = PageFormat { model: ContentHash([1; 32]), numerics_fingerprint: 2 };
 const SCOPE: CacheScope = CacheScope([3; 32]);
 const LAYER_BYTES: usize = 1000;
 /// Of four layers.
@@ -93,11 +93,11 @@ fn pages_survive_a_restart_and_other_cuts() {
 }
 
 #[test]
-fn another_scope_model_numerics_version_or_prefix_neither_finds_nor_decrypts_a_page() {
+fn another_scope_model_numerics_fingerprint_or_prefix_neither_finds_nor_decrypts_a_page() {
     let other_parents = [
         FORMAT.derive_root_key(CacheScope([4; 32])),
         PageFormat { model: ContentHash([2; 32]), ..FORMAT }.derive_root_key(SCOPE),
-        PageFormat { numerics_version: 3, ..FORMAT }.derive_root_key(SCOPE),
+        PageFormat { numerics_fingerprint: 3, ..FORMAT }.derive_root_key(SCOPE),
         derive_key(1),
     ];
     for other_key in other_parents.map(|parent| parent.derive_child(&[0; 64])) {
@@ -192,7 +192,7 @@ fn new_generation_deletes_all_pages_and_refuses_earlier_writes() {
 async fn backup_copies_only_its_layers_of_the_current_model() {
     let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
     let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
-    disks[0].write_page(&PageFormat { numerics_version: 1, ..FORMAT }.derive_root_key(SCOPE), 0..8, 0);
+    disks[0].write_page(&PageFormat { numerics_fingerprint: 1, ..FORMAT }.derive_root_key(SCOPE), 0..8, 0);
     disks[0].write_page(&derive_key(0), 0..8, 0);
     let sources = [((transports[0].get_node_id(), CopyPurpose::Backup), [1, 2, 5, 6].into())];
     services[1].set_sources(FORMAT, sources.into());

@@ -31,7 +31,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Builder::new_current_thread
 fn list_streams() -> Vec<Vec<u8>> {
     let fence = Fence { chain: ChainId { epoch: 1, hash: ContentHash([1; 32]) }, incarnation: 2 };
     let allocation = PageAllocation { page: 5, version: 1 };
-    let key = PageFormat { model: fence.chain.hash, numerics_version: 1 }.derive_root_key(Default::default());
+    let key = PageFormat { model: fence.chain.hash, numerics_fingerprint: 1 }.derive_root_key(Default::default());
     let restore = PageMessage::Restore(RestoreRequest {
         slot: 1,
         pages: vec![(allocation, key)],

@@ -20,7 +20,7 @@ use std::{
 
 pub const CONFIG: SchedulerConfig = SchedulerConfig {
     epoch: 7,
-    page_format: PageFormat { model: ContentHash([1; 32]), numerics_version: 1 },
+    page_format: PageFormat { model: ContentHash([1; 32]), numerics_fingerprint: 1 },
     first_page_version: 0,
     slot_count: 3,
     max_session_count: 5,

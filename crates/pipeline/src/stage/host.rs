@@ -242,5 +242,5 @@ impl Drop for RunningStage {
 }
 
 pub fn get_page_format(model: ContentHash) -> PageFormat {
-    PageFormat { model, numerics_version: layerpool_kernels::NUMERICS_VERSION }
+    PageFormat { model, numerics_fingerprint: layerpool_kernels::compute_numerics_fingerprint() }
 }
