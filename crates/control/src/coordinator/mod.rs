@@ -186,7 +186,9 @@ impl Coordinator {
 
         self.apply_commands(&mut step);
         self.admit_members(&mut step);
-        let keeps_leader = self.planning.is_preparing_change();
+        // A new leader would prolong the wait, since it must first observe the fault itself.
+        let awaits_stage = step.draft.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());
+        let keeps_leader = awaits_stage || self.planning.is_preparing_change();
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, |node| self.removals.contains_key(node));
         self.health.update_nodes(&mut step);
         self.diagnoses.update_chains(&mut step, &mut self.health, &self.planning.paths, answers, outages);

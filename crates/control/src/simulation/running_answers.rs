@@ -76,6 +76,23 @@ fn new_leader_continues_the_wait_for_a_frozen_stage() {
 }
 
 #[test]
+fn leader_on_battery_hands_over_only_after_the_wait_for_a_frozen_stage() {
+    assert_seeds_pass(8, |seed| {
+        let mut world = World::start_answering(seed, 2);
+        let leader = world.checker.newest.header.leader;
+        let leader_index = get_machine_index(leader.unwrap());
+        let target = world.list_stage_machines().into_iter().find(|index| *index != leader_index).unwrap();
+        world.get_process(target).held_inputs = Some(Vec::new());
+        world.run_seconds(32);
+        world.set_availability(leader_index, Availability::OnBattery);
+        let seconds = 32 + world.wait_until(60, |world| world.get_epoch() == 2).as_secs();
+        assert!((35..42).contains(&seconds), "seed {seed}: the repair committed after {seconds} s");
+        world.wait_until(60, |world| world.checker.newest.header.leader != leader);
+        Ok(())
+    });
+}
+
+#[test]
 fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
     for (answer_seconds, expected_seconds) in [(8, 0..2), (12, 35..38), (100, 50..53), (600, 60..63)] {
         let mut world = World::start_answering(1, answer_seconds);
