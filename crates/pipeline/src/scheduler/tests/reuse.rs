@@ -165,3 +165,30 @@ fn each_row_is_in_one_segment_until_its_page_is_confirmed() {
         );
     }
 }
+
+#[test]
+fn disk_supplies_the_end_of_a_conversation_whose_beginning_is_in_memory() {
+    let mut chain = MockChain::new(CONFIG);
+    for (token, length) in [(0, 300), (1, 300), (2, 300), (3, 100)] {
+        chain.run_request(token.into(), &create_uniform_request(token, length));
+    }
+    chain.run_request(4, &create_uniform_request(0, 310));
+    assert_eq!(chain.hits[4], CacheHits { memory_tokens: 192, disk_tokens: 108, peer_tokens: 0, computed_tokens: 10 });
+    let prompt = [vec![0; 130], vec![1; 20]].concat();
+    chain.submit_request(5, GenerationRequest::new(prompt.clone(), 1));
+    chain.collect_outputs();
+    assert!(matches!(&chain.pending_reads[0], Output::FindPages { tokens, .. } if tokens[..] == prompt[128..149]));
+}
+
+#[test]
+fn session_that_is_cancelled_before_its_page_copy_stores_nothing() {
+    let mut chain = MockChain::new(SchedulerConfig { window_rows: CONFIG.chunk_rows, ..CONFIG });
+    chain.run_request(0, &create_uniform_request(0, 100));
+    // This prompt fills the window.
+    chain.submit_request(1, create_uniform_request(1, 40));
+    chain.submit_request(2, create_uniform_request(0, 90));
+    assert!(chain.scheduler.slots[1].as_ref().unwrap().table.page_copy.is_some());
+    chain.scheduler.handle_cancellation(2, Instant::now());
+    chain.collect_outputs();
+    assert_eq!((chain.scheduler.count_running(), chain.pending_writes.len()), (1, 0));
+}
