@@ -32,6 +32,8 @@ pub enum Case {
     ShortPause,
     /// The same when it is cut off
     ShortCutOff,
+    /// No stream fails when a stage is killed and restarts after 30 s
+    ShortRestart,
     /// No stream fails when a stage loses power and restarts
     ShortPowerLoss,
     /// A conversation stays cached through a power cut, damage, a drain and a lost stage, until it is cleared
@@ -87,7 +89,7 @@ impl Case {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
             Self::ShortPause | Self::ShortCutOff | Self::StoredPages => Topology::Triple,
-            Self::ShortPowerLoss => Topology::Tight,
+            Self::ShortRestart | Self::ShortPowerLoss => Topology::Tight,
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
             Self::SpareTakeover | Self::LeaderTakeover | Self::CorruptLastCopy => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
@@ -109,6 +111,7 @@ impl Case {
             Self::CutOffStage => stage_failures::time_stream_errors(harness, FaultKind::OutboundLoss, 6.0).await,
             Self::ShortPause => durability::outlast_outages(harness, FaultKind::Pause, 30).await,
             Self::ShortCutOff => durability::outlast_outages(harness, FaultKind::OutboundLoss, 30).await,
+            Self::ShortRestart => durability::outlast_outages(harness, FaultKind::Kill, 30).await,
             Self::ShortPowerLoss => durability::outlast_outages(harness, FaultKind::PowerLoss, 3).await,
             Self::StoredPages => durability::follow_stored_pages(harness).await,
             Self::SpareTakeover => stage_failures::time_spare_takeover(harness, false).await,

@@ -10,54 +10,46 @@ use crate::load::{Outcome, RequestRecord, get_unix_time};
 use crate::status::ClusterStatus;
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
-use futures::stream::{FuturesUnordered, StreamExt};
 use layerpool_fleet::Link;
 use std::time::{Duration, Instant};
 
 /// The limit on detecting a killed stage.
 const DETECTION_SECONDS: f64 = 1.0;
-/// The leader's documented waits for an exited stage whose repair transfers shards, and for a silent one.
-const EXIT_GRACE_SECONDS: f64 = 10.0;
-const SILENCE_GRACE_SECONDS: f64 = 35.0;
+/// The leader's documented wait for a stage of running answers, if the repair transfers shards.
+const GRACE_SECONDS: f64 = 35.0;
 const TAKEOVER_MARGIN_SECONDS: f64 = 2.0;
+/// Every request reaches its chain within this time.
+const ADMISSION_DURATION: Duration = Duration::from_millis(500);
 
-/// Fails a first, a middle and a last stage in turn while every slot streams.
+/// Fails a first, a middle and a last stage in turn while every slot streams. Each node's client is another user.
 pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_seconds: f64) -> Result<String> {
     harness.form_cluster().await?;
-    // All requests are one user's, since another user's could start beyond the slots.
-    let key = harness.cluster.nodes[0].run_cli(&["keys", "create", "load"])?;
-    harness.cluster.nodes.iter_mut().for_each(|node| node.endpoint.api_key = Some(key.trim().to_owned()));
     let (mut longest_seconds, mut failed_count, mut untouched_count) = (0.0f64, 0, 0);
-    let mut latest_error_seconds = 0.0f64;
-    for position_share in [0.0, 0.5, 0.99] {
+    let (mut latest_error_seconds, mut excess_count) = (0.0f64, 0);
+    for (position_share, busy_user_count) in [(0.0, usize::MAX), (0.5, 2), (0.99, 4)] {
         let status = harness.wait_until_settled().await?;
         let stage_nodes = harness.list_stage_nodes(status.chains.first())?;
         let target = stage_nodes[(position_share * stage_nodes.len() as f64) as usize];
-        let contains_target =
-            |chain: &&_| harness.list_stage_nodes([*chain]).is_ok_and(|nodes| nodes.contains(&target));
-        let affected_slots: u32 = status.chains.iter().filter(contains_target).map(|chain| chain.slot_count).sum();
-        // A request may queue for a fast chain while a slow one has room, so filling all slots takes more requests.
-        let slot_count = harness.get_session_count() as usize;
-        let first_tokens = FuturesUnordered::new();
-        for client_index in harness.list_other_nodes(&[target]).into_iter().cycle().take(slot_count * 3 / 2) {
-            let mut progress = harness.send_request(client_index, 20, 900);
-            first_tokens.push(async move { progress.changed().await });
-            tokio::time::sleep(Duration::from_millis(50)).await;
+        let session_counts =
+            fill_slots(harness, &status, &harness.list_other_nodes(&[target]), busy_user_count).await?;
+        let mut affected_count = 0;
+        for (chain, session_count) in status.chains.iter().zip(&session_counts) {
+            affected_count += if harness.list_stage_nodes([chain])?.contains(&target) { *session_count } else { 0 };
         }
-        first_tokens.take(slot_count).count().await;
         let fault_time = get_unix_time();
         let fault = harness.inject_fault(kind, target, target).await?;
         let records = harness.collect_requests(fault_time).await;
         let was_open = |record: &&RequestRecord| record.chunk_times.first().is_some_and(|&time| time < fault_time);
         let open_count = records.iter().filter(was_open).count();
-        ensure!(open_count == slot_count, "{open_count} streams were open at the fault, expected {slot_count}");
+        let started_count: usize = session_counts.iter().sum();
+        ensure!(open_count == started_count, "{open_count} streams were open at the fault, expected {started_count}");
+        excess_count += open_count - harness.get_session_count() as usize;
         let failed: Vec<_> = records.iter().filter(|record| record.has_failed()).collect();
-        ensure!(failed.len() == affected_slots as usize, "{} streams failed, expected {affected_slots}", failed.len());
+        ensure!(failed.len() == affected_count, "{} streams failed, expected {affected_count}", failed.len());
         // The error can arrive before the recorder's next poll has shown the repair.
         harness.monitor_nodes(Duration::from_secs(1)).await?;
         let answer_seconds = failed.iter().map(|record| fault_time - record.start_time).fold(0.0, f64::max);
-        let grace_seconds = if kind == FaultKind::Kill { EXIT_GRACE_SECONDS } else { SILENCE_GRACE_SECONDS };
-        let error_limit_seconds = limit_seconds + grace_seconds.max(answer_seconds / 2.0) + TAKEOVER_MARGIN_SECONDS;
+        let error_limit_seconds = limit_seconds + GRACE_SECONDS.max(answer_seconds / 2.0) + TAKEOVER_MARGIN_SECONDS;
         for record in &failed {
             let seconds = record.outage_notice_time.unwrap_or(record.end_time) - fault_time;
             ensure!(matches!(record.outcome, Outcome::ErrorEvent(_)), "a stream ended with {:?}", record.outcome);
@@ -84,10 +76,54 @@ pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_se
         harness.undo_fault(fault).await?;
     }
     ensure!(untouched_count > 0, "the case needs a plan with several chains");
+    ensure!(excess_count > 0, "no stream started beyond the slots");
     Ok(format!(
         "{failed_count} streams were told within {longest_seconds:.3} s and failed within {latest_error_seconds:.1} s; \
-         {untouched_count} on other chains completed"
+         {untouched_count} on other chains completed; {excess_count} had started beyond the slots"
     ))
+}
+
+/// The first `busy_user_count` clients fill all slots and queue, and each other client then sends one request, which may
+/// start beyond the slots. Returns the streams that each chain has started, once all of them have a token.
+async fn fill_slots(
+    harness: &mut Harness,
+    status: &ClusterStatus,
+    client_indices: &[usize],
+    busy_user_count: usize,
+) -> Result<Vec<usize>> {
+    let initial_counts = fetch_session_counts(harness, status).await?;
+    // A request may queue for a fast chain while a slow one has room, so filling all slots takes more requests.
+    let busy_clients =
+        client_indices.iter().take(busy_user_count).cycle().take(harness.get_session_count() as usize * 3 / 2);
+    let mut streams = Vec::new();
+    for &client_index in busy_clients.chain(client_indices.iter().skip(busy_user_count)) {
+        streams.push(harness.send_request(client_index, 20, 900));
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    harness.monitor_nodes(ADMISSION_DURATION).await?;
+    let check_streaming = async || {
+        let totals = fetch_session_counts(harness, status).await?;
+        let counts = Vec::from_iter(totals.iter().zip(&initial_counts).map(|(total, initial)| total - initial));
+        let is_full = status.chains.iter().zip(&counts).all(|(chain, &count)| count >= chain.slot_count as usize);
+        let open_count =
+            streams.iter().filter(|progress| progress.has_changed().is_ok_and(|has_token| has_token)).count();
+        ensure!(
+            is_full && open_count == counts.iter().sum::<usize>(),
+            "the chains have started {counts:?} streams, and {open_count} have a token"
+        );
+        Ok(counts)
+    };
+    wait_until("every slot streams", RECOVERY_TIMEOUT, check_streaming).await
+}
+
+/// For each chain, the sessions that its first stage's node has ever started.
+async fn fetch_session_counts(harness: &Harness, status: &ClusterStatus) -> Result<Vec<usize>> {
+    let mut counts = Vec::new();
+    for chain in &status.chains {
+        let endpoint = &harness.cluster.nodes[harness.find_node(&chain.stages[0].node)?].endpoint;
+        counts.push(endpoint.fetch_status().await?.local.pipeline.traffic.request_count as usize);
+    }
+    Ok(counts)
 }
 
 /// When `host` first reported a chain that is newer than those of `earlier`.
