@@ -53,8 +53,8 @@ fn choose_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     let context = Context::new(&state, 0, inputs);
     let members: BTreeSet<NodeId> = list_nodes(from_ref(&layout)).collect();
     let get_rate = |id: &NodeId| nodes.get(id).map_or(0.0, |node| node.get_uplink().bits_per_second as f64);
-    let lasting_members = members.iter().filter(|&&id| !context.is_expected_to_leave(id));
-    let min_rate = lasting_members.map(get_rate).reduce(f64::min).unwrap_or(0.0) * WELL_CONNECTED_FRACTION;
+    let slowest_member = members.iter().min_by_key(|&id| (context.is_expected_to_leave(*id), get_rate(id) as u64));
+    let min_rate = slowest_member.map_or(0.0, get_rate) * WELL_CONNECTED_FRACTION;
     let is_well_connected = |id: &NodeId| get_rate(id) >= min_rate;
     let receivers = nodes.iter().filter(|(_, node)| node.is_present && node.availability == Availability::Available);
     let mut free_bytes: BTreeMap<NodeId, u64> =
