@@ -85,3 +85,27 @@ round's repairs. They are now made all or not at all. All 16 cases then converge
 
 The studio had also kept six slots after the loss of a desktop only by luck, through copies that laptops held for a workstation. With the new costs it kept four to six. Where the wired repair
 gives up slots, the copies for one that keeps them are now made too.
+
+## The output head on the slower machine
+
+In a measured run the head was on the slower of two large machines, which cost a simulated 13%. The guess was a fault in the cost model or the search, and it was wrong. On 32 fleets,
+a random walk through 8 to 15 chains from the planner's choice found at most 4.9% more in `simulate-chain`, 0.3% in the median, and 0.1% on that run's fleet.
+The fleets had 12 layers on six machines, 24 on machines of 2 to 32 threads, and 96 on twenty unequal machines or on the studio.
+
+The likely cause is that both machines were of one hardware class and got its mean speed, which made the head's position a tie; that run's status was not kept. A speed now keeps
+a part of its difference from the mean: half at an error of 10%, and a seventeenth at 40%.
+
+The same 436 chains showed three faults in the predictions. Regret is the simulated speed of a fleet's best chain over that of the chain with the best prediction.
+
+| Cumulative change | RMS error | Errors over 20% | Worst regret | The same on 435 further chains |
+| --- | --- | --- | --- | --- |
+| None | 12.1% | 57 | 9.6% | |
+| Half of a later chunk's transfer overlaps with the stages, and hops share the chain's queue | 11.9% | 52 | 9.6% | 11.0%, 46, 22.9% |
+| Rows of a mixture of experts queue for their share of a batch. Before, any number of them shared one read of the head | 8.3% | 5 | 9.6% | 9.2%, 8, 22.9% |
+| **A stage's prompt queue counts all sessions.** With only the others, a small stage could exceed its capacity by a fifth | 7.7% | 5 | 9.6% | 9.2%, 7, 6.2% |
+
+The further chains are from 30 new fleets and two old ones, and prompted the last change. On 44 chains with links of 7 to 1,000 Mbit/s the first change cut the RMS error from 19.7 to 9.7%,
+and the worst regret from 17 to 6%. Hiding five sixths gave 8.0%, but preferred a port at 100 Mbit/s in a case that the simulation calls a tie.
+
+The second change has a price: balanced six-machine chains are now predicted up to 10% too slow, and the studio 19%. Applying it only near saturation gave back two points, and
+tripled the errors over 20%.

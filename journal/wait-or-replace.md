@@ -47,3 +47,9 @@ These were calculated, not run at that size.
 | Buffer I/O: 20 s | A buffer is at most 512 KiB; fine |
 | Confirming a copy: 108 s; a stalled load: 472 s | Both already scale |
 | One layer's batch: 60 s | A late chunk of a 30,000-token prompt takes about 1.5 s on one thread, and 25 s at a CPU share of 6%. A core three times slower would exceed it |
+
+## A restart under young answers
+
+Half the age of a young answer ended before a stage could restart, so its streams failed although a real-size spare takes longer to load than the restart.
+Running answers now wait 35 s for an exited stage too. The exception is a repair that serves before any restart could: answers under 10 s, no transfer, all slots, and under 5 s of loading.
+In the simulator, repairs after an exit commit after 0, 35, 50 and 60 s for answers of 8, 12, 100 and 600 s. The price is that a stage which stays down costs 35 s of service instead of 10.
