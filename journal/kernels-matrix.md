@@ -178,6 +178,8 @@ prompt's layer, cost accuracy, and change every result:
 | Q8_0: bound the sum of magnitudes of 8 input codes by 255, so that four steps add up in 16 bits; inputs about 1.3 times coarser | 22 arithmetic instructions instead of 28 |
 | Q4_K: one input scale for 256 columns | about 18 instead of 20 |
 
+The first was [built later](kernels-real-size.md#bounded-octets), and gained more.
+
 NEON is tuned by instruction count only, since we have no ARM machine to time.
 
 ## Every type against its roofline
