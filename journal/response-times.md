@@ -68,3 +68,24 @@ tokenizing with a real one. [scale.md](../docs/scale.md) times status and the da
 | `recover` while there is a leader | 11 ms |
 | `approve` of a code that no machine shows, which waits for announcements | 4.0 s |
 | `model set` that does not fit, which waits for the planner's verdict to last | 5.1 s |
+
+## Interfaces added after `4ac58ba`
+
+At `9666f13`, on four cores of a busy AMD EPYC VM, with data directories on ext4.
+
+| Interface | Input | Size | Time | At 10 times the size |
+| --- | --- | --- | --- | --- |
+| `/v1/responses`; `/v1/messages` | cached messages | 200 | 8.1; 8.2 ms | 31; 26 ms |
+| `/v1/messages/count_tokens` | messages | 200 | 2.5 ms | 12 ms |
+| First token under a schema | optional properties | 50 | 12 ms | 72 ms |
+| First token of a forced call | tools | 20 | 12 ms | 37 ms |
+| `/chat/markdown` | list items | 200 | 1.2 ms | 3.0 ms |
+| `/cluster/requests`; `status`; `cancel` | open requests | 12 | 1.0; 7.4; 6.3 ms | 7.1; 8.3; 9.1 ms |
+| `keys create`; `list`; `revoke` | keys | 40 | 21; 6.0; 21 ms | 21; 6.9; 21 ms |
+| `reference --check` | answers | 36 | 0.9 s | 7.7 s |
+| `cache` | pages | 500 | 7.0 ms | 6.6 ms |
+| `cache clear`, until the last page is gone | pages | 500 | 333 ms | 3.3 s |
+
+The last row was the worst. Pages left the index one by one with their files, the newest last, so by the code a request could
+find them for seconds after the command. The index is now emptied first. At `e70a0db` the command and a request that misses take
+153 and 104 ms together.

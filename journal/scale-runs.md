@@ -112,3 +112,35 @@ A node that misses the rumors checks a death itself, so the last of 1,000 someti
 
 [placement.md](../docs/placement.md) times the planner at 1,000 and 10,000 nodes. [The journal](scale.md) estimates what
 would break first.
+
+## Why a later run looked slower
+
+One run of `b71f342` formed in 25 s instead of 20, served half the requests, and recovered in 48 and 50 s instead of 29 and 22.
+The two runs were on different machines. Alternating on one idle 32-core VM, with seeds 1 to 3 and all output exact:
+
+| 1,000 nodes | `4ac58ba` | `d6d67c1` |
+| --- | --- | --- |
+| All chains serve | 26.0, 27.1, 30.1 s | 29.8, 30.5, 27.6 s |
+| Requests in 20 s | 9,405, 9,469, 8,519 | 3,456, 4,045, 3,455 |
+| All slots after 100 deaths | 33.2, 37.8 s | 40.2, 41.6 s |
+| All slots after a switch is cut off | 18.8, 23.4 s | 53.0, 55.0 s |
+
+Forming differs mostly between machines. After the cut, the leader's log shows two groups of repairs 30 s apart, which matches the
+[35 s wait](wait-or-replace.md) of chains with running answers. It is the price of streams that outlast an outage. The 5 s more after 100 deaths were not traced.
+
+The load is limited by CPU: 31 nodes share a core, and a request is about 60 new prompt tokens and nine output tokens of a 4 MB model.
+125 nodes on four cores reproduce it (one run each, on a busy machine). A token waited 78 ms instead of 29 ms for compute threads to get their cores.
+
+| 125 nodes, at about `415f78d` | Requests |
+| --- | --- |
+| `4ac58ba` | 1,713 |
+| Unchanged | 771, 804 |
+| Page copies start no spinning | 782 |
+| Spinning stops when a thread gets under two thirds of its core | 783 |
+| No spinning between tokens | 894 |
+| The same, and no page is written | 1,231 |
+
+The first guess was spinning, whose share of the profile had doubled; it only filled idle time. The largest cause is stored pages, whose threads take 11 ms
+for each request, over seven stages and their backups. The engine was also slower on this model: 0.63 ms for a token instead of 0.43, and 4 to 19% more
+for a prompt. Users no longer share cached system prompts, which was not measured by itself. None of this was changed, since a real-size request takes
+minutes of computation.
