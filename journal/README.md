@@ -101,4 +101,5 @@ the day; `docs/` has the current ones.
 - [Workloads on scaled-down models](scaled-workloads.md)
 - [Speed at 1/100 scale](scaled-performance.md)
 - [Checking the promises on real processes](fault-checks.md)
+- [Mutation tests of the prefix cache and of memory accounting](mutation-tests.md)
 - [The time of CI](continuous-integration.md)

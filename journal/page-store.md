@@ -49,6 +49,13 @@ changes since then too, which hardly move the median.
 
 That is 5.8, 4.3 and 4.4 times better at p95. A miss costs only a second in this small context.
 
+One real-size layer on three cores (`--model synthetic:studio,layers=1 --context 16384 --turns 160`) had 126 follow-ups and 244,000 tokens, in one run each. The new build's 160 answers equalled the reference.
+
+| | Hits of an unlimited cache | Follow-up TTFT p50 | p95 |
+| --- | --- | --- | --- |
+| Memory only | 84.5% | 1.08 s | 70.5 s |
+| With pages on disk | 100% | 0.75 s | 1.83 s |
+
 ## Cost
 
 Measured as CPU time by thread, with two real-size layers, one backup of each and a development build, since tokens/s on the shared machine varied by far more than 3%:
@@ -57,5 +64,6 @@ Measured as CPU time by thread, with two real-size layers, one backup of each an
 | --- | --- | --- | --- | --- |
 | Prefill alone | 46.7 s | 0.60 s | 0.56 s | 2.5% |
 | Six streams and short questions | 164.4 s | 0.75 s | 0.98 s | 1.1% |
+| Six streams with [segments](resumed-streams.md), release build | 141.1 s | 1.00 s | 0.38 s | 1.0% |
 
 This leaves out the compute thread's own zeroing and copying of each page, and the kernel's writeback. `--disk 1KB` on nodes that have the model file turns the writes off, for a comparison.

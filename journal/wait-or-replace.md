@@ -28,6 +28,9 @@ seeds. Repairs after an exit commit after 0, 20 and 60 s for answers of 8, 40 an
 A replaced chain stays committed, so that its repair can be cancelled. Streams stop waiting at the commit all the same,
 since the decision must give them a bound.
 
+`cut-off-stage` once failed with an error after 45.2 s, of 43 s. The leader had handed over to a more suitable voter 1 s
+before the end of the wait, and a new leader observes a fault for 5 s. A leader now stays while it awaits a stage.
+
 ## Drains
 
 The limit was the time for 1,000 tokens, which ignored the prompt. It is now two hours, or 30 minutes where new requests
