@@ -6,7 +6,8 @@
 
 use crate::{Pool, Traffic, Workload, links::Links, pass_time::Batch};
 use layerpool_types::{
-    ChainLoad, ChunkCost, ComputeSpeed, LinkEstimate, MAX_PROMPT_TIME_SHARE, ModelProfile, NodeId, ShardProfile, Stage,
+    ChainLoad, ChunkCost, ComputeSpeed, LinkEstimate, ModelProfile, NodeId, ShardProfile, Stage,
+    TYPICAL_PROMPT_TIME_SHARE,
 };
 use std::{
     iter::Sum,
@@ -67,7 +68,8 @@ impl Load {
     /// small, sessions pile up in their prompts.
     #[inline]
     pub fn get_residence_seconds(self, arrival_rate: f64) -> f64 {
-        let (decode_seconds, prompt_share) = (self.batch_seconds + self.row_seconds, f64::from(MAX_PROMPT_TIME_SHARE));
+        let (decode_seconds, prompt_share) =
+            (self.batch_seconds + self.row_seconds, f64::from(TYPICAL_PROMPT_TIME_SHARE));
         let unbatched_fraction = arrival_rate * self.batch_seconds;
         let batch_row_count = 1.0 + self.joining_row_count * unbatched_fraction;
         let decode_busy_fraction = unbatched_fraction / batch_row_count + arrival_rate * self.row_seconds;

@@ -14,9 +14,6 @@ const MIN_CHUNK_ROWS: u32 = 4;
 /// Shorter chunks multiply the reads of a prompt, in time that other sessions would have used.
 const MIN_SHARED_CHUNK_ROWS: u32 = 16;
 
-/// What a second of the slowest stage costs each other prompt, in seconds of waiting.
-const OTHER_PROMPT_DELAY: f32 = 0.7;
-
 /// The time of the slowest stage, as a multiple of the mean.
 const STAGE_IMBALANCE: f32 = 1.5;
 
@@ -66,7 +63,7 @@ impl ChunkCost {
     /// The longest chunk, of at most `max_rows`, for a prompt whose uncached part is `positions`.
     ///
     /// All chunks pass the slowest stage, in the time that the other sessions leave, and one chunk passes each other stage.
-    /// The result minimizes the sum of both times and of the delay to other prompts.
+    /// The result minimizes the sum of both times.
     pub fn choose_row_limit(
         &self,
         positions: Range<usize>,
@@ -77,7 +74,9 @@ impl ChunkCost {
         let stage_count = stage_count as f32;
         let load = MAX_LOAD.min(others.session_count as f32 / stage_count);
         let (row_count, mean_position) = (positions.len() as f32, positions.start.midpoint(positions.end) as f32);
-        let bottleneck_weight = (1.0 + OTHER_PROMPT_DELAY * others.prompt_count as f32) / (1.0 - load);
+        // Other prompts compete for the stages that one row of each session leaves idle.
+        let idle_fraction = (1.0 - (others.session_count + 1) as f32 / stage_count).max(0.0);
+        let bottleneck_weight = (1.0 + idle_fraction * others.prompt_count as f32) / (1.0 - load);
         let estimate_time = |row_limit: u32| {
             let chunk_count = (row_count / row_limit as f32).ceil();
             // The window may hold too few chunks to occupy the slowest stage.

@@ -11,8 +11,9 @@ pub const WINDOW_BATCH_COUNT: u32 = 6;
 /// The most rows of a batch that runs beside a background layer.
 pub const INTERLEAVED_ROWS: usize = 32;
 
-/// The time that prompt rows may take from waiting decode rows, as a multiple of those rows' own time.
-pub const MAX_PROMPT_TIME_SHARE: f32 = 1.0;
+/// The time that prompt rows take from waiting decode rows, as a multiple of those rows' own time. Background chunks
+/// get more or less, depending on their prompt.
+pub const TYPICAL_PROMPT_TIME_SHARE: f32 = 1.0;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardProfile {

@@ -9,7 +9,7 @@ use crate::{
     ring::frame::{BatchPolicy, WorkKind},
     scheduler::prompt_priority::PromptPriority,
 };
-use layerpool_types::{MAX_PROMPT_TIME_SHARE, ModelProfile};
+use layerpool_types::{ModelProfile, TYPICAL_PROMPT_TIME_SHARE};
 use std::ops::Range;
 
 /// The time that a background chunk takes from waiting decode rows, as a multiple of those rows' own. More than the
@@ -17,6 +17,7 @@ use std::ops::Range;
 const MIN_PROMPT_TIME_SHARE: f32 = 0.1;
 const SHORT_PROMPT_TIME_SHARE: f32 = 0.5;
 const SHORT_PROMPT_ROWS: u32 = 256;
+const BACKLOG_TIME_SHARE: f32 = 2.0;
 const BACKLOG_CHUNK_COUNT: usize = 3;
 
 /// A chunk delays the background batch that it joins, so its prompt may be at most this many times as long as the
@@ -146,8 +147,10 @@ impl JobQueue {
     /// Smaller shares would raise the rate of tokens and delay first tokens: see `journal/prompt-time-share.md`.
     fn get_prompt_time_share(&self) -> f32 {
         let is_short_prompt = |job: &Job| !job.work.is_decode() && count_unfinished_rows(job) <= SHORT_PROMPT_ROWS;
-        if !self.limits.runs_prompts_in_background || self.slots.iter().any(|jobs| jobs.len() >= BACKLOG_CHUNK_COUNT) {
-            MAX_PROMPT_TIME_SHARE
+        if !self.limits.runs_prompts_in_background {
+            TYPICAL_PROMPT_TIME_SHARE
+        } else if self.slots.iter().any(|jobs| jobs.len() >= BACKLOG_CHUNK_COUNT) {
+            BACKLOG_TIME_SHARE
         } else if self.list_front_jobs().any(|(_, job)| is_short_prompt(job)) {
             SHORT_PROMPT_TIME_SHARE
         } else {
@@ -159,7 +162,9 @@ impl JobQueue {
         // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
         let accumulated_layer_count =
             if self.limits.runs_prompts_in_background { 1.0 } else { self.layers.len() as f32 / 2.0 };
-        let earned_seconds = (self.get_prompt_time_share() - background_share).max(0.0) * decode_seconds;
+        // Shares count thread time, of which the background has already had `background_share`.
+        let due_share = self.get_prompt_time_share() * (1.0 - background_share);
+        let earned_seconds = (due_share - background_share).max(0.0) * decode_seconds;
         let credit_limit = earned_seconds * accumulated_layer_count;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
     }

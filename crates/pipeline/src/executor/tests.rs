@@ -153,7 +153,7 @@ fn a_dense_chunk_joins_decode_rows_once_they_have_earned_it_credit() {
 
 #[test]
 fn a_background_chunk_gets_more_time_if_its_prompt_is_short_or_its_chunks_queue() {
-    for (chunk_count, remaining_rows, expected_share) in [(2, 5000, 0.1), (1, 150, 0.5), (3, 5000, 1.0)] {
+    for (chunk_count, remaining_rows, expected_share) in [(2, 5000, 0.1), (1, 150, 0.5), (3, 5000, 2.0)] {
         let mut stage = TestStage::new(1, EXPERTS);
         (0..chunk_count).for_each(|_| stage.push_chunk(0, 100, remaining_rows));
         let share = stage.measure_prompt_share(|_| LAYER_TIME);
@@ -168,7 +168,7 @@ fn a_saturated_stage_gives_chunks_threads_in_place_of_time() {
     // The second thread is worth its cost only on a stage that has idle time.
     let share = stage.measure_prompt_share(|thread_count| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]));
     assert_eq!(stage.queue.get_foreground_thread_count(), 1);
-    // Half of the threads replace half of the time.
+    // Twice the decode rows' thread time, of which one thread beside them provides half.
     assert!(share < 0.6, "{share}");
     stage.finish_background_batch();
     assert_eq!(stage.queue.get_foreground_thread_count(), 2);
