@@ -168,8 +168,8 @@ fn a_saturated_stage_gives_chunks_threads_in_place_of_time() {
     // The second thread is worth its cost only on a stage that has idle time.
     let share = stage.measure_prompt_share(|thread_count| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]));
     assert_eq!(stage.queue.get_foreground_thread_count(), 1);
-    // Twice the decode rows' thread time, of which one thread beside them provides half.
-    assert!(share < 0.6, "{share}");
+    // With one thread each, a share of 2 leaves 0.5 of the time. Every tenth row tries both threads, and leaves 2.
+    assert!((share - 0.65).abs() < 0.05, "{share}");
     stage.finish_background_batch();
     assert_eq!(stage.queue.get_foreground_thread_count(), 2);
 }
