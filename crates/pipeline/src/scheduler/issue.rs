@@ -57,12 +57,18 @@ impl Scheduler {
         let positions = session.cached_tokens..session.prompt_length;
         let row_limit = choose_chunk_limit(&self.config, positions, self.measure_load(session));
         let row_count = choose_chunk_rows(remaining_rows, row_limit);
-        (row_count <= self.count_free_window_rows(session)).then_some((slot, row_count, remaining_rows - row_count))
+        (row_count <= self.count_free_window_rows(session, remaining_rows)).then_some((
+            slot,
+            row_count,
+            remaining_rows - row_count,
+        ))
     }
 
-    /// Room in a full window returns only after a whole trip, so a session with chunks in flight leaves one chunk's.
-    pub(super) fn count_free_window_rows(&self, session: &Session) -> u32 {
-        let reserved_rows = if session.in_flight.is_empty() { 0 } else { self.config.chunk_rows };
+    /// Room in a full window returns only after a whole trip, so a session with chunks in flight leaves one chunk's,
+    /// unless that holds all of its `remaining_rows`.
+    pub(super) fn count_free_window_rows(&self, session: &Session, remaining_rows: u32) -> u32 {
+        let may_fill_window = session.in_flight.is_empty() || remaining_rows <= self.config.chunk_rows;
+        let reserved_rows = if may_fill_window { 0 } else { self.config.chunk_rows };
         self.config.window_rows.saturating_sub(self.window_row_count + reserved_rows)
     }
 

@@ -406,6 +406,16 @@ fn long_prompt_leaves_a_part_of_the_window_to_others() {
 }
 
 #[test]
+fn all_chunks_of_a_short_prompt_may_use_the_reserved_part_of_the_window() {
+    // Without reads to share, a lone prompt is split into the shortest chunks.
+    let chunk_cost = ChunkCost { shared_bytes: 0.0, per_row: 1.0, ..CONFIG.chunk_cost };
+    let mut chain = MockChain::new(SchedulerConfig { window_rows: CONFIG.chunk_rows, chunk_cost, ..CONFIG });
+    chain.submit_request(0, GenerationRequest::new(vec![0; 12], 1));
+    chain.collect_outputs();
+    assert_eq!(Vec::from_iter(chain.pending[&0].iter().map(|(work, _)| work.row_count)), [4; 3]);
+}
+
+#[test]
 fn long_prompt_is_not_starved_by_a_stream_of_short_ones() {
     let mut chain = MockChain::new(SchedulerConfig { window_rows: CONFIG.chunk_rows, ..CONFIG });
     let mut random = ChaCha8Rng::seed_from_u64(0);

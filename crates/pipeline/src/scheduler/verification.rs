@@ -49,7 +49,7 @@ impl Scheduler {
         let positions = session.prompt_length - 1..prompt.len() + drafts.len();
         let chunk_rows =
             choose_chunk_limit(&self.config, positions, self.measure_load(session)).min(MAX_VERIFIED_ROWS) as usize;
-        let free_rows = self.count_free_window_rows(session) as usize;
+        let free_rows = self.count_free_window_rows(session, u32::MAX) as usize;
         if !session.in_flight.is_empty() && free_rows < chunk_rows {
             return None;
         }
