@@ -54,3 +54,23 @@ machine: with four fleets at once on one memory bus, errors ranged from -33 to +
 
 `noise --model tiny.gguf --context 512`, one run of a development build on seven cores that other programs kept busy: no replan in 15 minutes, and none of 107 requests
 failed. The chain needed one laptop. The other cases were not repeated.
+
+## Runs with the objective of expected tokens
+
+One run each of a release build, on four to eight cores of a busy virtual machine, with `tiny.gguf --context 512` unless stated.
+
+| Case | Result |
+| --- | --- |
+| `noise`, `synthetic:moe,layers=48`, four cores of its own | No replan in 15 minutes on a chain that needs a laptop. None of 924 requests failed |
+| `collapsed-link`, `better-machine`, `busy-owner`, `busy-session` | One replan each, serving after 185, 182, 186 and 210 s, with no failed stream |
+| `unreliable`, `unreliable-needed` | One and three replans. A first pair of runs is void, since the binary was replaced meanwhile and the node stayed absent |
+| `movement`, `pressure`, `traps` | Passed. The repair moved exactly the lost layers |
+| `formation --core-divisor 2` | Passed: 1.00 of the best predicted speed, and plans for 0.92 times the model |
+| `predict-pair`, `-uniform`, `-mixed`, `-wifi`, with `moe,layers=48` | One session: +16, +4, +7 and +15%. Six: **+41, +49, +48** and +15%, so three cases **failed** |
+
+The cause of the three misses was not found. With the uniform fleet's mean speeds in a file, the cost model before and after this change differs by 1%, and is within 8% of the simulation.
+A token computed for 8.4 ms among six sessions and 5.9 alone, on a memory bus that all nodes and other programs shared. `predict-slow-links` was stopped while it loaded.
+The `worth`, `probes`, `memory`, `transfer` and `predict-random` cases were not repeated.
+
+In simulation, 24 hours of noise caused no replan in any of four cases, and 3,000 seeds of the control simulator passed. On 395 random fleets, each plan was within 0.7% of the fastest
+chain or had more expected tokens.

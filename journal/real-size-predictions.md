@@ -108,4 +108,4 @@ The further chains are from 30 new fleets and two old ones, and prompted the las
 and the worst regret from 17 to 6%. Hiding five sixths gave 8.0%, but preferred a port at 100 Mbit/s in a case that the simulation calls a tie.
 
 The second change has a price: balanced six-machine chains are now predicted up to 10% too slow, and the studio 19%. Applying it only near saturation gave back two points, and
-tripled the errors over 20%.
+tripled the errors over 20%. A later six-machine fleet was predicted at 4.03 tokens/s, and measured 4.34 and 4.11.
