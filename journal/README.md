@@ -27,7 +27,6 @@ the day; `docs/` has the current ones.
 
 - [One description for every model format](model-formats.md)
 - [Omitted keys, and changing a stored model's metadata](model-defaults.md)
-- [Omitted keys, and changing a stored model's metadata](model-defaults.md)
 - [Verifying and transferring a hub's files](hub-transfers.md)
 - [Synthetic models that behave like real ones](synthetic-models.md)
 - [Tokenizer, chat templates and output parsing](tokenizer-and-chat.md)
@@ -40,6 +39,8 @@ the day; `docs/` has the current ones.
 - [Fault runs before streams could outlast an outage](fault-runs.md)
 - [Batching and prompt chunks](batching.md)
 - [Prompts in the background](background-prefill.md)
+- [Where prompts get time](prompt-time-share.md)
+- [Prompt arithmetic inside a decode row's memory stalls](interleaving.md)
 - [A chain in virtual time, and the scheduling policy that it selected](chain-simulation.md)
 - [Waiting between tokens, and why a layer was slower in a chain](waiting.md)
 - [Decode frames on lossy hops](lossy-hops.md)
