@@ -11,7 +11,7 @@ use layerpool_api::{AccessPolicy, KeyStatus, LocalSharing, get_unix_seconds};
 use layerpool_control::ControlView;
 use layerpool_types::{KeyId, KeyKind, KeyRecord};
 use policy::PolicyInputs;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -132,8 +132,9 @@ impl AccessManager {
         let name_rank = watch::Sender::new(None);
         let has_name = self.context.membership.serve_host_name(host_name.clone(), name_rank.subscribe());
         revocations.mark_changed();
+        let mut known_revocations = BTreeSet::new();
         loop {
-            let inputs = PolicyInputs {
+            let mut inputs = PolicyInputs {
                 node: self.context.get_id(),
                 cluster_id: self.context.transport.get_cluster_id(),
                 listen_address: self.context.transport.get_local_address().ip(),
@@ -143,6 +144,7 @@ impl AccessManager {
                 pending_revocations: revocations.borrow().clone(),
                 gateway_port: local_sharing.borrow_and_update().and_then(|sharing| sharing.gateway_port),
             };
+            inputs.merge_revocations(&mut known_revocations);
             send_if_changed(&self.policy, inputs.build_policy());
             send_if_changed(&name_rank, inputs.compute_name_rank());
             tokio::select! {

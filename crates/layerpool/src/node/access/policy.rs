@@ -58,6 +58,14 @@ impl PolicyInputs<'_> {
         Some((offset + gateways.iter().position(|node| *node == self.node)?) as u32)
     }
 
+    /// A node stops gossiping a revocation once it has the commit, which may reach this node later. `known_ids` keeps
+    /// each revocation until then.
+    pub fn merge_revocations(&mut self, known_ids: &mut BTreeSet<KeyId>) {
+        known_ids.extend(self.list_uncommitted_revocations());
+        known_ids.retain(|id| self.view.access.keys.get(id).is_none_or(|record| !record.is_revoked));
+        self.pending_revocations.extend(&*known_ids);
+    }
+
     fn list_uncommitted_revocations(&self) -> BTreeSet<&KeyId> {
         self.members.values().flat_map(|member| &member.facts.revoked_keys).chain(&self.pending_revocations).collect()
     }
@@ -155,6 +163,18 @@ mod tests {
             members: members.into(),
             pending_revocations: Vec::new(),
             gateway_port: None,
+        }
+    }
+
+    #[test]
+    fn gossiped_revocation_holds_until_the_commit_arrives() {
+        let mut known_ids = BTreeSet::new();
+        for revoked_keys in [vec![LINK_ID], Vec::new()] {
+            let mut inputs = build_inputs();
+            let origin = Arc::make_mut(&mut inputs.members).get_mut(&ORIGIN).unwrap();
+            Arc::make_mut(&mut origin.facts).revoked_keys = revoked_keys;
+            inputs.merge_revocations(&mut known_ids);
+            assert!(inputs.build_policy().keys[&LINK_ID].is_revoked);
         }
     }
 
