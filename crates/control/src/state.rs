@@ -105,7 +105,7 @@ pub struct ChainStatus {
     pub is_repair: bool,
     /// The chains that take this one's place once none of them is pending.
     pub successors: Vec<ChainId>,
-    /// The hop after each stage, as measured before the commit.
+    /// The hop after each stage, as measured before the commit or since a large change.
     pub hops: Vec<Option<LinkEstimate>>,
 }
 

@@ -66,7 +66,7 @@ pub struct ChainView {
     pub is_broken: bool,
     /// The chain is broken and its repair is committed, so its streams must stop waiting.
     pub is_replaced: bool,
-    /// The hop after each stage, where it was measured before the commit. The last one returns to the first stage.
+    /// The hop after each stage, where it was measured. The last one returns to the first stage.
     pub hops: Vec<Option<LinkEstimate>>,
 }
 

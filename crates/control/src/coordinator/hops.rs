@@ -1,6 +1,7 @@
 //! Direct measurements between the nodes of proposed and committed chains.
 
 use super::{Step, paths::Paths};
+use crate::state::State;
 use layerpool_planner::{Hop, HopMeasurement};
 use layerpool_types::{Chain, LinkEstimate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 const MEMBERS_PER_MEASUREMENT: usize = 40;
 /// Measurements of hops that no chain uses any more are dropped after this long.
 const MEASUREMENT_LIFETIME_MS: u64 = 3_600_000;
+
+/// A hop's published rate is replaced once a measurement differs by this factor, so that noise causes few commits.
+const REPUBLICATION_RATIO: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Hops {
@@ -40,6 +44,22 @@ impl Hops {
         list_hops(chain).map(|hop| self.measurements.get(&hop)?.link).collect()
     }
 
+    /// Corrects the links that status and `plan` show, which one disturbed probe may have set at the commit.
+    pub fn publish_links(&self, state: &mut State) {
+        let chains = state.list_chains().map(|(id, chain, status)| (id, self.correct_links(chain, &status.hops)));
+        for (id, links) in Vec::from_iter(chains) {
+            state.statuses.update_row(id, |status| status.hops = links);
+        }
+    }
+
+    fn correct_links(&self, chain: &Chain, published: &[Option<LinkEstimate>]) -> Vec<Option<LinkEstimate>> {
+        published
+            .iter()
+            .zip(self.list_links(chain))
+            .map(|(&published, measured)| select_link(published, measured))
+            .collect()
+    }
+
     /// The measurements for the planner, overridden by the failures in `paths`.
     pub fn collect_measurements(&mut self, step: &Step, paths: &Paths) -> BTreeMap<Hop, HopMeasurement> {
         self.measurements.retain(|_, measurement| step.clock_ms < measurement.measured_at_ms + MEASUREMENT_LIFETIME_MS);
@@ -61,5 +81,27 @@ impl Hops {
             }
             !self.running.contains(&(from, to))
         });
+    }
+}
+
+fn select_link(published: Option<LinkEstimate>, measured: Option<LinkEstimate>) -> Option<LinkEstimate> {
+    let rates = published.zip(measured).map(|(old, new)| (old.bits_per_second, new.bits_per_second));
+    if rates.is_some_and(|(old, new)| old.max(new) / REPUBLICATION_RATIO > old.min(new)) { measured } else { published }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_very_different_measurement_replaces_a_published_link() {
+        let create_link =
+            |bits_per_second| LinkEstimate { bits_per_second, round_trip_microseconds: 0, loss_per_million: 0 };
+        for (measured_rate, expected_rate) in [(None, 100), (Some(300), 100), (Some(900), 900), (Some(10), 10)] {
+            assert_eq!(
+                select_link(Some(create_link(100)), measured_rate.map(create_link)),
+                Some(create_link(expected_rate))
+            );
+        }
     }
 }

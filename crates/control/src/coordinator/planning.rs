@@ -181,6 +181,7 @@ impl Planning {
         } else if !self.inputs.preconditions.workloads.is_empty() {
             self.start_jobs(step, health, &mut effects.plan_jobs);
         }
+        self.hops.publish_links(&mut step.draft);
         self.hops.start_measurements(step.members.len(), &mut effects.hops);
     }
 
