@@ -44,8 +44,11 @@ The simulation reproduced it once it ran the measured seed: 15.3 s. Averages ove
 | Both, with chunks from 16 rows | 10.4, but **still 15.1 measured** |
 | **All chunks of a short prompt may use the window's reserve** | 9.5 |
 
-The last was the cause. The times of single requests fell into two groups, one trip around the chain apart. The reserve admitted only a prompt's first chunk, so the second waited for the document's
+The last was most of the cause. The times of single requests fell into two groups, one trip around the chain apart. The reserve admitted only a prompt's first chunk, so the second waited for the document's
 first to return. That is why reserving room had seemed useless, and why a reserve of two or three chunks gained nothing either.
+
+**The measured median is still 14.7 s.** The five short prompts took 7, 8, 15, 15 and 19 s: the reserve of 512 rows holds two of them, and the others wait for the trip. A second chunk of reserve
+would cost a lone prompt of 4,096 tokens 5% in simulation, and a larger window costs memory. Neither is built. Over 18 requests the simulated median fell from 11.1 to 8.7 s.
 
 ## Measured with variants that alternated every 3 s
 
@@ -57,6 +60,20 @@ first to return. That is why reserving room had seemed useless, and why a reserv
 
 Hops of 340 to 560 Mbit/s with a round trip of 2 ms had counted as Wi-Fi, and now keep TCP unless they lose packets.
 The 6 to 10 ms of "wake-ups" in each token did not respond to spinning. They were waits behind the previous step, booked wrongly; real wake-ups take 0.2 ms.
+
+## What limits the rate now
+
+Chat is [1.24 to 1.58 times](../docs/performance.md) as fast as at 4ac58ba, against a goal of 2. Each line removes one cost in simulation:
+
+| Six machines | Tokens/s |
+| --- | --- |
+| No time for wake-ups; a tenth of the links' delay | +1%; +3% |
+| No output head | +6% |
+| Matrix products 1.4 times as fast; attention | +4%; +4% |
+| All arithmetic 100 times as fast | +28% |
+
+So no scheduler or kernel reaches twice the rate: the rest is the time to read a token's weights one stage after another, and the busiest stage is already 90% busy.
+[Overlapping the two](interleaving.md) failed as well. What remains is fewer reads for each token, by drafts from a model's own prediction layers, and several machines on one layer where round trips are far below 2 ms.
 
 ## What it caught besides
 

@@ -65,3 +65,8 @@ A first stage that restarts forgets the segments of requests that are not resume
 
 `testbed durability drain --model synthetic:sparse --context 8192 --sessions 3 --answer-tokens 7800`, on links with 50 ms of delay. The answer completed 1,512 and 1,524 s after the start of the drain,
 equal to the reference. Both times `drain` then used all of its 120 s for copying pages over those links.
+
+## On separate machines
+
+`testbed outage` with four real layers on four stages, six streams and the fault right after their first tokens (46a95a4). After a freeze of 30 s, all continued within 0.41 s.
+After a kill, a start 20 s later and 15 s of loading, they continued within 1.15 s. All twelve answers equalled the reference.
