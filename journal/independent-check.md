@@ -257,3 +257,44 @@ Three changes of workload or timing made a check easier to pass, and have had no
 | The freeze and restart of `testbed durability` (378075d) | The fault comes after a quarter of the first answer, instead of after every stream's first token | A kill before the prompts' pages are written, which [took 7.1 s](resumed-streams.md) to resume. The early kill has since been restored, and takes 1.2 s |
 | The three stage cases (378075d) | All requests have one user's key, so exactly the chain's slots fail | Requests of several users that run beyond the slots. They have since been restored. The limit on the error after a kill rose from 13 to 38 s with the documented wait, which another model reader accepted |
 | The same (b71f342) | The check waits 1 s for the recorder's next poll | Nothing known: the limits on the recorded times are unchanged |
+
+## The check after segments and the objective of expected tokens
+
+Another model wrote a new client, which is now in `tests/promises`. It runs seven nodes in shaped namespaces, two of them on Wi-Fi, with 19 kinds of fault.
+Its checker reports each of the 12 defects of its `plant_defects.py`, and found 32 differences in 17 responses against a model with one layer less.
+
+| Commit | Seeds | Faults (overlapping) | Requests | Compared | Constrained | Resumed | Read pages | Wrong or truncated |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d6d67c1, e70a0db | 31101 to 31104 | 159 (53) | 2,547 | 2,396 | 609 | 171 | 511 | 0 |
+| af1be67 | 31201 to 31204 | 241 (82) | 3,867 | 3,275 | 888 | 228 | 637 | 0 |
+| 3d41e1d, after the last fix | 31301 to 31303 | 49 (17) | 1,082 | 1,024 | 278 | 51 | 192 | 0 |
+| 1f8cbc2, four real-size layers on five separate machines | 31001 | 7 (2) | 48 | 42 | 15 | 7 | 12 | 0 |
+
+| Finding | Fix |
+| --- | --- |
+| A node refused a key with a final 401, 0.35 s after another node had created it | An unknown key waits up to 2 s, and gets a 503 from a node that has not confirmed its state |
+| Twice under packet loss, a node refused a revoked key and then accepted it for up to 1.6 s. The gossip of a revocation ends with its commit, which can arrive later | Nodes keep a gossiped revocation until they have the commit |
+| A restarted node accepted a revoked key on the routes that generate nothing | Every route waits for the confirmation |
+| Without a leader, other nodes reported `serving` while a stage reloaded | Nodes gossip whether their stages are loaded |
+| A remounted test disk returned I/O errors. A copy of the mount in another namespace reproduces that: `mount` reuses the loop device | The image is copied while its loop device is in use |
+
+The checker's first version gave six false reports, and was loosened for them: a started process may take 3 s to listen, and an interrupted prefill may find its own pages.
+Scopes are therefore checked only on uninterrupted streams. Nobody else has read that change.
+
+| Other runs | Result |
+| --- | --- |
+| `testbed faults`, e70a0db, seed 311000 | 150 faults, 10,882 requests, no violation |
+| The same, af1be67, seeds 312100 and 312200, with 28 clusters at once on 32 cores | **Only 13 of 56 clusters passed,** with 234 faults. The six failures whose output was kept are timeouts before the cluster formed; the others were not read. The manual allows 20 clusters, and by the code all clusters of one process put their first host on the same core |
+| The same, 3d41e1d, seeds 313000 to 313019, five clusters on each eight cores of a busy host | 247 faults in 19 clusters; the twentieth was stopped unfinished after 440 s. **One violation, not fixed:** with seed 313007 a node held its budget plus 31.9 MB, where 30 MB are allowed. No campaign of 1,000 faults was completed |
+| Control simulator, a02a202, seeds 700000 to 711999 | No failure. At 1.55 core-seconds each, 100,000 seeds were not run |
+| `testbed cases --parallel 3`, af1be67, seed 31300 | **27 of 29**; neither failure was fixed or repeated |
+| `slow-fetch` | The repair started after 14 s, but after 30 s status named only one of the slow node's two paths, and not the required one |
+| `client-stalls` | A gap of 1.35 s against a limit of 1 s, while two other clusters ran on the same cores. The cause was not traced |
+| Three nodes of 4ac58ba, upgraded | The same members and voters, a new plan as the changelog says, and no transfer |
+| The README as a user who is not root | The demo, the installation and a chat through two nodes work. The tests were stopped after nine minutes, with 315 passed and none failed. One hub mirror listed a file without its size, which `up` refuses |
+
+| Changed test | As strict as before? |
+| --- | --- |
+| The freeze and restart of `testbed durability` | Stricter: every stage, right after the first tokens, and a failed stream fails the run |
+| The three stage cases | Several users again, with exact counts. The error after a kill may take 38 s instead of 13, which is looser and follows the newly documented wait |
+| The simulator's waits for a stage | Stricter for a restart; the other limits follow the same wait |

@@ -144,3 +144,5 @@ The first guess was spinning, whose share of the profile had doubled; it only fi
 for each request, over seven stages and their backups. The engine was also slower on this model: 0.63 ms for a token instead of 0.43, and 4 to 19% more
 for a prompt. Users no longer share cached system prompts, which was not measured by itself. None of this was changed, since a real-size request takes
 minutes of computation.
+
+At `af1be67`, which also awaits an exited stage for 35 s, 100 deaths took 74.8 s in one run. That is more than the added wait explains, and was not traced.
