@@ -2,7 +2,7 @@
 
 use crate::*;
 use layerpool_api::SharingStatus;
-use layerpool_testbed::{Namespace, Network, faults::Disk, skip_unless_root};
+use layerpool_testbed::{Namespace, Network, bench::wait_for_backups, faults::Disk, skip_unless_root};
 use simple_dns::{CLASS, Name, Packet, Question, TYPE, rdata::RData};
 use std::net::{Ipv4Addr, UdpSocket};
 use std::time::Instant;
@@ -56,6 +56,9 @@ async fn name_moves_to_another_gateway_and_sharing_stops_everywhere() -> Result<
         };
         wait_until("every voter is a gateway", TIMEOUT, check_gateways).await?;
     }
+    // The gateway that is paused may be the creator, which at first has the only copy of the model.
+    let endpoints = Vec::from_iter(cluster.nodes.iter().map(|node| node.endpoint.clone()));
+    wait_for_backups(&endpoints, 0, TIMEOUT).await?;
 
     let (first_address, time_to_live) = resolve_from(MDNS_PORT)?;
     assert!(time_to_live <= 5);
