@@ -299,3 +299,4 @@ Scopes are therefore checked only on uninterrupted streams. Nobody else has read
 | The three stage cases | Several users again, with exact counts. The error after a kill may take 38 s instead of 13, which is looser and follows the newly documented wait |
 | The simulator's waits for a stage | Stricter for a restart; the other limits follow the same wait |
 | The gateway's name moves | It once paused the creator before the model had a second copy, and got the explicit error. It now waits for the backups, with the same assertions; a second model reader agreed. That wait infers completion from 5 s without transfers |
+| The last run of `testbed durability freeze restart` | Its workload changed from `--answer-tokens 60` to 150, because a stream had ended before the fault. No second reader |
