@@ -37,7 +37,8 @@ impl FileId {
     pub fn parse_file_name(text: &str) -> Option<Self> {
         let [format_tag, hash, first_layer, end_layer] = text.split('-').collect::<Vec<_>>()[..] else { return None };
         let name = PageName { format_tag: FromHex::from_hex(format_tag).ok()?, hash: FromHex::from_hex(hash).ok()? };
-        Some(Self::new(name, first_layer.parse().ok()?..end_layer.parse().ok()?))
+        let id = Self::new(name, first_layer.parse().ok()?..end_layer.parse().ok()?);
+        (id.format_file_name() == text).then_some(id)
     }
 
     /// The ciphertext bytes of one layer, if `file_bytes` is a possible size of this file.

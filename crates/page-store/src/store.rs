@@ -1,4 +1,6 @@
 //! The pages on this node's disk: `GENERATION/FILE`, where a file's modification time is its last use.
+//!
+//! The directory may also hold a user's files. Only files with exactly the store's names are read or deleted.
 
 use crate::{
     file::{FileId, PageFile, write_page_file},
@@ -52,7 +54,7 @@ pub struct WriteStamp {
 impl PageStore {
     /// Indexes `directory` without reading any page. Nothing is written before `set_budget`.
     pub fn open_directory(directory: &Path) -> Self {
-        let generations = list_entries(directory).filter_map(|entry| entry.file_name().to_str()?.parse::<u64>().ok());
+        let generations = list_generations(directory).map(|(generation, _)| generation);
         let store = Self {
             directory: directory.into(),
             writer: Mutex::default(),
@@ -65,9 +67,9 @@ impl PageStore {
             damaged_file_count: 0.into(),
         };
         store.delete_other_generations();
-        for entry in list_entries(&store.get_generation_path()) {
+        for (id, entry) in list_page_entries(&store.get_generation_path()) {
             let index_entry = || {
-                let (id, metadata) = (FileId::parse_file_name(entry.file_name().to_str()?)?, entry.metadata().ok()?);
+                let metadata = entry.metadata().ok()?;
                 id.compute_layer_bytes(metadata.len())?;
                 let used_at = metadata.modified().ok()?.min(SystemTime::now());
                 store.update_index(|index| index.insert_file(id, metadata.len(), used_at));
@@ -306,10 +308,13 @@ impl PageStore {
     }
 
     fn delete_other_generations(&self) {
-        for entry in list_entries(&self.directory).filter(|entry| entry.path() != self.get_generation_path()) {
-            if let Err(error) = fs::remove_dir_all(entry.path()) {
-                tracing::warn!("cannot delete the cleared KV pages in {}: {error}", entry.path().display());
+        for (_, path) in list_generations(&self.directory).filter(|&(other, _)| other != self.get_generation()) {
+            let errors = list_page_entries(&path).filter_map(|(_, entry)| fs::remove_file(entry.path()).err());
+            if let Some(error) = errors.last() {
+                tracing::warn!("cannot delete the cleared KV pages in {}: {error}", path.display());
             }
+            // This fails if the directory has other files.
+            _ = fs::remove_dir(path);
         }
     }
 
@@ -340,6 +345,19 @@ impl PageStore {
 
 fn fits_limit(index: &Index, added_bytes: u64, limit_bytes: u64) -> bool {
     index.get_used_bytes() + added_bytes <= limit_bytes && index.count_files() < MAX_FILE_COUNT
+}
+
+/// The subdirectories that are named by a generation and hold a page.
+fn list_generations(directory: &Path) -> impl Iterator<Item = (u64, PathBuf)> + use<> {
+    list_entries(directory).filter_map(|entry| {
+        let generation: u64 = entry.file_name().to_str()?.parse().ok()?;
+        let has_page = list_page_entries(&entry.path()).next().is_some();
+        (has_page && entry.file_name() == *generation.to_string()).then(|| (generation, entry.path()))
+    })
+}
+
+fn list_page_entries(directory: &Path) -> impl Iterator<Item = (FileId, fs::DirEntry)> + use<> {
+    list_entries(directory).filter_map(|entry| Some((FileId::parse_file_name(entry.file_name().to_str()?)?, entry)))
 }
 
 fn list_entries(directory: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {

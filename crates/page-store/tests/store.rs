@@ -229,3 +229,24 @@ async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
         assert_eq!(services[2].count_stored_tokens(FORMAT.derive_root_key(SCOPE), &[token; 200]).await, expected_count);
     }
 }
+
+#[test]
+fn foreign_files_survive_a_start_and_a_clearing() {
+    let disk = Disk::create_empty();
+    disk.write_page(&derive_key(0), 0..4, 0);
+    let page_path = disk.list_files().remove(0);
+    let page_name = page_path.file_name().unwrap().to_str().unwrap();
+    let copies = [format!("backup/{page_name}"), format!("00/{page_name}"), format!("0/{page_name}.bak")];
+    let names = ["index.html", "blog/post.md", "2026/notes.txt", "2026/01/photo.jpg", "0/notes.txt", "1/notes.txt"];
+    let paths = Vec::from_iter(
+        names.into_iter().chain(copies.iter().map(String::as_str)).map(|name| disk.directory.path().join(name)),
+    );
+    for path in &paths {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "foreign").unwrap();
+    }
+    let disk = Disk::open_directory(disk.directory);
+    assert!(paths.iter().all(|path| path.exists()) && disk.has_page(0));
+    disk.store.set_generation(1);
+    assert!(paths.iter().all(|path| path.exists()) && !page_path.exists());
+}
