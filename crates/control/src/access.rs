@@ -1,13 +1,16 @@
 //! The part of the committed state that concerns users: API keys, and the generation of their cached conversations.
 
 use crate::{Control, ControlError, commands::Request, state::State};
-use layerpool_types::{KeyId, KeyKind, KeyRecord};
+use layerpool_types::{KeyId, KeyKind, KeyRecord, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::UNIX_EPOCH};
 
 /// Revoked keys are kept so that their holders are told why they are refused, and so that a delayed command or a
 /// machine that was off cannot add them again.
 const MAX_REVOKED_KEY_COUNT: usize = 1000;
+const MAX_VALID_KEY_COUNT: usize = 2000;
+/// Below `MAX_REVOKED_KEY_COUNT`, so that one state can show all the revocations of a command.
+const REVOCATIONS_PER_COMMAND: usize = 250;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AccessView {
@@ -28,14 +31,37 @@ impl AccessChange {
     pub fn apply_to_state(&self, state: &mut State) {
         match self {
             Self::StoreKey(id, _) if state.keys.get_row(id).is_some_and(|record| record.is_revoked) => {}
+            Self::StoreKey(..) if self.find_conflict(state).is_some() => {}
             Self::StoreKey(id, record) => state.keys.insert_row(*id, record.clone()),
             Self::RevokeKeys(ids) => {
-                ids.iter().for_each(|id| state.keys.update_row(*id, |record| record.is_revoked = true));
+                for id in ids {
+                    let record = state.keys.get_row(id).map_or_else(build_tombstone, |record| KeyRecord::clone(record));
+                    state.keys.insert_row(*id, KeyRecord { is_revoked: true, ..record });
+                }
                 remove_excess_revoked_keys(state);
             }
             Self::RaiseCacheGeneration(generation) => {
                 state.cache_generation.insert_row((), get_cache_generation(state).max(*generation));
             }
+        }
+    }
+
+    /// Returns the reason why `state` admits no such new personal key.
+    pub fn find_conflict(&self, state: &State) -> Option<String> {
+        let Self::StoreKey(id, KeyRecord { kind: KeyKind::Personal { name }, .. }) = self else { return None };
+        let list_valid_keys = || state.keys.iter_rows().map(|(_, record)| record).filter(|record| !record.is_revoked);
+        let lowercase_name = name.to_lowercase();
+        let has_name = |record: &Arc<KeyRecord>| match &record.kind {
+            KeyKind::Personal { name } => name.to_lowercase() == lowercase_name,
+            KeyKind::Link { .. } => false,
+        };
+        if state.keys.get_row(id).is_some() {
+            None
+        } else if list_valid_keys().any(has_name) {
+            Some(format!("{name:?} already has a key; revoke it first, or choose another name"))
+        } else {
+            (list_valid_keys().count() >= MAX_VALID_KEY_COUNT)
+                .then(|| format!("the cluster already has {MAX_VALID_KEY_COUNT} keys"))
         }
     }
 
@@ -46,11 +72,21 @@ impl AccessChange {
     }
 }
 
-/// Personal keys go first, since only a link's key can be stored again by its machine.
+/// The record of a key that is revoked before it is stored, which only happens to a link's key.
+fn build_tombstone() -> KeyRecord {
+    let kind = KeyKind::Link { node: NodeId([0; 32]), listen: ([0; 4], 0).into() };
+    KeyRecord { kind, created_unix_seconds: 0, is_revoked: true }
+}
+
+/// Keys are removed in the order of their revocation, and those of this entry last. Personal keys go first, since only
+/// a link's key can be stored again by its machine.
 fn remove_excess_revoked_keys(state: &mut State) {
     let revoked = state.keys.iter_rows().filter(|(_, record)| record.is_revoked);
     let mut ranks: Vec<_> = revoked
-        .map(|(id, record)| (matches!(record.kind, KeyKind::Link { .. }), record.created_unix_seconds, id))
+        .map(|(id, record)| {
+            let (index, is_link) = (state.keys.get_changed_index(&id), matches!(record.kind, KeyKind::Link { .. }));
+            (index > Some(state.version.index), is_link, index, record.created_unix_seconds, id)
+        })
         .collect();
     ranks.sort_unstable();
     ranks.iter().rev().skip(MAX_REVOKED_KEY_COUNT).for_each(|(.., id)| state.keys.remove_row(id));
@@ -73,13 +109,18 @@ impl Control {
         self.submit_request(Request::ChangeAccess(AccessChange::StoreKey(id, record))).await
     }
 
+    /// Also revokes those `ids` that are not yet stored.
     pub async fn revoke_keys(&self, ids: Vec<KeyId>) -> Result<(), ControlError> {
-        self.submit_request(Request::ChangeAccess(AccessChange::RevokeKeys(ids))).await
+        for ids in ids.chunks(REVOCATIONS_PER_COMMAND) {
+            self.submit_request(Request::ChangeAccess(AccessChange::RevokeKeys(ids.to_vec()))).await?;
+        }
+        Ok(())
     }
 
     /// Commits a higher `AccessView::cache_generation`.
     pub async fn clear_cache(&self) -> Result<(), ControlError> {
-        // The time keeps a node whose view is outdated from repeating a generation that is already committed.
+        self.synchronize_view().await?;
+        // The time keeps a node from repeating a generation that a recovery has discarded.
         let unix_milliseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let generation = unix_milliseconds.max(self.view.borrow().access.cache_generation + 1);
         self.submit_request(Request::ChangeAccess(AccessChange::RaiseCacheGeneration(generation))).await
@@ -122,5 +163,25 @@ mod tests {
         AccessChange::RevokeKeys(ids[1..].to_vec()).apply_to_state(&mut state);
         let removed: Vec<_> = ids.iter().filter(|id| state.keys.get_row(id).is_none()).collect();
         assert_eq!(removed, [&ids[1]]);
+    }
+
+    #[test]
+    fn newest_revocation_is_kept_even_if_its_key_is_the_oldest() {
+        let (ids, mut changes): (Vec<_>, Vec<_>) = (0..=MAX_REVOKED_KEY_COUNT).map(build_key).unzip();
+        changes.extend([&ids[1..], &ids[..1]].map(|ids| AccessChange::RevokeKeys(ids.to_vec())));
+        let committed = changes.iter().fold(Entry::default(), |committed, change| {
+            let mut draft = State::clone(&committed);
+            change.apply_to_state(&mut draft);
+            committed.build_successor(draft, 1)
+        });
+        assert_eq!(committed.keys.iter_rows().len(), MAX_REVOKED_KEY_COUNT);
+        assert!(committed.keys.get_row(&ids[0]).is_some_and(|record| record.is_revoked));
+    }
+
+    #[test]
+    fn revocation_that_precedes_its_key_takes_effect() {
+        let (mut state, (id, store)) = (State::default(), build_key(1));
+        [AccessChange::RevokeKeys(vec![id]), store].iter().for_each(|change| change.apply_to_state(&mut state));
+        assert!(state.keys.get_row(&id).unwrap().is_revoked);
     }
 }

@@ -1,11 +1,14 @@
 //! The commands that this node has issued and that have not yet taken effect.
+//!
+//! A command first passes a barrier: it waits until this node has every commit that precedes it. So no outcome is
+//! decided from an outdated state, and no command is sent to a leader that had already lost its quorum.
 
 use crate::{
     ControlError,
     access::AccessChange,
     consensus::Consensus,
-    message::{Command, Message},
-    state::{State, WorkloadRole},
+    message::{BarrierId, Command, Message},
+    state::{State, Version, WorkloadRole},
 };
 use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, ModelProfile, NodeId};
@@ -24,6 +27,8 @@ pub enum Request {
     RemoveNode(NodeId),
     Recover,
     ChangeAccess(AccessChange),
+    /// Only passes the barrier.
+    Synchronize,
 }
 
 pub type RequestResult = (u64, Result<(), ControlError>);
@@ -34,6 +39,11 @@ struct PendingRequest {
     start_time: Duration,
     retry_due: Duration,
     recovery_step: RecoveryStep,
+    barrier_id: BarrierId,
+    /// The leader's reply to the barrier.
+    required_version: Option<Version>,
+    /// A leader may have received the command.
+    is_sent: bool,
 }
 
 enum RecoveryStep {
@@ -45,6 +55,7 @@ enum RecoveryStep {
 
 pub struct Commands {
     id: NodeId,
+    last_barrier_id: BarrierId,
     pending: Vec<PendingRequest>,
     /// The leader has proposed this node's own removal.
     has_left: bool,
@@ -57,18 +68,29 @@ pub fn hash_requested_workload(state: &State) -> ContentHash {
 }
 
 impl Commands {
-    pub fn new(id: NodeId) -> Self {
-        Self { id, pending: Vec::new(), has_left: false, results: Vec::new() }
+    pub fn new(id: NodeId, start_id: u64) -> Self {
+        let last_barrier_id = BarrierId { start_id, sequence: 0 };
+        Self { id, last_barrier_id, pending: Vec::new(), has_left: false, results: Vec::new() }
     }
 
     pub fn submit_request(&mut self, now: Duration, request_id: u64, request: Request) {
+        self.last_barrier_id.sequence += 1;
         self.pending.push(PendingRequest {
             request_id,
             request,
             start_time: now,
             retry_due: now,
             recovery_step: RecoveryStep::Start,
+            barrier_id: self.last_barrier_id,
+            required_version: None,
+            is_sent: false,
         });
+    }
+
+    pub fn handle_barrier_reply(&mut self, id: BarrierId, version: Version) {
+        if let Some(pending) = self.pending.iter_mut().find(|pending| pending.barrier_id == id) {
+            pending.required_version.get_or_insert(version);
+        }
     }
 
     pub fn handle_leave_reply(&mut self) {
@@ -102,18 +124,18 @@ impl Commands {
     ) -> Option<Result<(), ControlError>> {
         let state = consensus.get_committed().clone();
         let refuse = |reason: String| Some(Err(ControlError::Refused(reason)));
-        let is_due = now >= pending.retry_due;
+        let is_current = pending.required_version.is_some_and(|version| version <= state.version);
+        let is_due = now >= pending.retry_due || is_current && !pending.is_sent;
         if is_due {
             pending.retry_due = now + RETRY_INTERVAL;
         }
         let command = match &pending.request {
-            Request::SetWorkload(workload) if state.workloads.get_row(&WorkloadRole::Requested) == Some(workload) => {
-                return leader.map(|_| Ok(())).or_else(|| check_timeout(now, pending));
+            Request::Recover => return advance_recovery(now, leader, consensus, pending),
+            // A removal is permanent, so even an outdated state proves it.
+            Request::RemoveNode(node) if state.is_removed(node) || *node == self.id && self.has_left => {
+                return Some(Ok(()));
             }
-            Request::SetWorkload(_) if !is_due => return None,
-            Request::SetWorkload(workload) => {
-                Command::SetWorkload { workload: workload.clone(), replaced: hash_requested_workload(&state) }
-            }
+            // Every node submits this at its start. A newer workload has the profile of the release that requested it.
             Request::UpdateProfile(model, profile) => match state.workloads.get_row(&WorkloadRole::Requested) {
                 Some(workload) if workload.model == *model && workload.profile != *profile => Command::SetWorkload {
                     workload: Arc::new(Workload { profile: profile.clone(), ..Workload::clone(workload) }),
@@ -121,8 +143,19 @@ impl Commands {
                 },
                 _ => return Some(Ok(())),
             },
-            Request::RemoveNode(node) if state.is_removed(node) || *node == self.id && self.has_left => {
+            _ if !is_current => {
+                if let Some(recipient) = state.header.leader.filter(|_| is_due && pending.required_version.is_none()) {
+                    consensus.outbox.send_message(recipient, Message::Barrier(pending.barrier_id));
+                }
+                return check_timeout(now, pending);
+            }
+            Request::Synchronize => return Some(Ok(())),
+            Request::SetWorkload(workload) if state.workloads.get_row(&WorkloadRole::Requested) == Some(workload) => {
                 return Some(Ok(()));
+            }
+            Request::SetWorkload(_) if !is_due => return None,
+            Request::SetWorkload(workload) => {
+                Command::SetWorkload { workload: workload.clone(), replaced: hash_requested_workload(&state) }
             }
             Request::RemoveNode(node) if !state.is_admitted(node) => {
                 return refuse(format!("node {node} is not a member of this cluster"));
@@ -133,10 +166,13 @@ impl Commands {
                 return refuse(format!("{} is the cluster's only member", state.get_node_name(node)));
             }
             Request::RemoveNode(node) => Command::RemoveNode(*node),
-            Request::ChangeAccess(change) if leader.is_some() && change.is_applied(&state) => return Some(Ok(())),
-            Request::ChangeAccess(change) => Command::ChangeAccess(change.clone()),
-            Request::Recover => return advance_recovery(now, leader, consensus, pending),
+            Request::ChangeAccess(change) => match change.find_conflict(&state) {
+                Some(reason) => return refuse(reason),
+                None if change.is_applied(&state) => return Some(Ok(())),
+                None => Command::ChangeAccess(change.clone()),
+            },
         };
+        pending.is_sent = true;
         if let Some(recipient) = state.header.leader.filter(|_| is_due) {
             consensus.outbox.send_message(recipient, Message::Command(command));
         }
@@ -167,6 +203,7 @@ fn advance_recovery(
         }
         (RecoveryStep::Collecting, None) if now >= pending.start_time + RECOVERY_DELAY => {
             consensus.force_recovery(now);
+            pending.is_sent = true;
             pending.recovery_step = RecoveryStep::Electing;
         }
         _ => {}
@@ -176,6 +213,12 @@ fn advance_recovery(
 
 fn check_timeout(now: Duration, pending: &PendingRequest) -> Option<Result<(), ControlError>> {
     let seconds = COMMAND_TIMEOUT.as_secs();
-    let build_error = || ControlError::Unavailable(format!("no leader committed the command within {seconds} s"));
+    let outcome = if pending.is_sent {
+        "its outcome is unknown: it may still take effect"
+    } else {
+        "it was not sent, since this machine reaches no leader that has a quorum"
+    };
+    let build_error =
+        || ControlError::Unavailable(format!("no leader committed the command within {seconds} s; {outcome}"));
     (now >= pending.start_time + COMMAND_TIMEOUT).then(|| Err(build_error()))
 }

@@ -125,6 +125,11 @@ impl Control {
         self.view.clone()
     }
 
+    /// Returns once the view holds every commit that precedes this call.
+    pub async fn synchronize_view(&self) -> Result<(), ControlError> {
+        self.submit_request(Request::Synchronize).await
+    }
+
     /// Commits `workload` as the requested one. If it does not fit, the current chains keep serving.
     pub async fn set_model(&self, workload: Workload) -> Result<(), ControlError> {
         self.submit_request(Request::SetWorkload(Arc::new(workload))).await

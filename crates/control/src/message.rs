@@ -53,6 +53,13 @@ pub enum Message {
         result: Result<u64, String>,
     },
     Command(Command),
+    /// Asks the leader for a version that includes every commit that precedes this message.
+    Barrier(BarrierId),
+    /// `version` was proposed after the `Barrier` arrived and is committed, so its sender still had a quorum.
+    BarrierReply {
+        id: BarrierId,
+        version: Version,
+    },
     /// Answers a node that removes itself, which will not be sent the committed state.
     LeaveReply,
     /// Tells a voter that `leader` has not answered the sender for `silence`.
@@ -62,6 +69,12 @@ pub enum Message {
     },
     /// Tells a voter about the chains whose first stage is on the sender.
     AnswerAges(AnswerAges),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BarrierId {
+    pub start_id: u64,
+    pub sequence: u64,
 }
 
 /// A request to the leader. The sender repeats it until the committed state shows its effect.

@@ -80,7 +80,7 @@ impl ControlNode {
             reporter: Reporter::new(id, start_id),
             answers: RunningAnswers::default(),
             outages: Outages::default(),
-            commands: Commands::new(id),
+            commands: Commands::new(id, start_id),
             coordinator: None,
             is_cold_start: !is_new_cluster,
             exclusion: None,
@@ -188,7 +188,11 @@ impl ControlNode {
             }
             Message::AnswerAges(ages) => return self.answers.handle_ages(now, from, ages),
             Message::LeaveReply => return self.commands.handle_leave_reply(),
-            Message::Report { .. } | Message::BudgetCheckReply { .. } | Message::Command(_) => {
+            Message::BarrierReply { id, version } => {
+                self.commands.handle_barrier_reply(id, version);
+                return self.fetcher.handle_announcement(now, from, version, committed.version);
+            }
+            Message::Report { .. } | Message::BudgetCheckReply { .. } | Message::Command(_) | Message::Barrier(_) => {
                 match &mut self.coordinator {
                     Some(coordinator) => coordinator.handle_message(now, from, message, &mut self.consensus),
                     // The sender's state may name a former leader.

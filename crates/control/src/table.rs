@@ -50,6 +50,11 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
         self.rows.iter().map(|(key, row)| (*key, &row.value))
     }
 
+    /// The state index of the latest change of `key`, which is the highest if that change is not yet stamped.
+    pub fn get_changed_index(&self, key: &K) -> Option<u64> {
+        self.rows.get(key).map(|row| row.changed_index)
+    }
+
     /// Storing an equal value is not a change.
     pub fn insert_row(&mut self, key: K, value: impl Into<Arc<V>>) {
         let value = value.into();

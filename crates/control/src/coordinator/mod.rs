@@ -2,6 +2,7 @@
 //!
 //! Everything here is rebuilt by each new leader. What must survive a change of leader is in the replicated state.
 
+mod barriers;
 mod budget_check;
 mod diagnosis;
 mod grace;
@@ -30,6 +31,7 @@ use crate::{
     outages::Outages,
     state::{State, WorkloadRole},
 };
+use barriers::Barriers;
 use diagnosis::Diagnoses;
 use health::Health;
 use layerpool_membership::HopError;
@@ -87,6 +89,7 @@ pub struct Coordinator {
     /// Nodes to remove, with the time and the sender of the latest request.
     removals: BTreeMap<NodeId, (Duration, NodeId)>,
     access_changes: Vec<AccessChange>,
+    barriers: Barriers,
     health: Health,
     diagnoses: Diagnoses,
     voter_selector: VoterSelector,
@@ -107,6 +110,7 @@ impl Coordinator {
             requested_workload: None,
             removals: BTreeMap::new(),
             access_changes: Vec::new(),
+            barriers: Barriers::default(),
             health: Health::default(),
             diagnoses: Diagnoses::default(),
             voter_selector: VoterSelector::default(),
@@ -141,6 +145,7 @@ impl Coordinator {
             Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
                 self.access_changes.push(change);
             }
+            Message::Barrier(id) => self.barriers.add_request(from, id),
             _ => return,
         }
         self.request_step();
@@ -184,6 +189,7 @@ impl Coordinator {
         let draft = State::clone(&committed);
         let mut step = Step { now, clock_ms, unix_seconds, members, draft, outbox: &mut outbox };
 
+        let has_barrier = self.barriers.advance_requests(committed.version, step.outbox);
         self.apply_commands(&mut step);
         self.admit_members(&mut step);
         // A new leader would prolong the wait, since it must first observe the fault itself.
@@ -199,7 +205,7 @@ impl Coordinator {
         consensus.outbox = outbox;
         let is_busy = self.health.is_busy(now) || self.planning.is_busy();
         self.step_due = if is_busy { now + BUSY_STEP_INTERVAL } else { compute_next_tick(now, IDLE_STEP_INTERVAL) };
-        if draft.has_table_changes() || draft.header != committed.header {
+        if has_barrier || draft.has_table_changes() || draft.header != committed.header {
             draft.header.clock_milliseconds = clock_ms;
             let entry_interval = ENTRY_INTERVAL_PER_NODE * draft.nodes.iter_rows().len() as u32;
             self.earliest_step_time = now + entry_interval.clamp(MIN_STEP_INTERVAL, MAX_ENTRY_INTERVAL);

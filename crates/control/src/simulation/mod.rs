@@ -5,6 +5,8 @@
 
 mod checker;
 #[cfg(test)]
+mod commands;
+#[cfg(test)]
 mod faults;
 #[cfg(test)]
 mod lasting_faults;
