@@ -4,7 +4,7 @@
 //! decided from an outdated state, and no command is sent to a leader that had already lost its quorum.
 
 use crate::{
-    ControlError,
+    ControlError, WorkloadRequest,
     access::AccessChange,
     consensus::Consensus,
     message::{BarrierId, Command, Message},
@@ -21,7 +21,10 @@ const RECOVERY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    SetWorkload(Arc<Workload>),
+    /// Is refused if another command has replaced the `WorkloadRequest`.
+    SetWorkload(Arc<Workload>, WorkloadRequest),
+    /// Requests the served workload again, if this one is requested and not served.
+    WithdrawWorkload(Arc<Workload>),
     /// Replaces the profile of the requested workload, if that has this model.
     UpdateProfile(ContentHash, Arc<ModelProfile>),
     RemoveNode(NodeId),
@@ -63,8 +66,8 @@ pub struct Commands {
 }
 
 /// The value that `Command::SetWorkload::replaced` is compared with.
-pub fn hash_requested_workload(state: &State) -> ContentHash {
-    ContentHash::hash_value(&state.workloads.get_row(&WorkloadRole::Requested))
+pub fn get_request_revision(state: &State) -> u64 {
+    state.workloads.get_changed_index(&WorkloadRole::Requested).unwrap_or(0)
 }
 
 impl Commands {
@@ -139,7 +142,7 @@ impl Commands {
             Request::UpdateProfile(model, profile) => match state.workloads.get_row(&WorkloadRole::Requested) {
                 Some(workload) if workload.model == *model && workload.profile != *profile => Command::SetWorkload {
                     workload: Arc::new(Workload { profile: profile.clone(), ..Workload::clone(workload) }),
-                    replaced: hash_requested_workload(&state),
+                    replaced: get_request_revision(&state),
                 },
                 _ => return Some(Ok(())),
             },
@@ -150,12 +153,24 @@ impl Commands {
                 return check_timeout(now, pending);
             }
             Request::Synchronize => return Some(Ok(())),
-            Request::SetWorkload(workload) if state.workloads.get_row(&WorkloadRole::Requested) == Some(workload) => {
-                return Some(Ok(()));
+            Request::SetWorkload(workload, replaced) => {
+                let current = WorkloadRequest {
+                    revision: get_request_revision(&state),
+                    workload: state.workloads.get_row(&WorkloadRole::Requested).cloned(),
+                };
+                if current.revision != replaced.revision && current.workload.as_ref() == Some(workload) {
+                    return Some(Ok(()));
+                } else if current.is_later_than(replaced) {
+                    return refuse("another command has set the model since this one started".into());
+                }
+                Command::SetWorkload { workload: workload.clone(), replaced: current.revision }
             }
-            Request::SetWorkload(_) if !is_due => return None,
-            Request::SetWorkload(workload) => {
-                Command::SetWorkload { workload: workload.clone(), replaced: hash_requested_workload(&state) }
+            Request::WithdrawWorkload(workload) => {
+                let matches = |role| state.workloads.get_row(&role).map(|other| other.is_same_request(workload));
+                if (matches(WorkloadRole::Requested), matches(WorkloadRole::Served)) != (Some(true), Some(false)) {
+                    return Some(Ok(()));
+                }
+                Command::WithdrawWorkload { replaced: get_request_revision(&state) }
             }
             Request::RemoveNode(node) if !state.is_admitted(node) => {
                 return refuse(format!("node {node} is not a member of this cluster"));

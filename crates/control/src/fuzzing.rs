@@ -1,7 +1,7 @@
 //! A fuzz target for control messages, which the leader and the other node of a serving pair both receive.
 
 use crate::{
-    commands::hash_requested_workload,
+    commands::get_request_revision,
     consensus::{ConsensusMessage::*, DurableState},
     members::Members,
     message::{Command, Message},
@@ -62,7 +62,7 @@ fn list_samples() -> Vec<Vec<u8>> {
         Message::Command(Command::RemoveNode(PAIR.ids[1])),
         Message::Command(Command::SetWorkload {
             workload: build_workload(1).into(),
-            replaced: hash_requested_workload(committed),
+            replaced: get_request_revision(committed),
         }),
     ];
     messages.iter().map(encode_sample).collect()

@@ -131,8 +131,14 @@ impl Control {
     }
 
     /// Commits `workload` as the requested one. If it does not fit, the current chains keep serving.
-    pub async fn set_model(&self, workload: Workload) -> Result<(), ControlError> {
-        self.submit_request(Request::SetWorkload(Arc::new(workload))).await
+    /// Refused if another command has committed since the caller read `replaced`.
+    pub async fn set_model(&self, workload: Workload, replaced: WorkloadRequest) -> Result<(), ControlError> {
+        self.submit_request(Request::SetWorkload(Arc::new(workload), replaced)).await
+    }
+
+    /// Requests the served workload in place of `workload`, unless that is served or replaced by then.
+    pub async fn withdraw_model(&self, workload: Workload) -> Result<(), ControlError> {
+        self.submit_request(Request::WithdrawWorkload(Arc::new(workload))).await
     }
 
     /// Commits `profile` for the requested workload, unless that has another model than `model`.

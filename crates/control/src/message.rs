@@ -7,7 +7,7 @@ use crate::{
     state::{Delta, Version},
 };
 use layerpool_planner::Workload;
-use layerpool_types::{ContentHash, NodeId, WorkerReport};
+use layerpool_types::{NodeId, WorkerReport};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
@@ -80,10 +80,14 @@ pub struct BarrierId {
 /// A request to the leader. The sender repeats it until the committed state shows its effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// Applies only while the requested workload hashes to `replaced`, so a late duplicate undoes nothing.
+    /// Applies only while the requested workload has the revision `replaced`, so a late duplicate undoes nothing.
     SetWorkload {
         workload: Arc<Workload>,
-        replaced: ContentHash,
+        replaced: u64,
+    },
+    /// Requests the served workload again, under the same condition.
+    WithdrawWorkload {
+        replaced: u64,
     },
     RemoveNode(NodeId),
     ChangeAccess(AccessChange),

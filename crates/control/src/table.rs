@@ -59,9 +59,14 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
     pub fn insert_row(&mut self, key: K, value: impl Into<Arc<V>>) {
         let value = value.into();
         if self.get_row(&key) != Some(&value) {
-            Arc::make_mut(&mut self.rows).insert(key, Row { changed_index: UNSTAMPED, value });
-            self.changed_index = UNSTAMPED;
+            self.overwrite_row(key, value);
         }
+    }
+
+    /// Like `insert_row`, but storing an equal value is a change too.
+    pub fn overwrite_row(&mut self, key: K, value: Arc<V>) {
+        Arc::make_mut(&mut self.rows).insert(key, Row { changed_index: UNSTAMPED, value });
+        self.changed_index = UNSTAMPED;
     }
 
     /// Applies `change` to the value of `key`, if there is one.

@@ -2,6 +2,7 @@
 
 use crate::{
     AccessView,
+    commands::get_request_revision,
     members::{Members, is_alive},
     state::{State, WorkloadRole},
 };
@@ -27,6 +28,8 @@ pub struct ControlView {
     pub workload: Option<Arc<Workload>>,
     /// The argument of the latest `set_model`. It differs from `workload` during a change of model.
     pub requested_workload: Option<Arc<Workload>>,
+    /// Changes with each `set_model`, also with one that repeats `requested_workload`.
+    pub request_revision: u64,
     /// Ordered by epoch.
     pub chains: Vec<ChainView>,
     pub condition: ClusterCondition,
@@ -53,6 +56,26 @@ impl ControlView {
     /// The workload, served or requested, whose manifest hash is `model`.
     pub fn find_workload(&self, model: ContentHash) -> Option<&Arc<Workload>> {
         self.workload.iter().chain(&self.requested_workload).find(|workload| workload.model == model)
+    }
+
+    pub fn get_request(&self) -> WorkloadRequest {
+        WorkloadRequest { revision: self.request_revision, workload: self.requested_workload.clone() }
+    }
+}
+
+/// The outcome of the latest `set_model` at one time. The default precedes the first.
+#[derive(Clone, Debug, Default)]
+pub struct WorkloadRequest {
+    pub revision: u64,
+    pub workload: Option<Arc<Workload>>,
+}
+
+impl WorkloadRequest {
+    /// Whether a command has replaced `earlier`. An update of the profile is no command.
+    pub fn is_later_than(&self, earlier: &Self) -> bool {
+        let workloads = self.workload.as_ref().zip(earlier.workload.as_ref());
+        let is_profile_update = workloads.is_some_and(|(own, other)| own != other && own.is_same_request(other));
+        self.revision != earlier.revision && !is_profile_update
     }
 }
 
@@ -149,6 +172,7 @@ pub(crate) fn build_view(
         active_epoch: state.header.active_epoch,
         workload: state.workloads.get_row(&WorkloadRole::Served).cloned().or(requested_workload.clone()),
         requested_workload,
+        request_revision: get_request_revision(state),
         chains: chains.collect(),
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,

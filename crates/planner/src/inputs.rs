@@ -19,6 +19,13 @@ pub struct Workload {
     pub forced_placement: Option<Vec<ForcedStage>>,
 }
 
+impl Workload {
+    /// Compares all but the profiles, which follow from the model and the release.
+    pub fn is_same_request(&self, other: &Self) -> bool {
+        *self == Self { profile: self.profile.clone(), ..other.clone() }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForcedStage {
     /// A node's name.

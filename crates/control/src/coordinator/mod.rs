@@ -23,7 +23,7 @@ use crate::{
     NodeRecord,
     access::AccessChange,
     answers::RunningAnswers,
-    commands::hash_requested_workload,
+    commands::get_request_revision,
     consensus::Consensus,
     members::{Members, is_alive},
     message::{Command, Message, Outbox},
@@ -137,9 +137,14 @@ impl Coordinator {
             }
             Message::BudgetCheckReply { check_id, result } => self.planning.handle_budget_reply(from, check_id, result),
             Message::Command(Command::SetWorkload { workload, replaced })
-                if replaced == hash_requested_workload(consensus.get_accepted()) =>
+                if replaced == get_request_revision(consensus.get_accepted()) =>
             {
                 self.requested_workload = Some(workload);
+            }
+            Message::Command(Command::WithdrawWorkload { replaced })
+                if replaced == get_request_revision(consensus.get_accepted()) && self.requested_workload.is_none() =>
+            {
+                self.requested_workload = consensus.get_accepted().workloads.get_row(&WorkloadRole::Served).cloned();
             }
             Message::Command(Command::RemoveNode(node)) => _ = self.removals.insert(node, (now, from)),
             Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
@@ -225,7 +230,7 @@ impl Coordinator {
     fn apply_commands(&mut self, step: &mut Step) {
         self.access_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft));
         if let Some(workload) = self.requested_workload.take() {
-            step.draft.workloads.insert_row(WorkloadRole::Requested, workload);
+            step.draft.workloads.overwrite_row(WorkloadRole::Requested, workload);
             step.draft.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
         }
         self.removals.retain(|node, (time, _)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);

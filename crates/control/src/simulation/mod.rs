@@ -17,6 +17,8 @@ mod running_answers;
 mod scenarios;
 pub mod seeds;
 mod worker;
+#[cfg(test)]
+mod workload_changes;
 mod world;
 
 pub use machine::{WIRED_LINK, build_workload};

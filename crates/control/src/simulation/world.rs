@@ -114,7 +114,8 @@ impl World {
         if self.defect == Some(Defect::UncountedCache) {
             Arc::make_mut(&mut workload.profile).layers.iter_mut().for_each(|layer| layer.kv_bytes_per_token = 0);
         }
-        self.submit_request(index, Request::SetWorkload(workload.into()));
+        let replaced = self.machines[index].process.as_ref().map(|process| process.view.get_request());
+        self.submit_request(index, Request::SetWorkload(workload.into(), replaced.unwrap_or_default()));
     }
 
     pub fn submit_request(&mut self, index: usize, request: Request) {

@@ -104,7 +104,7 @@ impl PlanCommands {
     ) -> anyhow::Result<String> {
         let view = self.context.get_view();
         let (workload, request) = self.build_workload(&view, source, session_count, context_tokens).await?;
-        self.context.control.set_model(workload.clone()).await?;
+        self.context.control.set_model(workload.clone(), view.get_request()).await?;
         let old_settings = self.context.data_directory.get_settings();
         if let Some(request) = request {
             self.context.data_directory.update_settings(|settings| replace_source(settings, request))?;
@@ -119,7 +119,8 @@ impl PlanCommands {
             (Ok(()), _) => Ok(format!("Serving {description}.")),
             (Err(error), None) => Ok(format!("The cluster will serve {description} as soon as it can. {error}.")),
             (Err(error), Some(old_workload)) => {
-                self.context.control.set_model(Workload::clone(old_workload)).await?;
+                let replaced = self.context.get_view().get_request();
+                self.context.control.set_model(Workload::clone(old_workload), replaced).await?;
                 self.context.data_directory.update_settings(|settings| {
                     (settings.model, settings.replaced_model) = (old_settings.model, old_settings.replaced_model);
                 })?;

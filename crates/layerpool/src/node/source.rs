@@ -268,7 +268,11 @@ impl ShardSupply {
             }
             let Ok(workload) = &opened else { return opened.map(drop) };
             let is_copy = stored_request.is_none() && self.is_local_copy(&request, workload.model);
-            match if is_copy { Ok(()) } else { self.context.control.set_model(workload.clone()).await } {
+            match if is_copy {
+                Ok(())
+            } else {
+                self.context.control.set_model(workload.clone(), self.context.get_view().get_request()).await
+            } {
                 Ok(()) => {
                     return self.context.data_directory.update_settings(|settings| {
                         (settings.model, settings.replaced_model) = (Some(request), None);

@@ -30,7 +30,7 @@ pub(super) async fn request_changed_metadata(
     }
     supply.context.control.watch_view().wait_for(|view| view.is_confirmed).await?;
     while let Some(workload) = build_changed_workload(supply, reopened) {
-        match supply.context.control.set_model(workload).await {
+        match supply.context.control.set_model(workload, supply.context.get_view().get_request()).await {
             Err(ControlError::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
             Err(error) => return Err(error.into()),
             Ok(()) => {

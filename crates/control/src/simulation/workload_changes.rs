@@ -1,0 +1,53 @@
+//! Commands that change the workload, in competition with each other and with faults.
+
+use super::{WIRED_LINK, World, build_workload};
+use crate::{ControlError, Workload, commands::Request};
+
+fn set_workload(world: &mut World, index: usize, workload: &Workload) {
+    let replaced = world.get_process(index).view.get_request();
+    world.run_request(index, Request::SetWorkload(workload.clone().into(), replaced)).unwrap();
+}
+
+fn is_requested(world: &World, workload: &Workload) -> bool {
+    world.list_views().all(|view| view.requested_workload.as_deref() == Some(workload))
+}
+
+#[test]
+fn earlier_command_is_refused_after_a_later_one_even_if_that_changed_nothing() {
+    for later in [build_workload(0), Workload { session_count: 2, ..build_workload(0) }] {
+        let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
+        let replaced = world.get_process(1).view.get_request();
+        set_workload(&mut world, 2, &later);
+        let result = world.run_request(1, Request::SetWorkload(build_workload(1).into(), replaced));
+        assert!(matches!(result, Err(ControlError::Refused(_))), "{result:?}");
+        world.run_seconds(5);
+        assert!(is_requested(&world, &later));
+    }
+}
+
+#[test]
+fn profile_update_does_not_refuse_a_running_command() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
+    let replaced = world.get_process(1).view.get_request();
+    let mut profile = build_workload(0).profile;
+    std::sync::Arc::make_mut(&mut profile).scratch_bytes += 1;
+    world.run_request(1, Request::UpdateProfile(build_workload(0).model, profile)).unwrap();
+    world.run_request(1, Request::SetWorkload(build_workload(1).into(), replaced)).unwrap();
+}
+
+#[test]
+fn only_a_workload_that_is_requested_and_not_served_is_withdrawn() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
+    let oversized = Workload { context_tokens: 1_000_000, ..build_workload(1) };
+    set_workload(&mut world, 1, &oversized);
+    for (withdrawn, expected) in [(build_workload(1), oversized.clone()), (oversized, build_workload(0))] {
+        world.run_request(1, Request::WithdrawWorkload(withdrawn.into())).unwrap();
+        world.run_seconds(2);
+        assert!(is_requested(&world, &expected));
+    }
+    set_workload(&mut world, 1, &build_workload(1));
+    world.wait_until(30, World::has_all_slots);
+    world.run_request(1, Request::WithdrawWorkload(build_workload(1).into())).unwrap();
+    world.run_seconds(2);
+    assert!(is_requested(&world, &build_workload(1)));
+}
