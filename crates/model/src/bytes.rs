@@ -2,7 +2,7 @@
 
 use crate::error::require;
 use crate::{ModelError, Result};
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::path::Path;
@@ -160,10 +160,18 @@ pub fn open_file(path: &Path) -> Result<(Extent, String)> {
     let open = || {
         let file = File::open(path)?;
         let metadata = file.metadata()?;
-        let version = format!("{:?} {} {:?}", path.canonicalize()?, metadata.len(), metadata.modified()?);
-        Ok((Extent::new(file, metadata.len()), version))
+        Ok((Extent::new(file, metadata.len()), format_version(path, &metadata)?))
     };
     open().map_err(ModelError::attach_path(path))
+}
+
+/// Whether `open_file` would return `version` for `path`.
+pub fn has_version(path: &Path, version: &str) -> bool {
+    path.metadata().and_then(|metadata| format_version(path, &metadata)).is_ok_and(|current| current == version)
+}
+
+fn format_version(path: &Path, metadata: &Metadata) -> io::Result<String> {
+    Ok(format!("{:?} {} {:?}", path.canonicalize()?, metadata.len(), metadata.modified()?))
 }
 
 impl ReadAt for File {

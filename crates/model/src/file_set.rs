@@ -32,7 +32,7 @@ pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
     let mut versions = Vec::new();
     let mut opener = |name: &str| {
         let (extent, version) = open_file(&directory.join(name))?;
-        versions.push(version);
+        versions.push((directory.join(name), version));
         Ok(extent)
     };
     let model = if is_directory {
@@ -45,7 +45,8 @@ pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
     } else {
         assemble_model(gguf::read_model(&name, &mut opener)?)?
     };
-    Ok((model, ContentHash::hash_value(&versions)))
+    let version = ContentHash::hash_value(&Vec::from_iter(versions.iter().map(|(_, version)| version)));
+    Ok((model.with_file_versions(versions), version))
 }
 
 /// The entries of `directory` and of its direct subdirectories, with `/` as the separator.

@@ -1,6 +1,6 @@
 //! An opened model.
 
-use crate::bytes::{Extent, FileRange};
+use crate::bytes::{Extent, FileRange, has_version};
 use crate::file_set::read_local_model;
 use crate::manifest::{KnownHashes, compute_manifest, hash_chunk, locate_chunks, read_or_compute_manifest};
 use crate::progress::map_in_parallel;
@@ -17,11 +17,17 @@ pub struct ModelFile {
     manifest_path: Option<PathBuf>,
     /// Set for a model that is read from a hub, which is hashed as it is opened.
     remote_manifest: Option<Manifest>,
+    /// The local files that the model was read from, with their versions from `open_file`.
+    file_versions: Vec<(PathBuf, String)>,
 }
 
 impl ModelFile {
     pub(crate) fn new(metadata: ModelMetadata, shards: BTreeMap<ShardKey, Extent>) -> Self {
-        Self { metadata, shards, manifest_path: None, remote_manifest: None }
+        Self { metadata, shards, manifest_path: None, remote_manifest: None, file_versions: Vec::new() }
+    }
+
+    pub(crate) fn with_file_versions(self, file_versions: Vec<(PathBuf, String)>) -> Self {
+        Self { file_versions, ..self }
     }
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.
@@ -114,5 +120,9 @@ impl ShardSource for ModelFile {
         let shard =
             shard.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("the model has no shard {key:?}")))?;
         shard.read_at(offset, buffer)
+    }
+
+    fn is_persistent(&self) -> bool {
+        self.file_versions.iter().all(|(path, version)| has_version(path, version))
     }
 }

@@ -32,7 +32,7 @@ pub(crate) struct Context<'a> {
     now_ms: u64,
     /// Nodes outside the current chains, and hops, are excluded from this penalty on.
     penalty_limit: f64,
-    /// Each node's shards in the current chains of this model. They stay on its disk during a change.
+    /// Each node's shards in the current chains of these weights. They stay on its disk during a change.
     assigned_shards: BTreeMap<NodeId, ShardSet>,
     contested_nodes: BTreeSet<NodeId>,
 }
@@ -58,7 +58,8 @@ impl<'a> Context<'a> {
         let Inputs { workload, pool, chains } = inputs;
         let layer_count = workload.profile.layers.len();
         let mut assigned_shards: BTreeMap<NodeId, ShardSet> = BTreeMap::new();
-        for current in chains.iter().filter(|current| current.chain.model == workload.model) {
+        let has_same_weights = |model| model == workload.model || pool.equivalent_models.contains(&model);
+        for current in chains.iter().filter(|current| has_same_weights(current.chain.model)) {
             for stage in &current.chain.stages {
                 assigned_shards.entry(stage.node).or_default().extend(stage.list_shards(layer_count as u32));
             }

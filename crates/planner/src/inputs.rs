@@ -5,7 +5,10 @@ use layerpool_types::{
     ShardSet, TrafficTotals,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// What the cluster is asked to serve.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,12 +100,14 @@ pub struct Pool {
     pub hops: BTreeMap<Hop, HopMeasurement>,
     /// Why each of these nodes is not present although it runs, such as a pause that gossip has not delivered yet.
     pub exclusions: BTreeMap<NodeId, String>,
+    /// Other models whose weight shards are those of the workload's model.
+    pub equivalent_models: BTreeSet<ContentHash>,
 }
 
 impl Pool {
     /// A pool of measured nodes, with the known errors of their measurements corrected.
     pub fn from_measurements(nodes: BTreeMap<NodeId, PoolNode>, hops: BTreeMap<Hop, HopMeasurement>) -> Self {
-        let mut pool = Self { nodes, hops, exclusions: BTreeMap::new() };
+        let mut pool = Self { nodes, hops, ..Self::default() };
         pool.correct_access_links();
         pool.average_similar_speeds();
         pool

@@ -4,9 +4,7 @@ use crate::{
     Priority, ShardExchange, StoreError,
     exchange::{ConnectionCache, RETRY_INTERVAL},
     partial::{PartialShard, Reservation, ReservationOutcome},
-    protocol::{
-        IO_TIMEOUT, MAX_REJECTED_COUNT, Request, Response, get_confirmation_timeout, get_redirect_timeout, run_blocking,
-    },
+    protocol::{IO_TIMEOUT, MAX_REJECTED_COUNT, Request, Response, get_redirect_timeout, run_blocking},
     store::Shard,
 };
 use layerpool_transport::Connection;
@@ -94,7 +92,7 @@ impl Downloader {
     async fn fetch_shard(&mut self, shard: &Shard) -> Result<Option<PartialShard>, StoreError> {
         let (exchange, mut route, mut received) = (&self.exchange.clone(), Route::default(), None);
         self.slow_peers.iter().for_each(|&peer| route.reject_peer(peer));
-        while received.is_none() && !exchange.store.lock_index().has_shard(shard) {
+        while received.is_none() && !exchange.store.lock_index().is_fetched(shard, self.priority) {
             if self.priority == Priority::Background
                 && exchange.download_permits.available_permits() < MAX_DOWNLOAD_COUNT
             {
@@ -292,22 +290,12 @@ impl Downloader {
     }
 }
 
-impl ShardExchange {
-    /// Whether `peer` has just verified its copy of `shard` and is not evicting it.
-    pub(crate) async fn confirm_copy(&self, shard: &Shard, peer: NodeId, connections: &mut ConnectionCache) -> bool {
-        let request = Request::Confirm { model: shard.model.hash, key: shard.get_key() };
-        let answer =
-            connections.ask_peer(self, peer, &request, get_confirmation_timeout(shard.get_manifest().byte_count));
-        matches!(run_while_alive(self, peer, answer).await, Ok((Response::Confirmed, _)))
-    }
-}
-
 async fn wait_for_sync(sync_tasks: &mut JoinSet<Result<(), StoreError>>) -> Result<(), StoreError> {
     sync_tasks.join_next().await.map_or(Ok(()), |result| result.map_err(io::Error::from)?)
 }
 
 /// Ends `operation` early when membership has declared `peer` dead.
-async fn run_while_alive<T>(
+pub(crate) async fn run_while_alive<T>(
     exchange: &ShardExchange,
     peer: NodeId,
     operation: impl Future<Output = io::Result<T>>,

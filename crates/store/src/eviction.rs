@@ -32,13 +32,14 @@ impl ShardExchange {
                 is_contended = true;
                 continue;
             };
-            for peer in
-                self.peers.list_holders(shard.model.hash, shard.get_key()).into_iter().take(MAX_CONFIRMATION_COUNT)
-            {
+            let mut holders = self.peers.list_holders(shard.model.hash, shard.get_key());
+            holders.retain(|&peer| !self.store.lock_index().is_departing(peer));
+            for peer in holders.into_iter().take(MAX_CONFIRMATION_COUNT) {
                 if self.confirm_copy(&shard, peer, connections).await {
                     let hash = shard.get_hash();
                     let select_backup = move |index: &Index, requested: &[Shard]| {
-                        (index.has_file(hash) && !list_protected(index, requested).contains(&hash)).then_some(hash)
+                        let is_needed = index.is_departing(peer) || list_protected(index, requested).contains(&hash);
+                        (index.has_file(hash) && !is_needed).then_some(hash)
                     };
                     self.remove_selected_file(requested, select_backup).await?;
                     return Ok(());

@@ -51,7 +51,7 @@ pub struct ShardExchange {
     pub(crate) store: Store,
     pub(crate) peers: Arc<dyn PeerDirectory>,
     pub(crate) download_permits: Arc<Semaphore>,
-    transport: Transport,
+    pub(crate) transport: Transport,
     _server: Arc<JoinSet<()>>,
 }
 
@@ -61,6 +61,8 @@ impl ShardExchange {
         let download_permits = Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT));
         let mut server = JoinSet::new();
         server.spawn(Uploader::new(store.clone()).serve_connections(transport.listen_for_service(Service::Shards)));
+        let monitor = store.clone().monitor_copies(transport.get_clock());
+        server.spawn(async { _ = monitor.await });
         Self { store, peers, download_permits, transport, _server: Arc::new(server) }
     }
 
@@ -93,7 +95,7 @@ impl ShardExchange {
         let find_shard = |&key| model.find_shard(key).ok_or(StoreError::Missing { model: model.hash, key });
         let shards: Arc<[Shard]> = keys.iter().map(find_shard).collect::<Result<_, _>>()?;
         let mut missing: Vec<Shard> =
-            shards.iter().filter(|shard| !self.store.lock_index().has_shard(shard)).cloned().collect();
+            shards.iter().filter(|shard| !self.store.lock_index().is_fetched(shard, priority)).cloned().collect();
         // Nodes that need the same shards take them in different orders, and so can serve each other sooner.
         missing.shuffle(&mut rand::rng());
         let total_bytes: u64 = shards.iter().map(|shard| shard.get_manifest().byte_count).sum();

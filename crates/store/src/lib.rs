@@ -5,6 +5,7 @@
 //! sender needs no trust and a corrupt disk costs only a new download.
 
 mod budget;
+mod copies;
 mod download;
 mod error;
 mod eviction;
@@ -18,4 +19,4 @@ mod verify;
 pub use budget::{DiskBudget, DiskCache};
 pub use error::StoreError;
 pub use exchange::{PeerDirectory, Priority, ShardExchange};
-pub use store::Store;
+pub use store::{Holdings, Store};

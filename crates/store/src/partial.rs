@@ -118,9 +118,7 @@ impl PartialShard {
             layerpool_platform::sync_parent_directory(&final_path)
         };
         publish_file().map_err(StoreError::for_path(&self.path))?;
-        let file =
-            ShardFile { byte_count: shard.get_manifest().byte_count, state: FileState::Complete, verified_bytes: 0 };
-        store.update_index(|index| index.files.insert(shard.get_hash(), file));
+        store.update_index(|index| index.insert_complete_file(shard));
         Ok(())
     }
 

@@ -28,6 +28,8 @@ pub(crate) enum Request {
     Confirm {
         model: ContentHash,
         key: ShardKey,
+        /// A node that is about to be removed, whose copies the peer must no longer rely on.
+        departing_node: Option<NodeId>,
     },
 }
 

@@ -1,9 +1,9 @@
 //! The index of what this node has: `manifests/HASH`, `shards/HASH`, `shards/HASH.part`, and sources.
 
-use crate::{DiskBudget, DiskCache, StoreError, verify::ShardReader};
+use crate::{DiskBudget, DiskCache, Priority, StoreError, copies::UnreadableFile, verify::ShardReader};
 use layerpool_transport::{read_state_file, write_state_file};
 use layerpool_types::{
-    ContentHash, Manifest, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
+    ContentHash, Manifest, NodeId, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
 };
 use parking_lot::{Mutex, MutexGuard};
 use std::{
@@ -15,6 +15,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Instant,
 };
 use tokio::sync::watch;
 
@@ -30,20 +31,42 @@ pub(crate) struct Shared {
     pub directory: PathBuf,
     pub cache: Mutex<Option<Arc<dyn DiskCache>>>,
     index: Mutex<Index>,
-    holdings: watch::Sender<Vec<(ContentHash, ShardSet)>>,
+    holdings: watch::Sender<Holdings>,
+    loss_count: watch::Sender<u64>,
     received_bytes: AtomicU64,
+}
+
+/// The values of `NodeFacts::holdings`, `NodeFacts::volatile_holdings` and `NodeFacts::equivalent_models`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holdings {
+    pub durable: Vec<(ContentHash, ShardSet)>,
+    pub volatile: Vec<(ContentHash, ShardSet)>,
+    pub equivalent_models: Vec<Vec<ContentHash>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Index {
     pub budget: DiskBudget,
     pub models: BTreeMap<ContentHash, Arc<Model>>,
-    /// For each model, its source and the shards that the source has not failed to deliver.
-    sources: BTreeMap<ContentHash, (Arc<dyn ShardSource>, ShardSet)>,
+    /// By the model that each was added for. A source supplies its shards to every model that has them.
+    pub sources: BTreeMap<ContentHash, Source>,
     pub files: BTreeMap<ContentHash, ShardFile>,
+    pub unreadable_files: BTreeMap<ContentHash, UnreadableFile>,
+    /// How often a copy has been lost other than by eviction.
+    pub loss_count: u64,
+    /// Nodes that are being removed, and until when their copies justify no eviction.
+    pub departures: BTreeMap<NodeId, Instant>,
     pub pins: BTreeMap<ContentHash, ShardSet>,
     /// Shards for which eviction waits on a peer's confirmation. They are confirmed to nobody meanwhile.
     pub evicting: BTreeSet<ContentHash>,
+}
+
+pub(crate) struct Source {
+    pub reader: Arc<dyn ShardSource>,
+    /// The shards that the source has not failed to deliver, by shard hash.
+    pub keys: BTreeMap<ContentHash, ShardKey>,
+    /// The source's files have been deleted or changed since they were opened.
+    pub is_detached: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +90,8 @@ pub(crate) struct Model {
     pub manifest: Arc<Manifest>,
     /// In the order of `manifest.shards`.
     shard_hashes: Vec<ContentHash>,
+    /// The hash of all shards but the metadata.
+    weight_hash: ContentHash,
     pub buffer_bytes: usize,
 }
 
@@ -96,7 +121,9 @@ impl Store {
         }
         for (hash, path, byte_count) in list_files(&directory.join(SHARD_DIRECTORY))? {
             let state = if path.extension().is_some() { FileState::Partial } else { FileState::Complete };
-            index.files.insert(hash, ShardFile { byte_count, state, verified_bytes: 0 });
+            if !index.has_file(hash) {
+                index.files.insert(hash, ShardFile { byte_count, state, verified_bytes: 0 });
+            }
         }
         let holdings = watch::Sender::new(index.list_holdings());
         let shared = Shared {
@@ -104,24 +131,36 @@ impl Store {
             cache: None.into(),
             index: index.into(),
             holdings,
+            loss_count: watch::Sender::new(0),
             received_bytes: 0.into(),
         };
         Ok(Self(Arc::new(shared)))
     }
 
-    /// The models whose source has delivered every shard that was read from it.
+    /// The models whose weights all come from a source that is not detached, and has delivered whatever was read.
     pub fn list_source_models(&self) -> Vec<ContentHash> {
         let index = self.lock_index();
-        let intact =
-            index.sources.iter().filter(|(hash, (_, keys))| keys.len() == index.models[hash].manifest.shards.len());
-        intact.map(|(&hash, _)| hash).collect()
+        let is_supplied = |shard: Shard| {
+            shard.get_key() == ShardKey::Metadata || index.find_source(&shard).is_some_and(|source| !source.is_detached)
+        };
+        index.models.values().filter(|model| model.list_shards().all(is_supplied)).map(|model| model.hash).collect()
     }
 
-    /// Serves all shards of `manifest` from `source`, without copying them.
+    /// Whether a shard of `model` has a source that is detached, and no other.
+    pub fn has_detached_source(&self, model: ContentHash) -> bool {
+        let index = self.lock_index();
+        let mut shards = index.models.get(&model).into_iter().flat_map(Model::list_shards);
+        shards.any(|shard| index.find_source(&shard).is_some_and(|source| source.is_detached))
+    }
+
+    /// Serves all shards of `manifest` from `source`, without copying them. Other models that have one of these shards
+    /// get it from `source` too.
     pub fn add_source(&self, manifest: Arc<Manifest>, source: Arc<dyn ShardSource>) -> Result<(), StoreError> {
-        let keys = manifest.shards.iter().map(|shard| shard.key).collect();
         let model = self.add_manifest(manifest)?;
-        self.update_index(|index| index.sources.insert(model.hash, (source, keys)));
+        let keys = model.list_shards().map(|shard| (shard.get_hash(), shard.get_key())).collect();
+        self.update_index(|index| {
+            index.sources.insert(model.hash, Source { reader: source, keys, is_detached: false })
+        });
         Ok(())
     }
 
@@ -140,17 +179,21 @@ impl Store {
         self.lock_index().pins = merged;
     }
 
-    /// Reads a shard and verifies every chunk, so the caller must read all of it. A corrupt shard gives an
-    /// `InvalidData` error and is dropped from the store: fetch it again. Reads block.
+    /// Reads a shard and verifies every chunk, so the caller must read all of it. After an `InvalidData` error,
+    /// fetch the shard again: a corrupt one has been dropped from the store. Reads block.
     pub fn open_shard(&self, model: ContentHash, key: ShardKey) -> Result<impl Read + use<>, StoreError> {
         let shard = self.find_shard(model, key).ok_or(StoreError::Missing { model, key })?;
         let reader = ShardReader::new(self.clone(), shard.clone(), self.open_data(&shard)?);
         Ok(BufReader::with_capacity(shard.model.buffer_bytes, reader))
     }
 
-    /// The value of `NodeFacts::holdings`.
-    pub fn watch_holdings(&self) -> watch::Receiver<Vec<(ContentHash, ShardSet)>> {
+    pub fn watch_holdings(&self) -> watch::Receiver<Holdings> {
         self.0.holdings.subscribe()
+    }
+
+    /// Grows when a copy turns out to be corrupt, unreadable or deleted, or a source becomes detached.
+    pub fn watch_loss_count(&self) -> watch::Receiver<u64> {
+        self.0.loss_count.subscribe()
     }
 
     /// The value of `shard_bytes_received` in status.
@@ -183,32 +226,15 @@ impl Store {
         let missing = StoreError::Missing { model: shard.model.hash, key: shard.get_key() };
         let index = self.lock_index();
         if !index.has_file(shard.get_hash()) {
-            return Ok(ShardData::Source(index.find_source(shard).ok_or(missing)?.clone(), shard.get_key()));
+            let source = index.find_source(shard).ok_or(missing)?;
+            return Ok(ShardData::Source(source.reader.clone(), source.keys[&shard.get_hash()]));
         }
         drop(index);
         let path = self.get_path(shard.get_hash(), FileState::Complete);
-        match File::open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.update_index(|index| self.remove_file(index, shard.get_hash()));
-                Err(missing)
-            }
-            result => result.map(ShardData::File).map_err(StoreError::for_path(path)),
-        }
-    }
-
-    /// Stops offering a copy that failed to read or verify. A source keeps its shard after an error that may be
-    /// temporary, since it may be a hub, and is never modified.
-    pub(crate) fn handle_read_error(&self, shard: &Shard, data: &ShardData, error: &io::Error) {
-        tracing::warn!("cannot read shard {:?}: {error}", shard.get_key());
-        let is_corrupt = matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof);
-        self.update_index(|index| match data {
-            ShardData::File(_) if index.has_file(shard.get_hash()) => self.remove_file(index, shard.get_hash()),
-            ShardData::Source(_, key) if is_corrupt => {
-                index.sources.entry(shard.model.hash).and_modify(|(_, keys)| keys.retain(|other| other != key));
-                None
-            }
-            _ => None,
-        });
+        File::open(&path).map(ShardData::File).map_err(|error| {
+            self.update_index(|index| index.mark_unreadable(shard));
+            if error.kind() == io::ErrorKind::NotFound { missing } else { StoreError::for_path(path)(error) }
+        })
     }
 
     /// Returns the file's last handle. Dropping that frees the blocks, which takes a second or more for a large shard,
@@ -243,35 +269,69 @@ impl Store {
         let result = update(&mut index);
         let holdings = index.list_holdings();
         self.0.holdings.send_if_modified(|published| std::mem::replace(published, holdings) != *published);
+        self.0.loss_count.send_if_modified(|count| std::mem::replace(count, index.loss_count) != *count);
         result
     }
 }
 
 impl Index {
+    /// Whether the shard can be read now.
     pub fn has_shard(&self, shard: &Shard) -> bool {
         self.has_file(shard.get_hash()) || self.find_source(shard).is_some()
+    }
+
+    /// Whether the shard could also be read after a restart.
+    pub fn has_durable_shard(&self, shard: &Shard) -> bool {
+        self.has_file(shard.get_hash()) || self.find_source(shard).is_some_and(|source| !source.is_detached)
+    }
+
+    pub fn is_volatile(&self, shard: &Shard) -> bool {
+        self.has_shard(shard) && !self.has_durable_shard(shard)
+    }
+
+    /// Whether a fetch of this `priority` has nothing to do for the shard.
+    pub fn is_fetched(&self, shard: &Shard, priority: Priority) -> bool {
+        match priority {
+            Priority::Foreground => self.has_shard(shard),
+            Priority::Background => self.has_durable_shard(shard),
+        }
     }
 
     pub fn has_file(&self, hash: ContentHash) -> bool {
         self.files.get(&hash).is_some_and(|file| file.state == FileState::Complete)
     }
 
-    pub fn find_source(&self, shard: &Shard) -> Option<&Arc<dyn ShardSource>> {
-        self.sources
-            .get(&shard.model.hash)
-            .filter(|(_, keys)| keys.contains(&shard.get_key()))
-            .map(|(source, _)| source)
+    pub fn insert_complete_file(&mut self, shard: &Shard) {
+        let byte_count = shard.get_manifest().byte_count;
+        self.files.insert(shard.get_hash(), ShardFile { byte_count, state: FileState::Complete, verified_bytes: 0 });
+        self.unreadable_files.remove(&shard.get_hash());
+    }
+
+    /// Prefers a source that is not detached.
+    pub fn find_source(&self, shard: &Shard) -> Option<&Source> {
+        let sources = self.sources.values().filter(|source| source.keys.contains_key(&shard.get_hash()));
+        sources.min_by_key(|source| source.is_detached)
     }
 
     pub fn sum_used_bytes(&self) -> u64 {
         self.files.values().map(|file| file.byte_count).sum()
     }
 
-    fn list_holdings(&self) -> Vec<(ContentHash, ShardSet)> {
-        let list_keys = |model: &Arc<Model>| {
-            model.list_shards().filter(|shard| self.has_shard(shard)).map(|shard| shard.get_key()).collect::<ShardSet>()
+    fn list_holdings(&self) -> Holdings {
+        let list_shards = |is_listed: fn(&Self, &Shard) -> bool| {
+            let list_keys = |model: &Arc<Model>| -> ShardSet {
+                model.list_shards().filter(|shard| is_listed(self, shard)).map(|shard| shard.get_key()).collect()
+            };
+            let holdings = self.models.iter().map(|(&hash, model)| (hash, list_keys(model)));
+            Vec::from_iter(holdings.filter(|(_, keys)| !keys.is_empty()))
         };
-        self.models.iter().map(|(&hash, model)| (hash, list_keys(model))).filter(|(_, keys)| !keys.is_empty()).collect()
+        let (durable, volatile) = (list_shards(Self::has_durable_shard), list_shards(Self::is_volatile));
+        let mut groups = BTreeMap::<ContentHash, Vec<ContentHash>>::new();
+        for (hash, _) in &durable {
+            groups.entry(self.models[hash].weight_hash).or_default().push(*hash);
+        }
+        let equivalent_models = groups.into_values().filter(|models| models.len() > 1).collect();
+        Holdings { durable, volatile, equivalent_models }
     }
 }
 
@@ -281,8 +341,11 @@ impl Model {
         let max_buffer_bytes = get_transfer_buffer_bytes(layers.map(|shard| shard.byte_count).max().unwrap_or(0));
         // BLAKE3 fills its vector lanes only with input that is aligned to a power of two.
         let buffer_bytes = 1 << max_buffer_bytes.ilog2();
-        let shard_hashes = manifest.shards.iter().map(ShardManifest::compute_hash).collect();
-        Self { hash: manifest.compute_hash(), manifest, shard_hashes, buffer_bytes }
+        let shard_hashes: Vec<_> = manifest.shards.iter().map(ShardManifest::compute_hash).collect();
+        let weights = manifest.shards.iter().map(|shard| shard.key).zip(&shard_hashes);
+        let weight_hash =
+            ContentHash::hash_value(&Vec::from_iter(weights.filter(|(key, _)| *key != ShardKey::Metadata)));
+        Self { hash: manifest.compute_hash(), manifest, shard_hashes, weight_hash, buffer_bytes }
     }
 
     pub fn list_shards(self: &Arc<Self>) -> impl Iterator<Item = Shard> {
@@ -315,22 +378,28 @@ impl ShardData {
             _ if buffer.is_empty() => Ok(()),
             Self::File(file) => {
                 let result = file.seek(SeekFrom::Start(offset)).and_then(|_| file.read_exact(buffer));
-                // A truncated or unreadable file is as useless as a corrupt one.
-                result.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+                result.map_err(|error| match error.kind() {
+                    // A truncated file is corrupt.
+                    io::ErrorKind::UnexpectedEof => io::Error::new(io::ErrorKind::InvalidData, error),
+                    _ => error,
+                })
             }
             Self::Source(source, key) => source.read_shard_at(*key, offset, buffer),
         }
     }
 }
 
-/// Creates `directory` and lists the hash, path and size of each file that is named by a hash.
+/// Creates `directory` and lists the hash, path and size of each file that is named `HASH` or `HASH.part`.
 pub(crate) fn list_files(directory: &Path) -> Result<Vec<(ContentHash, PathBuf, u64)>, StoreError> {
     let list_entries = || {
         fs::create_dir_all(directory)?;
         let mut files = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            if let Some(hash) = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) {
+            let parse_stem = |stem: &str| stem.parse::<ContentHash>().ok().filter(|hash| hash.to_string() == stem);
+            if let Some(hash) = path.file_stem().and_then(|stem| parse_stem(stem.to_str()?))
+                && path.extension().is_none_or(|extension| extension == PARTIAL_EXTENSION)
+            {
                 let byte_count = fs::metadata(&path)?.len();
                 files.push((hash, path, byte_count));
             }

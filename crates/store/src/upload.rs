@@ -74,10 +74,11 @@ impl Uploader {
                     }
                     _ => Some(Response::Missing),
                 },
-                Request::Confirm { model, key } => Some(match self.store.find_shard(model, key) {
-                    Some(shard) if self.confirm_shard(&shard).await? => Response::Confirmed,
-                    _ => Response::Missing,
-                }),
+                Request::Confirm { model, key, departing_node } => {
+                    let (_permit, store) = (self.permits.acquire().await, self.store.clone());
+                    let is_confirmed = run_blocking(move || store.confirm_shard(model, key, departing_node)).await?;
+                    Some(if is_confirmed { Response::Confirmed } else { Response::Missing })
+                }
             };
             if let Some(response) = response {
                 timeout(IO_TIMEOUT, write_message(&mut connection, &response)).await??;
@@ -165,17 +166,5 @@ impl Uploader {
             self.renew_recipient(shard, connection.get_peer());
         }
         timeout(IO_TIMEOUT, connection.flush()).await?
-    }
-
-    async fn confirm_shard(&self, shard: &Shard) -> io::Result<bool> {
-        let _permit = self.permits.acquire().await;
-        let (store, shard) = (self.store.clone(), shard.clone());
-        run_blocking(move || {
-            let Ok(mut reader) = store.open_shard(shard.model.hash, shard.get_key()) else { return false };
-            let is_intact = io::copy(&mut reader, &mut io::sink()).is_ok();
-            let index = store.lock_index();
-            is_intact && index.has_shard(&shard) && !index.evicting.contains(&shard.get_hash())
-        })
-        .await
     }
 }

@@ -1,5 +1,8 @@
 //! Stores that exchange shards over loopback connections.
 
+#[path = "exchange/copies.rs"]
+mod copies;
+
 use futures::future::join_all;
 use layerpool_store::{DiskCache, PeerDirectory, Priority, ShardExchange, Store, StoreError};
 use layerpool_transport::{Service, Transport, testing::create_loopback_cluster};
@@ -26,6 +29,7 @@ struct TestModel {
     /// Reads beyond this offset fail.
     readable_bytes: Mutex<u64>,
     read_delay: Mutex<Duration>,
+    is_deleted: Mutex<bool>,
 }
 
 impl TestModel {
@@ -41,7 +45,12 @@ impl TestModel {
             (key, bytes)
         };
         let shards = (0..layer_count).map(ShardKey::Layer).chain([ShardKey::Metadata]).map(generate_shard).collect();
-        Arc::new(Self { shards, readable_bytes: Mutex::new(u64::MAX), read_delay: Mutex::default() })
+        Arc::new(Self {
+            shards,
+            readable_bytes: Mutex::new(u64::MAX),
+            read_delay: Mutex::default(),
+            is_deleted: false.into(),
+        })
     }
 
     fn build_manifest(&self) -> Manifest {
@@ -67,6 +76,10 @@ impl ShardSource for TestModel {
         std::thread::sleep(*self.read_delay.lock());
         buffer.copy_from_slice(&self.shards[&key][offset as usize..][..buffer.len()]);
         Ok(())
+    }
+
+    fn is_persistent(&self) -> bool {
+        !*self.is_deleted.lock()
     }
 }
 
@@ -141,6 +154,7 @@ fn list_keys(store: &Store, model: ContentHash) -> ShardSet {
     store
         .watch_holdings()
         .borrow()
+        .durable
         .iter()
         .filter(|(hash, _)| *hash == model)
         .flat_map(|(_, keys)| keys.clone())
@@ -289,7 +303,7 @@ async fn a_peer_that_sends_a_bad_chunk_drops_its_copy() {
     nodes[0].announced.lock().clear();
     nodes[1].announce_shards();
     let announce_source_after_drop = async {
-        nodes[1].store.watch_holdings().wait_for(Vec::is_empty).await.unwrap();
+        nodes[1].store.watch_holdings().wait_for(|holdings| holdings.durable.is_empty()).await.unwrap();
         nodes[0].announce_shards();
     };
     tokio::join!(nodes[2].fetch_layers(&model, &[0]), announce_source_after_drop).0.unwrap();

@@ -19,8 +19,12 @@ pub struct NodeFacts {
     /// An active chain has a stage on this node that is not in memory. The committed state shows that only after a
     /// delay, and not at all without a leader.
     pub has_unloaded_stage: bool,
-    /// Verified shards that this node can serve from its disk, by manifest hash.
+    /// Verified shards that this node would also have after a restart, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
+    /// Further shards that it still reads from a model file that was deleted or changed. They count as no copy.
+    pub volatile_holdings: Vec<(ContentHash, ShardSet)>,
+    /// Groups of the models in `holdings` that differ in their metadata alone.
+    pub equivalent_models: Vec<Vec<ContentHash>>,
     /// The port on which this node serves the cluster's share link.
     pub gateway_port: Option<u16>,
     /// Keys that were revoked on this node, until the voters have committed that.
@@ -36,6 +40,8 @@ pub struct StorageFacts {
     pub source_models: Vec<ContentHash>,
     /// Why the source that this node was given does not supply the cluster's model.
     pub source_problem: Option<String>,
+    /// Says that the cluster's model was read from files that have since been deleted or changed.
+    pub source_warning: Option<String>,
     /// Why `disk_budget_bytes` is below `--disk`.
     pub disk_problem: Option<String>,
 }
@@ -72,8 +78,16 @@ impl NodeFacts {
     }
 
     pub fn has_shard(&self, model: ContentHash, key: ShardKey) -> bool {
-        self.holdings.iter().any(|(hash, keys)| *hash == model && keys.contains(&key))
+        contains_shard(&self.holdings, model, key)
     }
+
+    pub fn can_send_shard(&self, model: ContentHash, key: ShardKey) -> bool {
+        self.has_shard(model, key) || contains_shard(&self.volatile_holdings, model, key)
+    }
+}
+
+fn contains_shard(holdings: &[(ContentHash, ShardSet)], model: ContentHash, key: ShardKey) -> bool {
+    holdings.iter().any(|(hash, keys)| *hash == model && keys.contains(&key))
 }
 
 /// Whether the machine's owner lets the cluster use it.

@@ -54,4 +54,7 @@ impl Manifest {
 pub trait ShardSource: Send + Sync {
     /// Fills `buffer` from `offset` of the shard `key`. Blocks.
     fn read_shard_at(&self, key: ShardKey, offset: u64, buffer: &mut [u8]) -> std::io::Result<()>;
+
+    /// Whether a new process would find the same bytes. An open file outlives its path. Blocks.
+    fn is_persistent(&self) -> bool;
 }

@@ -142,6 +142,7 @@ impl PlanJob {
                     node.availability,
                     [node.budget_bytes, node.disk_budget_bytes].map(u64::checked_ilog2),
                     node.speed.and(node.uplink).is_some(),
+                    self.members.get(id).is_some_and(|member| member.facts.storage.source_warning.is_some()),
                 )
             })
             .collect();
@@ -164,10 +165,19 @@ impl PlanJob {
     }
 
     fn build_pool(&self, workload: &Workload) -> Pool {
+        // A node announces its shards for a model only once it has that model's manifest.
+        let groups = self.members.values().flat_map(|member| &member.facts.equivalent_models);
+        let models = groups.filter(|models| models.contains(&workload.model)).flatten().copied();
+        let equivalent_models = BTreeSet::from_iter(models.filter(|&model| model != workload.model));
         let records = self.state.nodes.iter_rows().filter(|(_, record)| !record.is_removed);
         let nodes = records.map(|(id, record)| {
             let is_present = self.present_nodes.contains(&id);
-            let convert_facts = |facts, links| PoolNode::from_facts(facts, workload.model, is_present, links);
+            let convert_facts = |facts: &NodeFacts, links| {
+                let mut node = PoolNode::from_facts(facts, workload.model, is_present, links);
+                let holdings = facts.holdings.iter().filter(|(model, _)| equivalent_models.contains(model));
+                node.shards.extend(holdings.flat_map(|(_, keys)| keys).filter(|&&key| key != ShardKey::Metadata));
+                node
+            };
             let Some(member) = self.members.get(&id) else {
                 let (name, budget_bytes) = (record.name.clone(), record.budget_bytes);
                 let facts = NodeFacts { name, budget_bytes, disk_budget_bytes: budget_bytes, ..NodeFacts::default() };
@@ -177,6 +187,7 @@ impl PlanJob {
         });
         let mut pool = Pool::from_measurements(nodes.collect(), self.hops.clone());
         pool.exclusions.clone_from(&self.exclusions);
+        pool.equivalent_models = equivalent_models;
         for other in self.preconditions.workloads.iter().filter(|other| other.model != workload.model) {
             self.charge_pinned_shards(&mut pool, other);
         }
@@ -186,7 +197,11 @@ impl PlanJob {
     /// Counts the shards that the chains of `other` keep on each node's disk.
     fn charge_pinned_shards(&self, pool: &mut Pool, other: &Workload) {
         let mut pinned = BTreeMap::<NodeId, ShardSet>::new();
-        for (_, chain) in self.state.chains.iter_rows().filter(|(_, chain)| chain.model == other.model) {
+        // The planner itself counts the weights that both models have.
+        let has_other_weights = !pool.equivalent_models.contains(&other.model);
+        for (_, chain) in
+            self.state.chains.iter_rows().filter(|(_, chain)| has_other_weights && chain.model == other.model)
+        {
             for stage in &chain.stages {
                 pinned.entry(stage.node).or_default().extend(stage.list_shards(chain.get_layer_count()));
             }

@@ -4,7 +4,7 @@ use super::{context::NodeContext, names::DisplayNames};
 use layerpool_control::ControlView;
 use layerpool_membership::{Member, MemberMap, MemberState, Reachability};
 use layerpool_transport::Incompatibility;
-use layerpool_types::{LinkEstimate, MIN_PATH_BITS_PER_SECOND, NodeId, format_bit_rate, format_size};
+use layerpool_types::{LinkEstimate, MIN_PATH_BITS_PER_SECOND, NodeId, StorageFacts, format_bit_rate, format_size};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -37,8 +37,20 @@ pub fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, names: &D
 }
 
 pub fn describe_full_disks(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
+    describe_storage_problems(members, names, |storage| &storage.disk_problem)
+}
+
+pub fn describe_lost_sources(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
+    describe_storage_problems(members, names, |storage| &storage.source_warning)
+}
+
+fn describe_storage_problems(
+    members: &MemberMap,
+    names: &DisplayNames,
+    select_problem: fn(&StorageFacts) -> &Option<String>,
+) -> Vec<String> {
     let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
-    let problems = live_members.filter_map(|(id, member)| Some((id, member.facts.storage.disk_problem.as_ref()?)));
+    let problems = live_members.filter_map(|(id, member)| Some((id, select_problem(&member.facts.storage).as_ref()?)));
     problems.take(MAX_LISTED_NAME_COUNT).map(|(id, problem)| format!("on {}, {problem}", names.get_name(id))).collect()
 }
 

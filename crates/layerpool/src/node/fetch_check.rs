@@ -12,7 +12,7 @@ pub async fn find_fetch_problem(context: &NodeContext, model: ContentHash, keys:
     let members = context.get_members();
     let list_holders = |&key| -> Vec<NodeId> {
         let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
-        live_members.filter(|(_, member)| member.facts.has_shard(model, key)).map(|(id, _)| *id).collect()
+        live_members.filter(|(_, member)| member.facts.can_send_shard(model, key)).map(|(id, _)| *id).collect()
     };
     let missing = keys.iter().map(list_holders).filter(|holders| !holders.contains(&context.get_id()));
     let holders = missing.min_by_key(Vec::len)?;

@@ -108,7 +108,7 @@ impl Node {
             availability: Availability::Available,
             model_preparation: None,
             has_unloaded_stage: true,
-            holdings: store.watch_holdings().borrow().clone(),
+            holdings: store.watch_holdings().borrow().durable.clone(),
             ..NodeFacts::default()
         };
         let reports = watch::Sender::default();

@@ -18,7 +18,7 @@ impl PeerDirectory for GossipDirectory {
     fn list_holders(&self, model: ContentHash, key: ShardKey) -> Vec<NodeId> {
         let members = self.members.borrow().clone();
         let peers = members.iter().filter(|&(&id, member)| id != self.node_id && member.state != MemberState::Dead);
-        let holders = peers.filter(|(_, member)| member.facts.has_shard(model, key));
+        let holders = peers.filter(|(_, member)| member.facts.can_send_shard(model, key));
         holders.map(|(&id, _)| id).collect()
     }
 

@@ -1,6 +1,7 @@
 //! Where this node's shards come from: peers, or a model source that it opens, serves and requests of the cluster.
 
 mod download_check;
+mod durable_copies;
 mod local_copy;
 mod metadata_change;
 mod preparation;
@@ -14,12 +15,12 @@ use super::{
 use anyhow::{Context, bail, ensure};
 use download_check::DownloadShortfall;
 use layerpool_api::Progress;
-use layerpool_control::{ControlError, ControlView};
+use layerpool_control::ControlError;
 use layerpool_engine::build_profile;
 use layerpool_model::{Activity, ModelCache, ModelHeader, ModelMetadata, ModelSource, inspect_model, open_model};
 use layerpool_planner::Workload;
 use layerpool_platform::IdleSleepBlock;
-use layerpool_store::{Priority, ShardExchange, Store};
+use layerpool_store::{Holdings, Priority, ShardExchange, Store};
 use layerpool_types::{ContentHash, ShardKey};
 use parking_lot::Mutex;
 use std::{io::Read, sync::Arc, time::Duration};
@@ -127,7 +128,7 @@ impl ShardSupply {
         tokio::spawn(supply.clone().publish_holdings());
         tokio::spawn(supply.clone().publish_storage_facts());
         tokio::spawn(supply.clone().publish_model_preparation());
-        tokio::spawn(supply.clone().copy_backup_shards());
+        tokio::spawn(supply.clone().maintain_copies());
         supply
     }
 
@@ -159,24 +160,13 @@ impl ShardSupply {
     async fn publish_holdings(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
         let mut holdings = self.store.watch_holdings();
         loop {
-            self.context.membership.update_facts(|facts| facts.holdings = holdings.borrow_and_update().clone());
+            let Holdings { durable, volatile, equivalent_models } = holdings.borrow_and_update().clone();
+            self.context.membership.update_facts(|facts| {
+                (facts.holdings, facts.volatile_holdings) = (durable, volatile);
+                facts.equivalent_models = equivalent_models;
+            });
             holdings.changed().await?;
         }
-    }
-
-    async fn copy_backup_shards(self: Arc<Self>) {
-        let select_shards = |view: &ControlView| {
-            Some((view.workload.as_ref().filter(|_| view.is_confirmed)?.model, view.backup_shards.clone()))
-        };
-        self.wait_for_source().await;
-        self.context
-            .follow_view(select_shards, async |(model, keys)| {
-                self.exchange
-                    .fetch_shards(model, &keys, Priority::Background, |_, _| {})
-                    .await
-                    .context("cannot copy backup shards")
-            })
-            .await;
     }
 
     /// Opens a source for a change of model. A hub model that the pool cannot hold is refused before its download.

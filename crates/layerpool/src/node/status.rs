@@ -2,7 +2,7 @@
 
 use super::{
     context::NodeContext,
-    doctor::{describe_cpu_shortages, describe_full_disks, list_network_warnings},
+    doctor::{describe_cpu_shortages, describe_full_disks, describe_lost_sources, list_network_warnings},
     names::{DisplayNames, is_removed},
     page_cache::PageCache,
     progress::LoadProgress,
@@ -77,6 +77,7 @@ impl StatusBuilder {
             warnings: (list_network_warnings(&self.context, &members, &names).into_iter())
                 .chain(describe_cpu_shortages(&view, &members, &names))
                 .chain(describe_full_disks(&members, &names))
+                .chain(describe_lost_sources(&members, &names))
                 .collect(),
             local: api::LocalStatus {
                 name: names.get_name(&self.context.get_id()),

@@ -173,19 +173,25 @@ impl Repository {
         quantization: Option<&str>,
         relayed_files: &BTreeMap<usize, Extent>,
     ) -> Result<ModelFile> {
+        let mut versions = Vec::new();
         let open_verified_file = |file: &HubFile| match (relayed_files.get(&file.index), file.find_verified_copy()) {
             (Some(extent), _) => Ok(extent.clone()),
-            (None, Some(path)) => Ok(open_file(path)?.0),
+            (None, Some(path)) => {
+                let (extent, version) = open_file(path)?;
+                versions.push((path.to_owned(), version));
+                Ok(extent)
+            }
             (None, None) => Err(ModelError::Hub(format!("{} changed while it was verified", self.name))),
         };
-        Ok(self.read_model(quantization, open_verified_file)?.0)
+        let (model, _) = self.read_model(quantization, open_verified_file)?;
+        Ok(model.with_file_versions(versions))
     }
 
     /// Also returns the files that the model consists of.
     fn read_model(
         &self,
         quantization: Option<&str>,
-        open_hub_file: impl Fn(&HubFile) -> Result<Extent>,
+        mut open_hub_file: impl FnMut(&HubFile) -> Result<Extent>,
     ) -> Result<(ModelFile, Vec<&HubFile>)> {
         let file_names = self.files.iter().map(|file| file.listed.name.clone()).collect();
         let file_set = FileSet { name: self.name.clone(), source_prefix: format!("hf:{}:", self.name), file_names };

@@ -29,13 +29,24 @@ impl ShardSupply {
                 format!("the disk of {directory} filled up and holds only {size} of shards; free space there")
             });
             let source_problem = self.find_source_problem(&source_models).await;
-            let storage = StorageFacts { source_models, source_problem, disk_problem };
+            let storage = StorageFacts {
+                source_models,
+                source_problem,
+                source_warning: self.find_source_warning(),
+                disk_problem,
+            };
             let current = (capacity_bytes.unwrap_or(budget.configured_bytes), storage);
             if published.replace(current.clone()).as_ref() != Some(&current) {
                 self.context.membership.update_facts(|facts| (facts.disk_budget_bytes, facts.storage) = current);
             }
             self.context.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
         }
+    }
+
+    fn find_source_warning(&self) -> Option<String> {
+        self.context.get_view().workload.as_ref().filter(|workload| self.store.has_detached_source(workload.model))?;
+        let source = self.context.data_directory.get_settings().model?.source;
+        Some(format!("{source} was deleted or changed while in use, so it no longer counts as a copy of the model"))
     }
 
     /// The leader shows this only while a shard has no source.

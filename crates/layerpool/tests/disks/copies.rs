@@ -1,0 +1,59 @@
+//! The copies of a model's shards outlast deleted files, removals and changes of metadata.
+
+use super::*;
+use layerpool_testbed::Node;
+
+fn count_shard_files(node: &Node) -> Result<usize> {
+    let paths = fs::read_dir(node.data_directory.join("shards/shards"))?.flatten().map(|entry| entry.path());
+    Ok(paths.filter(|path| path.extension().is_none()).count())
+}
+
+/// Waits until `node` has a file for each layer, the embedding, the head and the metadata.
+async fn wait_for_all_shards(node: &Node) -> Result<()> {
+    let check_files = async || {
+        let layer_count = node.endpoint.fetch_status().await?.model.map_or(u32::MAX, |model| model.layer_count);
+        let file_count = count_shard_files(node)?;
+        ensure!(file_count == layer_count as usize + 3, "{} has {file_count} shard files", node.name);
+        Ok(())
+    };
+    wait_until("the node has every shard", TIMEOUT, check_files).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_keeps_its_shards_when_the_model_file_is_deleted() -> Result<()> {
+    let (mut cluster, model_path) = prepare_cluster(1, "200 MB", "1G")?;
+    cluster.start_creator().await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    fs::remove_file(&model_path)?;
+    wait_for_all_shards(&cluster.nodes[0]).await?;
+    let has_warning = |status: &ClusterStatus| status.warnings.iter().any(|warning| warning.contains("was deleted"));
+    let check_warning = async || {
+        ensure!(has_warning(&cluster.nodes[0].endpoint.fetch_status().await?), "status has no such warning");
+        Ok(())
+    };
+    wait_until("status names the deleted file", TIMEOUT, check_warning).await?;
+    cluster.nodes[0].kill_process();
+    cluster.nodes[0].role_arguments.clear();
+    cluster.nodes[0].start_process()?;
+    cluster.wait_until_serving(TIMEOUT).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn changed_metadata_needs_no_transfer_and_no_further_disk_space() -> Result<()> {
+    let (mut cluster, model_path) = prepare_cluster(2, "90 MB", "80M")?;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    let before = cluster.wait_until_serving(TIMEOUT).await?;
+    let mut bytes = fs::read(&model_path)?;
+    let offset = bytes.windows(9).position(|window| window == b"assistant").expect("the template names the role");
+    bytes[offset] = b'A';
+    let edited_path = model_path.with_file_name("edited.gguf").display().to_string();
+    fs::write(&edited_path, bytes)?;
+    assert!(cluster.nodes[0].run_cli(&["model", "set", &edited_path])?.starts_with("Serving"));
+    let after = cluster.wait_until_serving(TIMEOUT).await?;
+    assert!(after.epoch > before.epoch);
+    assert_eq!(after.chains[0].stages, before.chains[0].stages);
+    let received_bytes = cluster.nodes[1].endpoint.fetch_status().await?.local.shard_bytes_received;
+    assert!(received_bytes <= 80_000_000 && after.local.shard_bytes_received < 1_000_000, "{received_bytes}");
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! Which copies count, and which files may be deleted.
+
+use super::*;
+
+async fn wait_for_keys(store: &Store, model: &TestModel, layers: &[u32]) {
+    let mut holdings = store.watch_holdings();
+    let expected = holdings.wait_for(|holdings| {
+        let keys = holdings.durable.iter().filter(|(hash, _)| *hash == model.get_hash()).flat_map(|(_, keys)| keys);
+        keys.eq(&to_keys(layers))
+    });
+    timeout(TEST_TIMEOUT, expected).await.expect("the holdings change").unwrap();
+}
+
+/// Replaces the file with a link to a directory, which opens and cannot be read. Returns the file's new path.
+#[cfg(unix)]
+fn make_unreadable(node: &Node, model: &TestModel) -> PathBuf {
+    let (path, moved_path) = (node.get_layer_path(model, 0), node.directory.path().join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    std::os::unix::fs::symlink(node.directory.path(), &path).unwrap();
+    assert!(node.read_layer(model, 0).is_err());
+    assert!(path.is_symlink(), "the file was deleted");
+    assert_eq!(list_keys(&node.store, model.get_hash()), ShardSet::new());
+    moved_path
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn an_unreadable_file_is_kept_and_offered_once_it_is_readable() {
+    let model = TestModel::generate_random(20, 1);
+    let nodes = start_nodes(2, &model).await;
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    nodes[0].announced.lock().clear();
+    fs::rename(make_unreadable(&nodes[1], &model), nodes[1].get_layer_path(&model, 0)).unwrap();
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    assert_eq!(nodes[1].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn a_download_replaces_a_file_that_stays_unreadable() {
+    let model = TestModel::generate_random(21, 1);
+    let nodes = start_nodes(2, &model).await;
+    nodes[1].store.set_disk_budget(LAYER_BYTES);
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    make_unreadable(&nodes[1], &model);
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    assert_eq!(nodes[1].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+}
+
+#[tokio::test]
+async fn a_deleted_file_is_withdrawn_and_a_foreign_name_hides_no_shard() {
+    let model = TestModel::generate_random(22, 8);
+    let mut nodes = start_nodes(2, &model).await;
+    let layers = Vec::from_iter(0..8);
+    nodes[1].fetch_layers(&model, &layers).await.unwrap();
+    for &layer in &layers {
+        fs::write(nodes[1].get_layer_path(&model, layer).with_extension("bak"), "foreign").unwrap();
+    }
+    nodes[1].restart_exchange();
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), to_keys(&layers));
+    fs::remove_file(nodes[1].get_layer_path(&model, 0)).unwrap();
+    wait_for_keys(&nodes[1].store, &model, &layers[1..]).await;
+}
+
+#[tokio::test]
+async fn a_deleted_source_counts_only_for_the_shards_that_were_preserved() {
+    let model = TestModel::generate_random(23, 2);
+    let nodes = start_nodes(2, &model).await;
+    *model.is_deleted.lock() = true;
+    let (source, keys) = (nodes[0].transport.get_node_id(), [0, 1].map(|layer| (ShardKey::Layer(layer), LAYER_BYTES)));
+    let confirm_layers =
+        || nodes[1].exchange.confirm_shards(source, model.get_hash(), keys, nodes[1].transport.get_node_id());
+    assert_eq!(confirm_layers().await, ShardSet::new());
+    assert_eq!(nodes[0].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+    nodes[0].exchange.preserve_shards(model.get_hash(), &[ShardKey::Layer(1)]).await.unwrap();
+    assert_eq!(confirm_layers().await, to_keys(&[1]));
+    assert_eq!(list_keys(&nodes[0].store, model.get_hash()), to_keys(&[1]));
+}
+
+#[tokio::test]
+async fn no_copy_is_evicted_in_favor_of_a_node_that_is_being_removed() {
+    let model = TestModel::generate_random(24, 2);
+    let nodes = start_nodes(2, &model).await;
+    nodes[1].store.set_disk_budget(LAYER_BYTES);
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    assert!(nodes[1].store.confirm_shard(model.get_hash(), ShardKey::Layer(0), Some(nodes[0].transport.get_node_id())));
+    assert!(matches!(nodes[1].fetch_layers(&model, &[1]).await, Err(StoreError::DiskBudget { .. })));
+}
+
+#[tokio::test]
+async fn a_source_supplies_every_model_that_has_its_weights() {
+    let [model, mut edited] = [(); 2].map(|()| TestModel::generate_random(25, 2));
+    Arc::get_mut(&mut edited).unwrap().shards.insert(ShardKey::Metadata, b"edited".to_vec());
+    let nodes = start_nodes(2, &edited).await;
+    nodes[1].add_source(&model);
+    nodes[1].fetch_layers(&edited, &[0, 1]).await.unwrap();
+    assert_eq!(nodes[1].store.get_received_bytes(), 0);
+    assert_eq!(nodes[1].read_layer(&edited, 1).unwrap(), model.shards[&ShardKey::Layer(1)]);
+}

@@ -1,0 +1,24 @@
+# A deleted model file counted as a copy
+
+Id: F4. Status: fixed.
+
+**Found by** a model-run test of the operator's commands.
+
+**How it showed.** The model file was deleted while its node ran. Status had no warning, `remove` took the machine with
+the only real copies, and after a restart no node had the model.
+
+**Cause.** The open descriptor kept the source readable, so the node announced every shard and made no copy.
+
+**Fix.** Each second, and before it confirms a copy, the store checks that the source's paths still have the size and
+modification time that it opened, and that its shard files exist. A source that fails is *detached*. Its shards are
+announced as volatile: peers may fetch them, but the planner, eviction and `remove` count no copy. The node copies its
+own layers, its backup shards and every shard that no other machine has from the open file, and status warns.
+A source whose path returns, as a network mount does, counts again.
+
+Withdrawing the shards altogether was rejected: a node with a small `--disk` could then not hand the last copy to its peers.
+
+**Cost.** One `stat` for each file and second. Moving or touching a model file that is in use starts copies, within
+`--disk`. Gossip has two new fields.
+
+**Tests.** `node_keeps_its_shards_when_the_model_file_is_deleted` in crates/layerpool/tests/disks/copies.rs, and
+`a_deleted_source_counts_only_for_the_shards_that_were_preserved` in crates/store/tests/exchange/copies.rs.
