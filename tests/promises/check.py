@@ -11,8 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from client import record_request
 from traffic import SCHEMA
 
-# An observer may notice an outage this late, and a started process may take this long to listen.
-OUTAGE_MARGIN_SECONDS = 3
+# An observer notices an outage up to this long after a request does.
+OBSERVATION_DELAY_SECONDS = 3
+# A started process refuses connections for up to this long.
+LISTEN_DELAY_SECONDS = 3
+INTERRUPTION_REASONS = ("stage-unavailable", "preempted", "resuming")
 LENGTH_REASONS = ("length", "incomplete", "max_tokens")
 
 
@@ -24,10 +27,9 @@ def has_output(record):
     return "output_time" in record or record["outcome"] == "completed"
 
 
-def has_overlap(record, interval, margin=0):
-    return (
-        interval["start_time"] - margin <= record["end_time"] and record["start_time"] <= interval["end_time"] + margin
-    )
+def has_overlap(record, interval, start_margin=0, end_margin=0):
+    start_time, end_time = interval["start_time"] - start_margin, interval["end_time"] + end_margin
+    return start_time <= record["end_time"] and record["start_time"] <= end_time
 
 
 def check_plans(events):
@@ -71,10 +73,21 @@ def check_outcomes(events):
         if outcome in ("completed", "cancelled"):
             continue
         outages = (outage for outage in events["outage"] + events["halt"] if record["node"] in outage["nodes"])
-        was_node_down = any(has_overlap(record, outage, OUTAGE_MARGIN_SECONDS) for outage in outages)
+        end_margin = LISTEN_DELAY_SECONDS * (outcome == "unreachable")
+        was_node_down = any(has_overlap(record, outage, OBSERVATION_DELAY_SECONDS, end_margin) for outage in outages)
         is_explicit = error.get("retryable") or outcome in ("unreachable", "broken", "timeout") and was_node_down
         if not is_explicit or events["fault"] and not any(has_overlap(record, fault) for fault in faults):
             yield f"{describe_request(record)} ended with {outcome} {error}"
+
+
+def may_have_own_pages(record, events):
+    """Whether the prefill may have been interrupted, after which it finds the pages that it has computed itself."""
+    if record["body"]["stream"]:
+        return any(reason in INTERRUPTION_REASONS and length == 0 for reason, length in record["waits"])
+    # A whole response reports no wait. Only a key with two running requests can be preempted.
+    peers = (other for other in events["request"] if other is not record and "scope" in other)
+    causes = events["fault"] + [other for other in peers if other["scope"][0] == record["scope"][0]]
+    return any(has_overlap(record, cause) for cause in causes)
 
 
 def check_cache(events):
@@ -85,8 +98,7 @@ def check_cache(events):
     for scope, records in scopes.items():
         for record in (record for record in records if "cached_tokens" in record):
             low, high = record.get("expected_cached_tokens", [0, record["token_counts"][0]])
-            # An interrupted prefill finds its own pages, and only a stream reports interruptions.
-            if scope and record["body"]["stream"] and all(reason == "reading-pages" for reason, _ in record["waits"]):
+            if scope and not may_have_own_pages(record, events):
                 others = (
                     other for other in records if other is not record and other["start_time"] < record["end_time"]
                 )

@@ -1,0 +1,40 @@
+"""The checker reports a hit in another scope, and a broken connection to a node that runs."""
+
+import pytest
+from check import check_cache, check_outcomes, read_events
+
+PROMPT = "x" * 200
+
+
+def create_events(*records, **others):
+    return read_events([]) | {"request": list(records)} | others
+
+
+def create_record(key_name, start_time, **fields):
+    record = {"path": "/", "node": "a", "start_time": start_time, "end_time": start_time + 1, "outcome": "completed"}
+    record |= {"scope": [key_name, ""], "prompt": PROMPT, "text": "answer", "token_counts": [len(PROMPT), 6]}
+    return record | {"body": {"stream": True}, "waits": [], "cached_tokens": 0} | fields
+
+
+@pytest.mark.parametrize(
+    ("is_streamed", "waits", "fault_time", "is_reported"),
+    [
+        (True, [], 10, True),
+        (True, [["model-loading", 0], ["reading-pages", 0]], 10, True),
+        (True, [["stage-unavailable", 3], ["resuming", 3]], 10, True),
+        (True, [["stage-unavailable", 0]], 10, False),
+        (False, [], 5, True),
+        (False, [], 10, False),
+    ],
+)
+def test_cached_tokens_need_an_earlier_request_or_an_interrupted_prefill(is_streamed, waits, fault_time, is_reported):
+    record = create_record("ben", 10, body={"stream": is_streamed}, waits=waits, cached_tokens=128)
+    faults = [{"start_time": fault_time, "end_time": fault_time + 1}]
+    assert any(check_cache(create_events(create_record("ana", 0), record, fault=faults))) == is_reported
+    assert not any(check_cache(create_events(create_record("ben", 0), record, fault=faults)))
+
+
+@pytest.mark.parametrize(("outcome", "is_reported"), [("unreachable", False), ("broken", True), ("timeout", True)])
+def test_only_a_refused_connection_is_excused_after_an_outage(outcome, is_reported):
+    halts = [{"nodes": ["a"], "start_time": 0, "end_time": 9}]
+    assert any(check_outcomes(create_events(create_record("ana", 10, outcome=outcome), halt=halts))) == is_reported
