@@ -8,6 +8,7 @@ mod output_grammar;
 mod output_parser;
 mod renderer;
 mod schema;
+mod schema_limits;
 mod tool_format;
 mod tool_parser;
 

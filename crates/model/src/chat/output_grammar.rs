@@ -61,6 +61,7 @@ impl GrammarBuilder<'_> {
             ));
         }
         let mut schema = if schema.is_object() { schema.clone() } else { json!({"allOf": [schema]}) };
+        super::schema_limits::adapt_keywords(&mut schema, is_strict).map_err(ChatError::Schema)?;
         schema["x-guidance"] = json!({"item_separator": ", ?", "key_separator": ": ?", "whitespace_flexible": false, "lenient": !is_strict});
         self.add_rule("", &format!("%json {schema}"))
     }

@@ -1,0 +1,93 @@
+//! The keywords that llguidance accepts and then enforces wrongly, or refuses even where a schema is not strict.
+
+use regex_automata::util::syntax;
+use serde_json::{Map, Value};
+
+/// llguidance holds a schema's numbers as `f64`, which has every integer below this.
+const MAX_EXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+/// It converts bounds to `i64`.
+const MAX_BOUND: f64 = i64::MAX as f64;
+/// Its memory grows with the number of remainders.
+const MAX_LENIENT_DIVISOR: f64 = 100_000.0;
+/// Each bound, and the direction in which its valid values lie.
+const BOUNDS: [(&str, f64); 4] =
+    [("minimum", 1.0), ("exclusiveMinimum", 1.0), ("maximum", -1.0), ("exclusiveMaximum", -1.0)];
+const SCHEMA_MAP_KEYWORDS: [&str; 5] = ["properties", "patternProperties", "dependentSchemas", "$defs", "definitions"];
+const DATA_KEYWORDS: [&str; 5] = ["const", "enum", "default", "example", "examples"];
+
+/// Removes each such keyword unless `is_strict`. Otherwise narrows it to one that can be enforced, or explains why not.
+pub fn adapt_keywords(schema: &mut Value, is_strict: bool) -> Result<(), String> {
+    let keywords = match schema {
+        Value::Object(keywords) => keywords,
+        Value::Array(members) => return members.iter_mut().try_for_each(|member| adapt_keywords(member, is_strict)),
+        _ => return Ok(()),
+    };
+    for (keyword, reason) in list_unenforceable_keywords(keywords, is_strict) {
+        if is_strict {
+            return Err(format!("{keyword:?} {reason}"));
+        }
+        keywords.shift_remove(keyword);
+    }
+    for (keyword, direction) in BOUNDS {
+        if let Some(bound) = keywords.get(keyword).and_then(get_inexact_number) {
+            // The conversion has moved the bound by half a step at most.
+            let bound = bound.clamp(-MAX_BOUND, MAX_BOUND);
+            keywords[keyword] = if direction > 0.0 { bound.next_up() } else { bound.next_down() }.into();
+        }
+    }
+    for (keyword, value) in keywords.iter_mut().filter(|(keyword, _)| !DATA_KEYWORDS.contains(&keyword.as_str())) {
+        match value {
+            Value::Object(schemas) if SCHEMA_MAP_KEYWORDS.contains(&keyword.as_str()) => {
+                schemas.values_mut().try_for_each(|schema| adapt_keywords(schema, is_strict))?;
+            }
+            _ => adapt_keywords(value, is_strict)?,
+        }
+    }
+    Ok(())
+}
+
+fn list_unenforceable_keywords(keywords: &Map<String, Value>, is_strict: bool) -> Vec<(&'static str, &'static str)> {
+    let get_value = |keyword: &str| keywords.get(keyword).unwrap_or(&Value::Null);
+    let mut found = Vec::new();
+    for keyword in ["const", "enum"].into_iter().filter(|keyword| has_inexact_number(get_value(keyword))) {
+        found.push((keyword, "has a number of magnitude 2^53 or more; use a string"));
+    }
+    for (keyword, direction) in BOUNDS {
+        if get_inexact_number(get_value(keyword)).is_some_and(|bound| !is_strict || bound * direction >= MAX_BOUND) {
+            found.push((keyword, "allows only numbers beyond the range of a signed 64-bit integer"));
+        }
+    }
+    if is_strict {
+        // A grammar cannot keep a text from repeating a key, and a repeated key counts once.
+        let required_count = get_value("required").as_array().map_or(0, Vec::len) as f64;
+        if get_value("minProperties").as_f64() > Some(required_count + 1.0) {
+            found.push(("minProperties", "exceeds the number of required properties by more than one"));
+        }
+        return found;
+    }
+    if get_value("multipleOf").as_f64() > Some(MAX_LENIENT_DIVISOR) {
+        found.push(("multipleOf", "is too large"));
+    }
+    if get_value("pattern").as_str().is_some_and(|pattern| !is_supported_pattern(pattern)) {
+        found.push(("pattern", "is not a regular expression without assertions"));
+    }
+    found
+}
+
+fn get_inexact_number(value: &Value) -> Option<f64> {
+    value.as_f64().filter(|number| number.abs() >= MAX_EXACT_INTEGER)
+}
+
+fn has_inexact_number(value: &Value) -> bool {
+    match value {
+        Value::Array(members) => members.iter().any(has_inexact_number),
+        Value::Object(fields) => fields.values().any(has_inexact_number),
+        _ => get_inexact_number(value).is_some(),
+    }
+}
+
+/// The syntax has no lookaround and no backreference, and llguidance has no word boundary.
+fn is_supported_pattern(pattern: &str) -> bool {
+    let expression = syntax::parse(&llguidance::regex_to_lark(pattern, "dw"));
+    expression.is_ok_and(|expression| !expression.properties().look_set().contains_word())
+}
