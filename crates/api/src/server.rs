@@ -4,7 +4,7 @@ use crate::access::Exposure;
 use crate::activity::Activity;
 use crate::capacity::Capacity;
 use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME};
-use crate::intake::BodyQueues;
+use crate::intake::{BodyQueues, GrammarQueue};
 use crate::listener::{ConnectionTable, Listener};
 use crate::sharing::{self, SharedListeners};
 use crate::{AccessPolicy, Backend, Cluster, OpenRequests};
@@ -61,6 +61,7 @@ async fn start_server(
         activity: Arc::default(),
         capacity,
         body_queues: BodyQueues::default(),
+        grammar_queue: GrammarQueue::default(),
         connections: Arc::new(ConnectionTable::new(capacity.connection_count)),
         shared_listeners: tokio::sync::Mutex::default(),
         shutdown: CancellationToken::new(),
@@ -124,6 +125,7 @@ pub struct ApiState {
     pub open_requests: Arc<OpenRequests>,
     pub capacity: Capacity,
     pub body_queues: BodyQueues,
+    pub grammar_queue: GrammarQueue,
     pub connections: Arc<ConnectionTable>,
     pub shared_listeners: tokio::sync::Mutex<SharedListeners>,
     pub shutdown: CancellationToken,

@@ -188,3 +188,13 @@ proptest! {
         prop_assert!((token.id as usize) < logits.len() && token.logprob.unwrap().is_finite());
     }
 }
+
+#[test]
+fn long_text_of_an_ambiguous_grammar_continues_after_a_replay() {
+    let tokenizer = build_tokenizer();
+    let compiler = GrammarCompiler::new(tokenizer.clone());
+    let grammar = Some("start: /([A-Za-z]+ ?){600,700}[.]/".to_owned());
+    let mut sampler = Sampler::new(SamplingParameters { grammar, ..Default::default() }, Some(&compiler));
+    tokenizer.encode_text(&"abcdefghi ".repeat(65)).into_iter().for_each(|id| sampler.accept_token(id));
+    assert!(!sampler.sample_token(&draw_logits(tokenizer.get_token_count()), 0).has_grammar_failed);
+}

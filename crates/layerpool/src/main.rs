@@ -8,6 +8,9 @@ use commands::terminal::{sanitize_text, write_notice};
 use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: layerpool_platform::LimitedAllocator = layerpool_platform::LimitedAllocator;
+
 /// Pools the memory of machines on a LAN to serve one language model.
 #[derive(Parser)]
 #[command(name = "layerpool", version)]
@@ -31,6 +34,7 @@ fn abort_on_panic() {
 
 fn main() -> ExitCode {
     abort_on_panic();
+    layerpool_model::enable_grammar_workers(commands::GRAMMAR_WORKER_COMMAND);
     let arguments = Arguments::parse();
     let filter = EnvFilter::try_from_env("LAYERPOOL_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     let has_colors = console::colors_enabled_stderr();

@@ -39,7 +39,7 @@ pub use chat::{
 };
 pub use config::*;
 pub use error::{ModelError, Result};
-pub use grammar::{GrammarCompiler, GrammarError, GrammarMatcher};
+pub use grammar::{GrammarCompiler, GrammarError, GrammarMatcher, enable_grammar_workers, run_grammar_worker};
 pub use header::*;
 pub use metadata::ModelMetadata;
 pub use model_file::ModelFile;

@@ -16,6 +16,7 @@ mod service;
 mod swap;
 mod thread_priority;
 mod throttle;
+mod worker_process;
 
 pub use cpu_share::CpuShareSampler;
 pub use descriptors::raise_descriptor_limit;
@@ -32,3 +33,6 @@ pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
 pub use thread_priority::lower_thread_priority;
 pub use throttle::ComputeThrottle;
+pub use worker_process::{
+    HEAP_LIMIT_EXIT_CODE, LimitedAllocator, create_worker_command, limit_heap_growth, measure_process_cpu_time,
+};

@@ -10,5 +10,5 @@ mod response;
 mod stop;
 
 pub use completion::{Completion, Output, StopReason, ToolCall};
-pub use request::{Input, ParameterNames, Request};
+pub use request::{Input, ParameterNames, Request, ValidRequest, build_schema_error};
 pub use response::{Encoder, build_response};

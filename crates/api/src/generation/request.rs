@@ -51,6 +51,7 @@ pub struct ValidRequest {
     pub output_parser: Option<OutputParser>,
     pub allows_parallel_tool_calls: bool,
     pub is_streamed: bool,
+    pub schema_parameter_name: &'static str,
 }
 
 struct Prompt {
@@ -80,13 +81,10 @@ impl Request {
                 context_tokens,
             ));
         }
-        if let Some(grammar) = &prompt.grammar {
-            if self.ignores_eos {
-                return Err(ApiError::from_parameter("ignore_eos", "constrained output cannot continue past its end"));
-            }
-            // The last stage compiles it again, and must not be the first to find a fault.
-            model.grammar_compiler.compile_grammar(grammar).map_err(|error| self.build_schema_error(error))?;
+        if prompt.grammar.is_some() && self.ignores_eos {
+            return Err(ApiError::from_parameter("ignore_eos", "constrained output cannot continue past its end"));
         }
+        let schema_parameter_name = self.get_schema_parameter_name();
         let mut sampling = SamplingParameters { grammar: prompt.grammar, ..self.sampling };
         if let Some(penalty) = &mut sampling.repetition_penalty {
             penalty.prompt_tokens =
@@ -112,6 +110,7 @@ impl Request {
             output_parser: prompt.output_parser,
             allows_parallel_tool_calls,
             is_streamed,
+            schema_parameter_name,
         })
     }
 
@@ -130,7 +129,7 @@ impl Request {
         let template = model.template.as_ref().map_err(|reason| ApiError::from_parameter(input_name, reason))?;
         let prompt = template.encode_chat(&model.tokenizer, input).map_err(|error| match error {
             ChatError::Template(_) => ApiError::from_parameter(input_name, error),
-            ChatError::Schema(_) => self.build_schema_error(error),
+            ChatError::Schema(_) => build_schema_error(self.get_schema_parameter_name(), error),
         })?;
         let first_user_index = input.messages.iter().position(|message| message["role"] == "user").unwrap_or(0);
         Ok(Prompt {
@@ -142,14 +141,15 @@ impl Request {
         })
     }
 
-    fn build_schema_error(&self, reason: impl std::fmt::Display) -> ApiError {
+    fn get_schema_parameter_name(&self) -> &'static str {
         let has_response_schema = matches!(&self.input, Input::Chat(input) if input.response_schema.is_some());
-        let name = if has_response_schema { self.parameter_names.response_schema } else { "tools" };
-        ApiError {
-            code: "invalid_schema",
-            ..ApiError::from_parameter(name, format!("a schema cannot be enforced: {reason}"))
-        }
+        if has_response_schema { self.parameter_names.response_schema } else { "tools" }
     }
+}
+
+pub fn build_schema_error(parameter_name: &'static str, reason: impl std::fmt::Display) -> ApiError {
+    let message = format!("a schema cannot be enforced: {reason}");
+    ApiError { code: "invalid_schema", ..ApiError::from_parameter(parameter_name, message) }
 }
 
 /// A hash that is equal on every node.

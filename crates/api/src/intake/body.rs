@@ -104,18 +104,18 @@ fn check_value_count(json: &[u8], max_value_count: usize) -> Result<(), ApiError
 }
 
 /// A semaphore of which one caller can hold, or wait for, only `caller_permit_count` permits.
-struct FairSemaphore {
+pub struct FairSemaphore {
     shared: Arc<Semaphore>,
     caller_permit_count: usize,
     by_queue_key: Mutex<HashMap<u64, Weak<Semaphore>>>,
 }
 
 impl FairSemaphore {
-    fn new(permit_count: usize, caller_permit_count: usize) -> Self {
+    pub fn new(permit_count: usize, caller_permit_count: usize) -> Self {
         Self { shared: Arc::new(Semaphore::new(permit_count)), caller_permit_count, by_queue_key: Mutex::default() }
     }
 
-    async fn acquire_permits(&self, queue_key: u64) -> [OwnedSemaphorePermit; 2] {
+    pub async fn acquire_permits(&self, queue_key: u64) -> [OwnedSemaphorePermit; 2] {
         let own_permit = self.get_caller_semaphore(queue_key).acquire_owned().await;
         [own_permit, self.shared.clone().acquire_owned().await].map(|permit| permit.expect("no semaphore is closed"))
     }

@@ -1,8 +1,10 @@
 //! Admits a generation request of any protocol, and reads and parses its body within the node's limits.
 
 mod body;
+mod grammar_queue;
 
 pub use body::BodyQueues;
+pub use grammar_queue::GrammarQueue;
 
 use crate::ServedModel;
 use crate::access::confirm_key;

@@ -72,7 +72,7 @@ async fn generate_response(
     caller: &Caller,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let ((request, encoder), tracker) = receive_request(state, caller, body, move |bytes, model, caller| {
+    let ((request, encoder), mut tracker) = receive_request(state, caller, body, move |bytes, model, caller| {
         let (request, encoder) = protocol.parse_request(body::parse_body(bytes)?, &model, caller)?;
         let request = request.validate_request(model, caller)?;
         let parser_bytes = request.output_parser.as_ref().map_or(0, OutputParser::count_retained_bytes);
@@ -80,6 +80,7 @@ async fn generate_response(
         Ok(((request, encoder), size))
     })
     .await?;
+    state.grammar_queue.check_grammar(&request).await.inspect_err(|error| tracker.outcome = error.code)?;
     let events = state.backend.start_generation(request.model.hash, request.generation.clone());
     build_response(Completion::new(request, events, tracker), encoder).await
 }

@@ -20,6 +20,8 @@ pub mod terminal;
 mod up;
 mod values;
 
+pub const GRAMMAR_WORKER_COMMAND: &str = "grammar-worker";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a node: create a cluster, join one, or resume
@@ -51,6 +53,8 @@ pub enum Command {
     Demo(demo::DemoOptions),
     /// Serve a model from one process, as the reference for exact output
     Reference(reference::ReferenceOptions),
+    #[command(name = GRAMMAR_WORKER_COMMAND, hide = true)]
+    GrammarWorker,
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -68,6 +72,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Service(command) => service::run_service_command(command),
         Command::Demo(options) => run_future(demo::run_demo(options)),
         Command::Reference(options) => reference::run_reference(options),
+        Command::GrammarWorker => Ok(layerpool_model::run_grammar_worker()?),
     }
 }
 

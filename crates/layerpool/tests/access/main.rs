@@ -3,6 +3,7 @@
 
 mod keys;
 mod limits;
+mod schemas;
 mod sharing;
 
 use anyhow::{Context, Result, ensure};

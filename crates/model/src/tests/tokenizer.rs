@@ -46,6 +46,17 @@ fn role_tokens_stay_text_and_tool_markers_are_decoded() {
     assert_eq!(decode_tokens(&tokenizer, &[0, 1, 2, 99]), "<think><|tool_call|>");
 }
 
+#[test]
+fn grammar_applies_to_a_vocabulary_with_a_very_long_token() {
+    let long_text = "a".repeat(1500);
+    let tokens = [("a", TokenKind::Normal), (&long_text, TokenKind::Normal), ("<|im_end|>", TokenKind::Control)];
+    let vocabulary = Vocabulary::new(&tokens, MergeSource::Pairs(Box::new(std::iter::empty())), Default::default());
+    let compiler = crate::GrammarCompiler::new(Tokenizer::new(&vocabulary.unwrap()).unwrap().into());
+    let mut logits = [0.0; 3];
+    compiler.compile_grammar("start: /a{1,9}/").unwrap().mask_logits(&mut logits).unwrap();
+    assert_eq!(logits.map(f32::is_finite), [true, false, false]);
+}
+
 proptest! {
     #[test]
     fn streamed_bytes_decode_like_the_whole(bytes in prop::collection::vec(prop_oneof![0x80..0xf8u8, any::<u8>()], 0..20)) {

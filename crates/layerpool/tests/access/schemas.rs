@@ -1,0 +1,179 @@
+//! Any schema ends in an answer or `invalid_schema`, within the limits of the grammar workers.
+
+use crate::{TIMEOUT, request_answer, start_nodes};
+use anyhow::{Result, ensure};
+use layerpool_testbed::load::{ChatClient, Outcome, RequestRecord, create_single_turn_request};
+use layerpool_testbed::{Cluster, ClusterOptions, Isolation, Node, Reference, Testbed, wait_until};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+/// A worker's heap limit, stack and program.
+const MAX_WORKER_BYTES: u64 = 120 << 20;
+/// Bounds the damage of a node that compiles a schema itself.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn start_node() -> Result<Cluster> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=2", 1, 32_768);
+    let testbed = Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?;
+    start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await
+}
+
+fn create_request(schema: Value, is_strict: bool, max_tokens: usize) -> Value {
+    let mut request = create_single_turn_request(20, max_tokens, 1);
+    request["ignore_eos"] = false.into();
+    request["response_format"] = json!({"type": "json_schema", "json_schema": {"schema": schema, "strict": is_strict}});
+    request
+}
+
+async fn send_schema(node: &Node, schema: Value, is_strict: bool) -> RequestRecord {
+    ChatClient::new(&node.endpoint, REQUEST_TIMEOUT).record_request(create_request(schema, is_strict, 200)).await
+}
+
+fn is_schema_error(record: &RequestRecord) -> bool {
+    matches!(&record.outcome, Outcome::Refused { status: 400, message } | Outcome::ErrorEvent(message) if message.contains("schema"))
+}
+
+/// A string that matches `template` with each letter in place of `N`. Every letter doubles the cost.
+fn intersect_patterns(template: &str) -> Value {
+    let patterns = ('a'..='z').map(|letter| json!({"pattern": template.replace('N', &letter.to_string())}));
+    json!({"type": "string", "allOf": Vec::from_iter(patterns)})
+}
+
+/// The value of `field` in `/proc/PID/status`, for each worker of the node `process_id` that has not exited.
+fn read_worker_status(process_id: u32, field: &str) -> Vec<String> {
+    let threads = std::fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten().flatten();
+    let child_ids: String =
+        threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("children")).ok()).collect();
+    let read_field = |child_id| {
+        let status = std::fs::read_to_string(format!("/proc/{child_id}/status")).ok()?;
+        let value = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
+        value.filter(|_| status.contains("RssAnon:")).map(str::to_owned)
+    };
+    child_ids.split_whitespace().filter_map(read_field).collect()
+}
+
+/// Runs `task`, and fails as soon as the node or one of its workers exceeds its memory.
+async fn limit_memory<T>(node: &mut Node, task: impl Future<Output = T>) -> Result<T> {
+    let process_id = node.get_process()?.get_id();
+    let max_node_bytes = node.measure_resources()?.anonymous_bytes + 30_000_000;
+    let mut task = std::pin::pin!(task);
+    loop {
+        if let Ok(output) = tokio::time::timeout(Duration::from_millis(10), &mut task).await {
+            return Ok(output);
+        }
+        let node_bytes = node.measure_resources()?.anonymous_bytes;
+        ensure!(node_bytes <= max_node_bytes, "the node has {node_bytes} bytes; the limit is {max_node_bytes}");
+        for kibibytes in read_worker_status(process_id, "RssAnon:") {
+            ensure!(kibibytes.parse::<u64>()? << 10 <= MAX_WORKER_BYTES, "a worker has {kibibytes} KiB");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expensive_schemas_end_with_an_error_and_free_the_only_slot() -> Result<()> {
+    let mut cluster = start_node().await?;
+    let node = &mut cluster.nodes[0];
+    let client = ChatClient::new(&node.endpoint, REQUEST_TIMEOUT);
+    let links = ('a'..='z').enumerate().map(|(index, letter)| {
+        (index.to_string(), json!({"pattern": format!("a{letter}"), "$ref": format!("#/$defs/{}", index + 1)}))
+    });
+    let links: Value = links.chain([("26".to_owned(), json!({"type": "string"}))]).collect();
+    for schema in [
+        intersect_patterns("aN"),
+        // This one compiles, and its cost arises in a later mask.
+        json!({"type": "array", "minItems": 1, "items": intersect_patterns("^(y|x.*aN.*)$")}),
+        json!({"$ref": "#/$defs/0", "$defs": links}),
+        json!({"type": "integer", "multipleOf": 1_u64 << 31}),
+        json!({"type": "string", "pattern": "^a{100000000}$"}),
+        json!({"enum": [i64::MIN, 0]}),
+    ] {
+        let record = limit_memory(node, client.record_request(create_request(schema.clone(), true, 200))).await?;
+        ensure!(is_schema_error(&record), "{schema} ended with {:?}", record.outcome);
+        request_answer(&node.endpoint).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn long_bounded_string_completes_within_the_memory_limit() -> Result<()> {
+    let mut cluster = start_node().await?;
+    let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+    let request = create_request(json!({"type": "string", "minLength": 9000, "maxLength": 9100}), true, 32_000);
+    let record = limit_memory(&mut cluster.nodes[0], client.complete_request(request)).await??;
+    assert!((9000..=9100).contains(&serde_json::from_str::<String>(&record.text)?.chars().count()));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn constrained_stream_equals_the_reference_after_its_workers_are_killed() -> Result<()> {
+    let mut cluster = start_node().await?;
+    let process_id = cluster.nodes[0].get_process()?.get_id();
+    let request = create_request(json!({"type": "string", "pattern": "^([A-Za-z]+ ?){600,700}[.]$"}), true, 2000);
+    let mut kill_count = 0;
+    let kill_workers = |record: &RequestRecord| {
+        if record.chunk_times.len() == 400 {
+            for worker_id in read_worker_status(process_id, "Pid:") {
+                let status = std::process::Command::new("kill").args(["-KILL", &worker_id]).status();
+                kill_count += usize::from(status.unwrap().success());
+            }
+        }
+    };
+    let record = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT).observe_request(request, kill_workers).await;
+    assert_eq!((&record.outcome, kill_count > 0), (&Outcome::Completed, true));
+    Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?.verify_records(&[record]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn workers_end_with_their_node() -> Result<()> {
+    let mut cluster = start_node().await?;
+    let node = &mut cluster.nodes[0];
+    assert_eq!(send_schema(node, json!({"type": "null"}), true).await.text, "null");
+    let worker_ids = read_worker_status(node.get_process()?.get_id(), "Pid:");
+    assert!(!worker_ids.is_empty());
+    node.kill_process();
+    // An idle worker exits by itself only after 30 s.
+    wait_until("the workers have exited", Duration::from_secs(20), async || {
+        let mut statuses =
+            worker_ids.iter().filter_map(|id| std::fs::read_to_string(format!("/proc/{id}/status")).ok());
+        ensure!(!statuses.any(|status| status.contains("RssAnon:")));
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keyword_that_cannot_be_enforced_is_refused_only_if_strict() -> Result<()> {
+    let cluster = start_node().await?;
+    for schema in [
+        json!({"type": "integer", "enum": [1_234_567_890_123_456_789_u64, 1_098_765_432_109_876_543_u64]}),
+        json!({"type": "integer", "const": 9_007_199_254_740_993_u64}),
+        json!({"const": [{"id": i64::MIN}]}),
+        json!({"type": "integer", "minimum": u64::MAX}),
+        json!({"type": "integer", "multipleOf": 1_u64 << 40}),
+        json!({"type": "string", "pattern": "^(?!-)[a-z-]+$"}),
+        json!({"type": "string", "pattern": r"\bword\b"}),
+        json!({"type": "object", "patternProperties": {"^[ab]$": {"type": "null"}}, "minProperties": 2}),
+    ] {
+        // A property may have the name of a keyword.
+        let schema = json!({"type": "object", "properties": {"enum": schema}, "required": ["enum"]});
+        let record = send_schema(&cluster.nodes[0], schema.clone(), true).await;
+        assert!(is_schema_error(&record) && record.text.is_empty(), "{schema} gave {:?}", record.text);
+        assert_eq!(send_schema(&cluster.nodes[0], schema.clone(), false).await.outcome, Outcome::Completed, "{schema}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn integers_stay_within_bounds_beyond_2_to_the_53() -> Result<()> {
+    let cluster = start_node().await?;
+    let id = 1_234_567_890_123_456_789_i64;
+    for (minimum, maximum) in [(i64::MIN, i64::MAX), (id, id + 1000), (-id - 1000, -id), (i64::MAX - 5000, i64::MAX)] {
+        let items = json!({"type": "integer", "exclusiveMinimum": minimum, "maximum": maximum});
+        let schema = json!({"type": "array", "items": items, "minItems": 8, "maxItems": 8});
+        let record = send_schema(&cluster.nodes[0], schema, true).await;
+        assert_eq!(record.outcome, Outcome::Completed, "{items}");
+        let values: Vec<i64> = serde_json::from_str(&record.text)?;
+        assert!(values.iter().all(|value| (minimum + 1..=maximum).contains(value)), "{items} gave {values:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,26 @@
+# A schema of 1 kB took unbounded memory and time
+
+Id: F48, KB48. Status: fixed.
+
+**Found by** model-run tests of the clients and of the API's limits. 26 intersected patterns, or `multipleOf: 2147483648`, took
+gigabytes on the client's node and occupied its parser threads. A variant compiled, and then held its slot on the last stage for good.
+
+**Cause.** llguidance's fuel does not cover every loop, and a thread cannot be stopped.
+
+**Fix.** Each grammar runs in a child process of the same executable. Its allocator exits at 64 MiB beyond the token tries, and a watchdog
+exits after 5 s of CPU time in one step. The client's node compiles in a queue of its own, two at a time and one for each caller, and kills the
+worker within 0.1 s of a disconnect. The last stage does not learn of a disconnect, so there the step runs to its limit.
+
+| Option | Outcome |
+| --- | --- |
+| A list of forbidden keywords | Four unrelated constructions were known. Rejected |
+| `Matcher::into_cancellable` | Does not interrupt the relevance check. Rejected |
+| One worker for all sessions | Shares the tries, but one grammar would end the others' states. Rejected |
+| `RLIMIT_AS` or `RLIMIT_DATA` | Not enforced on macOS, and dependent on the C library, so a stage and the reference could disagree. Rejected |
+| A limit on wall time | A freeze or a busy machine would fail valid schemas. Rejected |
+
+**Cost.** With 150,000 tokens a worker starts in 0.1 s and has 12 MB; idle ones are reused, and exit after 30 s. Each constrained token
+takes a round trip through a pipe. `multipleOf: 86400000`, which took 315 MB, is now refused if strict. A schema close to the limit of CPU
+time can pass on one machine and fail on a slower one. The workers' memory is bounded but [not yet budgeted](bug-grammar-memory-unbudgeted.md).
+
+**Tests.** `schemas::expensive_schemas_end_with_an_error_and_free_the_only_slot`, `schemas::workers_end_with_their_node`.
