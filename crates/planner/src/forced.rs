@@ -33,7 +33,7 @@ fn resolve_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayo
     Ok(context.build_layout(context.workload.session_count, ranges.into_iter()))
 }
 
-fn check_budgets(context: &Context, layout: ChainLayout) -> Result<ChainLayout, String> {
+pub(crate) fn check_budgets(context: &Context, layout: ChainLayout) -> Result<ChainLayout, String> {
     for id in layout.stages.iter().map(|stage| stage.node) {
         let node = &context.pool.nodes[&id];
         let limits = [

@@ -4,7 +4,7 @@ use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, PlacementError, PolicyState, PoolNode,
     Workload, compute_stage_memory, compute_wait_seconds,
     context::{Context, Host, list_nodes},
-    forced::build_forced_layout,
+    forced::{build_forced_layout, check_budgets},
     improvement::ImprovementSearch,
     is_over_budget, list_hops,
     repair::{RepairGoal, repair_chain},
@@ -282,12 +282,31 @@ fn propose_changes(
     healths: &[Health],
 ) -> Result<Vec<Proposal>, PlacementError> {
     if is_outdated(inputs) {
-        return propose_formation(context, inputs).map(|plan| vec![plan]).ok_or_else(|| find_shortfall(context));
+        let proposal = propose_reload(context, inputs).or_else(|| propose_formation(context, inputs));
+        return proposal.map(|plan| vec![plan]).ok_or_else(|| find_shortfall(context));
     }
     match propose_repairs(context, inputs, healths) {
         repairs if repairs.is_empty() => propose_restoration(state, now_ms, inputs, healths).map(|plan| vec![plan]),
         repairs => Ok(repairs),
     }
+}
+
+/// Keeps the placement if only the model's metadata has changed and the stages still fit, so that no weights move.
+fn propose_reload(context: &Context, Inputs { workload, pool, chains }: Inputs) -> Option<Proposal> {
+    let rebuild_layout = |CurrentChain { chain, .. }: &CurrentChain| {
+        if !pool.equivalent_models.contains(&chain.model) || chain.context_tokens != workload.context_tokens {
+            return None;
+        }
+        let has_hosts = chain.stages.iter().all(|stage| context.build_host(stage.node).is_some());
+        let ranges = chain.stages.iter().map(|stage| (stage.node, stage.get_layers()));
+        let layout = has_hosts.then(|| context.build_layout(chain.slot_count, ranges))?;
+        let has_paths = list_hops(&layout.stages).into_iter().all(|hop| context.get_usable_hop(hop).is_some());
+        check_budgets(context, layout).ok().filter(|_| has_paths)
+    };
+    let added: Vec<ChainLayout> = chains.iter().map(rebuild_layout).collect::<Option<_>>()?;
+    let reason = format!("reloaded {} with changed metadata", workload.profile.name);
+    (sum_slots(chains.iter()) == workload.session_count && !list_nodes(&added).any(|id| context.is_contested(id)))
+        .then(|| Proposal { kind: ChangeKind::Formation, replaced: (0..chains.len()).collect(), added, reason })
 }
 
 fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {

@@ -142,11 +142,14 @@ impl PlanJob {
                     node.availability,
                     [node.budget_bytes, node.disk_budget_bytes].map(u64::checked_ilog2),
                     node.speed.and(node.uplink).is_some(),
-                    self.members.get(id).is_some_and(|member| member.facts.storage.source_warning.is_some()),
                 )
             })
             .collect();
-        let backup_key = ContentHash::hash_value(&(&self.preconditions.chains, declarations));
+        let mut backup_key = ContentHash::hash_value(&(&self.preconditions.chains, declarations));
+        // A node that has lost its model file needs disk space for its copies.
+        for (id, _) in self.members.iter().filter(|(_, member)| member.facts.storage.source_warning.is_some()) {
+            backup_key = ContentHash::hash_value(&(backup_key, id));
+        }
         let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);
         let awaits_nodes = self.is_starting
             && inputs.pool.nodes.values().any(|node| !node.is_present || node.speed.and(node.uplink).is_none());

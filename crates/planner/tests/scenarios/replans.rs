@@ -223,3 +223,17 @@ fn the_real_size_studio_serves_from_its_cables_first_and_adds_laptops_only_on_go
         assert_eq!((laptop_count, simulation.history.len()), expected_counts, "{megabit_count} Mbit/s");
     }
 }
+
+#[test]
+fn changed_metadata_keeps_the_placement() {
+    let mut simulation = Simulation::with_studio("moe");
+    simulation.run_seconds(600);
+    let layouts = Vec::from_iter(simulation.chains.iter().map(|current| ChainLayout::from(&current.chain)));
+    // A new search would give this node fewer layers.
+    let node = simulation.pool.nodes.get_mut(&layouts[0].stages[1].node).unwrap();
+    node.speed = node.speed.map(|speed| speed.apply_cpu_share(Some(5)));
+    simulation.pool.equivalent_models.insert(simulation.workload.model);
+    simulation.workload.model = layerpool_types::ContentHash::hash_bytes(b"edited");
+    let decision = Planner::default().decide_changes(&simulation.state, 600_000, simulation.get_inputs());
+    assert_eq!((&decision.changes[0].added, decision.changes[0].transfer_bytes), (&layouts, 0));
+}
