@@ -5,7 +5,7 @@ use crate::{ModelError, Result};
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// The buffer of each thread that hashes or downloads. All of them together are part of a node's fixed overhead.
@@ -155,23 +155,37 @@ impl Read for Extent {
     }
 }
 
-/// Opens a file read-only. Also returns a string that changes when the file is replaced or modified.
-pub fn open_file(path: &Path) -> Result<(Extent, String)> {
+/// The state of a file when it was opened.
+#[derive(Clone)]
+pub struct FileVersion {
+    pub path: PathBuf,
+    /// The canonical path, the size and the modification time.
+    pub text: String,
+    /// Reveals the changes that keep `text`. It also differs after a change of the file's owner or mode.
+    pub change_time: String,
+}
+
+impl FileVersion {
+    fn from_metadata(path: &Path, metadata: &Metadata) -> io::Result<Self> {
+        let text = format!("{:?} {} {:?}", path.canonicalize()?, metadata.len(), metadata.modified()?);
+        Ok(Self { path: path.into(), text, change_time: layerpool_platform::format_change_time(metadata) })
+    }
+
+    /// Whether `path` still has the same `text`.
+    pub fn is_current(&self) -> bool {
+        let current = self.path.metadata().and_then(|metadata| Self::from_metadata(&self.path, &metadata));
+        current.is_ok_and(|current| current.text == self.text)
+    }
+}
+
+/// Opens a file read-only.
+pub fn open_file(path: &Path) -> Result<(Extent, FileVersion)> {
     let open = || {
         let file = File::open(path)?;
         let metadata = file.metadata()?;
-        Ok((Extent::new(file, metadata.len()), format_version(path, &metadata)?))
+        Ok((Extent::new(file, metadata.len()), FileVersion::from_metadata(path, &metadata)?))
     };
     open().map_err(ModelError::attach_path(path))
-}
-
-/// Whether `open_file` would return `version` for `path`.
-pub fn has_version(path: &Path, version: &str) -> bool {
-    path.metadata().and_then(|metadata| format_version(path, &metadata)).is_ok_and(|current| current == version)
-}
-
-fn format_version(path: &Path, metadata: &Metadata) -> io::Result<String> {
-    Ok(format!("{:?} {} {:?}", path.canonicalize()?, metadata.len(), metadata.modified()?))
 }
 
 impl ReadAt for File {

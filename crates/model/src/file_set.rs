@@ -32,7 +32,7 @@ pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
     let mut versions = Vec::new();
     let mut opener = |name: &str| {
         let (extent, version) = open_file(&directory.join(name))?;
-        versions.push((directory.join(name), version));
+        versions.push(version);
         Ok(extent)
     };
     let model = if is_directory {
@@ -45,7 +45,7 @@ pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
     } else {
         assemble_model(gguf::read_model(&name, &mut opener)?)?
     };
-    let version = ContentHash::hash_value(&Vec::from_iter(versions.iter().map(|(_, version)| version)));
+    let version = ContentHash::hash_value(&Vec::from_iter(versions.iter().map(|version| &version.text)));
     Ok((model.with_file_versions(versions), version))
 }
 

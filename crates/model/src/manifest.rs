@@ -71,13 +71,20 @@ pub fn hash_chunk(content: &Extent, shard: &ShardManifest, offset: u64) -> Resul
     Ok(ContentHash(hasher.finalize().into()))
 }
 
-/// A missing or damaged cache entry is recomputed.
-pub fn read_or_compute_manifest(path: &Path, compute: impl FnOnce() -> Result<Manifest>) -> Result<Manifest> {
-    if let Some(manifest) = read_checked_value(path) {
-        return Ok(manifest);
-    }
-    let manifest = compute()?;
-    if let Err(error) = write_checked_value(path, &manifest) {
+/// An entry is recomputed if it is missing or damaged, or was computed when the files had other `change_times`. One from
+/// an earlier release has none, and is kept if `is_plausible`.
+pub fn read_or_compute_manifest(
+    path: &Path,
+    change_times: &[String],
+    is_plausible: impl FnOnce(&Manifest) -> Result<bool>,
+    compute: impl FnOnce() -> Result<Manifest>,
+) -> Result<Manifest> {
+    let manifest = match (read_checked_value::<(Manifest, Vec<String>)>(path), read_checked_value(path)) {
+        (Some((manifest, stored_times)), _) if stored_times == change_times => return Ok(manifest),
+        (None, Some(manifest)) if is_plausible(&manifest)? => manifest,
+        _ => compute()?,
+    };
+    if let Err(error) = write_checked_value(path, &(&manifest, change_times)) {
         tracing::warn!("the manifest is not cached, so the next start hashes the model again: {error}");
     }
     Ok(manifest)

@@ -1,6 +1,6 @@
 //! An opened model.
 
-use crate::bytes::{Extent, FileRange, has_version};
+use crate::bytes::{Extent, FileRange, FileVersion};
 use crate::file_set::read_local_model;
 use crate::manifest::{KnownHashes, compute_manifest, hash_chunk, locate_chunks, read_or_compute_manifest};
 use crate::progress::map_in_parallel;
@@ -17,17 +17,30 @@ pub struct ModelFile {
     manifest_path: Option<PathBuf>,
     /// Set for a model that is read from a hub, which is hashed as it is opened.
     remote_manifest: Option<Manifest>,
-    /// The local files that the model was read from, with their versions from `open_file`.
-    file_versions: Vec<(PathBuf, String)>,
+    /// The local files that the model was read from.
+    file_versions: Vec<FileVersion>,
+    /// The files which say that a hub's files on this disk match their checksums.
+    verification_records: Vec<PathBuf>,
 }
 
 impl ModelFile {
     pub(crate) fn new(metadata: ModelMetadata, shards: BTreeMap<ShardKey, Extent>) -> Self {
-        Self { metadata, shards, manifest_path: None, remote_manifest: None, file_versions: Vec::new() }
+        Self {
+            metadata,
+            shards,
+            manifest_path: None,
+            remote_manifest: None,
+            file_versions: Vec::new(),
+            verification_records: Vec::new(),
+        }
     }
 
-    pub(crate) fn with_file_versions(self, file_versions: Vec<(PathBuf, String)>) -> Self {
+    pub(crate) fn with_file_versions(self, file_versions: Vec<FileVersion>) -> Self {
         Self { file_versions, ..self }
+    }
+
+    pub(crate) fn with_verification_records(self, verification_records: Vec<PathBuf>) -> Self {
+        Self { verification_records, ..self }
     }
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.
@@ -75,12 +88,19 @@ impl ModelFile {
 
     fn complete_manifest(&self, known_hashes: &KnownHashes, progress: ProgressCallback) -> Result<Manifest> {
         let compute = || compute_manifest(&self.shards, known_hashes, progress);
-        let mut manifest =
-            self.manifest_path.as_ref().map_or_else(compute, |path| read_or_compute_manifest(path, compute))?;
+        let Some(path) = &self.manifest_path else { return compute() };
         // The cache key omits the metadata's extension, so that a new field does not rehash the weights.
-        let metadata_shard = [(ShardKey::Metadata, self.shards[&ShardKey::Metadata].clone())].into();
-        manifest.shards.splice(..1, compute_manifest(&metadata_shard, known_hashes, &|_| {})?.shards);
-        Ok(manifest)
+        let replace_metadata = |mut manifest: Manifest| {
+            let metadata_shard = [(ShardKey::Metadata, self.shards[&ShardKey::Metadata].clone())].into();
+            manifest.shards.splice(..1, compute_manifest(&metadata_shard, known_hashes, &|_| {})?.shards);
+            Ok(manifest)
+        };
+        let change_times = Vec::from_iter(self.file_versions.iter().map(|version| version.change_time.clone()));
+        // With `known_hashes`, samples would come from a hub, whose checksums are part of `path`.
+        let is_plausible = |manifest: &Manifest| {
+            Ok(!known_hashes.is_empty() || self.matches_manifest(&replace_metadata(manifest.clone())?)?)
+        };
+        replace_metadata(read_or_compute_manifest(path, &change_times, is_plausible, compute)?)
     }
 
     /// Whether `manifest` has this model's shard sizes, its metadata and the middle chunk of each tensor. That reads
@@ -123,6 +143,11 @@ impl ShardSource for ModelFile {
     }
 
     fn is_persistent(&self) -> bool {
-        self.file_versions.iter().all(|(path, version)| has_version(path, version))
+        self.file_versions.iter().all(FileVersion::is_current)
+    }
+
+    /// The next start then verifies a hub's files, and downloads the damaged ones again.
+    fn report_corruption(&self) {
+        self.verification_records.iter().for_each(|path| _ = std::fs::remove_file(path));
     }
 }

@@ -16,6 +16,8 @@ pub enum Activity {
     Verifying,
     /// The hub is unavailable or limits the request rate.
     WaitingForHub,
+    /// The disk of the model cache is full.
+    WaitingForDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! Operating system calls, with one version for each of Linux, macOS and Windows.
 
 mod cgroup;
+mod change_time;
 mod cpu_share;
 mod descriptors;
 mod directory_sync;
@@ -18,6 +19,7 @@ mod thread_priority;
 mod throttle;
 mod worker_process;
 
+pub use change_time::format_change_time;
 pub use cpu_share::CpuShareSampler;
 pub use descriptors::raise_descriptor_limit;
 pub use directory_sync::sync_parent_directory;

@@ -40,12 +40,15 @@ impl Store {
         tracing::warn!("cannot read shard {:?}: {error}", shard.get_key());
         match data {
             ShardData::File(_) => self.reread_file(shard),
-            ShardData::Source(source, _) if is_corruption(error) => self.update_index(|index| {
-                for entry in index.sources.values_mut().filter(|entry| Arc::ptr_eq(&entry.reader, source)) {
-                    entry.keys.remove(&shard.get_hash());
-                }
-                index.loss_count += 1;
-            }),
+            ShardData::Source(source, _) if is_corruption(error) => {
+                source.report_corruption();
+                self.update_index(|index| {
+                    for entry in index.sources.values_mut().filter(|entry| Arc::ptr_eq(&entry.reader, source)) {
+                        entry.keys.remove(&shard.get_hash());
+                    }
+                    index.loss_count += 1;
+                });
+            }
             ShardData::Source(..) => {}
         }
     }

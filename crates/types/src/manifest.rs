@@ -57,4 +57,7 @@ pub trait ShardSource: Send + Sync {
 
     /// Whether a new process would find the same bytes. An open file outlives its path. Blocks.
     fn is_persistent(&self) -> bool;
+
+    /// Called after a shard's bytes have failed their hash. Blocks.
+    fn report_corruption(&self) {}
 }

@@ -94,6 +94,7 @@ pub fn convert_progress(progress: layerpool_model::Progress) -> Progress {
         Activity::Hashing => "hashing",
         Activity::Verifying => "verifying",
         Activity::WaitingForHub => "waiting for the hub",
+        Activity::WaitingForDisk => "waiting for free space on the model cache's full disk",
     };
     Progress { activity: activity.to_owned(), done_bytes: progress.done_bytes, total_bytes: progress.total_bytes }
 }

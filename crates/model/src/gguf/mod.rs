@@ -52,6 +52,14 @@ pub fn read_model(file_name: &str, opener: FileOpener) -> Result<StoredModel> {
             tensors.insert(tensor_name, tensor);
         }
     }
+    // A missing tensor may be one that is optional, such as the output matrix.
+    if let Some(expected_count) = properties.get_optional::<usize>("split.tensors.count")?.filter(|_| split_count > 1) {
+        require!(
+            tensors.len() == expected_count,
+            "the {split_count} splits of {first_name} have {} tensors; expected split.tensors.count {expected_count}",
+            tensors.len()
+        );
+    }
     let mut hyperparameters = properties.select_scope(architecture.name);
     if !architecture.has_experts && hyperparameters.get_factor("expert_count")?.is_some() {
         return Err(ModelError::refuse_feature("architecture", format!("{} with experts", architecture.name)));

@@ -1,9 +1,9 @@
 //! Local copies of a hub's files: resumable downloads, and the verification of files that are present already.
 
 use super::HubFile;
-use super::checksum::Verifier;
-use super::hugging_face::find_blob_checksum;
-use crate::bytes::{ReadAt, for_each_piece, open_file};
+use super::checksum::{Checksum, Verifier};
+use super::hugging_face::{find_blob_checksum, is_blob};
+use crate::bytes::{FileVersion, ReadAt, for_each_piece, open_file};
 use crate::cache_file::{get_partial_path, lock_path, write_file_atomically};
 use crate::progress::ProgressCounter;
 use crate::{ModelError, Result};
@@ -18,14 +18,30 @@ impl HubFile {
         paths.filter(|path| path.metadata().is_ok_and(|metadata| metadata.len() == self.listed.size))
     }
 
-    /// A copy that has been verified, and not modified since.
+    /// A copy that has been compared with the checksum that is known now, and not modified since.
     pub fn find_verified_copy(&self) -> Option<&Path> {
-        let verified_version = fs::read_to_string(self.get_state_path("verified")).ok()?;
-        self.list_copies().find(|path| open_file(path).is_ok_and(|(_, version)| version == verified_version))
+        let record = fs::read_to_string(self.get_record_path()).ok()?;
+        let is_recorded = |version: FileVersion| {
+            let checksum = self.find_copy_checksum(&version.path);
+            // An earlier release recorded the version alone, also of a snapshot's file that it had no checksum for.
+            let had_checksum = version.path == self.download_path || is_blob(&version.path);
+            let has_no_checksum = checksum.is_none() && record.starts_with(&format_record(&version, None));
+            record == format_record(&version, checksum) || has_no_checksum || had_checksum && record == version.text
+        };
+        self.list_copies().find(|path| open_file(path).is_ok_and(|(_, version)| is_recorded(version)))
     }
 
-    fn record_verified_version(&self, version: &str) -> Result<()> {
-        write_file_atomically(&self.get_state_path("verified"), version.as_bytes())
+    pub fn get_record_path(&self) -> PathBuf {
+        self.get_state_path("verified")
+    }
+
+    fn find_copy_checksum(&self, path: &Path) -> Option<Checksum> {
+        self.listed.find_checksum().or_else(|| find_blob_checksum(path))
+    }
+
+    fn record_verified_version(&self, version: &FileVersion) -> Result<()> {
+        let record = format_record(version, self.find_copy_checksum(&version.path));
+        write_file_atomically(&self.get_record_path(), record.as_bytes())
     }
 
     /// Reads the copies until one matches its checksum. Needs no network.
@@ -33,7 +49,10 @@ impl HubFile {
         for path in self.list_copies() {
             let verify_copy = || {
                 let (file, version) = open_file(path)?;
-                let checksum = self.listed.find_checksum().or_else(|| find_blob_checksum(path));
+                let checksum = self.find_copy_checksum(path);
+                if checksum.is_none() {
+                    tracing::warn!("no checksum is known for {}, so it cannot be verified", path.display());
+                }
                 let mut verifier = Verifier::new(checksum, self.listed.size);
                 let result = file.visit_range(0..self.listed.size, &mut |piece| {
                     verifier.add_bytes(piece);
@@ -96,4 +115,8 @@ impl HubFile {
         }
         fs::rename(&partial_path, &self.download_path)
     }
+}
+
+fn format_record(version: &FileVersion, checksum: Option<Checksum>) -> String {
+    format!("{}\n{}\n{}", version.text, version.change_time, checksum.as_ref().map_or("", Checksum::get_hex))
 }

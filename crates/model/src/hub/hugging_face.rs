@@ -71,6 +71,11 @@ pub(super) fn find_blob_checksum(path: &Path) -> Option<Checksum> {
     Checksum::parse_hex(path.read_link().ok()?.file_name()?.to_str()?)
 }
 
+/// Whether `path` is a blob, which is named by its checksum, or a link to one.
+pub(super) fn is_blob(path: &Path) -> bool {
+    path.canonicalize().is_ok_and(|path| path.parent().is_some_and(|parent| parent.ends_with("blobs")))
+}
+
 /// The cached files of `revision`, which may be a part of the commit's files.
 pub(super) fn list_snapshot(repository_directory: &Path, revision: &str) -> Option<Listing> {
     let directory = find_snapshot(repository_directory, revision)?;

@@ -13,23 +13,31 @@ pub struct Listing {
     pub files: Vec<ListedFile>,
 }
 
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 pub struct ListedFile {
     #[serde(rename = "rfilename")]
     pub name: String,
+    #[serde(default = "get_unknown_size")]
     pub size: u64,
     pub lfs: Option<LargeFile>,
-    /// For a large file, this is the id of its pointer file and not of its content.
+    /// For a large file, this is the id of its pointer file and not of its content. Without `lfs`, it may also be the
+    /// checksum from the file's entity tag.
     #[serde(rename = "blobId")]
     pub blob_id: Option<String>,
 }
 
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 pub struct LargeFile {
     sha256: String,
 }
 
+fn get_unknown_size() -> u64 {
+    ListedFile::UNKNOWN_SIZE
+}
+
 impl ListedFile {
+    pub const UNKNOWN_SIZE: u64 = u64::MAX;
+
     pub fn find_checksum(&self) -> Option<Checksum> {
         Checksum::parse_hex(self.lfs.as_ref().map(|lfs| &lfs.sha256).or(self.blob_id.as_ref())?)
     }

@@ -1,7 +1,7 @@
 //! Models on a Hugging Face hub.
 //!
-//! The first use of a revision name pins it to a commit, by storing the commit's file list in the cache. Later uses
-//! read that list, so they see the same files and need no network once the files are downloaded.
+//! The first use of a revision name pins it to a commit (`pin`). Later uses read that commit's stored file list, so
+//! they see the same files and need no network once the files are downloaded.
 //!
 //! An opened model consists of verified bytes only. Each file is a local copy that matched the hub's checksum
 //! (`download`), or was streamed once to check it (`scan`) and is compared with that stream as it is read (`relay`).
@@ -9,8 +9,10 @@
 mod checksum;
 mod client;
 mod download;
+mod full_disk;
 pub mod hugging_face;
 mod listing;
+mod pin;
 mod relay;
 mod remote_file;
 mod retry;
@@ -24,8 +26,10 @@ use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::{Activity, ModelCache, ModelError, ModelFile, ModelHeader, ProgressCallback, Result};
 use checksum::Verifier;
 use client::HubClient;
+use full_disk::retry_on_full_disk;
 use layerpool_types::ContentHash;
-use listing::{ListedFile, parse_listing};
+use listing::ListedFile;
+use pin::RevisionPin;
 use relay::{CursorPool, RelayedFile};
 use remote_file::RemoteFile;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +40,9 @@ use std::time::Duration;
 
 /// A relay's reads hold an upload slot or a stage's memory, and the store repeats those that fail.
 const RELAY_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A transfer that found the disk full resumes with this much free space.
+const MIN_RESUME_BYTES: u64 = 1 << 20;
 
 /// A file of the pinned commit.
 struct HubFile {
@@ -72,6 +79,8 @@ pub struct Repository {
     /// `OWNER/REPO`.
     name: String,
     commit: String,
+    /// Where to store `commit`, if it comes from the Hugging Face cache and is not pinned yet.
+    commit_path: Option<PathBuf>,
     files: Vec<HubFile>,
     /// The parent of the downloads and verification records of all commits.
     directory: PathBuf,
@@ -84,25 +93,15 @@ impl Repository {
         let directory = cache.directory.join("hub").join(name);
         let hugging_face_directory =
             cache.hugging_face_directory.as_ref().map(|cache| hugging_face::get_repository_directory(cache, name));
-        let listing_path = directory.join(format!("{revision}.json"));
-        let listing = match std::fs::read(&listing_path) {
-            Ok(bytes) => parse_listing(&listing_path.display().to_string(), &bytes)?,
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                return Err(ModelError::attach_path(&listing_path)(error));
-            }
-            Err(_) => match client.fetch_listing(name, revision) {
-                Ok(bytes) => {
-                    let listing = parse_listing(name, &bytes)?;
-                    let bytes = serde_json::to_vec(&listing).expect("plain data always serializes");
-                    write_file_atomically(&listing_path, &bytes).map(|()| listing)?
-                }
-                Err(error) => {
-                    let snapshot =
-                        hugging_face_directory.as_ref().and_then(|path| hugging_face::list_snapshot(path, revision));
-                    snapshot.inspect(|_| tracing::warn!("{error}; using the Hugging Face cache alone")).ok_or(error)?
-                }
-            },
+        let pin = RevisionPin {
+            client: &client,
+            name,
+            revision,
+            directory: &directory,
+            hugging_face_directory: hugging_face_directory.as_deref(),
         };
+        let (listing, commit_path) =
+            retry_on_full_disk(cache.hub_outage_timeout, &|_| {}, || true, || pin.resolve_listing())?;
         let commit = listing.commit;
         let build_file = |(index, listed): (usize, ListedFile)| HubFile {
             index,
@@ -115,7 +114,7 @@ impl Repository {
             listed,
         };
         let files = listing.files.into_iter().enumerate().map(build_file).collect();
-        Ok(Self { client, name: name.to_owned(), commit, files, directory, cache: cache.clone() })
+        Ok(Self { client, name: name.to_owned(), commit, commit_path, files, directory, cache: cache.clone() })
     }
 
     /// Returns the header, which is not verified, and whether a file of the model has no local copy.
@@ -137,21 +136,45 @@ impl Repository {
         missing_files.retain(|file| file.find_verified_copy().is_none());
         let present_files: Vec<_> =
             missing_files.iter().copied().filter(|file| file.list_copies().count() > 0).collect();
-        let counter = ProgressCounter::new(Activity::Verifying, count_bytes(&present_files), progress);
-        map_in_parallel(&present_files, |file| file.verify_copies(&counter))?;
+        let timeout = self.cache.hub_outage_timeout;
+        retry_on_full_disk(
+            timeout,
+            progress,
+            || self.has_free_space(),
+            || {
+                let counter = ProgressCounter::new(Activity::Verifying, count_bytes(&present_files), progress);
+                map_in_parallel(&present_files, |file| file.verify_copies(&counter))
+            },
+        )?;
         missing_files.retain(|file| file.find_verified_copy().is_none());
 
         if missing_files.is_empty() || self.can_store_files(&missing_files)? {
-            let counter = ProgressCounter::new(Activity::Downloading, count_bytes(&missing_files), progress);
-            map_in_parallel(&missing_files, |file| file.download_file(&counter))?;
+            retry_on_full_disk(
+                timeout,
+                progress,
+                || self.has_free_space(),
+                || {
+                    let counter = ProgressCounter::new(Activity::Downloading, count_bytes(&missing_files), progress);
+                    map_in_parallel(&missing_files, |file| file.download_file(&counter))
+                },
+            )?;
             let model = self.read_verified_model(quantization, &BTreeMap::new())?;
             return Ok(model.with_manifest_cache(&self.cache.directory, version));
         }
-        let (relayed_files, known_hashes) = scan_files(&missing_files, &chunks, progress)?;
+        let (relayed_files, known_hashes) = retry_on_full_disk(
+            timeout,
+            progress,
+            || self.has_free_space(),
+            || scan_files(&missing_files, &chunks, progress),
+        )?;
         let model = self.read_verified_model(quantization, &relayed_files)?;
         let model = model.with_manifest_cache(&self.cache.directory, version).into_remote(&known_hashes, progress)?;
         self.client.set_outage_timeout(RELAY_OUTAGE_TIMEOUT.min(self.cache.hub_outage_timeout));
         Ok(model)
+    }
+
+    fn has_free_space(&self) -> bool {
+        fs4::available_space(&self.directory).map_or(true, |free_bytes| free_bytes >= MIN_RESUME_BYTES)
     }
 
     fn can_store_files(&self, files: &[&HubFile]) -> Result<bool> {
@@ -162,10 +185,30 @@ impl Repository {
     }
 
     fn read_unverified_model(&self, quantization: Option<&str>) -> Result<(ModelFile, Vec<&HubFile>)> {
-        self.read_model(quantization, |file| match file.find_verified_copy().or(file.list_copies().next()) {
-            Some(path) => Ok(open_file(path)?.0),
-            None => Ok(Extent::new(file.remote.clone(), file.listed.size).with_file_index(file.index)),
-        })
+        let open_remote_file =
+            |file: &HubFile| Ok(Extent::new(file.remote.clone(), file.listed.size).with_file_index(file.index));
+        let mut record_paths = Vec::new();
+        let mut result = self.read_model(quantization, |file| {
+            let Some(path) = file.find_verified_copy().or(file.list_copies().next()) else {
+                return open_remote_file(file);
+            };
+            record_paths.push(file.get_record_path());
+            Ok(open_file(path)?.0)
+        });
+        // If the hub's files can be read and the copies cannot, a copy is damaged. Verification then finds it.
+        if matches!(result, Err(ModelError::Invalid(_) | ModelError::Unsupported { .. })) && !record_paths.is_empty() {
+            self.client.set_outage_timeout(Duration::ZERO);
+            let remote_result = self.read_model(quantization, open_remote_file);
+            self.client.set_outage_timeout(self.cache.hub_outage_timeout);
+            if remote_result.is_ok() {
+                record_paths.iter().for_each(|path| _ = std::fs::remove_file(path));
+                result = remote_result;
+            }
+        }
+        if let Some(path) = self.commit_path.as_ref().filter(|_| result.is_ok()) {
+            write_file_atomically(path, self.commit.as_bytes())?;
+        }
+        result
     }
 
     fn read_verified_model(
@@ -178,13 +221,14 @@ impl Repository {
             (Some(extent), _) => Ok(extent.clone()),
             (None, Some(path)) => {
                 let (extent, version) = open_file(path)?;
-                versions.push((path.to_owned(), version));
+                versions.push(version);
                 Ok(extent)
             }
             (None, None) => Err(ModelError::Hub(format!("{} changed while it was verified", self.name))),
         };
-        let (model, _) = self.read_model(quantization, open_verified_file)?;
-        Ok(model.with_file_versions(versions))
+        let (model, files) = self.read_model(quantization, open_verified_file)?;
+        let records = files.into_iter().map(HubFile::get_record_path).collect();
+        Ok(model.with_file_versions(versions).with_verification_records(records))
     }
 
     /// Also returns the files that the model consists of.

@@ -40,6 +40,16 @@ impl RemoteFile {
         Ok(tag.and_then(|tag| Checksum::parse_hex(tag.trim_start_matches("W/").trim_matches('"'))))
     }
 
+    /// For a mirror whose file list has no sizes. The file is not empty.
+    pub fn fetch_size(&self) -> io::Result<u64> {
+        let response = self.retry_request(&|| {}, || self.request_range(&(0..1)))?;
+        let size = match find_header(&response, "content-range") {
+            Some(range) => range.rsplit('/').next().and_then(|text| text.parse().ok()),
+            None => response.content_length(),
+        };
+        size.ok_or_else(|| io::Error::other("the hub states its size neither in the file list nor in a response"))
+    }
+
     fn retry_request<T>(&self, report_wait: &dyn Fn(), attempt: impl FnMut() -> Result<T, Failure>) -> io::Result<T> {
         retry_request(self.client.get_outage_timeout(), report_wait, attempt)
             .map_err(|message| io::Error::other(format!("{}: {message}", self.url)))
@@ -56,15 +66,9 @@ impl RemoteFile {
             Some(Err(Failure { kind: FailureKind::Refusal, .. })) => self.resolve_url().and_then(|url| request(&url)),
             Some(result) => result,
         };
+        let result = result.and_then(|response| check_response(response, offset, &range));
         *self.signed_url.lock() = result.as_ref().ok().map(Response::url).filter(|url| **url != self.url).cloned();
-        let response = result?;
-        let content_range = find_header(&response, "content-range");
-        let is_expected = content_range.map_or(offset == 0, |value| value.starts_with(&format!("bytes {range}/")));
-        if !(is_expected && response.status().is_success()) {
-            let message = format!("the range {range} got HTTP {} with {content_range:?}", response.status());
-            return Err(Failure { message, kind: FailureKind::Refusal });
-        }
-        Ok(response)
+        result
     }
 
     /// Returns a signed URL that is valid for every range, by asking without one.
@@ -73,6 +77,23 @@ impl RemoteFile {
         let location = response.url().join(find_header(&response, "location").unwrap_or(""));
         location.map_err(|error| Failure::from_error(error, FailureKind::Refusal))
     }
+}
+
+/// Fails unless `response` starts with the bytes of `range`, which begins at `offset`.
+fn check_response(response: Response, offset: u64, range: &str) -> Result<Response, Failure> {
+    let content_range = find_header(&response, "content-range");
+    if content_range.is_none()
+        && find_header(&response, "content-type").is_some_and(|kind| kind.starts_with("text/html"))
+    {
+        // A maintenance page, or the login page of a network.
+        return Err(Failure { message: "the response is a web page".to_owned(), kind: FailureKind::OUTAGE });
+    }
+    let is_expected = content_range.map_or(offset == 0, |value| value.starts_with(&format!("bytes {range}/")));
+    if !(is_expected && response.status().is_success()) {
+        let message = format!("the range {range} got HTTP {} with {content_range:?}", response.status());
+        return Err(Failure { message, kind: FailureKind::Refusal });
+    }
+    Ok(response)
 }
 
 fn find_header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {

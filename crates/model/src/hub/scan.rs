@@ -5,6 +5,7 @@
 
 use super::HubFile;
 use super::checksum::Verifier;
+use crate::ModelError;
 use crate::bytes::ReadAt;
 use crate::cache_file::{lock_path, read_checked_value, write_checked_value};
 use crate::progress::ProgressCounter;
@@ -83,7 +84,10 @@ impl HubFile {
         };
         let write_checkpoint = |checkpoint: &Checkpoint, table: &File| {
             table.sync_data()?;
-            write_checked_value(&checkpoint_path, checkpoint).map_err(io::Error::other)
+            write_checked_value(&checkpoint_path, checkpoint).map_err(|error| match error {
+                ModelError::Io { cause, .. } => cause,
+                error => io::Error::other(error),
+            })
         };
         let mut chunk_hasher = ChunkHasher::new(chunks, checkpoint.offset);
         let (mut stream, mut block) = (self.remote.open_stream(checkpoint.offset..file_bytes), Vec::new());

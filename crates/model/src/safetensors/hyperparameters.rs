@@ -1,6 +1,7 @@
 //! Translates `config.json` to GGUF's hyperparameter keys.
 
 use crate::architecture::{Architecture, read_head_size};
+use crate::assembly::StoredTensors;
 use crate::properties::{Properties, Property};
 use crate::rope::compute_yarn_gain;
 use crate::{ModelError, Result};
@@ -39,6 +40,23 @@ const CONFIG_KEYS: [(&str, &str); 31] = [
     ("residual_multiplier", "residual_scale"),
     ("logits_scaling", "logit_scale"),
 ];
+
+const DEEPSEEK_TYPES: &[&str] = &["deepseek_v2", "deepseek_v3", "kimi_k2"];
+
+/// Whether the Transformers class of `model_type` reads `key` of `CONFIG_KEYS`. It ignores those of other classes.
+fn is_key_used(model_type: &str, key: &str) -> bool {
+    let is_deepseek = DEEPSEEK_TYPES.contains(&model_type);
+    let has_shared_experts = is_deepseek || model_type == "glm4_moe";
+    match key {
+        "q_lora_rank" | "kv_lora_rank" | "qk_rope_head_dim" | "v_head_dim" => is_deepseek,
+        "n_routed_experts" | "n_shared_experts" | "first_k_dense_replace" => has_shared_experts,
+        "routed_scaling_factor" | "n_group" | "topk_group" => has_shared_experts,
+        "moe_intermediate_size" | "norm_topk_prob" => has_shared_experts || model_type == "qwen3_moe",
+        "attention_multiplier" => model_type == "granitemoe",
+        // `Architecture::read_config` selects among the other keys.
+        _ => true,
+    }
+}
 
 /// The keys of `rope_scaling`, which Transformers 5 calls `rope_parameters`.
 const ROPE_KEYS: [(&str, &str); 9] = [
@@ -85,8 +103,18 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
     require_supported(config, "quantization_config", &[])?;
     require_supported(config, "hidden_act", &[json!("silu")])?;
     require_supported(config, "use_sliding_window", &[json!(false)])?;
+    require_supported(config, "is_causal", &[json!(true)])?;
+    require_supported(config, "per_layer_config", &[json!({})])?;
+    let model_type = config["model_type"].as_str().unwrap_or_default();
+    // Mistral's context is limited to its window.
+    let is_supported =
+        |kind: &&Value| *kind == "full_attention" || *kind == "sliding_attention" && model_type == "mistral";
+    if let Some(kind) = config["layer_types"].as_array().into_iter().flatten().find(|kind| !is_supported(kind)) {
+        require_supported(&json!({"layer_types": kind}), "layer_types", &[])?;
+    }
     let mut properties = Properties::default();
-    copy_keys(config, &CONFIG_KEYS, &mut properties);
+    let keys = Vec::from_iter(CONFIG_KEYS.into_iter().filter(|(key, _)| is_key_used(model_type, key)));
+    copy_keys(config, &keys, &mut properties);
     translate_rope(config, architecture, &mut properties)?;
     if architecture.has_latent_attention {
         let plain_size = config["qk_nope_head_dim"].as_u64().unwrap_or(128) as usize;
@@ -118,6 +146,24 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         _ => {}
     }
     Ok(properties)
+}
+
+/// Refuses optional tensors that contradict `config`. Transformers decides by the setting, and the engine by the tensor.
+pub fn check_optional_tensors(config: &Value, tensors: &StoredTensors) -> Result<()> {
+    let model_type = config["model_type"].as_str().unwrap_or_default();
+    let has_bias = config["attention_bias"] == true && !matches!(model_type, "mistral" | "qwen2" | "minimax_m2");
+    let has_tensor = |suffix: &str| tensors.keys().any(|name| name.ends_with(suffix));
+    let has_input_bias = ["q", "k", "v"].iter().any(|role| has_tensor(&format!(".self_attn.{role}_proj.bias")));
+    let has_output_bias = has_tensor(".self_attn.o_proj.bias");
+    if has_input_bias && !has_bias && model_type != "qwen2"
+        || has_output_bias && (!has_bias || model_type == "glm4_moe")
+    {
+        return Err(ModelError::refuse_feature("config.json setting", "attention_bias, which omits a bias tensor"));
+    }
+    if model_type == "glm4_moe" && (config["use_qk_norm"] == true) != has_tensor(".self_attn.q_norm.weight") {
+        return Err(ModelError::refuse_feature("config.json setting", "use_qk_norm, which contradicts the tensors"));
+    }
+    Ok(())
 }
 
 fn translate_rope(config: &Value, architecture: &Architecture, properties: &mut Properties) -> Result<()> {

@@ -45,6 +45,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let vocabulary = vocabulary::read_vocabulary(
         read_json("tokenizer.json", opener)?,
         &tokenizer_config,
+        config["vocab_size"].as_u64().map_or(usize::MAX, |size| size as usize),
         generation_config.get("eos_token_id").filter(|ids| !ids.is_null()).unwrap_or(&config["eos_token_id"]),
     )?;
     let chat_templates = read_templates(&tokenizer_config["chat_template"], file_names, opener)?;
@@ -60,6 +61,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
         require!(file_names.contains(&file_name), "{INDEX_NAME} lists {file_name:?}, which is missing");
         reader::read_tensors(&file_name, opener(&file_name)?, &mut tensors)?;
     }
+    hyperparameters::check_optional_tensors(&config, &tensors)?;
     let is_tied = config["tie_word_embeddings"] == true;
     require!(
         is_tied || tensors.contains_key("lm_head.weight"),

@@ -1,6 +1,6 @@
 //! Reads a BPE `tokenizer.json`, with the meaning that Hugging Face's `tokenizers` gives it.
 
-use crate::error::require;
+use crate::error::{invalid, require};
 use crate::text_list::TextList;
 use crate::tokenizer::*;
 use crate::{ModelError, Result};
@@ -83,8 +83,14 @@ impl<'de> Visitor<'de> for MergeList {
     }
 }
 
-/// `stop_ids` is one token id or a list.
-pub fn read_vocabulary(file: TokenizerFile, tokenizer_config: &Value, stop_ids: &Value) -> Result<Vocabulary> {
+/// The embedding has `row_count` rows. `stop_ids` is one token id or a list.
+pub fn read_vocabulary(
+    mut file: TokenizerFile,
+    tokenizer_config: &Value,
+    row_count: usize,
+    stop_ids: &Value,
+) -> Result<Vocabulary> {
+    add_configured_tokens(&mut file, tokenizer_config, row_count)?;
     let mut options = TokenizerOptions { prefers_whole_words: file.model.ignore_merges, ..Default::default() };
     configure_steps(&file, &mut options)?;
     let tokens = list_tokens(&file)?;
@@ -103,6 +109,45 @@ pub fn read_vocabulary(file: TokenizerFile, tokenizer_config: &Value, stop_ids: 
     let MergeList { left_tokens, right_tokens } = &file.model.merges;
     let pairs = left_tokens.iter_texts().zip(right_tokens.iter_texts());
     Vocabulary::new(&tokens, MergeSource::Pairs(Box::new(pairs.map(Ok))), options)
+}
+
+/// Adds the tokens that only `tokenizer_config.json` has. As in Transformers, each gets the next free id.
+fn add_configured_tokens(file: &mut TokenizerFile, config: &Value, row_count: usize) -> Result<()> {
+    let parse_token = |token: &Value| match token.as_str() {
+        Some(text) => Ok(AddedToken { content: text.into(), ..AddedToken::default() }),
+        None => AddedToken::deserialize(token).map_err(|error| invalid!("tokenizer_config.json: {error}")),
+    };
+    let mut listed = Vec::from_iter(config["added_tokens_decoder"].as_object().into_iter().flatten());
+    listed.sort_by_key(|(id, _)| id.parse::<u64>().ok());
+    let roles = ["bos_token", "eos_token", "unk_token", "sep_token", "pad_token", "cls_token", "mask_token"];
+    let lists = ["extra_special_tokens", "additional_special_tokens"].map(|key| config[key].as_array());
+    let named = roles.map(|role| &config[role]).into_iter().chain(lists.into_iter().flatten().flatten());
+    let tokens = listed.into_iter().map(|(_, token)| (token, true)).chain(named.map(|token| (token, false)));
+
+    let mut indexes: FxHashMap<_, _> = file.added_tokens.iter().map(|token| token.content.clone()).zip(0..).collect();
+    let ids = file.model.vocab.values().chain(file.added_tokens.iter().map(|token| &token.id));
+    let mut next_id = ids.max().map_or(0, |id| id.saturating_add(1));
+    for (token, is_listed) in tokens.filter(|(token, _)| token.is_string() || token.is_object()) {
+        let mut token = parse_token(token)?;
+        if let Some(&index) = indexes.get(&token.content) {
+            // A listed token's options replace those in `tokenizer.json`.
+            let known: &mut AddedToken = &mut file.added_tokens[index];
+            known.lstrip |= is_listed && (token.lstrip || token.rstrip || token.single_word);
+            continue;
+        }
+        let learned_id = file.model.vocab.get(&token.content).copied();
+        // Users' text must still encode to an ordinary word that also pads batches.
+        token.special |=
+            !is_listed && (learned_id.is_none() || token.content.len() > 2 && token.content.starts_with(['<', '[']));
+        token.id = learned_id.unwrap_or(next_id);
+        // The model can neither read nor write a token without a row.
+        if !token.content.is_empty() && token.id < row_count {
+            next_id = next_id.max(token.id.saturating_add(1));
+            indexes.insert(token.content.clone(), file.added_tokens.len());
+            file.added_tokens.push(token);
+        }
+    }
+    Ok(())
 }
 
 fn list_tokens(file: &TokenizerFile) -> Result<Vec<(&str, TokenKind)>> {

@@ -173,3 +173,36 @@ fn url_that_is_bound_to_a_range_costs_one_more_resolve_for_each_file() {
         assert_eq!(fixture.hub.lock_state().redirect_count, 2 * fixture.files.len());
     }
 }
+
+#[test]
+fn redirect_to_a_maintenance_page_is_an_outage() {
+    let mut fixture = start_fixture(u64::MAX);
+    fixture.cache.hub_outage_timeout = Duration::from_secs(10);
+    fixture.hub.lock_state().maintenance_redirect_count = 4;
+    assert_weights(fixture.open_model(SOURCE), 0);
+}
+
+#[test]
+fn mirror_that_lists_no_sizes_is_downloaded_and_verified() {
+    let fixture = start_fixture(u64::MAX);
+    fixture.hub.lock_state().omits_listed_sizes = true;
+    fixture.hub.lock_state().corrupt_byte = Some((FIRST_SPLIT.to_owned(), 2_000_000));
+    assert_error(fixture.open_model(SOURCE), "differs from the hub's file list");
+    fixture.hub.lock_state().corrupt_byte = None;
+    assert_weights(fixture.open_model(SOURCE), 0);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn download_waits_while_the_disk_is_full() {
+    let fixture = start_fixture(u64::MAX);
+    let partial_path = fixture.get_cached_path(&format!("{FIRST_SPLIT}.partial"));
+    crate::cache_file::create_parent_directory(&partial_path).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &partial_path).unwrap();
+    let free_space = |progress: Progress| {
+        if progress.activity == Activity::WaitingForDisk {
+            std::fs::remove_file(&partial_path).unwrap();
+        }
+    };
+    assert_weights(open_model(&SOURCE.parse().unwrap(), &fixture.cache, &free_space), 0);
+}

@@ -96,3 +96,121 @@ fn every_source_that_an_error_suggests_opens_its_file() {
         }
     }
 }
+
+/// A cache without symbolic links, as on Windows, names no checksums.
+fn write_plain_snapshot(fixture: &Fixture, files: &Files) -> PathBuf {
+    let directory = fixture.cache.hugging_face_directory.as_ref().unwrap().join("models--owner--model");
+    write_files(&directory, &[("refs/main".to_owned(), "aa".into())].into());
+    write_files(&directory.join("snapshots/aa"), files);
+    directory.join("snapshots/aa")
+}
+
+fn damage_weights(files: &Files) -> Files {
+    let mut files = files.clone();
+    files.get_mut(FIRST_SPLIT).unwrap()[2_000_000] ^= 1;
+    files
+}
+
+#[test]
+fn file_that_was_used_without_a_checksum_is_verified_once_the_hub_has_one() {
+    for (has_earlier_record, omits_listed_checksums) in [(false, false), (true, false), (false, true)] {
+        let mut fixture = Fixture::start_with_splits();
+        fixture.hub.lock_state().omits_listed_checksums = omits_listed_checksums;
+        let snapshot = write_plain_snapshot(&fixture, &damage_weights(&fixture.files));
+        let token = fixture.cache.hub_token.take();
+        compute_manifest(&fixture.open_model("hf:owner/model").unwrap());
+        if has_earlier_record {
+            let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
+            fs::write(record_path, crate::bytes::open_file(&snapshot.join(FIRST_SPLIT)).unwrap().1.text).unwrap();
+        }
+        fixture.cache.hub_token = token;
+        assert_weights(fixture.open_model("hf:owner/model"), 0);
+    }
+}
+
+#[test]
+fn first_use_without_the_hub_pins_the_commit() {
+    let mut fixture = Fixture::start_with_splits();
+    let snapshot = write_snapshot(&fixture, "aa", &fixture.files);
+    fixture.hub.lock_state().commits.push(("bb".to_owned(), write_splits(&build_spec(1), "m", 2)));
+    let token = fixture.cache.hub_token.take();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    fs::write(snapshot.join("../../refs/main"), "bb").unwrap();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    fixture.cache.hub_token = token;
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+#[test]
+fn cached_file_with_a_damaged_header_is_downloaded() {
+    let fixture = Fixture::start_with_splits();
+    let mut files = fixture.files.clone();
+    files.get_mut(FIRST_SPLIT).unwrap()[..4096].fill(0);
+    write_snapshot(&fixture, "aa", &files);
+    crate::read_header(&"hf:owner/model".parse().unwrap(), &fixture.cache).unwrap();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+/// Replaces the file, and keeps its size and modification time.
+#[cfg(unix)]
+fn replace_silently(path: &Path, bytes: &[u8]) {
+    let read_version = || crate::bytes::open_file(path).unwrap().1;
+    let (version, modification_time) = (read_version(), path.metadata().unwrap().modified().unwrap());
+    // The file system's clock advances in steps.
+    while read_version().change_time == version.change_time {
+        fs::write(path, bytes).unwrap();
+        fs::File::options().write(true).open(path).unwrap().set_modified(modification_time).unwrap();
+    }
+    assert_eq!(read_version().text, version.text);
+}
+
+#[cfg(unix)]
+#[test]
+fn change_that_keeps_size_and_modification_time_is_noticed() {
+    let fixture = Fixture::start_with_splits();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    replace_silently(&fixture.get_cached_path(FIRST_SPLIT), &damage_weights(&fixture.files)[FIRST_SPLIT]);
+    fixture.open_model("hf:owner/model").unwrap();
+    assert!(fs::read(fixture.get_cached_path(FIRST_SPLIT)).unwrap() == fixture.files[FIRST_SPLIT]);
+
+    let directory = fixture.directory.path().join("local");
+    write_files(&directory, &fixture.files);
+    assert_weights(fixture.open_model(directory.to_str().unwrap()), 0);
+    for (name, bytes) in write_splits(&build_spec(1), "Q8_0/m-Q8_0", 2) {
+        replace_silently(&directory.join(name), &bytes);
+    }
+    assert_weights(fixture.open_model(directory.to_str().unwrap()), 1);
+}
+
+#[test]
+fn manifest_of_an_earlier_release_is_kept_only_if_samples_match() {
+    let fixture = Fixture::start_with_splits();
+    let directory = fixture.directory.path().join("local");
+    write_files(&directory, &fixture.files);
+    let model = fixture.open_model(directory.to_str().unwrap()).unwrap();
+    let expected = compute_manifest(&model);
+    let path = fs::read_dir(fixture.directory.path().join("manifests")).unwrap().next().unwrap().unwrap().path();
+    for seed in [0, 1] {
+        crate::cache_file::write_checked_value(&path, &compute_manifest(&build_spec(seed).open_model().unwrap()))
+            .unwrap();
+        let is_hashed = std::sync::atomic::AtomicBool::new(false);
+        let manifest =
+            model.compute_manifest(&|_| is_hashed.store(true, std::sync::atomic::Ordering::Relaxed)).unwrap();
+        assert_eq!((manifest == expected, is_hashed.into_inner()), (true, seed == 1));
+    }
+}
+
+#[test]
+fn splits_that_lack_an_optional_tensor_are_refused() {
+    let (mut properties, mut tensors) = build_spec(0).build_content().unwrap();
+    properties.set_value("split.count", 2);
+    properties.set_value("split.tensors.count", tensors.len());
+    tensors.retain(|(name, _)| name != "output.weight");
+    let mut second_properties = Properties::default();
+    second_properties.set_value("split.no", 1);
+    let files = [
+        ("m-00001-of-00002.gguf".to_owned(), write_gguf(&properties, &tensors[..3])),
+        ("m-00002-of-00002.gguf".to_owned(), write_gguf(&second_properties, &tensors[3..])),
+    ];
+    assert_error(open_files(&files.into()), "split.tensors.count");
+}

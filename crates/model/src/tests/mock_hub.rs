@@ -24,6 +24,9 @@ pub struct HubState {
     pub corrupt_byte: Option<(String, usize)>,
     /// Like some mirrors, the hub then publishes checksums only as entity tags.
     pub omits_listed_checksums: bool,
+    pub omits_listed_sizes: bool,
+    /// The hub redirects this many more requests for files to a maintenance page, which always has the status 200.
+    pub maintenance_redirect_count: usize,
     /// Until this time the hub answers 429 with a `RateLimit` header.
     pub rate_limit_end: Option<Instant>,
     pub rate_limited_count: usize,
@@ -124,6 +127,11 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
         return build_empty_reply(401);
     }
     if let Some(path) = request.url().strip_prefix("/owner/model/resolve/") {
+        if let Some(count) = state.maintenance_redirect_count.checked_sub(1) {
+            state.maintenance_redirect_count = count;
+            return build_empty_reply(302)
+                .with_header(build_header("Location", &format!("{storage_endpoint}/maintenance")));
+        }
         state.redirect_count += 1;
         let range = find_header(request, "Range").filter(|_| state.binds_signature_to_range).unwrap_or("any");
         let (commit, name) = path.split_once('/').unwrap();
@@ -145,6 +153,7 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
     let describe_file = |(name, bytes): (&String, &Vec<u8>)| {
         let (size, checksum) = (bytes.len(), compute_checksum(name, bytes));
         match is_large_file(name) {
+            _ if state.omits_listed_sizes => json!({"rfilename": name}),
             _ if state.omits_listed_checksums => json!({"rfilename": name, "size": size}),
             true => json!({"rfilename": name, "size": size, "blobId": "0".repeat(40), "lfs": {"sha256": checksum}}),
             false => json!({"rfilename": name, "size": size, "blobId": checksum}),
@@ -155,6 +164,9 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
 
 fn answer_storage_request(state: &mut HubState, request: &Request) -> Reply {
     assert_eq!(find_header(request, "Authorization"), None, "the token reached another origin");
+    if request.url() == "/maintenance" {
+        return Response::from_data("<p>Back soon</p>").with_header(build_header("Content-Type", "text/html"));
+    }
     let Some(path) = request.url().strip_prefix(&format!("/{}/", state.signature)) else {
         return build_empty_reply(403);
     };

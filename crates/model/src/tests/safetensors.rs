@@ -129,6 +129,9 @@ fn unsupported_and_damaged_directories_are_named() {
         ("config.json", "model_type", json!("gemma"), "unsupported architecture \"gemma\""),
         ("config.json", "quantization_config", json!({"quant_method": "fp8"}), "quant_method:fp8"),
         ("config.json", "hidden_act", json!("gelu"), "hidden_act = gelu"),
+        ("config.json", "is_causal", json!(false), "is_causal = false"),
+        ("config.json", "layer_types", json!(["sliding_attention"]), "layer_types = sliding_attention"),
+        ("tokenizer_config.json", "added_tokens_decoder", json!({"4": {"content": "<end>", "rstrip": true}}), "rstrip"),
         ("config.json", "tie_word_embeddings", json!(false), "\"lm_head.weight\" is missing"),
         ("tokenizer.json", "pre_tokenizer", json!({"type": "Whitespace"}), "Whitespace"),
         ("tokenizer.json", "normalizer", json!({"type": "Lowercase"}), "Lowercase"),
@@ -144,6 +147,38 @@ fn unsupported_and_damaged_directories_are_named() {
     let mut files = build_directory();
     files.get_mut("model-2.safetensors").unwrap().pop();
     assert_error(open_files(&files), "model-2.safetensors is truncated");
+}
+
+#[test]
+fn settings_of_other_model_types_are_ignored() {
+    let expected = open_files(&build_directory()).unwrap();
+    for key in ["attention_multiplier", "routed_scaling_factor", "n_group", "qk_rope_head_dim", "n_shared_experts"] {
+        let model = open_with_setting("config.json", key, json!(2)).unwrap();
+        assert_eq!(model.get_header().config, expected.get_header().config, "{key}");
+    }
+}
+
+#[test]
+fn bias_tensor_that_the_configuration_omits_is_refused() {
+    let mut files = build_directory();
+    let bias = write_safetensors(&[("model.layers.0.self_attn.q_proj.bias".to_owned(), vec![32], 0)]);
+    let index =
+        json!({"weight_map": {"a": "model-1.safetensors", "b": "model-2.safetensors", "c": "bias.safetensors"}});
+    files.insert("bias.safetensors".to_owned(), bias);
+    files.insert("model.safetensors.index.json".to_owned(), index.to_string().into_bytes());
+    assert_error(open_files(&files), "attention_bias");
+}
+
+#[test]
+fn tokens_of_the_tokenizer_configuration_are_added() {
+    let tokens =
+        json!({"4": {"content": "<end>", "special": true}, "10": {"content": "</t>"}, "5": {"content": "<t>"}});
+    for (key, value, text, expected_ids) in
+        [("added_tokens_decoder", tokens, "<t>a</t>", &[5, 0, 6][..]), ("bos_token", json!("<s>"), "<s>b", &[5, 3])]
+    {
+        let model = open_with_setting("tokenizer_config.json", key, value).unwrap();
+        assert_eq!(Tokenizer::new(&model.get_metadata().vocabulary).unwrap().encode_prompt(text), expected_ids);
+    }
 }
 
 proptest! {

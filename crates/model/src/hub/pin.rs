@@ -1,0 +1,85 @@
+//! The commit of a revision name, and its file list.
+//!
+//! `REVISION.json` in the cache is the hub's list. A first use without the hub takes the commit of the Hugging Face
+//! cache and stores it as `REVISION.commit`. Later uses ask the hub for the list of that commit, which has the checksums.
+
+use super::client::HubClient;
+use super::hugging_face::list_snapshot;
+use super::listing::{ListedFile, Listing, parse_listing};
+use super::remote_file::RemoteFile;
+use crate::cache_file::write_file_atomically;
+use crate::progress::map_in_parallel;
+use crate::{ModelError, Result};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct RevisionPin<'a> {
+    pub client: &'a Arc<HubClient>,
+    /// `OWNER/REPO`.
+    pub name: &'a str,
+    pub revision: &'a str,
+    pub directory: &'a Path,
+    pub hugging_face_directory: Option<&'a Path>,
+}
+
+impl RevisionPin<'_> {
+    /// Also returns the path at which to store the commit, if that is not pinned yet. The caller does so once the
+    /// Hugging Face cache has proved to hold the model.
+    pub fn resolve_listing(&self) -> Result<(Listing, Option<PathBuf>)> {
+        let [listing_path, commit_path] =
+            ["json", "commit"].map(|extension| self.directory.join(format!("{}.{extension}", self.revision)));
+        if let Some(bytes) = read_optional_file(&listing_path)? {
+            return Ok((parse_listing(&listing_path.display().to_string(), &bytes)?, None));
+        }
+        let commit = read_optional_file(&commit_path)?.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned());
+        let revision = commit.as_deref().unwrap_or(self.revision);
+        let snapshot = self.hugging_face_directory.and_then(|directory| list_snapshot(directory, revision));
+        let outage_timeout = self.client.get_outage_timeout();
+        if commit.is_some() && snapshot.is_some() {
+            self.client.set_outage_timeout(Duration::ZERO);
+        }
+        let result = self.fetch_listing(revision);
+        self.client.set_outage_timeout(outage_timeout);
+        match (result, snapshot) {
+            (Ok(listing), _) if commit.as_ref().is_none_or(|commit| *commit == listing.commit) => {
+                let bytes = serde_json::to_vec(&listing).expect("plain data always serializes");
+                write_file_atomically(&listing_path, &bytes).map(|()| (listing, None))
+            }
+            (result, snapshot) => {
+                let error = result.err().unwrap_or(ModelError::Hub(format!("{} has no commit {revision}", self.name)));
+                let snapshot = snapshot.inspect(|_| tracing::warn!("{error}; using the Hugging Face cache alone"));
+                Ok((snapshot.ok_or(error)?, commit.is_none().then_some(commit_path)))
+            }
+        }
+    }
+
+    /// Some mirrors list no sizes or no checksums, and send them only with the files.
+    fn fetch_listing(&self, revision: &str) -> Result<Listing> {
+        let mut listing = parse_listing(self.name, &self.client.fetch_listing(self.name, revision)?)?;
+        let complete_file = |file: &ListedFile| {
+            let (mut file, remote) =
+                (file.clone(), RemoteFile::new(self.client.clone(), self.name, &listing.commit, &file.name));
+            if file.size == ListedFile::UNKNOWN_SIZE && may_belong_to_model(&file.name) {
+                file.size = remote.fetch_size().map_err(ModelError::attach_path(&file.name))?;
+            }
+            if file.find_checksum().is_none() && file.size > 0 && may_belong_to_model(&file.name) {
+                file.blob_id = remote.fetch_checksum().ok().flatten().map(|checksum| checksum.get_hex().to_owned());
+            }
+            Ok(file)
+        };
+        listing.files = map_in_parallel(&listing.files, complete_file)?;
+        listing.files.retain(|file| file.size != ListedFile::UNKNOWN_SIZE);
+        Ok(listing)
+    }
+}
+
+fn may_belong_to_model(name: &str) -> bool {
+    let has_extension =
+        |extensions: [&str; 2]| extensions.iter().any(|extension| name.to_lowercase().ends_with(extension));
+    has_extension([".gguf", ".jinja"]) || has_extension([".json", ".safetensors"]) && !name.contains('/')
+}
+
+fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    layerpool_platform::read_optional_file(path).map_err(ModelError::attach_path(path))
+}

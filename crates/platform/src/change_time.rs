@@ -1,0 +1,16 @@
+//! A time stamp of a file that programs do not set.
+
+use std::fs::Metadata;
+
+/// Differs after a file has been replaced, even if its size and modification time were restored. On Unix it also
+/// differs after any write.
+#[cfg(unix)]
+pub fn format_change_time(metadata: &Metadata) -> String {
+    use std::os::unix::fs::MetadataExt;
+    format!("{}.{:09}", metadata.ctime(), metadata.ctime_nsec())
+}
+
+#[cfg(windows)]
+pub fn format_change_time(metadata: &Metadata) -> String {
+    std::os::windows::fs::MetadataExt::creation_time(metadata).to_string()
+}

@@ -1,0 +1,16 @@
+# A disk that was briefly full ended a download and its node
+
+Id: F56. Status: fixed.
+
+**Found by** model-run tests of model sources and of the operator's commands.
+
+**How it showed.** Another program filled the disk for 3 s, and `up` exited with "No space left on device".
+
+**Cause.** A failed write in the model cache was final.
+
+**Fix.** Storing the file list, verifying, downloading and scanning wait for free space and then resume, for as long as they
+would wait for the hub. Status names the full disk. This entry covers the model cache only.
+
+**Cost.** A resumed download hashes its partial files again.
+
+**Tests.** `download_waits_while_the_disk_is_full` in crates/model/src/tests/hub_faults.rs.
