@@ -1,6 +1,6 @@
 //! Runs [`Swim`] over a [`Transport`].
 
-use crate::swim::{Output, Route, Swim, SyncMessage};
+use crate::swim::{Output, Route, START_ID_RANDOM_BIT_COUNT, Swim, SyncMessage};
 use crate::{AccessLink, Beacon, Member, MemberMap, MemberState};
 use layerpool_transport::{Connection, Service, Transport, read_message, write_message};
 use layerpool_types::{NodeFacts, NodeId};
@@ -47,7 +47,7 @@ impl Driver {
         let milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let member = Member {
             state: MemberState::Alive,
-            start_id: milliseconds << 12 | rand::random_range(0..1 << 12),
+            start_id: milliseconds << START_ID_RANDOM_BIT_COUNT | rand::random_range(0..1 << START_ID_RANDOM_BIT_COUNT),
             facts: facts.into(),
             addresses: transport.list_local_addresses().into(),
             link: AccessLink::default(),

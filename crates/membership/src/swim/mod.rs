@@ -7,6 +7,8 @@
 mod detector;
 mod message;
 mod neighbors;
+#[cfg(test)]
+mod restart_tests;
 mod sync;
 mod table;
 
@@ -31,8 +33,11 @@ const CONGESTED_GOSSIP_INTERVAL: Duration = Duration::from_millis(800);
 const GOSSIP_FANOUT: usize = 4;
 /// Beyond this, dead members are forgotten.
 const MAX_DEAD_COUNT: usize = 1024;
-/// A restarted node skips this many incarnations, to pass all versions of its last process that still circulate.
-const RESTART_INCARNATION_GAP: u64 = 16;
+/// The low bits of a start id are random, and the others are the start time in milliseconds.
+pub const START_ID_RANDOM_BIT_COUNT: u32 = 12;
+/// A node whose clock was set back skips this many incarnations, to pass all versions of an earlier process that any
+/// member may still hold. Only a running process then overtakes it again.
+const RESTART_INCARNATION_GAP: u64 = 1 << 24;
 /// Another process that overtakes this node's record this often is running, and not an earlier one.
 const DUPLICATE_OVERTAKE_COUNT: u32 = 3;
 
@@ -101,7 +106,9 @@ pub struct Swim {
 impl Swim {
     /// Of two running processes with one `node_id`, the one with the higher `member.start_id` gives way.
     pub fn new(now: Duration, node_id: NodeId, member: Member, seed: u64) -> Self {
-        let local = Arc::new(Record { node: node_id, incarnation: 0, member });
+        // A process publishes less than once a millisecond, so this outranks every record of its predecessors.
+        let incarnation = member.start_id >> START_ID_RANDOM_BIT_COUNT;
+        let local = Arc::new(Record { node: node_id, incarnation, member });
         let mut table = Table::new();
         table.insert_record(local.clone());
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
