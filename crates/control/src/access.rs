@@ -92,7 +92,12 @@ fn remove_excess_revoked_keys(state: &mut State) {
     ranks.iter().rev().skip(MAX_REVOKED_KEY_COUNT).for_each(|(.., id)| state.keys.remove_row(id));
 }
 
-fn get_cache_generation(state: &State) -> u64 {
+/// Whether a key that `state` lacks may have been revoked.
+pub fn may_have_removed_keys(state: &State) -> bool {
+    state.keys.iter_rows().filter(|(_, record)| record.is_revoked).count() >= MAX_REVOKED_KEY_COUNT
+}
+
+pub fn get_cache_generation(state: &State) -> u64 {
     state.cache_generation.get_row(&()).map_or(0, |generation| **generation)
 }
 

@@ -60,7 +60,7 @@ pub struct Commands {
     id: NodeId,
     last_barrier_id: BarrierId,
     pending: Vec<PendingRequest>,
-    /// The leader has proposed this node's own removal.
+    /// This node's own removal is committed.
     has_left: bool,
     results: Vec<RequestResult>,
 }
@@ -96,7 +96,7 @@ impl Commands {
         }
     }
 
-    pub fn handle_leave_reply(&mut self) {
+    pub fn handle_own_removal(&mut self) {
         self.has_left = true;
     }
 
@@ -210,7 +210,11 @@ fn advance_recovery(
             return refuse(format!("no recovery is needed: the voters have a quorum, and {name} is the leader"));
         }
         _ if state.version.index == 0 => {
-            return refuse("this node has no cluster state; run the command on an existing member".into());
+            return refuse(
+                "this node has no cluster state; run the command on an existing member, or if none is left, delete \
+                 the file `cluster` in the data directory and create a cluster again"
+                    .into(),
+            );
         }
         (RecoveryStep::Start, None) => {
             consensus.prepare_recovery(now);

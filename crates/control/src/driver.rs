@@ -117,10 +117,9 @@ impl Driver {
 
     /// Carries out the node's effects, and returns its next deadline.
     pub fn advance_node(&mut self) -> Duration {
-        let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
         self.node.set_incompatibilities(self.transport.list_incompatible_peers().into_iter().map(|(_, reason)| reason));
         let Effects { messages, write, plan_jobs, hops, path_checks, committed, view, results, deadline } =
-            self.node.advance_time(self.clock.get_time(), unix_seconds);
+            self.node.advance_time(self.clock.get_time(), get_unix_seconds());
         for (to, message) in messages {
             self.network.send_message(to, message);
         }
@@ -145,7 +144,9 @@ impl Driver {
             let membership = self.membership.clone();
             self.tasks.spawn(async move { Completion::PathCheck((from, to), membership.check_path(from, to).await) });
         }
-        committed.inspect(|state| self.publish_state(state));
+        if committed.is_some() {
+            self.publish_state(&self.node.build_enforced_state());
+        }
         if let Some(view) = view.filter(|view| *view != **self.view.borrow()) {
             self.view.send_replace(Arc::new(view));
         }
@@ -180,6 +181,10 @@ impl Driver {
             Completion::Hop(hop, result) => self.node.handle_hop_result(now, hop, result),
         }
     }
+}
+
+pub fn get_unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 
 /// All jobs run on one thread, because the allocator keeps the peak memory of each thread that has run one.

@@ -12,6 +12,7 @@ mod driver;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod members;
+mod merge;
 mod message;
 mod network;
 mod node;
@@ -34,8 +35,8 @@ use commands::Request;
 use consensus::DurableState;
 use driver::{Driver, ReplySender};
 use layerpool_membership::Membership;
-use layerpool_transport::{Admission, ClusterSecret, Transport};
-use layerpool_types::{ChainId, ContentHash, ModelProfile, NodeId, WorkerReport};
+use layerpool_transport::{Admission, ClusterSecret, Identity, Transport};
+use layerpool_types::{ChainId, ClusterId, ContentHash, ModelProfile, NodeId, WorkerReport};
 use node::ControlNode;
 use std::{
     collections::BTreeMap,
@@ -52,26 +53,55 @@ const REQUEST_QUEUE_LENGTH: usize = 16;
 pub struct StoredState {
     storage: Storage,
     durable: DurableState,
+    /// The creator has not yet held its first election.
     is_new_cluster: bool,
 }
 
 impl StoredState {
-    /// If `data_directory` holds no state and `creator` is given, stores a new cluster with that one voter.
-    pub fn load_or_create(data_directory: &Path, creator: Option<NodeId>) -> Result<Self, ControlError> {
-        let mut storage = Storage::new(data_directory);
+    /// Prepares `data_directory`, which belongs to no cluster yet, for `cluster_id`. Any state that does not name that
+    /// cluster is renamed. With `is_creator`, this node becomes the only voter.
+    pub fn enter_cluster(data_directory: &Path, cluster_id: ClusterId, is_creator: bool) -> Result<(), ControlError> {
+        let mut storage = Storage::new(data_directory, cluster_id);
+        let mut prepare_file = || {
+            storage.rename_unless_owned()?;
+            if is_creator {
+                let identity = Identity::load_or_create(data_directory).map_err(redb::Error::from)?;
+                storage.save_state(&DurableState::create_cluster(identity.get_node_id()))?;
+            }
+            Ok(())
+        };
+        prepare_file().map_err(|error| ControlError::Storage { path: storage.get_path().to_owned(), error })
+    }
+
+    /// Loads the state that `node` has stored for `cluster_id`. Another cluster's file is renamed. If there is no state,
+    /// the members supply it; or, with `is_only_member`, `node` becomes the only voter of a new one.
+    pub fn load_or_create(
+        data_directory: &Path,
+        cluster_id: ClusterId,
+        node: NodeId,
+        is_only_member: bool,
+    ) -> Result<Self, ControlError> {
+        let mut storage = Storage::new(data_directory, cluster_id);
         let path = storage.get_path().to_owned();
         let attach_path = |error| ControlError::Storage { path: path.clone(), error };
-        let mut durable = storage.load_state().map_err(attach_path)?;
-        let creator = creator.filter(|_| durable.is_none());
-        if let Some(creator) = creator {
-            storage.save_state(durable.insert(DurableState::create_cluster(creator))).map_err(attach_path)?;
+        let mut durable = storage.load_state(node).map_err(attach_path)?;
+        if durable.is_none() && is_only_member {
+            let state = durable.insert(DurableState::recreate_cluster(node, driver::get_unix_seconds()));
+            storage.save_state(state).map_err(attach_path)?;
         }
-        Ok(Self { storage, durable: durable.unwrap_or_default(), is_new_cluster: creator.is_some() })
+        let durable = durable.unwrap_or_default();
+        let first_checksum = DurableState::create_cluster(node).accepted.get_checksum();
+        let is_new_cluster = durable.term == 0 && durable.accepted.get_checksum() == first_checksum;
+        Ok(Self { storage, durable, is_new_cluster })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.durable.accepted.version.index == 0
     }
 
     /// `secret` applies unless the state holds a rotated one.
     pub fn build_admission(&self, secret: ClusterSecret) -> Admission {
-        self.durable.committed.build_admission(secret)
+        self.durable.build_enforced_state().build_admission(secret)
     }
 }
 
@@ -96,14 +126,17 @@ pub struct Control {
 }
 
 impl Control {
-    /// Must be called inside a tokio runtime. On return, the view is that of `stored`.
+    /// Must be called inside a tokio runtime. `join_secret` is the data directory's. On return, the view is that of
+    /// `stored`.
     pub fn start_service(
         transport: Transport,
         membership: Membership,
         stored: StoredState,
+        join_secret: ClusterSecret,
         reports: watch::Receiver<WorkerReport>,
     ) -> Self {
-        let node = ControlNode::new(transport.get_node_id(), stored.durable, stored.is_new_cluster, rand::random());
+        let mut node = ControlNode::new(transport.get_node_id(), stored.durable, stored.is_new_cluster, rand::random());
+        node.set_join_secret(join_secret);
         let mut driver = Driver::new(node, transport, membership, stored.storage);
         driver.advance_node();
         let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);

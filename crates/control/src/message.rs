@@ -4,6 +4,7 @@ use crate::{
     access::AccessChange,
     answers::AnswerAges,
     consensus::ConsensusMessage,
+    merge::UnmergedChanges,
     state::{Delta, Version},
 };
 use layerpool_planner::Workload;
@@ -60,8 +61,8 @@ pub enum Message {
         id: BarrierId,
         version: Version,
     },
-    /// Answers a node that removes itself, which will not be sent the committed state.
-    LeaveReply,
+    /// The recipient's removal is committed. A removed node is not sent the committed state.
+    RemovalNotice,
     /// Tells a voter that `leader` has not answered the sender for `silence`.
     LeaderSilent {
         leader: NodeId,
@@ -91,6 +92,7 @@ pub enum Command {
     },
     RemoveNode(NodeId),
     ChangeAccess(AccessChange),
+    MergeChanges(Box<UnmergedChanges>),
 }
 
 #[derive(Debug, Default)]

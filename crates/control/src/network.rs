@@ -1,6 +1,6 @@
 //! Carries control messages: each in one datagram if it fits, and otherwise on a connection of its own.
 
-use crate::message::Message;
+use crate::message::{Command, Message};
 use layerpool_transport::{
     Connection, Datagram, MAX_DATAGRAM_PAYLOAD_BYTES, Service, Transport, read_message, write_message,
 };
@@ -56,8 +56,14 @@ impl Network {
         let is_fetch = matches!(message, Message::Fetch { .. });
         self.unanswered_fetch_count = self.unanswered_fetch_count.saturating_add(is_fetch.into());
         let needs_connection = connection.is_some() || is_fetch && self.unanswered_fetch_count > DATAGRAM_FETCH_COUNT;
+        // Members drop a removed node's datagrams. If its `RemovalNotice` is lost, a refused handshake replaces that.
+        let is_departure =
+            matches!(message, Message::Command(Command::RemoveNode(node)) if node == self.transport.get_node_id());
         if !needs_connection && let Ok(payload) = postcard::to_slice(&message, &mut [0; MAX_DATAGRAM_PAYLOAD_BYTES]) {
-            return self.transport.send_datagram(to, Service::Control, payload);
+            self.transport.send_datagram(to, Service::Control, payload);
+            if !is_departure {
+                return;
+            }
         }
         self.peer_transfers.retain(|_, counter| Arc::strong_count(counter) > 1);
         let counter = self.peer_transfers.entry(to).or_default();

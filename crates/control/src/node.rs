@@ -11,19 +11,21 @@ use crate::{
     coordinator::{Coordinator, PlanJob, PlanOutcome},
     distribution::{Fetcher, list_tree_children},
     members::{Members, has_same_live_members, list_live_peers},
-    message::Message,
+    message::{Command, Message},
     outages::Outages,
     reporter::{Reporter, STARTUP_PERIOD},
-    state::{Entry, Version},
+    state::{Entry, State, Version},
     view::{Exclusion, LocalStatus, build_view},
 };
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, get_usable_bytes};
-use layerpool_transport::Incompatibility;
+use layerpool_transport::{ClusterSecret, Incompatibility};
 use layerpool_types::{Availability, LinkEstimate, NodeId, WorkerReport, format_size};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{sync::Arc, time::Duration};
+
+const MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the caller must do after [`ControlNode::advance_time`].
 #[derive(Default)]
@@ -61,7 +63,10 @@ pub struct ControlNode {
     /// The process started from a stored state, and has not met a running leader since.
     is_cold_start: bool,
     exclusion: Option<Exclusion>,
-    published_version: Option<Version>,
+    /// The secret in the data directory, which a rotation may have replaced.
+    join_secret: Option<ClusterSecret>,
+    merge_due: Duration,
+    published_state: Option<Entry>,
     /// The inputs of the last view; `None` if the view is outdated.
     published_view: Option<LocalStatus>,
 }
@@ -84,10 +89,20 @@ impl ControlNode {
             coordinator: None,
             is_cold_start: !is_new_cluster,
             exclusion: None,
-            published_version: None,
+            join_secret: None,
+            merge_due: Duration::ZERO,
+            published_state: None,
             published_view: None,
             random,
         }
+    }
+
+    pub fn set_join_secret(&mut self, secret: ClusterSecret) {
+        self.join_secret = Some(secret);
+    }
+
+    pub fn build_enforced_state(&self) -> State {
+        self.consensus.build_enforced_state()
     }
 
     pub fn set_members(&mut self, members: Arc<Members>) {
@@ -104,7 +119,9 @@ impl ControlNode {
             Incompatibility::WireVersion(_) => Some(Exclusion::OtherRelease),
             _ => None,
         };
-        self.exclusion = reasons.filter_map(find_exclusion).max();
+        // A removal is permanent.
+        let removal = self.exclusion.filter(|exclusion| *exclusion == Exclusion::Removed);
+        self.exclusion = reasons.filter_map(find_exclusion).max().max(removal);
     }
 
     pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
@@ -152,6 +169,7 @@ impl ControlNode {
     pub fn handle_message(&mut self, now: Duration, from: NodeId, message: Message) {
         let committed = self.consensus.get_committed().clone();
         let reply = match message {
+            Message::Command(_) if committed.is_removed(&from) => Message::RemovalNotice,
             _ if committed.is_removed(&from) => return,
             Message::Consensus(message) => return self.consensus.handle_message(now, from, message),
             Message::Announce { version } => {
@@ -187,7 +205,7 @@ impl ControlNode {
                 return self.consensus.suspect_leader(now, leader, now.saturating_sub(silence));
             }
             Message::AnswerAges(ages) => return self.answers.handle_ages(now, from, ages),
-            Message::LeaveReply => return self.commands.handle_leave_reply(),
+            Message::RemovalNotice => return self.exclusion = Some(Exclusion::Removed),
             Message::BarrierReply { id, version } => {
                 self.commands.handle_barrier_reply(id, version);
                 return self.fetcher.handle_announcement(now, from, version, committed.version);
@@ -224,18 +242,22 @@ impl ControlNode {
         }
         effects.write = self.consensus.poll_write(now);
         effects.results = self.commands.take_results();
-        let (leader, is_confirmed) = (self.get_leader(now), self.reporter.is_confirmed());
         let committed = self.consensus.get_committed();
         let exclusion = committed.is_removed(&self.id).then_some(Exclusion::Removed).or(self.exclusion);
+        // A removed node would learn of no later revocation or plan.
+        let is_member = exclusion != Some(Exclusion::Removed);
+        let (leader, is_confirmed) =
+            (self.get_leader(now).filter(|_| is_member), self.reporter.is_confirmed() && is_member);
         let status = LocalStatus { leader, is_confirmed, is_starting: now < STARTUP_PERIOD, exclusion };
         if self.published_view.replace(status) != Some(status) {
-            effects.view = Some(build_view(self.id, committed, &self.members, status));
+            effects.view = Some(build_view(self.id, &self.build_enforced_state(), &self.members, status));
         }
         let deadlines = [
             self.consensus.get_deadline(),
             self.fetcher.get_deadline(committed.version),
             self.commands.get_deadline(),
             self.answers.get_deadline(),
+            (!self.consensus.get_unmerged().is_empty()).then_some(self.merge_due),
             self.coordinator.as_ref().map(Coordinator::get_deadline),
         ];
         effects.deadline = deadlines.into_iter().flatten().fold(self.reporter.get_deadline(), Duration::min);
@@ -243,7 +265,11 @@ impl ControlNode {
     }
 
     fn run_components(&mut self, now: Duration, unix_seconds: u64, effects: &mut Effects) {
+        self.consensus.set_unix_seconds(unix_seconds);
         self.consensus.handle_tick(now, list_live_peers(&self.members, self.id));
+        if self.exclusion == Some(Exclusion::Removed) {
+            self.commands.handle_own_removal();
+        }
         self.commands.advance_commands(now, self.get_leader(now), &mut self.consensus);
         let leader_term = self.consensus.get_leader_term();
         self.coordinator.take_if(|coordinator| Some(coordinator.get_term()) != leader_term);
@@ -261,8 +287,16 @@ impl ControlNode {
                 effects,
             );
         }
+        self.send_unmerged_changes(now);
         let outbox = &mut self.consensus.outbox;
-        if self.published_version.replace(committed.version) != Some(committed.version) {
+        let previous = self.published_state.replace(committed.clone());
+        if previous.as_ref().is_none_or(|previous| previous.version != committed.version) {
+            if let Some(previous) = previous.filter(|_| leader_term.is_some()) {
+                let nodes = committed.nodes.iter_rows();
+                for (node, _) in nodes.filter(|(node, record)| record.is_removed && previous.is_admitted(node)) {
+                    outbox.send_message(node, Message::RemovalNotice);
+                }
+            }
             for child in list_tree_children(self.id, &committed, &self.members) {
                 outbox.send_message(child, Message::Announce { version: committed.version });
             }
@@ -273,6 +307,20 @@ impl ControlNode {
         self.fetcher.send_fetch(now, &committed, base, &self.members, outbox);
         self.answers.send_ages(now, &committed, outbox);
         self.reporter.advance_reporting(now, &committed, &self.members, outbox);
+    }
+
+    fn send_unmerged_changes(&mut self, now: Duration) {
+        if let Some(secret) = self.join_secret {
+            self.consensus.add_join_secret(secret);
+        }
+        let (changes, committed) = (self.consensus.get_unmerged(), self.consensus.get_committed());
+        if now >= self.merge_due && !changes.is_empty() {
+            self.merge_due = now + MERGE_RETRY_INTERVAL;
+            if let Some(leader) = committed.header.leader {
+                let command = Command::MergeChanges(changes.clone().into());
+                self.consensus.outbox.send_message(leader, Message::Command(command));
+            }
+        }
     }
 
     fn get_leader(&self, now: Duration) -> Option<NodeId> {

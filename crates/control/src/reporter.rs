@@ -1,7 +1,7 @@
 //! Keeps the leader informed of this node's worker, and confirms the node's state after a restart.
 
 use crate::{
-    members::{Members, is_alive},
+    members::{Members, is_alive, list_live_peers},
     message::{Message, Outbox},
     state::{State, Version},
 };
@@ -18,6 +18,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a restarted node waits for a leader before it confirms with the stages of a chain instead.
 pub const STARTUP_PERIOD: Duration = Duration::from_secs(4);
+/// The number of members that the only stage of a chain asks.
+const WITNESS_COUNT: usize = 4;
 
 pub struct Reporter {
     id: NodeId,
@@ -131,13 +133,19 @@ impl Reporter {
         }
     }
 
-    /// Asks the stages of one live active chain, preferably this node's own, whether they know a newer state.
+    /// Asks the stages of one live active chain, preferably this node's own, whether they know a newer state. The
+    /// voters can commit without this node unless it is the only one, so it is no sufficient witness for itself.
     fn confirm_with_stages(&mut self, state: &State, members: &Members, outbox: &mut Outbox) {
         let active_chains = state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active);
         let stage_sets = active_chains.map(|(_, chain, _)| chain.stages.iter().map(|stage| stage.node).collect());
         let live_sets = stage_sets.filter(|nodes: &BTreeSet<NodeId>| nodes.iter().all(|node| is_alive(members, node)));
-        let Some(nodes) = live_sets.max_by_key(|nodes| nodes.contains(&self.id)) else { return };
-        self.is_confirmed = nodes.is_subset(&self.witnesses);
+        let Some(mut nodes) = live_sets.max_by_key(|nodes| nodes.contains(&self.id)) else { return };
+        let has_other_witness = state.header.voters.is_only_voter(self.id)
+            || self.witnesses.iter().any(|node| *node != self.id && state.is_admitted(node));
+        self.is_confirmed = has_other_witness && nodes.is_subset(&self.witnesses);
+        if !has_other_witness && nodes.iter().eq([&self.id]) {
+            nodes.extend(list_live_peers(members, self.id).filter(|node| state.is_admitted(node)).take(WITNESS_COUNT));
+        }
         for node in nodes.difference(&self.witnesses) {
             outbox.send_message(*node, Message::Fetch { start_id: self.start_id, base: state.version });
         }

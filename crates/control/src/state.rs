@@ -1,7 +1,7 @@
 //! The replicated state. Each Raft entry is a whole state, so there is no log; it travels as a delta.
 
 use crate::{
-    NodeRecord, PlanRecord,
+    DiscardedHistory, NodeRecord, PlanRecord,
     table::{Table, TableDelta},
 };
 use layerpool_membership::Beacon;
@@ -19,7 +19,7 @@ const MAX_TIMEOUT_STEP_COUNT: usize = 4;
 /// history that a node forked from an old disk ranks below the one that has since changed its voters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
-    /// The high half counts recoveries. The low half is random, which orders two concurrent recoveries.
+    /// Zero before any recovery. The high bits are the time of the latest, and the low bits are random.
     pub generation: u64,
     /// The number of changes to the voter set.
     pub voter_epoch: u64,
@@ -201,6 +201,10 @@ define_state! {
     cache_generation: () => u64,
     /// Pairs of live nodes that cannot exchange the model's traffic.
     failed_paths: () => Vec<(NodeId, NodeId)>,
+    /// The join secrets that are no longer accepted. A member that has missed their replacement accepts no other.
+    replaced_secrets: ClusterSecret => (),
+    /// What merges could not keep, by the newest epoch of the discarded history.
+    discarded_histories: u64 => DiscardedHistory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -228,7 +232,15 @@ impl State {
             self.nodes.iter_rows().filter(|(_, record)| record.is_removed == is_removed).map(|(id, _)| id).collect()
         };
         let secret = self.header.rotated_secret.unwrap_or(secret);
-        Admission { admitted: select_nodes(false), revoked: select_nodes(true), secret }
+        let replaced_secrets = self.replaced_secrets.iter_rows().map(|(secret, _)| secret).collect();
+        Admission { admitted: select_nodes(false), revoked: select_nodes(true), secret, replaced_secrets }
+    }
+
+    /// The cluster's original secret is not in the state. Its holders add it later (`merge.rs`).
+    pub fn rotate_secret(&mut self, secret: ClusterSecret) {
+        if let Some(replaced) = self.header.rotated_secret.replace(secret).filter(|replaced| *replaced != secret) {
+            self.replaced_secrets.insert_row(replaced, ());
+        }
     }
 
     pub fn list_failed_paths(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
@@ -286,7 +298,6 @@ impl Entry {
         draft.into()
     }
 
-    #[cfg(any(test, fuzzing))]
     pub fn get_checksum(&self) -> ContentHash {
         self.checksum
     }

@@ -1,25 +1,33 @@
 //! The durable state in a redb file.
 
-mod version_1;
+mod migration;
 
 use crate::{
     consensus::DurableState,
+    merge::UnmergedChanges,
     state::{Delta, Entry, State},
 };
-use layerpool_types::NodeId;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
-use std::path::{Path, PathBuf};
+use layerpool_types::{ClusterId, NodeId};
+use redb::{
+    Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, TableError, backends::InMemoryBackend,
+};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
 
 /// Increment this with every change to the encoding of `Record` or of anything that it contains.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const FILE_NAME: &str = "control.redb";
 /// The one row holds the format version and the encoded record.
 const TABLE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("control");
 /// The file is read once, so a page cache would only add to the process's memory.
 const CACHE_BYTES: usize = 64 << 10;
 
-/// The term, the vote, the committed state, and the accepted state as a delta against it.
-type Record<S> = (u64, Option<NodeId>, S, Option<Box<Delta>>);
+/// The cluster, the term, the vote, the committed state, the accepted state as a delta against it, and the changes of
+/// discarded histories.
+type Record<S, U> = (ClusterId, u64, Option<NodeId>, S, Option<Box<Delta>>, U);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -33,43 +41,88 @@ pub enum StorageError {
 
 pub struct Storage {
     path: PathBuf,
-    /// `None` after an error, since redb refuses further writes until it is reopened.
+    cluster_id: ClusterId,
+    /// `None` before the first write and after an error, since redb refuses further writes until it is reopened.
     database: Option<Database>,
 }
 
 impl Storage {
-    pub fn new(data_directory: &Path) -> Self {
-        Self { path: data_directory.join(FILE_NAME), database: None }
+    pub fn new(data_directory: &Path, cluster_id: ClusterId) -> Self {
+        Self { path: data_directory.join(FILE_NAME), cluster_id, database: None }
     }
 
     pub fn get_path(&self) -> &Path {
         &self.path
     }
 
-    /// Returns `None` if no state was ever saved.
-    pub fn load_state(&mut self) -> Result<Option<DurableState>, StorageError> {
-        let Some((version, bytes)) = self.read_row()? else { return Ok(None) };
-        match version {
-            FORMAT_VERSION => {}
-            1 => return version_1::decode_record(&bytes).map(Some).ok_or(StorageError::Corrupt),
-            _ => return Err(StorageError::UnknownVersion(version)),
+    /// Returns `None` if no state of this cluster was saved. Another cluster's file is renamed. A file of an earlier
+    /// format names no cluster, and belongs to this one if it lists `node`.
+    pub fn load_state(&mut self, node: NodeId) -> Result<Option<DurableState>, StorageError> {
+        let Some((cluster_id, state)) = self.read_record()? else { return Ok(None) };
+        let lists_node =
+            |entry: &Entry| entry.nodes.get_row(&node).is_some() || entry.header.voters.contains_node(&node);
+        if cluster_id.map_or_else(|| lists_node(&state.accepted), |id| id == self.cluster_id) {
+            // The first release left the file readable by other users. A full disk can refuse this change.
+            if let Err(error) = self.restrict_permissions() {
+                tracing::warn!("cannot make {} private: {error}", self.path.display());
+            }
+            return Ok(Some(state));
         }
-        let (term, voted_for, committed, delta): Record<State> =
-            postcard::from_bytes(&bytes).map_err(|_| StorageError::Corrupt)?;
-        let committed = Entry::from(committed);
-        let accepted = match delta {
-            Some(delta) => committed.apply_delta(*delta).map_err(|_| StorageError::Corrupt)?,
-            None => committed.clone(),
-        };
-        Ok(Some(DurableState { term, voted_for, accepted, committed }))
+        self.rename_foreign_file()?;
+        Ok(None)
+    }
+
+    /// Renames the file, if there is one, unless it names this cluster.
+    pub fn rename_unless_owned(&mut self) -> Result<(), StorageError> {
+        match self.read_record() {
+            Ok(None) => Ok(()),
+            Ok(Some((cluster_id, _))) if cluster_id == Some(self.cluster_id) => Ok(()),
+            _ => Ok(self.rename_foreign_file()?),
+        }
     }
 
     /// Returns once `state` is synced.
     pub fn save_state(&mut self, state: &DurableState) -> Result<(), StorageError> {
-        let DurableState { term, voted_for, accepted, committed } = state;
+        let DurableState { term, voted_for, accepted, committed, unmerged } = state;
         let delta = (accepted.version != committed.version).then(|| accepted.compute_delta(committed.version));
-        let record: Record<&State> = (*term, *voted_for, committed, delta);
+        let record: Record<&State, &UnmergedChanges> = (self.cluster_id, *term, *voted_for, committed, delta, unmerged);
         Ok(self.write_row(FORMAT_VERSION, &postcard::to_stdvec(&record).expect("plain data always serializes"))?)
+    }
+
+    /// The cluster is `None` in formats 1 and 2.
+    fn read_record(&self) -> Result<Option<(Option<ClusterId>, DurableState)>, StorageError> {
+        let Some((version, bytes)) = self.read_row()? else { return Ok(None) };
+        let record = match version {
+            1 => migration::version_1::decode_record(&bytes).map(|state| (None, state)),
+            2 => migration::version_2::decode_record(&bytes).map(|state| (None, state)),
+            FORMAT_VERSION => decode_record(&bytes).map(|(cluster_id, state)| (Some(cluster_id), state)),
+            _ => return Err(StorageError::UnknownVersion(version)),
+        };
+        record.map(Some).ok_or(StorageError::Corrupt)
+    }
+
+    fn rename_foreign_file(&self) -> Result<(), redb::Error> {
+        let unix_milliseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        let new_path = self.path.with_extension(format!("foreign-{unix_milliseconds}.redb"));
+        std::fs::rename(&self.path, &new_path)?;
+        tracing::warn!(
+            "{} is not this machine's state in cluster {}, and was renamed to {}",
+            self.path.display(),
+            self.cluster_id,
+            new_path.display()
+        );
+        Ok(layerpool_platform::sync_parent_directory(&self.path)?)
+    }
+
+    fn restrict_permissions(&self) -> io::Result<()> {
+        #[cfg(unix)]
+        {
+            use std::os::unix::fs::PermissionsExt;
+            if self.path.metadata()?.permissions().mode() & 0o077 != 0 {
+                std::fs::set_permissions(&self.path, PermissionsExt::from_mode(0o600))?;
+            }
+        }
+        Ok(())
     }
 
     fn take_database(&mut self) -> Result<Database, redb::Error> {
@@ -79,9 +132,7 @@ impl Storage {
                 if !self.path.try_exists()? {
                     self.create_file()?;
                 }
-                // The first release left the file readable by other users.
-                #[cfg(unix)]
-                std::fs::set_permissions(&self.path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+                self.restrict_permissions()?;
                 Ok(Database::builder().set_cache_size(CACHE_BYTES).open(&self.path)?)
             }
         }
@@ -97,24 +148,45 @@ impl Storage {
         Ok(layerpool_platform::sync_parent_directory(&self.path)?)
     }
 
-    fn read_row(&mut self) -> Result<Option<(u32, Vec<u8>)>, redb::Error> {
-        let database = self.take_database()?;
-        let row = match database.begin_read()?.open_table(TABLE) {
+    /// Opens a copy in memory: redb writes to a file that it opens or repairs, and a full disk can refuse that.
+    fn read_row(&self) -> Result<Option<(u32, Vec<u8>)>, redb::Error> {
+        let Some(bytes) = layerpool_platform::read_optional_file(&self.path)? else { return Ok(None) };
+        if bytes.is_empty() {
+            return Err(redb::Error::Corrupted("the file is empty".into()));
+        }
+        let backend = InMemoryBackend::new();
+        backend.set_len(bytes.len() as u64)?;
+        backend.write(0, &bytes)?;
+        drop(bytes);
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(backend)?;
+        Ok(match database.begin_read()?.open_table(TABLE) {
             Err(TableError::TableDoesNotExist(_)) => None,
             table => table?.get(())?.map(|row| (row.value().0, row.value().1.to_vec())),
-        };
-        self.database = Some(database);
-        Ok(row)
+        })
     }
 
     fn write_row(&mut self, version: u32, bytes: &[u8]) -> Result<(), redb::Error> {
         let database = self.take_database()?;
-        let transaction = database.begin_write()?;
+        let mut transaction = database.begin_write()?;
+        // After a commit in one phase, redb takes damage for an interrupted write and returns the previous state.
+        transaction.set_two_phase_commit(true);
         transaction.open_table(TABLE)?.insert((), (version, bytes))?;
         transaction.commit()?;
         self.database = Some(database);
         Ok(())
     }
+}
+
+/// Returns `None` if `bytes` are corrupt.
+fn decode_record(bytes: &[u8]) -> Option<(ClusterId, DurableState)> {
+    let (cluster_id, term, voted_for, committed, delta, unmerged): Record<State, UnmergedChanges> =
+        postcard::from_bytes(bytes).ok()?;
+    let committed = Entry::from(committed);
+    let accepted = match delta {
+        Some(delta) => committed.apply_delta(*delta).ok()?,
+        None => committed.clone(),
+    };
+    Some((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged }))
 }
 
 #[cfg(test)]
@@ -123,19 +195,22 @@ mod tests {
     use crate::{NodeRecord, StoredState};
     use layerpool_transport::{Admission, ClusterSecret};
 
+    const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
+    const NODE: NodeId = NodeId([7; 32]);
+
     #[test]
     fn uncommitted_entry_and_vote_survive_reopening() {
         let directory = tempfile::tempdir().unwrap();
-        assert!(Storage::new(directory.path()).load_state().unwrap().is_none());
+        assert!(Storage::new(directory.path(), CLUSTER_ID).load_state(NODE).unwrap().is_none());
         let node = NodeId([7; 32]);
         let mut expected = DurableState::create_cluster(node);
         let mut draft = State::clone(&expected.committed);
         draft.nodes.insert_row(node, NodeRecord { name: "desktop".into(), ..NodeRecord::default() });
         expected.accepted = expected.committed.build_successor(draft, 3);
         (expected.term, expected.voted_for) = (4, Some(node));
-        Storage::new(directory.path()).save_state(&expected).unwrap();
+        Storage::new(directory.path(), CLUSTER_ID).save_state(&expected).unwrap();
 
-        let loaded = Storage::new(directory.path()).load_state().unwrap().unwrap();
+        let loaded = Storage::new(directory.path(), CLUSTER_ID).load_state(NODE).unwrap().unwrap();
         assert_eq!((loaded.term, loaded.voted_for), (4, Some(node)));
         assert_eq!(loaded.accepted.get_checksum(), expected.accepted.get_checksum());
         assert_eq!(loaded.committed.get_checksum(), expected.committed.get_checksum());
@@ -146,7 +221,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (creator, removed) = (NodeId([7; 32]), NodeId([8; 32]));
         let (old_secret, new_secret) = (ClusterSecret([1; 16]), ClusterSecret([2; 16]));
-        let load_state = || StoredState::load_or_create(directory.path(), Some(creator)).unwrap();
+        let load_state = || StoredState::load_or_create(directory.path(), CLUSTER_ID, creator, true).unwrap();
         assert_eq!(load_state().build_admission(old_secret), Admission::from_secret(old_secret));
 
         let StoredState { mut storage, mut durable, .. } = load_state();
@@ -166,23 +241,66 @@ mod tests {
     fn only_the_owner_can_read_the_file() {
         use std::os::unix::fs::{MetadataExt, PermissionsExt};
         let directory = tempfile::tempdir().unwrap();
-        let mut storage = Storage::new(directory.path());
+        let mut storage = Storage::new(directory.path(), CLUSTER_ID);
         storage.save_state(&DurableState::create_cluster(NodeId([7; 32]))).unwrap();
         let path = storage.get_path().to_owned();
         assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
         drop(storage);
         std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
-        Storage::new(directory.path()).load_state().unwrap();
+        Storage::new(directory.path(), CLUSTER_ID).load_state(NODE).unwrap();
         assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
     }
 
     #[test]
     fn unknown_version_and_corrupt_record_are_refused() {
         let directory = tempfile::tempdir().unwrap();
-        let mut storage = Storage::new(directory.path());
+        let mut storage = Storage::new(directory.path(), CLUSTER_ID);
         storage.write_row(FORMAT_VERSION + 1, b"").unwrap();
-        assert!(matches!(storage.load_state(), Err(StorageError::UnknownVersion(_))));
+        assert!(matches!(storage.load_state(NODE), Err(StorageError::UnknownVersion(_))));
         storage.write_row(FORMAT_VERSION, &[1, 2, 3]).unwrap();
-        assert!(matches!(storage.load_state(), Err(StorageError::Corrupt)));
+        assert!(matches!(storage.load_state(NODE), Err(StorageError::Corrupt)));
+    }
+
+    fn count_files(directory: &Path) -> usize {
+        directory.read_dir().unwrap().count()
+    }
+
+    #[test]
+    fn state_of_another_cluster_is_renamed_and_not_loaded() {
+        let directory = tempfile::tempdir().unwrap();
+        Storage::new(directory.path(), ClusterId([2; 16])).save_state(&DurableState::create_cluster(NODE)).unwrap();
+        let mut storage = Storage::new(directory.path(), CLUSTER_ID);
+        assert!(storage.load_state(NODE).unwrap().is_none());
+        storage.save_state(&DurableState::create_cluster(NODE)).unwrap();
+        storage.rename_unless_owned().unwrap();
+        assert!(storage.load_state(NODE).unwrap().is_some());
+        assert_eq!(count_files(directory.path()), 2);
+    }
+
+    #[test]
+    fn loading_writes_nothing_even_after_a_crash() {
+        let [original, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut open_storage = Storage::new(original.path(), CLUSTER_ID);
+        open_storage.save_state(&DurableState::create_cluster(NODE)).unwrap();
+        let mut storage = Storage::new(directory.path(), CLUSTER_ID);
+        std::fs::copy(open_storage.get_path(), storage.get_path()).unwrap();
+        let expected = std::fs::read(storage.get_path()).unwrap();
+        assert!(storage.load_state(NODE).unwrap().is_some());
+        assert!(std::fs::read(storage.get_path()).unwrap() == expected, "the file has changed");
+    }
+
+    #[test]
+    fn damage_to_the_newest_commit_does_not_yield_the_previous_one() {
+        let [original, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut open_storage = Storage::new(original.path(), CLUSTER_ID);
+        open_storage.write_row(FORMAT_VERSION, b"previous row").unwrap();
+        open_storage.write_row(FORMAT_VERSION, b"newest row").unwrap();
+        let mut bytes = std::fs::read(open_storage.get_path()).unwrap();
+        let offset = bytes.windows(10).position(|window| window == b"newest row").unwrap();
+        bytes[offset] ^= 1;
+        let storage = Storage::new(directory.path(), CLUSTER_ID);
+        std::fs::write(storage.get_path(), bytes).unwrap();
+        let result = storage.read_row();
+        assert!(result.is_err(), "{result:?}");
     }
 }

@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ControlView {
     /// Whether this node has confirmed, since its start, that its stored state is current. Until then it must
-    /// neither load nor serve a chain. It never reverts to `false`.
+    /// neither load nor serve a chain. It reverts to `false` only when this node learns of its removal.
     pub is_confirmed: bool,
     /// `None` while no leader is alive.
     pub leader: Option<NodeId>,
@@ -50,6 +50,10 @@ pub struct ControlView {
     /// The most recent plans, oldest first.
     pub plans: Vec<Arc<PlanRecord>>,
     pub access: AccessView,
+    /// What merges of forked histories have discarded.
+    pub discarded_histories: Vec<Arc<DiscardedHistory>>,
+    /// This node has left the cluster or was removed from it. It has no `chains` then.
+    pub is_removed: bool,
 }
 
 impl ControlView {
@@ -127,6 +131,14 @@ pub struct PlanRecord {
     pub chains: Vec<Arc<Chain>>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiscardedHistory {
+    /// The time of the merge.
+    pub unix_seconds: u64,
+    /// Names the plans, and the requested workload if that was another.
+    pub description: String,
+}
+
 /// What a view depends on besides the committed state and gossip.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct LocalStatus {
@@ -154,8 +166,9 @@ pub(crate) fn build_view(
     let list_absent = |nodes: &mut dyn Iterator<Item = NodeId>| -> Vec<NodeId> {
         nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
     };
+    let is_removed = exclusion == Some(Exclusion::Removed);
     // Without a leader the committed flags are stale, and gossip is the only evidence.
-    let chains = state.list_chains().map(|(id, chain, status)| {
+    let chains = state.list_chains().filter(|_| !is_removed).map(|(id, chain, status)| {
         let has_absent_stage = !list_absent(&mut chain.stages.iter().map(|stage| stage.node)).is_empty();
         let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage };
         let is_replaced = status.is_broken
@@ -182,6 +195,8 @@ pub(crate) fn build_view(
         failed_paths: state.list_failed_paths().collect(),
         plans: state.plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
         access: state.into(),
+        discarded_histories: state.discarded_histories.iter_rows().map(|(_, history)| history.clone()).collect(),
+        is_removed,
         ..ControlView::default()
     };
     let (condition, activity) = describe_activity(&view, state, members);
@@ -194,7 +209,7 @@ pub(crate) fn build_view(
         }
         Some(_) if summary.awaited_nodes.is_empty() => summary.problem.clone(),
         Some(_) => format!("waiting for {} to return", state.join_node_names(&summary.awaited_nodes)),
-        None if exclusion == Some(Exclusion::Removed) => {
+        None if is_removed => {
             "this machine was removed from the cluster: to return, delete its data directory and join again".into()
         }
         None if exclusion == Some(Exclusion::OtherRelease) => {

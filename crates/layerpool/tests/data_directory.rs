@@ -2,9 +2,13 @@
 //!
 //! `fixtures/data-directory-1` holds a cluster of one node whose keys protect nothing, and `data-directory-1-shared`
 //! one that has also removed a machine and printed a share link. `data-directory-1-experts` serves `synthetic:sparse`
-//! with a smaller scratch size than this release needs. They must never be regenerated: a release that
+//! with a smaller scratch size than this release needs. The second release wrote `data-directory-2`, which has a valid
+//! key, a revoked key and a removed machine, and was killed. They must never be regenerated: a release that
 //! changes a format migrates them, and adds a fixture of its own.
 #![cfg(target_os = "linux")]
+
+#[path = "data_directory/control_state.rs"]
+mod control_state;
 
 use anyhow::Result;
 use layerpool_testbed::{

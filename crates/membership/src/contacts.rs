@@ -58,6 +58,11 @@ impl RememberedPeers {
     }
 }
 
+/// Whether `node` has run in `data_directory`, and has never met another member.
+pub fn has_always_been_alone(data_directory: &Path, node: NodeId) -> bool {
+    RememberedPeers::load_from_directory(data_directory).addresses.keys().eq([&node])
+}
+
 /// Looks for a running original at the addresses that this data directory last had. Gossip would find it too, but only
 /// after the two processes have disturbed each other for a few seconds.
 pub(crate) async fn detect_duplicate(driver: Arc<Driver>, remembered: RememberedPeers) {
@@ -139,6 +144,7 @@ pub(crate) async fn contact_peers(
                     let selected = absent.choose_multiple(&mut rand::rng(), REMEMBERED_ATTEMPTS_PER_ROUND);
                     contacts.extend(selected.flat_map(|(_, addresses)| addresses.iter().copied().map(Contact::Address)));
                 }
+                contacts.extend(driver.transport.take_unknown_sender_address().map(Contact::Address));
                 retry_interval = ALONE_RETRY_INTERVAL.min(retry_interval * 2);
                 retry_timer.set(driver.transport.get_clock().sleep_until_tick(retry_interval));
             }

@@ -11,6 +11,7 @@ mod pairing;
 mod probe;
 pub mod swim;
 
+pub use contacts::has_always_been_alone;
 pub use discovery::list_clusters;
 pub use member::*;
 pub use pairing::{PairingError, wait_for_approval};

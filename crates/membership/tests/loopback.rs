@@ -102,11 +102,8 @@ async fn later_copy_of_an_identity_gives_way() {
 async fn revoked_node_leaves_the_member_list() {
     let (transports, nodes) = start_cluster(3).await;
     let revoked = [transports[2].get_node_id()].into();
-    transports[0].set_admission(Admission {
-        admitted: [].into(),
-        revoked,
-        secret: transports[0].get_credentials().secret,
-    });
+    transports[0]
+        .set_admission(Admission { revoked, ..Admission::from_secret(transports[0].get_credentials().secret) });
     wait_for_members(&nodes[0], |members| members.len() == 2).await;
 }
 

@@ -8,7 +8,7 @@ use std::{fmt, io, path::Path};
 const FILE_NAME: &str = "cluster";
 
 /// The secret of a join code. `Debug` does not print it.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterSecret(pub [u8; 16]);
 
 impl ClusterSecret {

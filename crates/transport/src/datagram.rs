@@ -5,7 +5,7 @@
 
 use crate::admission::AccessControl;
 use crate::credentials::Token;
-use crate::{Identity, Service, WIRE_VERSION};
+use crate::{Identity, Incompatibility, Service, WIRE_VERSION};
 use chacha20poly1305::aead::{Aead, KeyInit, Payload};
 use chacha20poly1305::{ChaCha20Poly1305, Nonce};
 use layerpool_types::NodeId;
@@ -107,7 +107,7 @@ impl DatagramCipher {
         payload: &[u8],
     ) -> Option<Vec<u8>> {
         let (sender, session) = (self.identity.get_node_id(), self.session);
-        let token = access.get_credentials().compute_token(sender);
+        let token = access.compute_token_for(sender, recipient);
         let peer = self.get_peer_state(recipient)?;
         peer.sent_count += 1;
         let header = Header { wire_version: WIRE_VERSION, sender, token, session, counter: peer.sent_count };
@@ -136,8 +136,20 @@ impl DatagramCipher {
             0
         });
         let (service, payload) = postcard::take_from_bytes(&plaintext).ok()?;
-        peer.windows[index].accept_counter(header.counter).then(|| (header.sender, service, payload.to_vec()))
+        if !peer.windows[index].accept_counter(header.counter) {
+            return None;
+        }
+        access.record_token(header.sender, &header.token);
+        Some((header.sender, service, payload.to_vec()))
     }
+}
+
+/// Whether `packet` claims to be from a node that is not listed and has another secret. Nothing authenticates that.
+pub(crate) fn has_unknown_token(access: &AccessControl, packet: &[u8]) -> bool {
+    postcard::take_from_bytes::<Header>(packet).is_ok_and(|(header, _)| {
+        header.wire_version == WIRE_VERSION
+            && access.check_member(header.sender, &header.token) == Err(Incompatibility::Secret)
+    })
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use crate::address_book::AddressBook;
 use crate::admission::AccessControl;
-use crate::datagram::DatagramCipher;
+use crate::datagram::{DatagramCipher, has_unknown_token};
 use crate::handshake::{Handshaker, Purpose};
 use crate::service::{Inbox, SERVICE_COUNT};
 use crate::*;
@@ -52,6 +52,7 @@ struct State {
     datagrams: [Inbox<Datagram>; SERVICE_COUNT],
     has_accepted_connection: AtomicBool,
     incompatible_peers: Mutex<VecDeque<(IpAddr, Incompatibility, Instant)>>,
+    unknown_sender_address: Mutex<Option<SocketAddr>>,
 }
 
 impl Transport {
@@ -80,6 +81,7 @@ impl Transport {
             datagrams: Default::default(),
             has_accepted_connection: AtomicBool::new(false),
             incompatible_peers: Mutex::default(),
+            unknown_sender_address: Mutex::default(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(accept_connections(state.clone(), listener));
@@ -310,6 +312,12 @@ impl Transport {
         self.state.has_accepted_connection.load(Ordering::Relaxed)
     }
 
+    /// The unauthenticated source of the latest datagram that was refused for its token. If this node has missed a
+    /// rotation, the sender may be a newer member, which proves that in a handshake.
+    pub fn take_unknown_sender_address(&self) -> Option<SocketAddr> {
+        self.state.unknown_sender_address.lock().take()
+    }
+
     pub fn get_traffic(&self, service: Service) -> TrafficCounts {
         self.state.handshaker.counters[service as usize].get_counts()
     }
@@ -428,6 +436,8 @@ async fn receive_datagrams(state: Arc<State>) {
         if let Some((sender, service, payload)) = opened {
             state.handshaker.counters[service as usize].add_received(length);
             state.datagrams[service as usize].push_item(Datagram { sender, source_address, payload });
+        } else if has_unknown_token(&state.handshaker.access, &buffer[..length]) {
+            *state.unknown_sender_address.lock() = Some(source_address);
         }
     }
 }

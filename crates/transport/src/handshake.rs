@@ -76,7 +76,7 @@ impl Handshaker {
             if let Some(expected) = expected.filter(|expected| *expected != peer) {
                 return Ok(Err(ConnectError::WrongNode { address, expected, actual: peer }));
             }
-            self.send_hello(&mut stream, &purpose).await?;
+            self.send_hello(&mut stream, peer, &purpose).await?;
             let hello: Hello = read_message(&mut stream, MAX_HELLO_BYTES).await?;
             let reason = match self.check_hello(peer, &hello) {
                 Err(reason) => reason,
@@ -97,7 +97,7 @@ impl Handshaker {
         let peer = get_peer_id(stream.get_ref().1)?;
         let hello: Hello = read_message(&mut stream, MAX_HELLO_BYTES).await?;
         let verdict = self.check_hello(peer, &hello);
-        self.send_hello(&mut stream, &verdict).await?;
+        self.send_hello(&mut stream, peer, &verdict).await?;
         if let Err(reason) = verdict {
             return Ok(Err(reason));
         }
@@ -105,12 +105,11 @@ impl Handshaker {
         self.build_connection(stream, peer, &hello, purpose).map(Ok)
     }
 
-    async fn send_hello(&self, stream: &mut TlsStream, body: &impl Serialize) -> io::Result<()> {
-        let credentials = self.access.get_credentials();
+    async fn send_hello(&self, stream: &mut TlsStream, peer: NodeId, body: &impl Serialize) -> io::Result<()> {
         let hello = Hello {
             wire_version: WIRE_VERSION,
-            cluster_id: credentials.cluster_id,
-            token: credentials.compute_token(self.node_id),
+            cluster_id: self.access.get_credentials().cluster_id,
+            token: self.access.compute_token_for(self.node_id, peer),
             process_id: self.process_id,
             body: postcard::to_stdvec(body).map_err(io::Error::other)?,
         };
@@ -123,6 +122,7 @@ impl Handshaker {
         } else if hello.wire_version != WIRE_VERSION {
             Err(Incompatibility::WireVersion(hello.wire_version))
         } else {
+            self.access.record_token(peer, &hello.token);
             self.access.check_member(peer, &hello.token)
         }
     }

@@ -61,11 +61,12 @@ async fn removal_ends_connections_and_invalidates_the_old_join_code() {
     let old_credentials = member.get_credentials();
     let mut open_connection = connect_by_address(member, removed).await.unwrap();
     let admitted: std::collections::BTreeSet<_> = nodes.iter().map(Transport::get_node_id).collect();
-    absent.set_admission(Admission { admitted: admitted.clone(), revoked: [].into(), secret: old_credentials.secret });
+    absent.set_admission(Admission { admitted: admitted.clone(), ..Admission::from_secret(old_credentials.secret) });
     member.set_admission(Admission {
         admitted,
         revoked: [removed.get_node_id()].into(),
         secret: ClusterSecret::generate_random(),
+        replaced_secrets: vec![old_credentials.secret],
     });
 
     assert_eq!(write_message(&mut open_connection, &1).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
@@ -77,6 +78,38 @@ async fn removal_ends_connections_and_invalidates_the_old_join_code() {
 
     connect_by_address(absent, member).await.unwrap();
     connect_by_address(&bind_loopback(member.create_join_code().credentials).await, member).await.unwrap();
+}
+
+/// A node that holds a replaced secret, and a member that has joined since and lists it.
+async fn bind_outdated_and_newer_nodes() -> (Transport, Transport) {
+    let old_credentials = ClusterCredentials::generate_random();
+    let (outdated, newer) = (bind_loopback(old_credentials).await, bind_loopback(old_credentials).await);
+    newer.set_admission(Admission {
+        admitted: [outdated.get_node_id()].into(),
+        replaced_secrets: vec![ClusterSecret::generate_random(), old_credentials.secret],
+        ..Admission::from_secret(ClusterSecret::generate_random())
+    });
+    (outdated, newer)
+}
+
+#[tokio::test]
+async fn node_that_missed_a_rotation_accepts_a_newer_member() {
+    let (outdated, newer) = bind_outdated_and_newer_nodes().await;
+    connect_by_address(&outdated, &newer).await.unwrap();
+    newer.send_datagram_to(outdated.get_node_id(), outdated.get_local_address(), Service::Gossip, &[1]);
+    assert_eq!(outdated.listen_datagrams(Service::Gossip).recv().await.unwrap().sender, newer.get_node_id());
+
+    let (outdated, newer) = bind_outdated_and_newer_nodes().await;
+    assert_eq!(get_reason(connect_by_address(&newer, &outdated).await), Incompatibility::Secret);
+    connect_by_address(&newer, &outdated).await.unwrap();
+}
+
+#[tokio::test]
+async fn node_that_missed_its_removal_learns_of_it_from_a_newer_member() {
+    let (outdated, newer) = bind_outdated_and_newer_nodes().await;
+    let admission = newer.watch_admission().borrow().clone();
+    newer.set_admission(Admission { admitted: [].into(), revoked: admission.admitted.clone(), ..admission });
+    assert_eq!(get_reason(connect_by_address(&outdated, &newer).await), Incompatibility::LocalRevoked);
 }
 
 #[test]

@@ -20,6 +20,8 @@ const DISCOVERY_PERIOD: Duration = Duration::from_secs(3);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// The number of discovered members that a sole voter asks.
 const WITNESS_COUNT: usize = 4;
+/// A sole voter that may be forking skips up to this many terms, so that two histories do not share a version.
+const MAX_TERM_GAP: u64 = 1000;
 
 pub(super) struct Confirmation {
     /// Distinguishes replies to this process from replies to its predecessors.
@@ -76,6 +78,13 @@ impl Consensus {
             (voters.iter_nodes().filter(is_silent).collect(), is_confirmed)
         };
         if is_confirmed {
+            let is_only_voter = voters.is_only_voter(self.id);
+            let nodes = &self.durable.accepted.nodes;
+            self.may_have_forked =
+                is_only_voter && nodes.iter_rows().any(|(node, record)| !record.is_removed && is_silent(&node));
+            if self.may_have_forked || is_only_voter && confirmation.responders.is_empty() {
+                self.durable.term += self.random.random_range(0..MAX_TERM_GAP);
+            }
             self.confirmation = None;
             // This node may already have voted in the adopted term.
             self.durable.voted_for = Some(self.id);
@@ -115,8 +124,7 @@ impl Consensus {
         };
         if let Some(delta) = entry.filter(|delta| is_newer(delta)) {
             let Some(entry) = self.apply_delta(*delta) else { return };
-            self.durable.accepted = entry;
-            self.mark_dirty();
+            self.set_accepted(entry);
         }
         if let Some(confirmation) = &mut self.confirmation {
             confirmation.responders.insert(from);

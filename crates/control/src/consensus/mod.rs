@@ -16,11 +16,13 @@ mod rule_tests;
 mod tests;
 
 use crate::{
+    merge::UnmergedChanges,
     message::{Message, Outbox},
     state::{Delta, DeltaError, Entry, State, Version, VoterSet},
 };
 use confirmation::Confirmation;
 use election::Campaign;
+use layerpool_transport::ClusterSecret;
 use layerpool_types::NodeId;
 use leader_check::Heartbeat;
 use rand::Rng;
@@ -41,8 +43,10 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node whose write has been in progress for this long could not sync a vote in time.
 const SLOW_WRITE_DURATION: Duration = Duration::from_millis(250);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A recovery skips this many epochs, since the absent voters may have committed plans that no live node saw.
+/// The least number of epochs that `skip_epochs` skips.
 const RECOVERY_EPOCH_GAP: u64 = 1000;
+/// These bits of a generation order two recoveries of the same second.
+const GENERATION_RANDOM_BIT_COUNT: u32 = 24;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ConsensusMessage {
@@ -96,6 +100,7 @@ pub struct DurableState {
     /// The newest entry, which is `committed` or one of its descendants.
     pub accepted: Entry,
     pub committed: Entry,
+    pub unmerged: UnmergedChanges,
 }
 
 enum Role {
@@ -122,6 +127,9 @@ pub struct Consensus {
     marker: u64,
     /// A delta failed its checksum, so this node asks for complete states.
     is_diverged: bool,
+    /// This node, a sole voter, has confirmed without a member that may know plans which its disk lacks.
+    may_have_forked: bool,
+    unix_seconds: u64,
     election_deadline: Duration,
     last_heartbeat: Option<Heartbeat>,
     synced: Version,
@@ -137,11 +145,36 @@ pub struct Consensus {
 impl DurableState {
     /// The state of a new cluster whose only voter is `creator`.
     pub fn create_cluster(creator: NodeId) -> Self {
+        Self::create_from_epoch(creator, 0)
+    }
+
+    /// Like `create_cluster`, for a cluster whose earlier state is lost.
+    pub fn recreate_cluster(creator: NodeId, unix_seconds: u64) -> Self {
+        Self::create_from_epoch(creator, skip_epochs(0, unix_seconds, 0))
+    }
+
+    fn create_from_epoch(creator: NodeId, epoch: u64) -> Self {
         let mut draft = State::default();
         draft.header.voters.current.insert(creator);
+        draft.header.epoch = epoch;
         let entry = Entry::default().build_successor(draft, 0);
-        Self { term: 0, voted_for: None, accepted: entry.clone(), committed: entry }
+        Self { accepted: entry.clone(), committed: entry, ..Self::default() }
     }
+
+    /// The committed state with the changes of discarded histories, which a node enforces until they are merged.
+    pub fn build_enforced_state(&self) -> State {
+        let mut state = State::clone(&self.committed);
+        if !self.unmerged.is_empty() {
+            self.unmerged.apply_to_state(&mut state, 0, |secret| secret);
+        }
+        state
+    }
+}
+
+/// The epoch that follows `epoch` where absent nodes may know later ones. No history commits a plan each millisecond,
+/// so the time exceeds all of those. `random_value` separates two histories that start in the same second.
+fn skip_epochs(epoch: u64, unix_seconds: u64, random_value: u64) -> u64 {
+    (epoch + RECOVERY_EPOCH_GAP).max(unix_seconds * RECOVERY_EPOCH_GAP + random_value % RECOVERY_EPOCH_GAP)
 }
 
 impl Consensus {
@@ -153,6 +186,8 @@ impl Consensus {
             confirmation: (!is_new_cluster).then(|| Confirmation::new(random.random(), Duration::ZERO)),
             marker: random.random(),
             is_diverged: false,
+            may_have_forked: false,
+            unix_seconds: 0,
             election_deadline: Duration::ZERO,
             last_heartbeat: None,
             synced: durable.accepted.version,
@@ -172,6 +207,23 @@ impl Consensus {
 
     pub fn get_accepted(&self) -> &Entry {
         &self.durable.accepted
+    }
+
+    pub fn get_unmerged(&self) -> &UnmergedChanges {
+        &self.durable.unmerged
+    }
+
+    pub fn build_enforced_state(&self) -> State {
+        self.durable.build_enforced_state()
+    }
+
+    pub fn add_join_secret(&mut self, secret: ClusterSecret) {
+        self.durable.unmerged.add_join_secret(secret, &self.durable.committed);
+    }
+
+    /// The time numbers the generations and epochs that follow a possible fork. Safety does not depend on it otherwise.
+    pub fn set_unix_seconds(&mut self, unix_seconds: u64) {
+        self.unix_seconds = unix_seconds;
     }
 
     /// The version against which other nodes should compute deltas for this one.
@@ -250,24 +302,25 @@ impl Consensus {
             }
             self.observe_term(now, entry.version.term);
             self.become_follower(now);
-            self.durable.accepted = entry.clone();
+            self.set_accepted(entry.clone());
         }
-        self.durable.committed = entry;
-        self.mark_dirty();
+        self.set_committed(entry);
     }
 
     /// Starts a new generation whose only voter is this node, from the newest entry that it knows.
     pub fn force_recovery(&mut self, now: Duration) {
         let mut draft = State::clone(&self.durable.accepted);
-        let recovery_count = (draft.version.generation >> 32) + 1;
-        draft.version.generation = recovery_count << 32 | u64::from(self.random.random::<u32>());
+        let random_value = u64::from(self.random.random::<u32>() >> (u32::BITS - GENERATION_RANDOM_BIT_COUNT));
+        // Of two recoveries that know nothing of each other, the later one wins.
+        let time = self.unix_seconds.max((draft.version.generation >> GENERATION_RANDOM_BIT_COUNT) + 1);
+        draft.version.generation = time << GENERATION_RANDOM_BIT_COUNT | random_value;
         draft.header.voters = VoterSet { current: [self.id].into(), outgoing: Default::default() };
         draft.header.leader = None;
-        draft.header.epoch += RECOVERY_EPOCH_GAP;
+        draft.header.epoch = skip_epochs(draft.header.epoch, self.unix_seconds, random_value);
         let entry = self.durable.accepted.build_successor(draft, self.durable.term);
-        (self.durable.accepted, self.durable.committed) = (entry.clone(), entry);
+        self.durable.accepted = entry.clone();
+        self.set_committed(entry);
         (self.confirmation, self.role, self.election_deadline) = (None, Role::Follower, now);
-        self.mark_dirty();
     }
 
     /// Returns the state to sync. At most one write is in progress.
@@ -296,6 +349,26 @@ impl Consensus {
         if std::mem::replace(&mut self.synced, write.accepted) != write.accepted {
             self.acknowledge_synced_entry(now);
         }
+    }
+
+    /// Replaces the accepted entry by one from another node.
+    fn set_accepted(&mut self, entry: Entry) {
+        let replaced = std::mem::replace(&mut self.durable.accepted, entry);
+        // A disk records a commit only after the command has succeeded. Within one history that loses nothing, since
+        // the next leader has the entry.
+        let is_other_history = replaced.version.generation != self.durable.accepted.version.generation
+            || replaced.header.voters.is_only_voter(self.id);
+        if is_other_history && replaced.version != self.durable.committed.version {
+            self.durable.unmerged.collect_changes(&replaced, &self.durable.accepted);
+        }
+        self.mark_dirty();
+    }
+
+    fn set_committed(&mut self, entry: Entry) {
+        let replaced = std::mem::replace(&mut self.durable.committed, entry);
+        self.durable.unmerged.collect_changes(&replaced, &self.durable.committed);
+        self.durable.unmerged.drop_merged_changes(&self.durable.committed);
+        self.mark_dirty();
     }
 
     fn apply_delta(&mut self, delta: Delta) -> Option<Entry> {

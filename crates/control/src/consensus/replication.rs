@@ -2,11 +2,12 @@
 
 use super::{
     Consensus, ConsensusMessage, DELIVERY_TIMEOUT, DurableState, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL,
-    QUORUM_TIMEOUT, Role,
+    QUORUM_TIMEOUT, Role, skip_epochs,
 };
 use crate::state::{Delta, State, Version};
 use layerpool_transport::compute_next_tick;
 use layerpool_types::NodeId;
+use rand::Rng;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -102,7 +103,11 @@ impl Consensus {
         let chosen_voters = self.durable.accepted.header.voters.current.clone();
         self.role =
             Role::Leader(Leadership { broadcast_time: now, round: 0, chosen_voters, followers, start_time: now });
-        self.propose_state(now, State::clone(&self.durable.accepted));
+        let mut draft = State::clone(&self.durable.accepted);
+        if std::mem::take(&mut self.may_have_forked) {
+            draft.header.epoch = skip_epochs(draft.header.epoch, self.unix_seconds, self.random.random());
+        }
+        self.propose_state(now, draft);
     }
 
     pub(super) fn advance_leadership(&mut self, now: Duration) {
@@ -162,8 +167,7 @@ impl Consensus {
             if accepted.get_log_rank() > self.durable.accepted.version.get_log_rank()
                 && let Some(entry) = entry.and_then(|delta| self.apply_delta(*delta))
             {
-                self.durable.accepted = entry;
-                self.mark_dirty();
+                self.set_accepted(entry);
                 self.commit_accepted_entry(committed);
             }
         }
@@ -172,8 +176,7 @@ impl Consensus {
 
     fn commit_accepted_entry(&mut self, committed: Version) {
         if self.durable.accepted.version == committed && self.durable.committed.version != committed {
-            self.durable.committed = self.durable.accepted.clone();
-            self.mark_dirty();
+            self.set_committed(self.durable.accepted.clone());
         }
     }
 

@@ -23,7 +23,13 @@ impl Voter {
         draft.header.voters =
             VoterSet { current: [LOCAL, FIRST, SECOND].into(), outgoing: outgoing.iter().copied().collect() };
         let entry = Entry::default().build_successor(draft, 1);
-        let durable = DurableState { term: 1, voted_for: None, accepted: entry.clone(), committed: entry };
+        let durable = DurableState {
+            term: 1,
+            voted_for: None,
+            accepted: entry.clone(),
+            committed: entry,
+            unmerged: Default::default(),
+        };
         Self {
             consensus: Consensus::new(LOCAL, durable, is_confirmed, ChaCha8Rng::seed_from_u64(0)),
             now: Duration::ZERO,

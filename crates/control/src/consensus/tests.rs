@@ -49,7 +49,13 @@ impl Cluster {
         let mut draft = State::default();
         draft.header.voters.current = (0..if node_count >= 5 { 5 } else { 3 }).map(get_id).collect();
         let entry = Entry::default().build_successor(draft, 0);
-        let disk = DurableState { term: 0, voted_for: None, accepted: entry.clone(), committed: entry };
+        let disk = DurableState {
+            term: 0,
+            voted_for: None,
+            accepted: entry.clone(),
+            committed: entry,
+            unmerged: Default::default(),
+        };
         let build_machine = |index| {
             let consensus = Consensus::new(get_id(index), disk.clone(), false, ChaCha8Rng::from_rng(&mut random));
             Machine { consensus, disks: vec![disk.clone()], write: None }

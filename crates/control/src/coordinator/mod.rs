@@ -11,6 +11,7 @@ mod hop_faults;
 mod hops;
 mod job;
 mod lifecycle;
+mod merges;
 mod paths;
 mod planning;
 mod voters;
@@ -38,6 +39,7 @@ use layerpool_membership::HopError;
 use layerpool_planner::{Hop, PolicyState, Workload};
 use layerpool_transport::{ClusterSecret, compute_next_tick};
 use layerpool_types::{LinkEstimate, NodeId};
+use merges::Merges;
 use planning::Planning;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -91,6 +93,7 @@ pub struct Coordinator {
     access_changes: Vec<AccessChange>,
     barriers: Barriers,
     health: Health,
+    merges: Merges,
     diagnoses: Diagnoses,
     voter_selector: VoterSelector,
     planning: Planning,
@@ -112,6 +115,7 @@ impl Coordinator {
             access_changes: Vec::new(),
             barriers: Barriers::default(),
             health: Health::default(),
+            merges: Merges::default(),
             diagnoses: Diagnoses::default(),
             voter_selector: VoterSelector::default(),
             planning: Planning::new(now, committed, is_cold_start),
@@ -151,6 +155,7 @@ impl Coordinator {
                 self.access_changes.push(change);
             }
             Message::Barrier(id) => self.barriers.add_request(from, id),
+            Message::Command(Command::MergeChanges(changes)) => self.merges.add_changes(now, from, changes),
             _ => return,
         }
         self.request_step();
@@ -195,12 +200,14 @@ impl Coordinator {
         let mut step = Step { now, clock_ms, unix_seconds, members, draft, outbox: &mut outbox };
 
         let has_barrier = self.barriers.advance_requests(committed.version, step.outbox);
+        self.merges.apply_changes(&mut step, &mut self.random);
         self.apply_commands(&mut step);
         self.admit_members(&mut step);
         // A new leader would prolong the wait, since it must first observe the fault itself.
         let awaits_stage = step.draft.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());
         let keeps_leader = awaits_stage || self.planning.is_preparing_change();
-        self.voter_selector.update_voters(&mut step, consensus, keeps_leader, |node| self.removals.contains_key(node));
+        let is_leaving = |node: &NodeId| self.removals.contains_key(node) || self.merges.removes_node(node);
+        self.voter_selector.update_voters(&mut step, consensus, keeps_leader, is_leaving);
         self.health.update_nodes(&mut step);
         self.diagnoses.update_chains(&mut step, &mut self.health, &self.planning.paths, answers, outages);
         lifecycle::advance_chains(&mut step, &self.diagnoses);
@@ -240,10 +247,8 @@ impl Coordinator {
                 let reason = if sender == node { "left the cluster" } else { "removed from the cluster" };
                 step.draft.nodes.update_row(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
                 step.draft.backups.remove_row(&node);
-                if sender == node {
-                    step.outbox.send_message(node, Message::LeaveReply);
-                } else {
-                    step.draft.header.rotated_secret = Some(ClusterSecret(self.random.random()));
+                if sender != node {
+                    step.draft.rotate_secret(ClusterSecret(self.random.random()));
                 }
             }
         }

@@ -23,6 +23,8 @@ pub struct Checker {
     loaded_stages: BTreeSet<(ChainId, NodeId)>,
     /// The highest committed state on any node.
     pub newest: Entry,
+    /// A sole voter starts alone from an old disk, and so commits other states at the same indexes.
+    pub expects_fork: bool,
     violation: Option<String>,
 }
 
@@ -39,8 +41,8 @@ impl Checker {
         let Version { generation, index, .. } = entry.version;
         let result = match self.checksums.insert((generation, index), entry.get_checksum()) {
             Some(checksum) if checksum == entry.get_checksum() => Ok(()),
-            Some(_) => Err(format!("two states are committed at index {index}")),
-            None => self.check_new_state(entry),
+            Some(_) if !self.expects_fork => Err(format!("two states are committed at index {index}")),
+            _ => self.check_new_state(entry),
         };
         self.violation = self.violation.take().or(result.err());
         if entry.version > self.newest.version {

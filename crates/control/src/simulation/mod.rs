@@ -9,8 +9,12 @@ mod commands;
 #[cfg(test)]
 mod faults;
 #[cfg(test)]
+mod forks;
+#[cfg(test)]
 mod lasting_faults;
 mod machine;
+#[cfg(test)]
+mod removals;
 #[cfg(test)]
 mod running_answers;
 #[cfg(test)]

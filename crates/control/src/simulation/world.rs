@@ -60,6 +60,8 @@ pub struct World {
     pub request_time: Duration,
     /// When the oldest answer of every serving chain started; `None` while none runs.
     pub answer_start_time: Option<Duration>,
+    /// The wall clock of every machine.
+    pub unix_seconds: u64,
     pub defect: Option<Defect>,
     pub checker: Checker,
     pub transfer_count: usize,
@@ -85,6 +87,7 @@ impl World {
             ticks_per_shard: 1,
             request_time: Duration::from_secs(1),
             answer_start_time: None,
+            unix_seconds: 0,
             defect,
             checker: Checker::default(),
             transfer_count: 0,
@@ -260,6 +263,7 @@ impl World {
     /// Calls a running process with its own clock, and carries out the effects.
     fn call_process<T>(&mut self, index: usize, call: impl FnOnce(&mut Process, Duration) -> T) -> Option<T> {
         let now = self.now - self.machines[index].get_running_process()?.start_time;
+        let unix_seconds = self.unix_seconds;
         let process = self.get_process(index);
         let result = call(process, now);
         let outputs: Vec<Output> = std::iter::from_fn(|| process.swim.poll_output()).collect();
@@ -267,7 +271,7 @@ impl World {
             process.control.set_members(process.swim.build_member_map().into());
         }
         process.control.handle_beacon(now, process.swim.get_beacon().into());
-        let effects = process.control.advance_time(now, 0);
+        let effects = process.control.advance_time(now, unix_seconds);
         let deadline = effects.deadline;
         self.apply_effects(index, effects);
         let process = self.get_process(index);

@@ -168,6 +168,13 @@ async fn establish_cluster(
             ClusterCredentials::generate_random()
         }
     };
+    if stored.is_none() {
+        layerpool_control::StoredState::enter_cluster(
+            path,
+            credentials.cluster_id,
+            directory.get_settings().is_creator,
+        )?;
+    }
     credentials.save_to_directory(path)?;
     Ok(credentials)
 }

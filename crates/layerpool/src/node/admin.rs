@@ -11,6 +11,7 @@ use layerpool_planner::list_weight_shards;
 use layerpool_types::{NodeId, ShardKey};
 
 pub async fn approve_machine(context: &NodeContext, code: &str) -> anyhow::Result<String> {
+    ensure!(!context.get_view().is_removed, "this machine was removed from the cluster; run the command on a member");
     Ok(format!("Admitted {}.", context.membership.approve_pairing(code.parse()?).await?))
 }
 

@@ -3,10 +3,10 @@
 use super::data_directory::DataDirectory;
 use anyhow::Context;
 use layerpool_control::{ChainView, Control, ControlView, StoredState};
-use layerpool_membership::{MemberMap, Membership, MembershipConfig};
-use layerpool_transport::{ClusterCredentials, Identity, Transport};
+use layerpool_membership::{MemberMap, Membership, MembershipConfig, has_always_been_alone};
+use layerpool_transport::{Admission, ClusterCredentials, Identity, Transport};
 use layerpool_types::{Chain, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::watch;
 
 /// The delay after a background task has failed for a local reason, such as a full disk.
@@ -31,7 +31,13 @@ impl NodeContext {
         let (path, settings) = (data_directory.get_path().to_owned(), data_directory.get_settings());
         let listen = settings.get_listen_address();
         let identity = Identity::load_or_create(&path)?;
-        let stored_state = StoredState::load_or_create(&path, settings.is_creator.then(|| identity.get_node_id()))?;
+        let is_only_member = settings.is_creator && has_always_been_alone(&path, identity.get_node_id());
+        let stored_state =
+            StoredState::load_or_create(&path, credentials.cluster_id, identity.get_node_id(), is_only_member)?;
+        if stored_state.is_empty() {
+            // A creator that has lost its state gets it from the members, like a machine that joins.
+            data_directory.update_settings(|settings| settings.is_creator = false)?;
+        }
         let admission = stored_state.build_admission(credentials.secret);
         let transport = Transport::bind_address(identity, credentials.cluster_id, admission, listen).await;
         let transport = transport.with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
@@ -40,10 +46,12 @@ impl NodeContext {
             is_founder: settings.is_creator,
             peers: settings.peers,
             hints: settings.hints,
-            data_directory: Some(path),
+            data_directory: Some(path.clone()),
         };
         let membership = Membership::start_service(transport.clone(), config, facts)?;
-        let control = Control::start_service(transport.clone(), membership.clone(), stored_state, reports);
+        let control =
+            Control::start_service(transport.clone(), membership.clone(), stored_state, credentials.secret, reports);
+        tokio::spawn(store_rotated_secrets(transport.watch_admission(), credentials, path));
         Ok(Self { data_directory: Arc::new(data_directory), transport, membership, control })
     }
 
@@ -95,6 +103,23 @@ impl NodeContext {
                 () = apply_until_done => {}
                 result = views.wait_for(|view| select_value(view) != value) => if result.is_err() { return },
             }
+        }
+    }
+}
+
+/// Keeps the secret of the stored `credentials` current, so that a node that loses its state accepts no replaced join code.
+async fn store_rotated_secrets(
+    mut admission: watch::Receiver<Admission>,
+    mut credentials: ClusterCredentials,
+    data_directory: PathBuf,
+) {
+    let is_replaced =
+        |admission: &Admission, secret| admission.secret != secret && admission.replaced_secrets.contains(&secret);
+    while let Ok(secret) = admission.wait_for(|new| is_replaced(new, credentials.secret)).await.map(|new| new.secret) {
+        let (rotated, path) = (ClusterCredentials { secret, ..credentials }, data_directory.clone());
+        match tokio::task::spawn_blocking(move || rotated.save_to_directory(&path)).await {
+            Ok(Ok(())) => credentials = rotated,
+            _ => tokio::time::sleep(RETRY_DELAY).await,
         }
     }
 }

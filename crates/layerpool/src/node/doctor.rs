@@ -26,6 +26,22 @@ fn format_names(names: &[String]) -> String {
     }
 }
 
+/// One warning for each history that a merge has discarded in the last week.
+pub fn describe_discarded_histories(view: &ControlView) -> impl Iterator<Item = String> {
+    const WARNING_DURATION: Duration = Duration::from_hours(7 * 24);
+    let is_recent = |unix_seconds| {
+        (std::time::UNIX_EPOCH + Duration::from_secs(unix_seconds)).elapsed().unwrap_or_default() < WARNING_DURATION
+    };
+    let histories = view.discarded_histories.iter().rev().filter(move |history| is_recent(history.unix_seconds));
+    histories.take(MAX_LISTED_NAME_COUNT).map(|history| {
+        format!(
+            "`layerpool recover` or an old disk forked the cluster's history, and the merge discarded {}; members, \
+             keys, removals and revocations were kept",
+            history.description
+        )
+    })
+}
+
 /// Names the machines whose owners slow a chain.
 pub fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, names: &DisplayNames) -> Option<String> {
     let nodes: BTreeSet<NodeId> =

@@ -75,6 +75,7 @@ impl StatusBuilder {
                 .collect(),
             pairing_requests: self.context.membership.list_pairing_requests(),
             warnings: (list_network_warnings(&self.context, &members, &names).into_iter())
+                .chain(super::doctor::describe_discarded_histories(&view))
                 .chain(describe_cpu_shortages(&view, &members, &names))
                 .chain(describe_full_disks(&members, &names))
                 .chain(describe_lost_sources(&members, &names))

@@ -1,4 +1,4 @@
-//! Reads format version 1, which has only the tables listed here.
+//! Reads format versions 1 and 2, which have only the tables listed here.
 //!
 //! The row types are the current ones. Before the encoding of one of them changes, copy its definition to this file.
 
@@ -9,7 +9,7 @@ use crate::{
     table::{Table, TableDelta},
 };
 use layerpool_planner::{PolicyState, Workload};
-use layerpool_types::{Chain, ChainId, ContentHash, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ContentHash, KeyId, KeyRecord, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_stored_types {
@@ -44,34 +44,52 @@ macro_rules! define_stored_types {
                 State { version: self.version, header: self.header, $($table: self.$table,)* ..State::default() }.into()
             }
         }
+
+        /// Returns `None` if `bytes` are corrupt.
+        pub fn decode_record(bytes: &[u8]) -> Option<DurableState> {
+            let (term, voted_for, committed, delta): (_, _, StoredState, Option<StoredDelta>) =
+                postcard::from_bytes(bytes).ok()?;
+            let accepted = match delta {
+                Some(delta) => committed.clone().apply_delta(delta)?,
+                None => committed.clone(),
+            };
+            let (accepted, committed) = (accepted.into_entry(), committed.into_entry());
+            Some(DurableState { term, voted_for, accepted, committed, ..DurableState::default() })
+        }
     };
 }
 
-define_stored_types! {
-    workloads: WorkloadRole => Workload,
-    nodes: NodeId => NodeRecord,
-    chains: ChainId => Chain,
-    statuses: ChainId => ChainStatus,
-    backups: NodeId => ShardSet,
-    plans: u64 => PlanRecord,
-    policy: () => PolicyState,
-    summary: () => Summary,
+/// A module for a format that has the tables of version 1 and then `$added`.
+macro_rules! define_format {
+    ($module:ident { $($added:tt)* }) => {
+        pub mod $module {
+            use super::*;
+
+            define_stored_types! {
+                workloads: WorkloadRole => Workload,
+                nodes: NodeId => NodeRecord,
+                chains: ChainId => Chain,
+                statuses: ChainId => ChainStatus,
+                backups: NodeId => ShardSet,
+                plans: u64 => PlanRecord,
+                policy: () => PolicyState,
+                summary: () => Summary,
+                $($added)*
+            }
+        }
+    };
 }
 
-/// Returns `None` if `bytes` are corrupt.
-pub fn decode_record(bytes: &[u8]) -> Option<DurableState> {
-    let (term, voted_for, committed, delta): (_, _, StoredState, Option<StoredDelta>) =
-        postcard::from_bytes(bytes).ok()?;
-    let accepted = match delta {
-        Some(delta) => committed.clone().apply_delta(delta)?,
-        None => committed.clone(),
-    };
-    Some(DurableState { term, voted_for, accepted: accepted.into_entry(), committed: committed.into_entry() })
-}
+define_format!(version_1 {});
+define_format!(version_2 {
+    keys: KeyId => KeyRecord,
+    cache_generation: () => u64,
+    failed_paths: () => Vec<(NodeId, NodeId)>,
+});
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{version_1::decode_record, *};
 
     #[test]
     fn uncommitted_entry_is_migrated_and_its_checksum_verified() {

@@ -1,0 +1,161 @@
+//! Keeps the changes of a history that another one replaces.
+//!
+//! A recovery, or a sole voter that starts alone from an old disk, can fork the history. Every node adopts the state
+//! with the highest version. Members, keys, removals and revocations only accumulate within one history, so any that
+//! the adopted state lacks are from another. The node stores them with that state, enforces them, and sends them to the
+//! leader until a committed state has them. Plans and the workload cannot be merged, and are recorded as discarded.
+
+use crate::{
+    DiscardedHistory, NodeRecord,
+    access::{AccessChange, get_cache_generation, may_have_removed_keys},
+    state::{State, WorkloadRole},
+};
+use layerpool_transport::ClusterSecret;
+use layerpool_types::{KeyId, KeyRecord, NodeId};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// What this node has known as committed, and its committed state lacks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UnmergedChanges {
+    nodes: BTreeMap<NodeId, Arc<NodeRecord>>,
+    keys: BTreeMap<KeyId, Arc<KeyRecord>>,
+    cache_generation: Option<u64>,
+    replaced_secrets: BTreeSet<ClusterSecret>,
+    /// The secret that replaced the one of the removed `nodes`.
+    rotated_secret: Option<ClusterSecret>,
+    /// Descriptions, by the newest epoch of each history.
+    discarded_histories: BTreeMap<u64, String>,
+}
+
+impl UnmergedChanges {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn removes_node(&self, node: &NodeId) -> bool {
+        self.nodes.get(node).is_some_and(|record| record.is_removed)
+    }
+
+    /// Adds what `replaced` has and `adopted` lacks.
+    pub fn collect_changes(&mut self, replaced: &State, adopted: &State) {
+        for (id, record) in replaced.nodes.iter_rows().filter(|(id, record)| lacks_node(adopted, id, record)) {
+            if !self.removes_node(&id) {
+                self.nodes.insert(id, record.clone());
+            }
+        }
+        for (id, record) in replaced.keys.iter_rows().filter(|(id, record)| lacks_key(adopted, id, record)) {
+            if self.keys.get(&id).is_none_or(|known| !known.is_revoked) {
+                self.keys.insert(id, record.clone());
+            }
+        }
+        let generation = Some(get_cache_generation(replaced)).filter(|own| *own > get_cache_generation(adopted));
+        self.cache_generation = self.cache_generation.max(generation);
+        self.replaced_secrets.extend(replaced.replaced_secrets.iter_rows().map(|(secret, _)| secret));
+        if let Some(secret) = replaced.header.rotated_secret.filter(|secret| lacks_secret(adopted, secret)) {
+            self.replaced_secrets.insert(secret);
+            self.rotated_secret = Some(secret);
+        }
+        self.discarded_histories.extend(describe_discarded_plans(replaced, adopted));
+    }
+
+    /// Drops what the committed state `adopted` has.
+    pub fn drop_merged_changes(&mut self, adopted: &State) {
+        self.nodes.retain(|id, record| lacks_node(adopted, id, record));
+        self.keys.retain(|id, record| lacks_key(adopted, id, record));
+        self.cache_generation.take_if(|generation| *generation <= get_cache_generation(adopted));
+        self.replaced_secrets.retain(|secret| lacks_secret(adopted, secret));
+        self.rotated_secret.take_if(|_| self.nodes.values().all(|record| !record.is_removed));
+        self.discarded_histories.retain(|epoch, _| adopted.discarded_histories.get_row(epoch).is_none());
+    }
+
+    /// `secret` is the one with which this node joined. The state holds only the secrets that rotations produce.
+    pub fn add_join_secret(&mut self, secret: ClusterSecret, committed: &State) {
+        if committed.header.rotated_secret.is_some() && lacks_secret(committed, &secret) {
+            self.replaced_secrets.insert(secret);
+        }
+    }
+
+    /// Applies every change but the removal of a voter, which must be replaced first. `draw_secret` is given the
+    /// discarded history's secret, and returns the one that replaces the secret of a removed node.
+    pub fn apply_to_state(
+        &self,
+        state: &mut State,
+        unix_seconds: u64,
+        draw_secret: impl FnOnce(ClusterSecret) -> ClusterSecret,
+    ) {
+        let mut has_removed_node = false;
+        for (id, record) in &self.nodes {
+            if lacks_node(state, id, record) && !(record.is_removed && state.header.voters.contains_node(id)) {
+                state.nodes.insert_row(*id, record.clone());
+                state.backups.remove_row(id);
+                has_removed_node |= record.is_removed;
+            }
+        }
+        for secret in &self.replaced_secrets {
+            if lacks_secret(state, secret) {
+                state.replaced_secrets.insert_row(*secret, ());
+            }
+        }
+        if let Some(secret) = self.rotated_secret.filter(|_| has_removed_node) {
+            state.rotate_secret(draw_secret(secret));
+        }
+        let keys: Vec<_> = self.keys.iter().filter(|(id, record)| lacks_key(state, id, record)).collect();
+        keys.iter().for_each(|(id, record)| state.keys.insert_row(**id, Arc::clone(record)));
+        let revoked_ids = keys.iter().filter(|(_, record)| record.is_revoked).map(|(id, _)| **id);
+        AccessChange::RevokeKeys(revoked_ids.collect()).apply_to_state(state);
+        if let Some(generation) = self.cache_generation {
+            AccessChange::RaiseCacheGeneration(generation).apply_to_state(state);
+        }
+        for (&epoch, description) in &self.discarded_histories {
+            if state.discarded_histories.get_row(&epoch).is_none() {
+                let history = DiscardedHistory { unix_seconds, description: description.clone() };
+                state.discarded_histories.insert_row(epoch, history);
+                state.header.epoch = state.header.epoch.max(epoch);
+            }
+        }
+    }
+}
+
+fn lacks_node(state: &State, id: &NodeId, record: &NodeRecord) -> bool {
+    state.nodes.get_row(id).is_none_or(|own| record.is_removed && !own.is_removed)
+}
+
+/// An absent key that may have been revoked and then removed must not return.
+fn lacks_key(state: &State, id: &KeyId, record: &KeyRecord) -> bool {
+    match state.keys.get_row(id) {
+        Some(own) => record.is_revoked && !own.is_revoked,
+        None => !may_have_removed_keys(state),
+    }
+}
+
+fn lacks_secret(state: &State, secret: &ClusterSecret) -> bool {
+    state.header.rotated_secret != Some(*secret) && state.replaced_secrets.get_row(secret).is_none()
+}
+
+/// Returns the newest plan of `replaced` that `adopted` lacks, and a description of all such plans.
+fn describe_discarded_plans(replaced: &State, adopted: &State) -> Option<(u64, String)> {
+    // Older plans have expired from the state.
+    let oldest_epoch = adopted.plans.iter_rows().next().map_or(0, |(epoch, _)| epoch);
+    let mut epochs = (replaced.plans.iter_rows())
+        .filter(|(epoch, plan)| *epoch >= oldest_epoch && adopted.plans.get_row(epoch) != Some(plan))
+        .map(|(epoch, _)| epoch);
+    let first_epoch = epochs.next()?;
+    let (last_epoch, mut description) = match epochs.next_back() {
+        Some(last_epoch) => (last_epoch, format!("plans {first_epoch} to {last_epoch}")),
+        None => (first_epoch, format!("plan {first_epoch}")),
+    };
+    let get_request = |state: &State| {
+        let workload = state.workloads.get_row(&WorkloadRole::Requested)?;
+        Some((workload.model, workload.profile.name.clone(), workload.session_count, workload.context_tokens))
+    };
+    if let Some((_, name, session_count, context_tokens)) =
+        get_request(replaced).filter(|request| Some(request) != get_request(adopted).as_ref())
+    {
+        description += &format!(" and the request for {name} with {session_count} sessions of {context_tokens} tokens");
+    }
+    Some((last_epoch, description))
+}

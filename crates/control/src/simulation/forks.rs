@@ -1,0 +1,177 @@
+//! Histories that a recovery or an old disk forks, and their merge. The checker refuses an epoch with two plans.
+
+use super::{
+    machine::{WIRED_LINK, get_machine_index},
+    world::World,
+};
+use crate::{ControlView, access::AccessChange, commands::Request};
+use layerpool_types::{KeyId, KeyKind, KeyRecord};
+
+const START_UNIX_SECONDS: u64 = 1_800_000_000;
+
+fn start_cluster(seed: u64, machine_count: usize) -> World {
+    let mut world = World::start_serving(seed, &vec![(12, WIRED_LINK); machine_count], true);
+    (0..machine_count).for_each(|index| world.install_model_files(index));
+    world.unix_seconds = START_UNIX_SECONDS;
+    world
+}
+
+fn create_key(world: &mut World, index: usize, name: &str) {
+    let record =
+        KeyRecord { kind: KeyKind::Personal { name: name.into() }, created_unix_seconds: 0, is_revoked: false };
+    world.run_request(index, Request::ChangeAccess(AccessChange::StoreKey(KeyId::hash_key(name), record))).unwrap();
+}
+
+fn revoke_key(world: &mut World, index: usize, name: &str) {
+    world.run_request(index, Request::ChangeAccess(AccessChange::RevokeKeys(vec![KeyId::hash_key(name)]))).unwrap();
+}
+
+fn accepts_key(view: &ControlView, name: &str) -> bool {
+    view.access.keys.get(&KeyId::hash_key(name)).is_some_and(|record| !record.is_revoked)
+}
+
+fn get_view(world: &World, index: usize) -> &ControlView {
+    &world.machines[index].get_running_process().unwrap().view
+}
+
+/// Has machine `index` commit and activate a plan for model `model_index`.
+fn change_model(world: &mut World, index: usize, model_index: u8) {
+    let epoch = get_view(world, index).active_epoch;
+    world.set_model(index, model_index);
+    world.wait_until(200, |world| get_view(world, index).active_epoch > epoch);
+}
+
+fn isolate_machines(world: &mut World, side: &[usize]) {
+    let others = (0..world.machines.len()).filter(|index| !side.contains(index));
+    world.blocked_pairs =
+        others.flat_map(|other| side.iter().flat_map(move |&own| [(own, other), (other, own)])).collect();
+}
+
+fn recover_quorum(world: &mut World, index: usize) {
+    world.wait_until(20, |world| get_view(world, index).explanation.contains("layerpool recover"));
+    world.run_request(index, Request::Recover).unwrap();
+}
+
+#[test]
+fn changes_behind_a_partition_survive_a_recovery_and_restarts() {
+    for seed in 0..8 {
+        let mut world = start_cluster(seed, 7);
+        let others: Vec<usize> = (0..7).filter(|index| !world.list_voter_machines().contains(index)).collect();
+        let (voter, recovered, expelled) = (*world.list_voter_machines().first().unwrap(), others[0], others[1]);
+        let expelled_id = world.machines[expelled].id;
+        create_key(&mut world, voter, "alice");
+        world.run_seconds(2);
+        isolate_machines(&mut world, &[recovered]);
+        recover_quorum(&mut world, recovered);
+        create_key(&mut world, voter, "bob");
+        revoke_key(&mut world, voter, "alice");
+        world.run_request(voter, Request::RemoveNode(expelled_id)).unwrap();
+        world.kill_processes([expelled]);
+        change_model(&mut world, voter, 1);
+
+        // The new leader's disk is full, so the others restart before it can commit their changes.
+        world.machines[recovered].is_disk_full = true;
+        world.blocked_pairs.clear();
+        let keeps_changes = |world: &World| {
+            let view = get_view(world, voter);
+            !accepts_key(view, "alice") && accepts_key(view, "bob") && view.nodes[&expelled_id].is_removed
+        };
+        let has_adopted = |world: &World| world.list_views().all(|view| view.voters == [world.machines[recovered].id]);
+        world.wait_until(10, |world| has_adopted(world) || !keeps_changes(world));
+        world.assert_throughout(1, keeps_changes);
+        (0..7).filter(|index| !others.contains(index)).for_each(|index| world.start_process(index));
+        world.machines[recovered].is_disk_full = false;
+        world.assert_throughout(20, keeps_changes);
+
+        let state = &world.checker.newest;
+        assert!(state.is_removed(&expelled_id) && state.header.rotated_secret.is_some());
+        assert!(world.list_views().all(|view| !accepts_key(view, "alice") && accepts_key(view, "bob")));
+        let description = &get_view(&world, recovered).discarded_histories.last().unwrap().description;
+        assert!(description.contains("plan") && description.contains("model-1"), "{description}");
+        assert!(world.machines.iter().all(|machine| machine.disks.last().unwrap().unmerged.is_empty()));
+    }
+}
+
+#[test]
+fn merge_removes_a_voter_of_the_surviving_history() {
+    let mut world = start_cluster(1, 7);
+    let others: Vec<usize> = (0..7).filter(|index| !world.list_voter_machines().contains(index)).collect();
+    let (voter, recovered_id) = (*world.list_voter_machines().first().unwrap(), world.machines[others[0]].id);
+    isolate_machines(&mut world, &others);
+    recover_quorum(&mut world, others[0]);
+    world.run_request(voter, Request::RemoveNode(recovered_id)).unwrap();
+    world.blocked_pairs.clear();
+    world.wait_until(60, |world| world.checker.newest.is_removed(&recovered_id));
+    assert!(world.checker.newest.version.generation > 0);
+}
+
+#[test]
+fn sole_voter_on_an_old_disk_repeats_no_epoch_and_loses_no_key() {
+    // Each of the two histories is the longer one in some seeds.
+    for seed in 0..8 {
+        let mut world = start_cluster(seed, 2);
+        let voter = get_machine_index(world.checker.newest.header.leader.unwrap());
+        create_key(&mut world, voter, "alice");
+        world.run_seconds(1);
+        let disk_count = world.machines[voter].disks.len();
+        change_model(&mut world, voter, 1);
+        revoke_key(&mut world, voter, "alice");
+        (0..=seed * 2).for_each(|index| create_key(&mut world, voter, &format!("first-{index}")));
+        world.run_seconds(2);
+        world.kill_processes(0..2);
+
+        world.machines[voter].disks.truncate(disk_count);
+        world.checker.expects_fork = true;
+        world.start_process(voter);
+        world.wait_until(10, |world| get_view(world, voter).leader.is_some());
+        change_model(&mut world, voter, 1);
+        create_key(&mut world, voter, "second");
+        world.start_process(1 - voter);
+        let is_merged = |view: &ControlView| {
+            ["first-0", "second", "alice"].map(|name| accepts_key(view, name)) == [true, true, false]
+                && view.discarded_histories.len() == 1
+        };
+        world.wait_until(30, |world| world.list_views().all(is_merged));
+    }
+}
+
+#[test]
+fn later_of_two_recoveries_wins_and_repeats_no_epoch() {
+    for seed in 0..8 {
+        let mut world = start_cluster(seed, 3);
+        let mut epochs = Vec::new();
+        for index in [1, 2] {
+            world.kill_processes(0..3);
+            world.unix_seconds += 60;
+            world.start_process(index);
+            recover_quorum(&mut world, index);
+            change_model(&mut world, index, 1);
+            epochs.push(get_view(&world, index).active_epoch);
+        }
+        assert!(epochs[0] < epochs[1], "{epochs:?}");
+        world.start_process(1);
+        world.wait_until(20, |world| world.list_views().all(|view| view.active_epoch >= epochs[1]));
+    }
+}
+
+#[test]
+fn node_that_only_lags_merges_nothing() {
+    let mut world = start_cluster(2, 4);
+    let absent = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
+    let present = (absent + 1) % 4;
+    create_key(&mut world, present, "alice");
+    world.run_seconds(2);
+    world.kill_processes([absent]);
+    change_model(&mut world, present, 1);
+    // The state forgets the revocation of the first key.
+    revoke_key(&mut world, present, "alice");
+    for batch in 0..5 {
+        let records = (0..250).map(|index| format!("{batch}-{index}"));
+        let ids: Vec<KeyId> = records.map(|name| KeyId::hash_key(&name)).collect();
+        world.run_request(present, Request::ChangeAccess(AccessChange::RevokeKeys(ids))).unwrap();
+    }
+    assert!(world.checker.newest.keys.get_row(&KeyId::hash_key("alice")).is_none());
+    world.start_process(absent);
+    world.run_seconds(10);
+    assert!(world.list_views().all(|view| !accepts_key(view, "alice") && view.discarded_histories.is_empty()));
+}

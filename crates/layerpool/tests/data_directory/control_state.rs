@@ -1,0 +1,148 @@
+//! A `control.redb` that is of the second release, of another cluster, missing or old.
+
+use super::{TIMEOUT, prepare_cluster};
+use anyhow::{Result, ensure};
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Endpoint, Isolation, Node, Testbed,
+    load::{ChatClient, create_single_turn_request},
+    run_to_completion, wait_until,
+};
+use layerpool_transport::{ClusterCredentials, JoinCode};
+use std::{fs, path::Path, process::Command};
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-2");
+
+fn read_fixture(name: &str) -> Result<String> {
+    Ok(fs::read_to_string(Path::new(FIXTURE_DIRECTORY).join(name))?.trim().to_owned())
+}
+
+/// Only the creator is started, and it serves.
+async fn start_creator(node_count: usize) -> Result<Cluster> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 256);
+    let testbed = Testbed::create_uniform(node_count, "200 MB", Isolation::Loopback)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..node_count)?;
+    cluster.start_creator().await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    Ok(cluster)
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    fs::create_dir_all(destination)?;
+    run_to_completion(Command::new("cp").arg("-R").arg(source.join(".")).arg(destination)).map(drop)
+}
+
+async fn check_key(node: &Node, key: &str) -> Result<()> {
+    let endpoint = Endpoint { api_key: Some(key.trim().to_owned()), ..node.endpoint.clone() };
+    ChatClient::new(&endpoint, TIMEOUT).complete_request(create_single_turn_request(20, 4, 1)).await.map(drop)
+}
+
+fn get_credentials(node: &Node) -> Result<ClusterCredentials> {
+    Ok(node.run_cli(&["invite"])?.parse::<JoinCode>()?.credentials)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn plan_keys_and_removal_of_version_2_survive_the_migration() -> Result<()> {
+    let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
+    // The second start reads what the first one has migrated.
+    for _ in 0..2 {
+        cluster.start_remaining_nodes()?;
+        let status = cluster.wait_until_serving(TIMEOUT).await?;
+        assert_eq!((status.epoch, status.members.len()), (1, 1));
+        let node = &mut cluster.nodes[0];
+        check_key(node, &read_fixture("valid-key")?).await?;
+        let error = check_key(node, &read_fixture("revoked-key")?).await.unwrap_err();
+        assert!(format!("{error:#}").contains("revoked"), "{error:#}");
+        assert_eq!(get_credentials(node)?, read_fixture("join-code")?.parse::<JoinCode>()?.credentials);
+        node.kill_process();
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn joiner_with_the_state_of_another_cluster_changes_nothing() -> Result<()> {
+    let mut cluster = start_creator(2).await?;
+    let directory = cluster.nodes[1].data_directory.clone();
+    copy_directory(&Path::new(FIXTURE_DIRECTORY).join("data"), &directory)?;
+    ["cluster", "settings.json"].iter().try_for_each(|name| fs::remove_file(directory.join(name)))?;
+    cluster.start_remaining_nodes()?;
+    assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.voters, ["node-0"]);
+    for node in &cluster.nodes {
+        assert!(!node.run_cli(&["keys", "list"])?.contains("alice"));
+    }
+    let is_renamed = |entry: fs::DirEntry| entry.file_name().to_string_lossy().starts_with("control.foreign-");
+    assert!(directory.read_dir()?.flatten().any(is_renamed));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn creator_that_has_lost_its_state_waits_for_the_members() -> Result<()> {
+    let mut cluster = start_creator(2).await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let key = cluster.nodes[1].run_cli(&["keys", "create", "alice"])?;
+    cluster.nodes[1].pause_process()?;
+    cluster.nodes[0].kill_process();
+    let directory = cluster.nodes[0].data_directory.clone();
+    ["control.redb", "peers"].iter().try_for_each(|name| fs::remove_file(directory.join(name)))?;
+    // The second start has a list of peers again, which names no other node.
+    for _ in 0..2 {
+        cluster.nodes[0].kill_process();
+        cluster.nodes[0].start_process()?;
+        let status = cluster.wait_for_status("the creator runs", TIMEOUT, |_| directory.join("peers").exists()).await?;
+        assert!(status.voters.is_empty(), "{}", status.describe_state());
+    }
+    cluster.nodes[1].resume_process()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    check_key(&cluster.nodes[0], &key).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_member_that_has_lost_its_state_serves_under_a_new_epoch() -> Result<()> {
+    let mut cluster = start_creator(1).await?;
+    let directory = cluster.nodes[0].data_directory.clone();
+    cluster.wait_for_status("the peers are stored", TIMEOUT, |_| directory.join("peers").exists()).await?;
+    cluster.nodes[0].kill_process();
+    fs::remove_file(directory.join("control.redb"))?;
+    cluster.start_remaining_nodes()?;
+    assert!(cluster.wait_until_serving(TIMEOUT).await?.epoch > 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disk_from_before_a_removal_rejoins_the_newer_members() -> Result<()> {
+    let mut cluster = start_creator(3).await?;
+    let key = cluster.nodes[0].run_cli(&["keys", "create", "alice"])?;
+    let (directory, backup) = (cluster.nodes[0].data_directory.clone(), cluster.nodes[0].host_directory.join("backup"));
+    cluster.nodes[0].kill_process();
+    copy_directory(&directory, &backup)?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_for_status("all three nodes vote", TIMEOUT, |status| status.voters.len() == 3).await?;
+    cluster.nodes[1].run_cli(&["keys", "revoke", "alice"])?;
+    cluster.nodes[1].run_cli(&["remove", "--force", "node-2"])?;
+    let has_learned = async || {
+        ensure!(cluster.nodes[2].endpoint.fetch_status().await?.explanation.contains("was removed"));
+        Ok(())
+    };
+    wait_until("the removed node knows of its removal", TIMEOUT, has_learned).await?;
+    let error = cluster.nodes[2].run_cli(&["approve", "12345678"]).unwrap_err().to_string();
+    assert!(error.contains("was removed"), "{error}");
+    let credentials = get_credentials(&cluster.nodes[1])?;
+    let is_stored = async || {
+        ensure!(ClusterCredentials::load_from_directory(&cluster.nodes[1].data_directory)? == Some(credentials));
+        Ok(())
+    };
+    wait_until("the new secret is stored beside the state", TIMEOUT, is_stored).await?;
+
+    [0, 2].into_iter().for_each(|index| cluster.nodes[index].kill_process());
+    fs::remove_dir_all(&directory)?;
+    copy_directory(&backup, &directory)?;
+    cluster.nodes[0].start_process()?;
+    let has_rejoined = async || {
+        ensure!(get_credentials(&cluster.nodes[0])? == credentials, "it has the replaced secret");
+        Ok(())
+    };
+    wait_until("the restored node has the current state", TIMEOUT, has_rejoined).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    assert!(check_key(&cluster.nodes[0], &key).await.is_err());
+    Ok(())
+}
