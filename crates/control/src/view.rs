@@ -62,6 +62,11 @@ impl ControlView {
         self.workload.iter().chain(&self.requested_workload).find(|workload| workload.model == model)
     }
 
+    pub fn count_serving_slots(&self) -> u32 {
+        let chains = self.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
+        chains.map(|chain| chain.chain.slot_count).sum()
+    }
+
     pub fn get_request(&self) -> WorkloadRequest {
         WorkloadRequest { revision: self.request_revision, workload: self.requested_workload.clone() }
     }
@@ -201,7 +206,7 @@ pub(crate) fn build_view(
     };
     let (condition, activity) = describe_activity(&view, state, members);
     let lacks_slots = condition == ClusterCondition::Serving
-        && view.workload.as_ref().is_some_and(|workload| count_serving_slots(&view) < workload.session_count)
+        && view.workload.as_ref().is_some_and(|workload| view.count_serving_slots() < workload.session_count)
         && view.chains.iter().all(|chain| chain.phase != ChainPhase::Pending);
     let problem = match leader {
         Some(_) if summary.awaited_nodes.is_empty() && summary.problem.is_empty() && lacks_slots => {
@@ -233,13 +238,8 @@ pub(crate) fn build_view(
     view
 }
 
-fn count_serving_slots(view: &ControlView) -> u32 {
-    let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
-    chains.map(|chain| chain.chain.slot_count).sum()
-}
-
 fn describe_activity(view: &ControlView, state: &State, members: &Members) -> (ClusterCondition, String) {
-    let slot_count = count_serving_slots(view);
+    let slot_count = view.count_serving_slots();
     let pending_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Pending);
     let pending_epoch = pending_chains.map(|chain| chain.id.epoch).max();
     let has_served = view.active_epoch > 0;

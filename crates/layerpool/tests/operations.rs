@@ -1,6 +1,11 @@
 //! What owners do to a running cluster, through the command line: pause, drain, leave, remove, change the model.
 #![cfg(target_os = "linux")]
 
+#[path = "operations/model_changes.rs"]
+mod model_changes;
+#[path = "operations/owner_commands.rs"]
+mod owner_commands;
+
 use anyhow::{Context, Result, ensure};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Node, Reference, Testbed,

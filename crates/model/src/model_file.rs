@@ -90,17 +90,20 @@ impl ModelFile {
         let compute = || compute_manifest(&self.shards, known_hashes, progress);
         let Some(path) = &self.manifest_path else { return compute() };
         // The cache key omits the metadata's extension, so that a new field does not rehash the weights.
-        let replace_metadata = |mut manifest: Manifest| {
-            let metadata_shard = [(ShardKey::Metadata, self.shards[&ShardKey::Metadata].clone())].into();
-            manifest.shards.splice(..1, compute_manifest(&metadata_shard, known_hashes, &|_| {})?.shards);
-            Ok(manifest)
-        };
         let change_times = Vec::from_iter(self.file_versions.iter().map(|version| version.change_time.clone()));
         // With `known_hashes`, samples would come from a hub, whose checksums are part of `path`.
         let is_plausible = |manifest: &Manifest| {
-            Ok(!known_hashes.is_empty() || self.matches_manifest(&replace_metadata(manifest.clone())?)?)
+            Ok(!known_hashes.is_empty() || self.matches_manifest(&self.replace_metadata_shard(manifest.clone())?)?)
         };
-        replace_metadata(read_or_compute_manifest(path, &change_times, is_plausible, compute)?)
+        self.replace_metadata_shard(read_or_compute_manifest(path, &change_times, is_plausible, compute)?)
+    }
+
+    /// Gives `manifest` this model's metadata, and leaves its weights.
+    pub fn replace_metadata_shard(&self, mut manifest: Manifest) -> Result<Manifest> {
+        let metadata_shard = [(ShardKey::Metadata, self.shards[&ShardKey::Metadata].clone())].into();
+        manifest.shards.retain(|shard| shard.key != ShardKey::Metadata);
+        manifest.shards.splice(..0, compute_manifest(&metadata_shard, &KnownHashes::new(), &|_| {})?.shards);
+        Ok(manifest)
     }
 
     /// Whether `manifest` has this model's shard sizes, its metadata and the middle chunk of each tensor. That reads

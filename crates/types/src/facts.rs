@@ -16,6 +16,8 @@ pub struct NodeFacts {
     pub cpu_share_percent: Option<u8>,
     pub availability: Availability,
     pub model_preparation: Option<ModelPreparation>,
+    /// This node will request a model if the cluster has none, so other members do not request their copies.
+    pub has_model_request: bool,
     /// An active chain has a stage on this node that is not in memory. The committed state shows that only after a
     /// delay, and not at all without a leader.
     pub has_unloaded_stage: bool,

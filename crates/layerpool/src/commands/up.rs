@@ -11,7 +11,7 @@ use crate::node::{
     Node,
     data_directory::{DataDirectory, ModelRequest, Settings},
     defaults::{DEFAULT_SESSION_COUNT, check_memory_budget},
-    source::format_absolute_source,
+    source::{StartRequest, format_absolute_source},
 };
 use anyhow::{Context, ensure};
 use clap::{ArgAction, builder::BoolishValueParser};
@@ -19,7 +19,7 @@ use layerpool_engine::Isa;
 use layerpool_model::ModelSource;
 use layerpool_planner::ForcedStage;
 use layerpool_transport::{ClusterCredentials, JoinCode};
-use layerpool_types::parse_budget;
+use layerpool_types::{format_size, parse_budget};
 use std::{net::SocketAddr, path::PathBuf};
 
 /// Network tasks need little CPU time. A second thread keeps heartbeats going while the first encrypts shards.
@@ -28,7 +28,7 @@ const MAX_NAME_BYTES: usize = 63;
 
 #[derive(clap::Args)]
 pub struct UpOptions {
-    /// The model to serve: a GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
+    /// The model to serve, or with --join a copy of it: a GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
     #[arg(long, value_name = "SOURCE")]
     model: Option<ModelSource>,
     /// The number of concurrent chats [default: 6]
@@ -105,13 +105,14 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
         "this machine has left its cluster; delete {} to join one again",
         directory.get_path().display()
     );
-    let request = request.filter(|request| Some(request) != directory.get_settings().replaced_model.as_ref());
-    if let Some(request) = request.as_ref().filter(|&request| Some(request) != directory.get_settings().model.as_ref())
-    {
+    let settings = directory.get_settings();
+    let last_request = settings.replaced_model.as_ref().or(settings.model.as_ref());
+    let request = request.filter(|request| Some(request) != last_request);
+    if let Some(request) = &request {
         request.inspect_source().with_context(|| format!("cannot serve {}", request.source))?;
     }
     directory.update_settings(|settings| {
-        settings.memory_bytes = memory_bytes.or(settings.memory_bytes);
+        apply_memory_option(settings, memory_bytes);
         settings.disk_bytes = disk_bytes.or(settings.disk_bytes);
         options.node.override_settings(settings);
     })?;
@@ -119,6 +120,8 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
     let result = runtime.block_on(async {
         let credentials = establish_cluster(&directory, &options, join_code, &request).await?;
+        let is_copy = !options.join.is_empty() || !directory.get_settings().is_creator;
+        let request = request.map(|request| StartRequest { request, session_count: options.sessions, is_copy });
         run_node(directory, credentials, options.node.compute.get_isa(), request).await
     });
     // A download or a hash may still be running.
@@ -183,7 +186,7 @@ async fn run_node(
     directory: DataDirectory,
     credentials: ClusterCredentials,
     isa: Isa,
-    request: Option<ModelRequest>,
+    request: Option<StartRequest>,
 ) -> anyhow::Result<()> {
     let settings = directory.get_settings();
     let api_listen = settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?;
@@ -236,6 +239,17 @@ impl NodeOptions {
         settings.is_discovery_disabled = self.no_discovery || (settings.is_discovery_disabled && !self.discovery);
         settings.is_speculation_disabled =
             self.speculation.map_or(settings.is_speculation_disabled, |is_enabled| !is_enabled);
+    }
+}
+
+/// An unchanged `--memory` does not undo a later `layerpool memory`.
+fn apply_memory_option(settings: &mut Settings, memory_bytes: Option<u64>) {
+    let Some(option_bytes) = memory_bytes else { return };
+    if !settings.is_memory_replaced || settings.replaced_memory_bytes != memory_bytes {
+        (settings.memory_bytes, settings.is_memory_replaced) = (memory_bytes, false);
+    } else if let Some(limit_bytes) = settings.memory_bytes.filter(|&bytes| bytes != option_bytes) {
+        let (limit, option) = (format_size(limit_bytes), format_size(option_bytes));
+        tracing::warn!("the memory limit stays {limit}, since `layerpool memory` has replaced --memory {option}");
     }
 }
 

@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use layerpool_planner::ForcedStage;
 use layerpool_platform::{open_reserved_file, write_reserved_file};
-use layerpool_types::KeyId;
+use layerpool_types::{ContentHash, KeyId};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
@@ -21,6 +21,9 @@ const SETTINGS_FILE_NAME: &str = "settings.json";
 pub struct Settings {
     pub name: Option<String>,
     pub memory_bytes: Option<u64>,
+    /// `layerpool memory` has set `memory_bytes`, in place of the `--memory` in `replaced_memory_bytes`.
+    pub is_memory_replaced: bool,
+    pub replaced_memory_bytes: Option<u64>,
     pub disk_bytes: Option<u64>,
     pub thread_count: Option<usize>,
     pub listen: Option<SocketAddr>,
@@ -32,11 +35,17 @@ pub struct Settings {
     pub is_speculation_disabled: bool,
     /// The node that created the cluster, which matters only until the first state is committed.
     pub is_creator: bool,
-    /// The latest model that was requested through this node, which keeps serving its shards from that source.
+    /// The latest model that took effect through this node, which keeps serving its shards from that source.
     pub model: Option<ModelRequest>,
-    /// The request of `layerpool up` that `layerpool model set` replaced. Repeating that command does not undo the change.
+    /// `model` only supplies shards, and never changes the cluster's model.
+    pub is_model_copy: bool,
+    /// The hashes that the source of `model` has had since the cluster last agreed with it.
+    pub source_models: Vec<ContentHash>,
+    /// Sources that were requested through this node, oldest first. Each replaces `model` once it is served.
+    pub pending_sources: Vec<(ModelRequest, ContentHash)>,
+    /// The last request of `layerpool up`, if that is not `model`. Repeating the command does not undo a later change.
     pub replaced_model: Option<ModelRequest>,
-    /// The hash of the source of `model` has changed, and the cluster has not yet been asked to follow.
+    /// Set by a release that stored no `source_models`: the source has changed, and the cluster has yet to follow.
     pub has_changed_source: bool,
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,

@@ -107,6 +107,7 @@ impl Node {
             cpu_share_percent: None,
             availability: Availability::Available,
             model_preparation: None,
+            has_model_request: settings.model.is_some() && !settings.is_model_copy,
             has_unloaded_stage: true,
             holdings: store.watch_holdings().borrow().durable.clone(),
             ..NodeFacts::default()

@@ -1,6 +1,7 @@
 //! The owner comes first: pauses, the memory limit, the power source and memory pressure decide what the node offers.
 
 use super::{context::NodeContext, data_directory::Settings, ledger::MemoryLedger};
+use anyhow::ensure;
 use layerpool_api::get_unix_seconds;
 use layerpool_platform::{IdleSleepBlock, MemoryPressureMonitor};
 use layerpool_types::{Availability, ChainPhase, format_size};
@@ -24,6 +25,10 @@ pub struct Limits {
 #[derive(Default)]
 struct Conditions {
     is_draining: bool,
+    /// The running handover, which any later pause, handover or resume cancels.
+    handover_id: Option<u64>,
+    handover_count: u64,
+    resume_count: u64,
     is_on_battery: bool,
     has_memory_pressure: bool,
 }
@@ -33,7 +38,7 @@ impl Conditions {
         match () {
             () if is_paused => Availability::Paused,
             () if self.has_memory_pressure => Availability::MemoryPressure,
-            () if self.is_draining => Availability::Draining,
+            () if self.is_draining || self.handover_id.is_some() => Availability::Draining,
             () if self.is_on_battery => Availability::OnBattery,
             () => Availability::Available,
         }
@@ -62,12 +67,34 @@ impl OwnerControls {
         self.limits.subscribe()
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.conditions.lock().is_draining
+    /// Returns a function that tells whether a resume has cancelled this drain.
+    pub fn start_drain(&self) -> impl Fn() -> bool {
+        let resume_count = self.update_conditions(|conditions| {
+            conditions.is_draining = true;
+            conditions.resume_count
+        });
+        move || self.conditions.lock().resume_count != resume_count
     }
 
-    pub fn set_draining(&self, is_draining: bool) {
-        self.update_conditions(|conditions| conditions.is_draining = is_draining);
+    /// Drains this node until `finish_handover`, and returns the id to pass to that.
+    pub fn start_handover(&self) -> u64 {
+        self.update_conditions(|conditions| {
+            conditions.handover_count += 1;
+            *conditions.handover_id.insert(conditions.handover_count)
+        })
+    }
+
+    pub fn is_handover_cancelled(&self, id: u64) -> bool {
+        self.conditions.lock().handover_id != Some(id)
+    }
+
+    pub fn cancel_handover(&self, id: u64) {
+        self.update_conditions(|conditions| conditions.handover_id.take_if(|current| *current == id));
+    }
+
+    /// Pauses, unless a later command has cancelled the handover `id`.
+    pub async fn finish_handover(&self, id: u64, duration_seconds: Option<u64>) -> anyhow::Result<String> {
+        self.apply_pause(Some(id), duration_seconds).await
     }
 
     async fn publish_limits(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
@@ -82,13 +109,14 @@ impl OwnerControls {
     }
 
     /// The only writer of `Limits::availability`.
-    fn update_conditions(&self, update: impl FnOnce(&mut Conditions)) {
+    fn update_conditions<T>(&self, update: impl FnOnce(&mut Conditions) -> T) -> T {
         let mut conditions = self.conditions.lock();
-        update(&mut conditions);
+        let result = update(&mut conditions);
         let pause_end = self.context.data_directory.get_settings().pause_end_unix_seconds;
         let availability = conditions.select_availability(pause_end.is_some_and(|end| get_unix_seconds() < end));
         self.limits
             .send_if_modified(|limits| std::mem::replace(&mut limits.availability, availability) != availability);
+        result
     }
 
     /// Samples the machine, ends a pause when it is due, and keeps a chain member or source on mains power awake.
@@ -132,11 +160,21 @@ impl OwnerControls {
 
     /// The pause outlasts a restart, and its time runs on while the machine sleeps.
     pub async fn pause_node(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
+        self.apply_pause(None, duration_seconds).await
+    }
+
+    async fn apply_pause(&self, handover_id: Option<u64>, duration_seconds: Option<u64>) -> anyhow::Result<String> {
         let end = duration_seconds.map_or(u64::MAX, |seconds| seconds.saturating_add(get_unix_seconds() + 1));
         let mut charged_bytes = self.ledger.watch_charged_bytes();
         let size = format_size(*charged_bytes.borrow());
-        let warning = self.change_setting(|settings| settings.pause_end_unix_seconds = Some(end));
-        self.update_conditions(|_| {});
+        let warning = self.update_conditions(|conditions| {
+            ensure!(
+                handover_id.is_none() || conditions.handover_id == handover_id,
+                "a later `layerpool pause` or `layerpool resume` cancelled the handover"
+            );
+            conditions.handover_id = None;
+            Ok(self.change_setting(|settings| settings.pause_end_unix_seconds = Some(end)))
+        })?;
         let is_freed = tokio::time::timeout(RELEASE_TIMEOUT, charged_bytes.wait_for(|&bytes| bytes == 0)).await.is_ok();
         let period = duration_seconds.map_or("until `layerpool resume`".to_owned(), |seconds| {
             format!("for {}", humantime::format_duration(Duration::from_secs(seconds)))
@@ -146,14 +184,22 @@ impl OwnerControls {
     }
 
     pub fn resume_node(&self) -> anyhow::Result<String> {
-        let warning = self.change_setting(|settings| settings.pause_end_unix_seconds = None);
-        self.set_draining(false);
+        let warning = self.update_conditions(|conditions| {
+            (conditions.is_draining, conditions.handover_id) = (false, None);
+            conditions.resume_count += 1;
+            self.change_setting(|settings| settings.pause_end_unix_seconds = None)
+        });
         Ok(format!("Resumed. The cluster may use this machine again.{warning}"))
     }
 
     pub fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
         super::defaults::check_memory_budget(budget_bytes)?;
-        let warning = self.change_setting(|settings| settings.memory_bytes = Some(budget_bytes));
+        let warning = self.change_setting(|settings| {
+            let earlier_bytes = settings.memory_bytes.replace(budget_bytes);
+            if !std::mem::replace(&mut settings.is_memory_replaced, true) {
+                settings.replaced_memory_bytes = earlier_bytes;
+            }
+        });
         self.limits.send_modify(|limits| limits.budget_bytes = budget_bytes);
         let charged_bytes = *self.ledger.watch_charged_bytes().borrow();
         let mut message = format!("The memory limit is now {}.", format_size(budget_bytes));

@@ -1,17 +1,18 @@
 //! Commands that take effect through a new plan: drain, leave and a change of model.
 
+mod model_change;
+
 use super::{
     admin::{describe_shard_loss, format_loss_warning},
     context::NodeContext,
-    data_directory::{ModelRequest, Settings},
-    defaults::{DEFAULT_SESSION_COUNT, check_session_count, resolve_context_tokens},
     owner::OwnerControls,
     page_cache::PageCache,
     source::ShardSupply,
 };
 use anyhow::{Context, bail, ensure};
-use layerpool_control::{ControlView, Workload};
+use layerpool_control::ControlView;
 use layerpool_types::ChainPhase;
+use model_change::RunningChanges;
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -36,6 +37,7 @@ pub struct PlanCommands {
     shards: Arc<ShardSupply>,
     page_cache: Arc<PageCache>,
     departure: Notify,
+    model_changes: RunningChanges,
 }
 
 impl PlanCommands {
@@ -45,13 +47,19 @@ impl PlanCommands {
         shards: Arc<ShardSupply>,
         page_cache: Arc<PageCache>,
     ) -> Self {
-        Self { context, owner, shards, page_cache, departure: Notify::new() }
+        Self { context, owner, shards, page_cache, departure: Notify::new(), model_changes: RunningChanges::default() }
     }
 
     /// A drain that is not possible yet stays in force, and takes place when a machine with room arrives.
     pub(super) async fn drain_node(&self) -> anyhow::Result<String> {
-        self.owner.set_draining(true);
-        let is_cancelled = || !self.owner.is_draining();
+        let is_cancelled = self.owner.start_drain();
+        self.wait_until_drained(&is_cancelled).await?;
+        ensure!(!is_cancelled(), "`layerpool resume` cancelled the drain");
+        Ok("Drained. This machine holds no layers.".to_owned())
+    }
+
+    /// Returns once other nodes have this one's layers and KV pages, or once `is_cancelled`.
+    async fn wait_until_drained(&self, is_cancelled: impl Fn() -> bool) -> anyhow::Result<()> {
         let is_alone = self.context.get_view().nodes.values().filter(|record| !record.is_removed).count() == 1;
         ensure!(
             !(is_alone && self.owner.has_own_layers()),
@@ -60,20 +68,26 @@ impl PlanCommands {
         self.wait_for_plan(|_| is_cancelled() || !self.owner.has_own_layers())
             .await
             .context("the other machines cannot take this one's layers now, so service needs it")?;
-        ensure!(!is_cancelled(), "`layerpool resume` cancelled the drain");
-        _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()).await;
-        Ok("Drained. This machine holds no layers.".to_owned())
+        let wait_for_cancellation = async {
+            while !is_cancelled() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()) => {}
+            () = wait_for_cancellation => {}
+        }
+        Ok(())
     }
 
     /// Pauses once other nodes serve this one's layers. If they cannot, the node serves on as before.
     pub(super) async fn hand_over_and_pause(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
-        let was_draining = self.owner.is_draining();
-        let result = match self.drain_node().await {
-            Ok(_) => self.owner.pause_node(duration_seconds).await,
-            Err(error) => Err(error.context("this machine was not paused")),
-        };
-        self.owner.set_draining(was_draining && self.owner.is_draining());
-        result
+        let id = self.owner.start_handover();
+        if let Err(error) = self.wait_until_drained(|| self.owner.is_handover_cancelled(id)).await {
+            self.owner.cancel_handover(id);
+            return Err(error.context("this machine was not paused"));
+        }
+        self.owner.finish_handover(id, duration_seconds).await
     }
 
     pub(super) async fn leave_cluster(&self) -> anyhow::Result<String> {
@@ -92,66 +106,6 @@ impl PlanCommands {
     pub async fn wait_for_departure(&self) {
         self.departure.notified().await;
         tokio::time::sleep(EXIT_DELAY).await;
-    }
-
-    /// If the change cannot be placed, the earlier workload is requested again, so that a machine which joins later
-    /// does not trigger a change that was reported as refused.
-    pub(super) async fn change_model(
-        &self,
-        source: Option<String>,
-        session_count: Option<u32>,
-        context_tokens: Option<u32>,
-    ) -> anyhow::Result<String> {
-        let view = self.context.get_view();
-        let (workload, request) = self.build_workload(&view, source, session_count, context_tokens).await?;
-        self.context.control.set_model(workload.clone(), view.get_request()).await?;
-        let old_settings = self.context.data_directory.get_settings();
-        if let Some(request) = request {
-            self.context.data_directory.update_settings(|settings| replace_source(settings, request))?;
-        }
-
-        let is_replaced = |view: &ControlView| view.requested_workload.as_deref() != Some(&workload);
-        let result = self.wait_for_plan(|view| is_replaced(view) || is_serving_in_full(view, &workload)).await;
-        ensure!(!is_replaced(&self.context.get_view()), "a later `layerpool model set` replaced this change");
-        let Workload { profile, session_count, context_tokens, .. } = &workload;
-        let description = format!("{} for {session_count} sessions of {context_tokens} tokens", profile.name);
-        match (result, view.workload.as_ref().filter(|_| view.active_epoch > 0)) {
-            (Ok(()), _) => Ok(format!("Serving {description}.")),
-            (Err(error), None) => Ok(format!("The cluster will serve {description} as soon as it can. {error}.")),
-            (Err(error), Some(old_workload)) => {
-                let replaced = self.context.get_view().get_request();
-                self.context.control.set_model(Workload::clone(old_workload), replaced).await?;
-                self.context.data_directory.update_settings(|settings| {
-                    (settings.model, settings.replaced_model) = (old_settings.model, old_settings.replaced_model);
-                })?;
-                Err(error.context(format!("cannot serve {description}, so nothing was changed")))
-            }
-        }
-    }
-
-    /// Also returns the request under which a new source is opened again after a restart.
-    async fn build_workload(
-        &self,
-        view: &ControlView,
-        source: Option<String>,
-        session_count: Option<u32>,
-        context_tokens: Option<u32>,
-    ) -> anyhow::Result<(Workload, Option<ModelRequest>)> {
-        let current = view.requested_workload.as_deref();
-        let session_count = session_count.or(current.map(|workload| workload.session_count));
-        let session_count = check_session_count(session_count.unwrap_or(DEFAULT_SESSION_COUNT))?;
-        let (workload, request) = match source {
-            Some(source) => {
-                let request = ModelRequest { source, session_count, context_tokens, forced_placement: None };
-                let workload = self.shards.open_source(request.clone()).await;
-                (workload.with_context(|| format!("cannot open {}", request.source))?, Some(request))
-            }
-            None => (current.context("the cluster has no model yet; name one")?.clone(), None),
-        };
-        let context_limit = workload.profile.context_limit;
-        let context_tokens = context_tokens.or(current.map(|workload| workload.context_tokens.min(context_limit)));
-        let context_tokens = resolve_context_tokens(context_tokens, context_limit)?;
-        Ok((Workload { session_count, context_tokens, ..workload }, request))
     }
 
     /// Waits until `is_done` for as long as chains are loading or draining. Otherwise fails with the cluster's
@@ -184,15 +138,4 @@ impl PlanCommands {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-}
-
-fn replace_source(settings: &mut Settings, request: ModelRequest) {
-    let old_request = settings.model.replace(request);
-    settings.replaced_model = settings.replaced_model.take().or(old_request);
-}
-
-fn is_serving_in_full(view: &ControlView, workload: &Workload) -> bool {
-    let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
-    view.workload.as_deref() == Some(workload)
-        && chains.map(|chain| chain.chain.slot_count).sum::<u32>() == workload.session_count
 }

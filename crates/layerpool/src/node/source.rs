@@ -4,8 +4,12 @@ mod download_check;
 mod durable_copies;
 mod local_copy;
 mod metadata_change;
+mod pending_sources;
 mod preparation;
+mod startup;
 mod storage_facts;
+
+pub use startup::StartRequest;
 
 use super::{
     context::NodeContext,
@@ -15,7 +19,6 @@ use super::{
 use anyhow::{Context, bail, ensure};
 use download_check::DownloadShortfall;
 use layerpool_api::Progress;
-use layerpool_control::ControlError;
 use layerpool_engine::build_profile;
 use layerpool_model::{Activity, ModelCache, ModelHeader, ModelMetadata, ModelSource, inspect_model, open_model};
 use layerpool_planner::Workload;
@@ -75,6 +78,22 @@ impl ModelRequest {
     }
 }
 
+/// Gives `workload` the options that a command names, and otherwise those of `inherited`.
+pub fn apply_options(
+    workload: Workload,
+    inherited: Option<&Workload>,
+    session_count: Option<u32>,
+    context_tokens: Option<u32>,
+) -> anyhow::Result<Workload> {
+    let context_limit = workload.profile.context_limit;
+    let context_tokens = context_tokens.or(inherited.map(|other| other.context_tokens.min(context_limit)));
+    Ok(Workload {
+        session_count: check_session_count(session_count.unwrap_or(inherited.unwrap_or(&workload).session_count))?,
+        context_tokens: resolve_context_tokens(context_tokens, context_limit)?,
+        ..workload
+    })
+}
+
 fn build_unattended_cache() -> anyhow::Result<ModelCache> {
     Ok(ModelCache { hub_outage_timeout: HUB_OUTAGE_TIMEOUT, ..ModelCache::new(resolve_cache_directory()?) })
 }
@@ -108,6 +127,8 @@ pub struct ShardSupply {
     /// Until then, or until it is `None`, the source of an earlier run may still appear in the store.
     source_deadline: watch::Sender<Option<Instant>>,
     download_shortfall: Mutex<Option<DownloadShortfall>>,
+    /// Why the source that this node was given is not used.
+    source_mismatch: Mutex<Option<String>>,
 }
 
 impl ShardSupply {
@@ -125,6 +146,7 @@ impl ShardSupply {
             source_progress: Mutex::default(),
             source_deadline: watch::Sender::new(Some(Instant::now() + REOPEN_TIMEOUT)),
             download_shortfall: Mutex::default(),
+            source_mismatch: Mutex::default(),
         });
         tokio::spawn(supply.clone().publish_holdings());
         tokio::spawn(supply.clone().publish_storage_facts());
@@ -179,33 +201,11 @@ impl ShardSupply {
         self.serve_source(request).await
     }
 
-    /// Opens a source at start-up. The download of a hub model waits until enough machines have joined, unless the
-    /// cluster has a model already and the request is not new.
-    async fn reopen_source(self: &Arc<Self>, request: &ModelRequest, is_new: bool) -> anyhow::Result<Workload> {
-        let (workload, is_remote) = request.clone().read_workload(build_unattended_cache()?).await?;
-        if is_remote && (is_new || !self.check_for_model().await?) {
-            if !self.check_for_model().await? {
-                // `layerpool up` alone, as the service runs it, then resumes an interrupted download.
-                self.context.data_directory.update_settings(|settings| settings.model = Some(request.clone()))?;
-            }
-            self.wait_for_capacity(&workload).await;
-        }
-        if !is_remote && let Some(model) = self.serve_local_copy(request, is_new).await? {
-            return Ok(Workload { model, ..workload });
-        }
-        self.serve_source(request.clone()).await
-    }
-
     /// Waits until the source is open again, has failed to open, or is overdue.
     async fn wait_for_source(&self) {
         let mut deadlines = self.source_deadline.subscribe();
         let Some(deadline) = *deadlines.borrow() else { return };
         _ = tokio::time::timeout_at(deadline, deadlines.wait_for(Option::is_none)).await.is_ok();
-    }
-
-    /// Waits for the confirmed state, and returns whether the cluster has been asked for a model.
-    async fn check_for_model(&self) -> anyhow::Result<bool> {
-        Ok(self.context.control.watch_view().wait_for(|view| view.is_confirmed).await?.requested_workload.is_some())
     }
 
     /// Downloads the model if it fits this node's disk budget, hashes it, and lets peers fetch its shards from this node.
@@ -232,46 +232,5 @@ impl ShardSupply {
         *self.source_progress.lock() = None;
         layerpool_platform::release_free_heap();
         result
-    }
-
-    /// Serves the source that `layerpool up` was given, or else the stored one. The cluster is asked for it only if the
-    /// request is new or the cluster has no model: repeating the first command must not undo a later change of model.
-    pub async fn resume_source(self: Arc<Self>, new_request: Option<ModelRequest>) -> anyhow::Result<()> {
-        let stored_request = self.context.data_directory.get_settings().model;
-        let Some(request) = new_request.or(stored_request.clone()) else {
-            self.source_deadline.send_replace(None);
-            return Ok(());
-        };
-        let is_new = stored_request.as_ref() != Some(&request);
-        let earlier_manifests = self.store.list_manifests();
-        let opened =
-            self.reopen_source(&request, is_new).await.with_context(|| format!("cannot open {}", request.source));
-        self.source_deadline.send_replace(None);
-        if let Some(workload) = opened.as_ref().ok().filter(|_| !is_new) {
-            metadata_change::request_changed_metadata(&self, workload, &earlier_manifests).await?;
-        }
-        loop {
-            if self.check_for_model().await? && !is_new {
-                if let Err(error) = opened {
-                    tracing::warn!("{error:#}; continuing with the shards that the cluster has");
-                }
-                return Ok(());
-            }
-            let Ok(workload) = &opened else { return opened.map(drop) };
-            let is_copy = stored_request.is_none() && self.is_local_copy(&request, workload.model);
-            match if is_copy {
-                Ok(())
-            } else {
-                self.context.control.set_model(workload.clone(), self.context.get_view().get_request()).await
-            } {
-                Ok(()) => {
-                    return self.context.data_directory.update_settings(|settings| {
-                        (settings.model, settings.replaced_model) = (Some(request), None);
-                    });
-                }
-                Err(ControlError::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
-                Err(error) => return Err(error.into()),
-            }
-        }
     }
 }

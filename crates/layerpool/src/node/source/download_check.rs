@@ -1,6 +1,8 @@
-//! Checks that the pool can hold a hub model before any of its weights are downloaded.
+//! Checks that the pool can hold a workload before it is requested, or any of its weights are downloaded.
 
 use super::ShardSupply;
+use crate::node::names::is_removed;
+use layerpool_control::WorkloadRequest;
 use layerpool_membership::{Member, MemberState};
 use layerpool_planner::{Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode, Workload};
 use std::time::Duration;
@@ -17,29 +19,50 @@ pub struct DownloadShortfall {
 
 impl ShardSupply {
     /// Returns once the machines that have joined can hold `workload`, and shows the shortfall in status until then.
-    pub(super) async fn wait_for_capacity(&self, workload: &Workload) {
+    /// Fails once another command has replaced `replaced`.
+    pub(super) async fn wait_for_capacity(
+        &self,
+        workload: &Workload,
+        replaced: &WorkloadRequest,
+    ) -> anyhow::Result<()> {
         loop {
-            let shortfall = self.find_download_shortfall(workload).await;
+            let is_replaced = self.context.get_view().get_request().is_later_than(replaced);
+            let shortfall = self.find_download_shortfall(workload).await.filter(|_| !is_replaced);
             self.download_shortfall.lock().clone_from(&shortfall);
+            anyhow::ensure!(!is_replaced, "another command has set the model");
             if shortfall.is_none() {
-                return;
+                return Ok(());
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Runs the planner on the live members' budgets, with this node as the model's source.
     pub(super) async fn find_download_shortfall(&self, workload: &Workload) -> Option<DownloadShortfall> {
+        let error = self.find_placement_error(&Workload { forced_placement: None, ..workload.clone() }, true).await?;
+        let memory_bytes = match error {
+            PlacementError::Memory { missing_bytes, .. } => missing_bytes,
+            PlacementError::Disk { .. } => 0,
+            _ => return None,
+        };
+        let explanation = format!("{} is not downloaded, because {error}", workload.profile.name);
+        Some(DownloadShortfall { explanation, memory_bytes })
+    }
+
+    /// Runs the planner on the live members' budgets. If `is_source`, this node counts as having every shard.
+    pub async fn find_placement_error(&self, workload: &Workload, is_source: bool) -> Option<PlacementError> {
         let members = self.context.get_members();
         let convert_member = |member: &Member| {
             let links = (member.link.uplink, member.link.downlink);
             PoolNode::from_facts(&member.facts, workload.model, member.state != MemberState::Dead, links)
         };
-        let nodes = members.iter().map(|(&id, member)| (id, convert_member(member))).collect();
+        let view = self.context.get_view();
+        let members = members.iter().filter(|(id, _)| !is_removed(&view, id));
+        let nodes = members.map(|(&id, member)| (id, convert_member(member))).collect();
         let mut pool = Pool::from_measurements(nodes, Default::default());
-        pool.set_source(self.context.get_id(), workload);
-        let workload = Workload { forced_placement: None, ..workload.clone() };
-        let name = workload.profile.name.clone();
+        if is_source {
+            pool.set_source(self.context.get_id(), workload);
+        }
+        let workload = workload.clone();
         let decide = move || {
             Planner::default().decide_changes(
                 &PolicyState::default(),
@@ -47,12 +70,6 @@ impl ShardSupply {
                 Inputs { workload: &workload, pool: &pool, chains: &[] },
             )
         };
-        let error = tokio::task::spawn_blocking(decide).await.expect("the planner does not panic").error?;
-        let memory_bytes = match error {
-            PlacementError::Memory { missing_bytes, .. } => missing_bytes,
-            PlacementError::Disk { .. } => 0,
-            _ => return None,
-        };
-        Some(DownloadShortfall { explanation: format!("{name} is not downloaded, because {error}"), memory_bytes })
+        tokio::task::spawn_blocking(decide).await.expect("the planner does not panic").error
     }
 }

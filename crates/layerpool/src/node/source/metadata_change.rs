@@ -1,58 +1,97 @@
-//! A source whose metadata has changed since the last start, while its weights have not.
+//! A source whose hash has changed since the last start.
 //!
 //! A release that reads more of a model's files gives the same files another hash, and so does a corrected chat
-//! template. The source then no longer provides the cluster's model, so the cluster must change to the new hash.
+//! template. The source then no longer provides the cluster's model, so the cluster must change to the new hash. Other
+//! weights are followed only on a hub, which verifies them: a local file may be damaged or half copied.
 
 use super::ShardSupply;
-use layerpool_control::ControlError;
+use crate::node::data_directory::ModelRequest;
+use layerpool_control::ControlView;
+use layerpool_model::ModelSource;
 use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, Manifest, ShardKey};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
-const RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// `reopened` describes the stored source, and `earlier_manifests` are those that the store had before it was opened.
-/// The cluster keeps its sessions, context and placement. A source that is unchanged never replaces its model.
-pub(super) async fn request_changed_metadata(
-    supply: &ShardSupply,
-    reopened: &Workload,
-    earlier_manifests: &BTreeMap<ContentHash, Arc<Manifest>>,
-) -> anyhow::Result<()> {
-    let set_pending = |is_pending| {
-        let result = supply.context.data_directory.update_settings(|settings| settings.has_changed_source = is_pending);
-        result.unwrap_or_else(|error| tracing::warn!("cannot record the change of the model source: {error:#}"));
-    };
-    if !earlier_manifests.contains_key(&reopened.model) {
-        // The node may restart before a quorum exists, and then finds the new manifest in its store.
-        set_pending(true);
-    } else if !supply.context.data_directory.get_settings().has_changed_source {
-        return Ok(());
+impl ShardSupply {
+    /// Records that the source of `request` has the hash `model` now. The node may restart before a quorum exists.
+    /// `earlier_view` and `earlier_manifests` precede the opening of the source.
+    pub(super) fn record_source_model(
+        &self,
+        request: &ModelRequest,
+        model: ContentHash,
+        earlier_view: &ControlView,
+        earlier_manifests: &BTreeMap<ContentHash, Arc<Manifest>>,
+    ) {
+        self.record_source(|settings| {
+            if settings.model.as_ref() != Some(request) {
+                return;
+            }
+            // Earlier releases recorded no hash, but stored the manifest of each source that they opened.
+            let has_changed =
+                std::mem::take(&mut settings.has_changed_source) || !earlier_manifests.contains_key(&model);
+            if settings.source_models.is_empty() && has_changed {
+                let current = earlier_view.requested_workload.as_ref().map(|workload| workload.model);
+                settings.source_models.extend(current.filter(|&current| self.has_same_weights(current, model)));
+            }
+            settings.source_models.retain(|other| *other != model);
+            settings.source_models.push(model);
+        });
     }
-    supply.context.control.watch_view().wait_for(|view| view.is_confirmed).await?;
-    while let Some(workload) = build_changed_workload(supply, reopened) {
-        match supply.context.control.set_model(workload, supply.context.get_view().get_request()).await {
-            Err(ControlError::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
-            Err(error) => return Err(error.into()),
-            Ok(()) => {
-                tracing::info!("the metadata of {} has changed, so the cluster reloads it", reopened.profile.name);
+
+    /// Requests `reopened`, the present content of the source of `request`, if the cluster's model is an earlier content
+    /// of that source. The cluster keeps its sessions, context and placement.
+    pub(super) async fn follow_changed_source(
+        &self,
+        request: &ModelRequest,
+        reopened: &Workload,
+    ) -> anyhow::Result<()> {
+        let is_earlier_content = |workload: &Workload| {
+            let settings = self.context.data_directory.get_settings();
+            settings.model.as_ref() == Some(request)
+                && workload.model != reopened.model
+                && settings.source_models.contains(&workload.model)
+        };
+        // A pending change to another model may yet be withdrawn.
+        let is_decided = |view: &Arc<ControlView>| {
+            let is_followed = |workload: &Workload| is_earlier_content(workload) || workload.model == reopened.model;
+            view.requested_workload.as_deref().is_some_and(is_followed)
+                || !view.workload.as_deref().is_some_and(is_earlier_content)
+        };
+        loop {
+            let replaced = self.context.control.watch_view().wait_for(is_decided).await?.get_request();
+            let Some(current) = replaced.workload.clone().filter(|current| is_earlier_content(current)) else { break };
+            let is_hub = matches!(request.source.parse()?, ModelSource::Hub { .. });
+            if !is_hub && !self.has_same_weights(current.model, reopened.model) {
+                let source = &request.source;
+                self.report_mismatch(Some(format!(
+                    "{source} is not used, since its weights have changed; restore it, or run `layerpool model set {source}`"
+                )));
+                return Ok(());
+            }
+            let has_same_layers = current.profile.layers.len() == reopened.profile.layers.len();
+            let workload = Workload {
+                session_count: current.session_count,
+                context_tokens: current.context_tokens.min(reopened.profile.context_limit),
+                forced_placement: current.forced_placement.clone().filter(|_| has_same_layers),
+                ..reopened.clone()
+            };
+            if self.commit_workload(workload, replaced).await? {
+                tracing::info!("{} has changed, so the cluster reloads it", request.source);
                 break;
             }
         }
+        self.record_source(|settings| {
+            if settings.model.as_ref() == Some(request) {
+                settings.source_models = vec![reopened.model];
+            }
+        });
+        Ok(())
     }
-    set_pending(false);
-    Ok(())
-}
 
-/// `None` unless the cluster's model differs from `reopened` in its metadata alone.
-fn build_changed_workload(supply: &ShardSupply, reopened: &Workload) -> Option<Workload> {
-    let (current, manifests) = (supply.context.get_view().requested_workload.clone()?, supply.store.list_manifests());
-    let list_weights =
-        |model| Some(manifests.get(model)?.shards.iter().filter(|shard| shard.key != ShardKey::Metadata));
-    let has_same_weights = list_weights(&current.model)?.eq(list_weights(&reopened.model)?);
-    (has_same_weights && current.model != reopened.model).then(|| Workload {
-        model: reopened.model,
-        profile: reopened.profile.clone(),
-        context_tokens: current.context_tokens.min(reopened.profile.context_limit),
-        ..Workload::clone(&current)
-    })
+    fn has_same_weights(&self, first: ContentHash, second: ContentHash) -> bool {
+        let manifests = self.store.list_manifests();
+        let list_weights =
+            |model| Some(manifests.get(&model)?.shards.iter().filter(|shard| shard.key != ShardKey::Metadata));
+        list_weights(first).zip(list_weights(second)).is_some_and(|(first, second)| first.eq(second))
+    }
 }

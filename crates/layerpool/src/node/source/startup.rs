@@ -1,0 +1,171 @@
+//! What `layerpool up` does with its `--model`, or with the stored one.
+
+use super::{RETRY_DELAY, ShardSupply, apply_options, build_unattended_cache};
+use crate::node::data_directory::ModelRequest;
+use anyhow::Context;
+use layerpool_control::{ControlError, ControlView, WorkloadRequest};
+use layerpool_planner::Workload;
+use std::sync::Arc;
+
+/// The model options of a `layerpool up` that does not repeat the previous one.
+pub struct StartRequest {
+    pub request: ModelRequest,
+    /// `--sessions`, without the default that `request` has.
+    pub session_count: Option<u32>,
+    /// The machine has joined the cluster, so `request` names its own copy of the cluster's model.
+    pub is_copy: bool,
+}
+
+impl ShardSupply {
+    /// Serves the source that `layerpool up` was given, or else the stored one. Repeating the first command must not
+    /// undo a later change of model, so `start` is `None` then. Fails only if the requested model cannot be opened.
+    pub async fn resume_source(self: Arc<Self>, start: Option<StartRequest>) -> anyhow::Result<()> {
+        self.resume_pending_sources();
+        let (settings, view) = (self.context.data_directory.get_settings(), self.context.get_view());
+        let Some(StartRequest { request, session_count, is_copy }) = start else {
+            return match settings.model {
+                Some(request) if settings.is_model_copy => self.supply_copy(&request).await,
+                Some(request) => self.supply_source(&request).await,
+                None => {
+                    self.source_deadline.send_replace(None);
+                    Ok(())
+                }
+            };
+        };
+        // The cluster may depend on the stored source, whatever becomes of the new one.
+        let is_in_use = settings.source_models.iter().any(|model| view.find_workload(*model).is_some());
+        let kept_source = match settings.model.filter(|_| is_in_use) {
+            Some(stored) => self.reopen_or_warn(&stored).await.then_some(stored),
+            None => None,
+        };
+        match (is_copy, kept_source) {
+            (true, Some(stored)) => tokio::try_join!(self.supply_source(&stored), self.supply_copy(&request)).map(drop),
+            (true, None) => {
+                self.store_request(&request, true);
+                self.supply_copy(&request).await
+            }
+            (false, _) => self.change_source(&request, session_count).await,
+        }
+    }
+
+    fn store_request(&self, request: &ModelRequest, is_copy: bool) {
+        self.record_source(|settings| {
+            (settings.model, settings.replaced_model) = (Some(request.clone()), None);
+            (settings.is_model_copy, settings.source_models) = (is_copy, Vec::new());
+        });
+        self.context.membership.update_facts(|facts| facts.has_model_request = !is_copy);
+    }
+
+    /// Requests another model or other options, as `layerpool model set` does. A change that does not fit waits, since
+    /// the other machines may be starting too.
+    async fn change_source(self: &Arc<Self>, request: &ModelRequest, session_count: Option<u32>) -> anyhow::Result<()> {
+        let replaced = self.wait_for_confirmed_view().await?.get_request();
+        if replaced.workload.is_none() {
+            // `layerpool up` alone, as the service runs it, then resumes an interrupted download.
+            self.store_request(request, false);
+            return self.supply_source(request).await;
+        }
+        let opened = self.open_at_start(request, Some(&replaced)).await;
+        self.source_deadline.send_replace(None);
+        let inherited = replaced.workload.as_deref();
+        let workload =
+            opened.and_then(|opened| apply_options(opened, inherited, session_count, request.context_tokens));
+        self.request_at_start(request, workload, replaced).await?;
+        self.record_source(|settings| settings.replaced_model = Some(request.clone()));
+        Ok(())
+    }
+
+    /// Opens the stored source. It is requested if the cluster has no model, and followed if it has changed.
+    async fn supply_source(self: &Arc<Self>, request: &ModelRequest) -> anyhow::Result<()> {
+        let (earlier_view, earlier_manifests) = (self.context.get_view(), self.store.list_manifests());
+        let first_request = earlier_view.requested_workload.is_none().then(WorkloadRequest::default);
+        let opened = self.open_at_start(request, first_request.as_ref()).await;
+        self.source_deadline.send_replace(None);
+        if let Ok(workload) = &opened {
+            self.record_source_model(request, workload.model, &earlier_view, &earlier_manifests);
+        }
+        match (self.wait_for_confirmed_view().await?.requested_workload.is_some(), opened) {
+            (false, opened) => self.request_at_start(request, opened, WorkloadRequest::default()).await,
+            (true, Ok(workload)) => self.follow_changed_source(request, &workload).await,
+            (true, Err(error)) => {
+                tracing::warn!("{error:#}; continuing with the shards that the cluster has");
+                Ok(())
+            }
+        }
+    }
+
+    /// If the source is to replace the request `replaced`, a download waits until enough machines have joined.
+    pub(super) async fn open_at_start(
+        self: &Arc<Self>,
+        request: &ModelRequest,
+        replaced: Option<&WorkloadRequest>,
+    ) -> anyhow::Result<Workload> {
+        let open_source = async {
+            let (workload, is_remote) = request.clone().read_workload(build_unattended_cache()?).await?;
+            if let Some(replaced) = replaced.filter(|_| is_remote) {
+                self.wait_for_capacity(&workload, replaced).await?;
+            }
+            // An earlier release did not record whether a member's source is a copy, which must not be hashed whole.
+            if let Some(current) = self.context.get_view().workload.clone()
+                && !is_remote
+                && !self.context.data_directory.get_settings().is_creator
+                && let Some(model) = self.serve_local_copy(request, current.model).await?
+            {
+                return Ok(Workload { model, ..workload });
+            }
+            self.serve_source(request.clone()).await
+        };
+        open_source.await.with_context(|| format!("cannot open {}", request.source))
+    }
+
+    /// Commits the workload that was opened for `request`, unless another command has replaced `replaced` meanwhile.
+    pub(super) async fn request_at_start(
+        &self,
+        request: &ModelRequest,
+        opened: anyhow::Result<Workload>,
+        replaced: WorkloadRequest,
+    ) -> anyhow::Result<()> {
+        if !self.context.get_view().get_request().is_later_than(&replaced) {
+            let workload = opened?;
+            if let Err(error) = self.add_pending_source(request, workload.model) {
+                tracing::warn!("a restart forgets {}, since it cannot be stored: {error:#}", request.source);
+            }
+            if self.commit_workload(workload, replaced).await? {
+                self.adopt_served_source();
+                return Ok(());
+            }
+            self.remove_pending_source(request);
+        }
+        tracing::warn!("{} was not requested, since another command has set the model", request.source);
+        Ok(())
+    }
+
+    /// Waits for a quorum. Returns `false` if another command has replaced `replaced`.
+    pub(super) async fn commit_workload(&self, workload: Workload, replaced: WorkloadRequest) -> anyhow::Result<bool> {
+        loop {
+            match self.context.control.set_model(workload.clone(), replaced.clone()).await {
+                Ok(()) => return Ok(true),
+                Err(ControlError::Refused(_)) => return Ok(false),
+                Err(ControlError::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Returns whether the source could be opened.
+    pub(super) async fn reopen_or_warn(self: &Arc<Self>, request: &ModelRequest) -> bool {
+        let result = self.open_at_start(request, None).await;
+        result.inspect_err(|error| tracing::warn!("{error:#}")).is_ok()
+    }
+
+    pub(super) async fn wait_for_confirmed_view(&self) -> anyhow::Result<Arc<ControlView>> {
+        Ok(self.context.control.watch_view().wait_for(|view| view.is_confirmed).await?.clone())
+    }
+
+    /// Logs `mismatch`, and shows it in every node's status.
+    pub(super) fn report_mismatch(&self, mismatch: Option<String>) {
+        if std::mem::replace(&mut *self.source_mismatch.lock(), mismatch.clone()) != mismatch {
+            mismatch.inspect(|text| tracing::warn!("{text}"));
+        }
+    }
+}

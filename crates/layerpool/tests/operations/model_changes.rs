@@ -1,0 +1,277 @@
+//! The model, sessions and context are those of the last successful command, and follow the files of its source.
+
+use super::{CONTEXT_TOKENS, SESSION_COUNT, TIMEOUT, check_answer, expect_error};
+use anyhow::{Context, Result, ensure};
+use layerpool_model::{ModelFile, SyntheticSpec};
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Node, Reference, Testbed,
+    load::{ChatClient, create_single_turn_request},
+    status::ClusterStatus,
+    wait_until,
+};
+use serde_json::Value;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+
+fn prepare_cluster(testbed: &std::sync::Arc<Testbed>, source: &str) -> Result<Cluster> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), source, SESSION_COUNT, CONTEXT_TOKENS);
+    let mut cluster = Cluster::prepare_nodes(testbed, &options, 0..testbed.fleet.machines.len())?;
+    for node in &mut cluster.nodes {
+        node.environment.push(("LAYERPOOL_CACHE_DIR".into(), node.host_directory.join("cache").display().to_string()));
+    }
+    Ok(cluster)
+}
+
+/// Also returns the path of the creator's model file.
+fn prepare_file_cluster(node_count: usize) -> Result<(Cluster, PathBuf)> {
+    let testbed = Testbed::create_uniform(node_count, "100 MB", Isolation::Loopback)?;
+    let path = testbed.get_directory().join("model.gguf");
+    write_model(&path, 1)?;
+    Ok((prepare_cluster(&testbed, &path.display().to_string())?, path))
+}
+
+fn write_model(path: &Path, seed: u64) -> Result<()> {
+    let spec = SyntheticSpec { seed, layer_count: 4, ..layerpool_model::Preset::Tiny.get_spec() };
+    Ok(spec.write_file(path, &|_| {})?)
+}
+
+/// Overwrites the assistant's role in the chat template of the file at `path` with `role`, which is as long.
+fn write_role(path: &Path, role: &[u8; 9]) -> Result<()> {
+    let mut bytes = fs::read(path)?;
+    let find_text = |start: usize, text: &[u8]| {
+        let index = bytes[start..].windows(text.len()).position(|window| window.eq_ignore_ascii_case(text));
+        index.map(|index| start + index).context("the file has no such text")
+    };
+    let index = find_text(find_text(0, b"tokenizer.chat_template")?, role)?;
+    bytes[index..][..role.len()].copy_from_slice(role);
+    Ok(fs::write(path, bytes)?)
+}
+
+async fn start_serving(cluster: &mut Cluster) -> Result<ClusterStatus> {
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await
+}
+
+/// The name, sessions and context of the cluster's model.
+async fn fetch_workload(node: &Node) -> Result<(String, u64, u64)> {
+    let model = &node.endpoint.fetch_json::<Value>("/cluster/status").await?["model"];
+    let read_fields =
+        || Some((model["name"].as_str()?.into(), model["sessions"].as_u64()?, model["context_tokens"].as_u64()?));
+    read_fields().context("the cluster has no model")
+}
+
+async fn wait_for_log(node: &Node, text: &str) -> Result<()> {
+    wait_until(text, TIMEOUT, async || node.read_log()?.contains(text).then_some(()).context("it is not logged")).await
+}
+
+/// Waits until the cluster answers as `reference` does on the creator's source.
+async fn wait_for_reference_answer(cluster: &Cluster) -> Result<()> {
+    let reference = Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?;
+    let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+    let compare_answer = async || {
+        reference.verify_records(&[client.complete_request(create_single_turn_request(20, 8, 1)).await?]).await
+    };
+    wait_until("the cluster answers as the reference", TIMEOUT / 3, compare_answer).await
+}
+
+async fn wait_for_warning(cluster: &mut Cluster, text: &str) -> Result<ClusterStatus> {
+    let has_warning = |status: &ClusterStatus| status.warnings.iter().any(|warning| warning.contains(text));
+    cluster.wait_for_status(text, TIMEOUT / 3, has_warning).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn change_that_still_reads_its_source_yields_to_a_later_one() -> Result<()> {
+    let mut cluster = prepare_cluster(&Testbed::create_uniform(2, "100 MB", Isolation::Loopback)?, "synthetic:micro")?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    start_serving(&mut cluster).await?;
+    let mut command = cluster.nodes[1].create_cli_command(&["model", "set", "synthetic:dense"]);
+    let earlier = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    let is_hashing = async || {
+        let status: Value = cluster.nodes[1].endpoint.fetch_json("/cluster/status").await?;
+        ensure!(!status["local"]["progress"].is_null(), "it has no progress");
+        Ok(())
+    };
+    wait_until("the node hashes the source", TIMEOUT, is_hashing).await?;
+    cluster.nodes[1].pause_process()?;
+    cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro,layers=4", "--sessions=3"])?;
+    let expected = fetch_workload(&cluster.nodes[0]).await?;
+    cluster.nodes[1].resume_process()?;
+
+    let message = String::from_utf8(earlier.wait_with_output()?.stderr)?;
+    assert!(message.contains("another command has set the model"), "{message}");
+    assert_eq!(fetch_workload(&cluster.nodes[0]).await?, expected);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn joiner_waits_for_the_request_of_a_creator_that_still_hashes() -> Result<()> {
+    let mut cluster = prepare_cluster(&Testbed::create_uniform(2, "100 MB", Isolation::Loopback)?, "synthetic:dense")?;
+    cluster.start_creator().await?;
+    cluster.nodes[1].role_arguments.push("--model=synthetic:micro".into());
+    cluster.start_remaining_nodes()?;
+    let workload = wait_until("there is a model", TIMEOUT, async || fetch_workload(&cluster.nodes[0]).await).await?;
+    assert_eq!(workload, ("synthetic-dense".into(), SESSION_COUNT.into(), CONTEXT_TOKENS.into()));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_without_a_model_takes_that_of_a_joiner_and_follows_its_edits() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    let model_arguments = cluster.nodes[0].role_arguments.split_off(1);
+    cluster.start_creator().await?;
+    cluster.nodes[1].role_arguments.extend(model_arguments);
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    cluster.nodes[1].kill_process();
+    write_role(&path, b"ASSISTANT")?;
+    cluster.nodes[1].start_process()?;
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copy_with_other_weights_is_named_and_a_moved_copy_changes_nothing() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    let join_code = cluster.start_creator().await?;
+    let before = cluster.wait_until_serving(TIMEOUT).await?;
+    let expected = fetch_workload(&cluster.nodes[0]).await?;
+    let [other_path, moved_path] = ["other.gguf", "moved.gguf"].map(|name| path.with_file_name(name));
+    write_model(&other_path, 2)?;
+    cluster.nodes[1].role_arguments.push(format!("--model={}", other_path.display()));
+    cluster.start_remaining_nodes()?;
+    wait_for_warning(&mut cluster, "other.gguf is not used").await?;
+
+    // The copy supplies its weights whatever its metadata.
+    cluster.nodes[1].kill_process();
+    fs::copy(&path, &moved_path)?;
+    write_role(&moved_path, b"ASSISTANT")?;
+    cluster.nodes[1].role_arguments =
+        vec![format!("--join={join_code}"), format!("--model={}", moved_path.display()), "--sessions=5".into()];
+    cluster.nodes[1].start_process()?;
+    wait_for_log(&cluster.nodes[1], "moved.gguf supplies the weights").await?;
+    let after = cluster.wait_for_status("the warning ends", TIMEOUT, |status| status.warnings.is_empty()).await?;
+    assert_eq!((after.epoch, fetch_workload(&cluster.nodes[0]).await?), (before.epoch, expected));
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn creator_that_moves_its_file_keeps_the_sessions_and_context() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    start_serving(&mut cluster).await?;
+    let expected = fetch_workload(&cluster.nodes[0]).await?;
+    cluster.nodes[0].kill_process();
+    let moved_path = path.with_file_name("moved.gguf");
+    fs::rename(&path, &moved_path)?;
+    for arguments in [vec![format!("--model={}", moved_path.display())], Vec::new()] {
+        cluster.nodes[0].role_arguments = arguments;
+        cluster.nodes[0].start_process()?;
+        cluster.wait_until_serving(TIMEOUT).await?;
+        let settings_path = cluster.nodes[0].data_directory.join("settings.json");
+        let is_stored = async || {
+            let settings: Value = serde_json::from_slice(&fs::read(&settings_path)?)?;
+            ensure!(settings["model"]["source"].as_str() == moved_path.to_str(), "{settings}");
+            Ok(())
+        };
+        wait_until("the new path is stored", TIMEOUT, is_stored).await?;
+        assert_eq!(fetch_workload(&cluster.nodes[0]).await?, expected);
+        cluster.nodes[0].kill_process();
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn edit_of_the_metadata_and_its_reversal_are_followed_and_other_weights_are_named() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    start_serving(&mut cluster).await?;
+    for role in [b"ASSISTANT", b"assistant"] {
+        cluster.nodes[0].kill_process();
+        write_role(&path, role)?;
+        cluster.nodes[0].start_process()?;
+        wait_for_reference_answer(&cluster).await?;
+    }
+    cluster.nodes[0].kill_process();
+    write_model(&path, 2)?;
+    cluster.nodes[0].start_process()?;
+    wait_for_warning(&mut cluster, "its weights have changed").await.map(drop)
+}
+
+/// The manifests differ only in a chunk that the comparison of samples does not read.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_copy_is_matched_with_the_current_manifest() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    let variant_path = path.with_file_name("variant.gguf");
+    let mut bytes = fs::read(&path)?;
+    let index = bytes.len() - 100;
+    bytes[index] ^= 1;
+    fs::write(&variant_path, bytes)?;
+    let compute_manifest = |path: &Path| ModelFile::open_path(path)?.compute_manifest(&|_| {});
+    assert!(ModelFile::open_path(&path)?.matches_manifest(&compute_manifest(&variant_path)?)?);
+    // The store lists its manifests in the order of their hashes.
+    if compute_manifest(&path)?.compute_hash() > compute_manifest(&variant_path)?.compute_hash() {
+        let bytes = fs::read(&path)?;
+        fs::copy(&variant_path, &path)?;
+        fs::write(&variant_path, bytes)?;
+    }
+    // Only the member has room for layers, and only in memory.
+    cluster.nodes[0].budget_bytes = 1_000_000;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    cluster.nodes[0].run_cli(&["model", "set", &variant_path.display().to_string()])?;
+    cluster.nodes[1].role_arguments.push(format!("--model={}", variant_path.display()));
+    for _ in 0..2 {
+        cluster.nodes[1].kill_process();
+        fs::remove_dir_all(cluster.nodes[1].data_directory.join("shards/shards"))?;
+        cluster.nodes[1].start_process()?;
+        wait_until("the member answers", TIMEOUT, async || check_answer(&cluster.nodes[1]).await).await?;
+        assert_eq!(cluster.nodes[1].endpoint.fetch_status().await?.local.shard_bytes_received, 0);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refused_session_count_commits_no_plan() -> Result<()> {
+    let (mut cluster, _) = prepare_file_cluster(2)?;
+    start_serving(&mut cluster).await?;
+    let node = &cluster.nodes[0];
+    let (plans, expected) = (node.endpoint.fetch_json::<Value>("/cluster/plans").await?, fetch_workload(node).await?);
+    std::thread::scope(|scope| {
+        for option in ["--sessions=6000", "--sessions=5000"] {
+            scope.spawn(move || expect_error(node, &["model", "set", option], "nothing was changed"));
+        }
+    });
+    assert_eq!(
+        node.endpoint.fetch_json::<Value>("/cluster/plans").await?.as_array().map(Vec::len),
+        plans.as_array().map(Vec::len)
+    );
+    assert_eq!(fetch_workload(node).await?, expected);
+    Ok(())
+}
+
+/// Starts one node, and lowers its memory until it has one of two slots.
+async fn start_with_a_missing_slot() -> Result<(Cluster, PathBuf)> {
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    let assigned_bytes = start_serving(&mut cluster).await?.members[0].assigned_bytes;
+    let budget_bytes = layerpool_planner::get_required_budget_bytes(assigned_bytes) - 1000;
+    cluster.nodes[0].run_cli(&["memory", &budget_bytes.to_string()])?;
+    let has_one_slot = |status: &ClusterStatus| status.count_serving_slots() == 1 && status.chains.len() == 1;
+    cluster.wait_for_status("one slot is left", TIMEOUT, has_one_slot).await?;
+    Ok((cluster, path))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn source_that_is_supplied_while_slots_are_missing_outlasts_a_restart() -> Result<()> {
+    let (mut cluster, path) = start_with_a_missing_slot().await?;
+    let moved_path = path.with_file_name("moved.gguf");
+    fs::rename(&path, &moved_path)?;
+    let node = &mut cluster.nodes[0];
+    node.run_cli(&["model", "set", &moved_path.display().to_string()])?;
+    node.kill_process();
+    fs::remove_dir_all(node.data_directory.join("shards/shards"))?;
+    node.start_process()?;
+    wait_until("the node answers", TIMEOUT, async || check_answer(node).await).await
+}
