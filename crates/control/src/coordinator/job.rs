@@ -1,5 +1,7 @@
 //! Calls of the planner. They can take a second, so they run outside the loop that sends heartbeats.
 
+mod continuity;
+
 use super::lifecycle::is_chain_for;
 use crate::{
     members::{Members, is_alive},
@@ -118,6 +120,12 @@ impl PlanJob {
             problem = format!("the change to {} waits, because {problem}", workload.profile.name);
             workload = current_workload;
             decision = decide(&mut planners[1], workload);
+        }
+        if decision.changes.is_empty()
+            && decision.error.is_some()
+            && let Some(fallback) = self.plan_fallback(policy, chains)
+        {
+            (workload, decision.changes) = fallback;
         }
         Proposal {
             preconditions: self.preconditions.clone(),

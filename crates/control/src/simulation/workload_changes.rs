@@ -1,7 +1,11 @@
 //! Commands that change the workload, in competition with each other and with faults.
 
-use super::{WIRED_LINK, World, build_workload};
+use super::{
+    WIRED_LINK, World, build_workload,
+    machine::{CONTEXT_TOKENS, SESSION_COUNT},
+};
 use crate::{ControlError, Workload, commands::Request};
+use layerpool_types::ChainPhase;
 
 fn set_workload(world: &mut World, index: usize, workload: &Workload) {
     let replaced = world.get_process(index).view.get_request();
@@ -50,4 +54,29 @@ fn only_a_workload_that_is_requested_and_not_served_is_withdrawn() {
     world.run_request(1, Request::WithdrawWorkload(build_workload(1).into())).unwrap();
     world.run_seconds(2);
     assert!(is_requested(&world, &build_workload(1)));
+}
+
+#[test]
+fn old_model_serves_fewer_slots_if_a_machine_fails_after_its_chain_was_retired() {
+    for is_withdrawn in [false, true] {
+        let mut world = World::start_serving(1, &[(5, WIRED_LINK); 3], true);
+        // One slot of this workload takes as much memory as all slots of the served one.
+        let workload =
+            Workload { session_count: 1, context_tokens: SESSION_COUNT * CONTEXT_TOKENS, ..build_workload(1) };
+        set_workload(&mut world, 0, &workload);
+        world.wait_until(30, |world| {
+            world.checker.newest.statuses.iter_rows().all(|(_, status)| status.phase != ChainPhase::Active)
+        });
+        world.kill_processes([2]);
+        if is_withdrawn {
+            world.run_request(0, Request::WithdrawWorkload(workload.clone().into())).unwrap();
+        }
+        world.run_seconds(10);
+        world.wait_until(80, |world| world.count_serving_slots() > 0);
+        assert!(world.list_views().all(|view| view.workload.as_deref() == Some(&build_workload(0))));
+
+        world.start_process(2);
+        world.wait_until(90, World::has_all_slots);
+        assert!(is_requested(&world, &if is_withdrawn { build_workload(0) } else { workload }));
+    }
 }
