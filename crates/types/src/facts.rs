@@ -42,7 +42,7 @@ pub struct StorageFacts {
     pub source_models: Vec<ContentHash>,
     /// Why the source that this node was given does not supply the cluster's model.
     pub source_problem: Option<String>,
-    /// Says that the cluster's model was read from files that have since been deleted or changed.
+    /// Says that the cluster's model was read from files that have since been deleted or changed, or why a source is not used.
     pub source_warning: Option<String>,
     /// Why `disk_budget_bytes` is below `--disk`.
     pub disk_problem: Option<String>,

@@ -16,7 +16,7 @@ use super::{
     data_directory::ModelRequest,
     defaults::{check_session_count, resolve_cache_directory, resolve_context_tokens},
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use download_check::DownloadShortfall;
 use layerpool_api::Progress;
 use layerpool_engine::build_profile;

@@ -64,10 +64,6 @@ async fn fetch_workload(node: &Node) -> Result<(String, u64, u64)> {
     read_fields().context("the cluster has no model")
 }
 
-async fn wait_for_log(node: &Node, text: &str) -> Result<()> {
-    wait_until(text, TIMEOUT, async || node.read_log()?.contains(text).then_some(()).context("it is not logged")).await
-}
-
 /// Waits until the cluster answers as `reference` does on the creator's source.
 async fn wait_for_reference_answer(cluster: &Cluster) -> Result<()> {
     let reference = Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?;
@@ -136,8 +132,9 @@ async fn cluster_without_a_model_takes_that_of_a_joiner_and_follows_its_edits() 
 async fn copy_with_other_weights_is_named_and_a_moved_copy_changes_nothing() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(2)?;
     cluster.nodes[1].budget_bytes = 1_000_000;
+    cluster.nodes[1].extra_arguments.push("--disk=1MB".into());
     let join_code = cluster.start_creator().await?;
-    let before = cluster.wait_until_serving(TIMEOUT).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
     let expected = fetch_workload(&cluster.nodes[0]).await?;
     let [other_path, moved_path] = ["other.gguf", "moved.gguf"].map(|name| path.with_file_name(name));
     write_model(&other_path, 2)?;
@@ -152,9 +149,10 @@ async fn copy_with_other_weights_is_named_and_a_moved_copy_changes_nothing() -> 
     cluster.nodes[1].role_arguments =
         vec![format!("--join={join_code}"), format!("--model={}", moved_path.display()), "--sessions=5".into()];
     cluster.nodes[1].start_process()?;
-    wait_for_log(&cluster.nodes[1], "moved.gguf supplies the weights").await?;
-    let after = cluster.wait_for_status("the warning ends", TIMEOUT, |status| status.warnings.is_empty()).await?;
-    assert_eq!((after.epoch, fetch_workload(&cluster.nodes[0]).await?), (before.epoch, expected));
+    wait_until("the member raises its limit", TIMEOUT, async || cluster.nodes[1].run_cli(&["memory", "100MB"])).await?;
+    wait_until("the member takes the layers", TIMEOUT, async || cluster.nodes[0].run_cli(&["drain"])).await?;
+    cluster.wait_for_status("the warning ends", TIMEOUT, |status| status.warnings.is_empty()).await?;
+    assert_eq!(fetch_workload(&cluster.nodes[0]).await?, expected);
     wait_for_reference_answer(&cluster).await
 }
 
@@ -177,6 +175,8 @@ async fn creator_that_moves_its_file_keeps_the_sessions_and_context() -> Result<
             Ok(())
         };
         wait_until("the new path is stored", TIMEOUT, is_stored).await?;
+        // This inherits the context of the requested workload, even if that is not served.
+        cluster.nodes[0].run_cli(&["model", "set", &format!("--sessions={SESSION_COUNT}")])?;
         assert_eq!(fetch_workload(&cluster.nodes[0]).await?, expected);
         cluster.nodes[0].kill_process();
     }
@@ -274,4 +274,38 @@ async fn source_that_is_supplied_while_slots_are_missing_outlasts_a_restart() ->
     fs::remove_dir_all(node.data_directory.join("shards/shards"))?;
     node.start_process()?;
     wait_until("the node answers", TIMEOUT, async || check_answer(node).await).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn edit_of_the_metadata_is_followed_while_slots_are_missing() -> Result<()> {
+    let (mut cluster, path) = start_with_a_missing_slot().await?;
+    cluster.nodes[0].kill_process();
+    write_role(&path, b"ASSISTANT")?;
+    cluster.nodes[0].start_process()?;
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn edit_of_the_metadata_keeps_the_placement_and_moves_no_weights() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(3)?;
+    let copy_path = path.with_file_name("copy.gguf");
+    fs::copy(&path, &copy_path)?;
+    // Only the member with the copy has room for layers, and no member has room for shards.
+    cluster.nodes[0].budget_bytes = 1_000_000;
+    cluster.nodes.iter_mut().for_each(|node| node.extra_arguments.push("--disk=1MB".into()));
+    cluster.start_creator().await?;
+    cluster.nodes[1].role_arguments.push(format!("--model={}", copy_path.display()));
+    cluster.start_remaining_nodes()?;
+    let before = cluster.wait_until_serving(TIMEOUT).await?;
+    cluster.nodes[0].kill_process();
+    write_role(&path, b"ASSISTANT")?;
+    cluster.nodes[0].start_process()?;
+    wait_for_reference_answer(&cluster).await?;
+    let after = cluster.wait_until_serving(TIMEOUT).await?;
+    let list_nodes = |status: &ClusterStatus| {
+        Vec::from_iter(status.list_serving_chains().flat_map(|chain| &chain.stages).map(|stage| stage.node.clone()))
+    };
+    assert_eq!(list_nodes(&after), list_nodes(&before));
+    assert!(cluster.nodes[1].endpoint.fetch_status().await?.local.shard_bytes_received < 100_000);
+    Ok(())
 }

@@ -32,7 +32,7 @@ impl ShardSupply {
             let storage = StorageFacts {
                 source_models,
                 source_problem,
-                source_warning: self.find_source_warning(),
+                source_warning: self.find_source_warning().or_else(|| self.source_mismatch.lock().clone()),
                 disk_problem,
             };
             let current = (capacity_bytes.unwrap_or(budget.configured_bytes), storage);
