@@ -5,10 +5,12 @@ use crate::batch::BatchRow;
 use crate::error::ensure_argument;
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
-use layerpool_kernels::{KvPages, KvShape, PAGE_POSITIONS, store_position};
+use layerpool_kernels::{KvMemory, KvPages, KvShape, PAGE_POSITIONS, store_page_position};
 use layerpool_model::ModelConfig;
 use layerpool_platform::HugePageBuffer;
 use std::io::{Read, Write};
+use std::marker::PhantomData;
+use std::ops::Range;
 
 const _: () = assert!(PAGE_POSITIONS == layerpool_types::PAGE_TOKENS as usize);
 
@@ -63,74 +65,124 @@ pub enum PageAccess<'a> {
     Import(&'a [u8]),
 }
 
+/// Consecutive KV heads, each with all pages. A background layer reads its pages on other threads while a batch writes
+/// other pages, so no reference may cover more than one page.
+#[derive(Clone, Copy)]
+struct Heads {
+    start: *mut u8,
+    head_count: usize,
+    page_count: usize,
+    shape: KvShape,
+}
+
+// SAFETY: this is only an address. Each access is unsafe, and requires that its page has no conflicting access.
+unsafe impl Send for Heads {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Heads {}
+
+impl Heads {
+    fn get_head_bytes(&self) -> usize {
+        self.page_count * self.shape.get_page_bytes()
+    }
+
+    fn locate_head(&self, head: usize) -> *mut u8 {
+        assert!(head < self.head_count, "head {head} is not below head_count {}", self.head_count);
+        self.start.wrapping_add(head * self.get_head_bytes())
+    }
+
+    /// # Safety
+    /// The cache is allocated, and nothing else accesses this page of this head while the result is in use.
+    unsafe fn get_page_parts<'a>(&self, head: usize, page: usize) -> [&'a mut [u8]; 2] {
+        assert!(page < self.page_count, "page {page} is not below page_count {}", self.page_count);
+        let start = self.locate_head(head);
+        // SAFETY: the two parts are disjoint and inside the head, and the caller guarantees exclusive access.
+        let get_part =
+            |part: Range<usize>| unsafe { std::slice::from_raw_parts_mut(start.add(part.start), part.len()) };
+        self.shape.locate_page(page, self.page_count).map(get_part)
+    }
+}
+
 /// Ordered by layer and KV head, so that attention over consecutive pages reads consecutive addresses.
 pub(crate) struct KvCache {
-    memory: HugePageBuffer,
+    /// Accessed only through `heads`.
+    _memory: HugePageBuffer,
+    heads: Heads,
     pub geometry: KvGeometry,
-    page_count: usize,
 }
 
 impl KvCache {
     pub fn new(geometry: KvGeometry, layer_count: usize, page_count: usize) -> Result<Self, EngineError> {
-        let memory =
+        let mut memory =
             reserve_buffer(geometry.count_page_bytes().saturating_mul(layer_count).saturating_mul(page_count))?;
-        Ok(Self { memory, geometry, page_count })
+        let head_count = layer_count * geometry.kv_head_count;
+        let heads = Heads { start: memory.as_mut_ptr(), head_count, page_count, shape: geometry.shape };
+        Ok(Self { _memory: memory, heads, geometry })
     }
 
     /// `layer_index` counts from the stage's first layer.
     pub fn get_layer(&mut self, layer_index: usize) -> LayerCache<'_> {
-        let head_bytes = self.page_count * self.geometry.shape.get_page_bytes();
-        let layer_bytes = self.geometry.kv_head_count * head_bytes;
-        let memory = &mut self.memory[layer_index * layer_bytes..][..layer_bytes];
-        LayerCache { heads: Rows::new(memory, self.geometry.kv_head_count, head_bytes), geometry: self.geometry }
+        let head_count = self.geometry.kv_head_count;
+        let heads = Heads { start: self.heads.locate_head(layer_index * head_count), head_count, ..self.heads };
+        LayerCache { heads, geometry: self.geometry, borrow: PhantomData }
     }
 
     /// The parts of `page`, ordered by layer and KV head.
     fn list_page_parts(&mut self, page: usize) -> impl Iterator<Item = &mut [u8]> {
-        let parts = self.geometry.shape.locate_page(page, self.page_count);
-        let heads = self.memory.chunks_exact_mut(self.page_count * self.geometry.shape.get_page_bytes());
-        heads.flat_map(move |head| head.get_disjoint_mut(parts.clone()).expect("page is below page_count"))
+        let heads = self.heads;
+        // SAFETY: the cache is borrowed exclusively, and the caller writes no page that a background layer reads.
+        (0..heads.head_count).flat_map(move |head| unsafe { heads.get_page_parts(head, page) })
+    }
+
+    /// The parts of `page` for reading, which a background layer may read at the same time.
+    fn list_shared_parts(&self, page: usize) -> impl Iterator<Item = &[u8]> {
+        let heads = self.heads;
+        (0..heads.head_count).flat_map(move |head| {
+            // SAFETY: the cache is borrowed, and a background layer writes only pages that its own rows are filling.
+            let memory = unsafe { KvMemory::from_raw_parts(heads.locate_head(head), heads.get_head_bytes()) };
+            heads.shape.locate_page(page, heads.page_count).map(|part| memory.get_part(part))
+        })
     }
 
     pub fn access_page(&mut self, page: usize, access: PageAccess) -> Result<(), EngineError> {
-        let page_count = self.page_count;
+        let page_count = self.heads.page_count;
         ensure_argument!(page < page_count, "page {page} is not below page_count {page_count}");
-        let page_bytes = self.memory.len() / page_count;
+        let page_bytes = self.heads.head_count * self.geometry.shape.get_page_bytes();
         let check_length = |length: usize| {
             ensure_argument!(length == page_bytes, "a page buffer has {length} bytes; expected {page_bytes}");
             Ok(())
         };
-        let parts = self.list_page_parts(page);
         match access {
-            PageAccess::Clear => parts.for_each(|part| part.fill(0)),
+            PageAccess::Clear => self.list_page_parts(page).for_each(|part| part.fill(0)),
             PageAccess::Export(mut bytes) => {
                 check_length(bytes.len())?;
-                parts.for_each(|part| bytes.write_all(part).expect("the length was checked"));
+                self.list_shared_parts(page).for_each(|part| bytes.write_all(part).expect("the length was checked"));
             }
             PageAccess::Import(mut bytes) => {
                 check_length(bytes.len())?;
-                parts.for_each(|part| bytes.read_exact(part).expect("the length was checked"));
+                self.list_page_parts(page).for_each(|part| bytes.read_exact(part).expect("the length was checked"));
             }
         }
         Ok(())
     }
 
     pub fn copy_page(&mut self, source_page: usize, destination_page: usize) {
-        let (shape, page_count) = (self.geometry.shape, self.page_count);
-        for head in self.memory.chunks_exact_mut(page_count * shape.get_page_bytes()) {
-            let [sources, destinations] =
-                [source_page, destination_page].map(|page| shape.locate_page(page, page_count));
-            for (source, destination) in sources.into_iter().zip(destinations) {
-                head.copy_within(source, destination.start);
-            }
+        if source_page == destination_page {
+            return;
+        }
+        let heads = self.heads;
+        // SAFETY: as in `list_page_parts`, and the two pages differ.
+        let destinations =
+            (0..heads.head_count).flat_map(|head| unsafe { heads.get_page_parts(head, destination_page) });
+        for (source, destination) in self.list_shared_parts(source_page).zip(destinations) {
+            destination.copy_from_slice(source);
         }
     }
 }
 
 pub(crate) struct LayerCache<'a> {
-    /// One row of all pages for each KV head.
-    heads: Rows<'a, u8>,
+    heads: Heads,
     pub geometry: KvGeometry,
+    borrow: PhantomData<&'a mut KvCache>,
 }
 
 impl LayerCache<'_> {
@@ -139,13 +191,12 @@ impl LayerCache<'_> {
         let (isa, heads) = (pool.get_isa(), &self.heads);
         let KvGeometry { shape, key_width, value_width, kv_head_count, .. } = self.geometry;
         let store_head = |kv_head: usize| {
-            // SAFETY: the cache is borrowed exclusively, and this closure is called once for each KV head.
-            let pages = unsafe { heads.get_part(kv_head, 0..heads.get_width()) };
             for (row_index, row) in rows.iter().enumerate() {
                 let key = &keys.get_row(row_index)[kv_head * key_width..][..key_width];
                 let value = &values.get_row(row_index)[kv_head * value_width..][..value_width];
-                let index = row.page as usize * PAGE_POSITIONS + row.position as usize % PAGE_POSITIONS;
-                store_position(isa, shape, pages, index, key, value);
+                // SAFETY: this closure is called once for each KV head, and no other batch reads a page of `rows`.
+                let parts = unsafe { heads.get_page_parts(kv_head, row.page as usize) };
+                store_page_position(isa, shape, parts, row.position as usize % PAGE_POSITIONS, key, value);
             }
         };
         if rows.len() * kv_head_count <= MAX_SERIAL_STORES {
@@ -157,13 +208,17 @@ impl LayerCache<'_> {
 
     /// The part of `page` that attention reads at any distance.
     pub fn get_main_part(&self, kv_head: usize, page: u32) -> &[u8] {
-        let (shape, memory) = (self.geometry.shape, self.heads.get_row(kv_head));
-        let [main, _] = shape.locate_page(page as usize, memory.len() / shape.get_page_bytes());
-        &memory[main]
+        let [main, _] = self.geometry.shape.locate_page(page as usize, self.heads.page_count);
+        self.get_memory(kv_head).get_part(main)
     }
 
     pub fn get_pages<'b>(&'b self, kv_head: usize, page_table: &'b [u32]) -> KvPages<'b> {
-        let shape = self.geometry.shape;
-        KvPages { shape, memory: self.heads.get_row(kv_head), page_table }
+        KvPages { shape: self.geometry.shape, memory: self.get_memory(kv_head), page_table }
+    }
+
+    fn get_memory(&self, kv_head: usize) -> KvMemory<'_> {
+        // SAFETY: the head is inside the cache. This batch writes only through `&mut self`, and no other batch writes a
+        // page that this one reads.
+        unsafe { KvMemory::from_raw_parts(self.heads.locate_head(kv_head), self.heads.get_head_bytes()) }
     }
 }

@@ -28,8 +28,8 @@ mod tensor_type;
 mod tiling;
 
 pub use attention::{
-    AttentionQueries, CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS, accumulate_attention_chunks,
-    compute_attention, compute_attention_chunks, merge_attention_chunks, store_position,
+    AttentionQueries, CHUNK_POSITIONS, KvMemory, KvPages, KvShape, PAGE_POSITIONS, accumulate_attention_chunks,
+    compute_attention, compute_attention_chunks, merge_attention_chunks, store_page_position, store_position,
 };
 pub use elementwise::{
     add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum, normalize_heads,

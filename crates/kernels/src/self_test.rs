@@ -138,7 +138,7 @@ fn attend_sample(isa: Isa, shape: KvShape) -> Vec<f32> {
     let mut generator = SampleGenerator::new(100);
     let memory = generator.generate_pages(isa, shape, first_position + row_count);
     let page_table: Vec<u32> = (0..(memory.len() / shape.get_page_bytes()) as u32).collect();
-    let pages = KvPages { shape, memory: &memory, page_table: &page_table };
+    let pages = KvPages { shape, memory: crate::KvMemory::new(&memory), page_table: &page_table };
     let row_stride = head_count * key_width;
     let mut values = generator.generate_values(row_count * row_stride - key_width, 4.0);
     values.extend(generator.generate_values(key_width, 40.0));

@@ -87,7 +87,7 @@ fn attend_block<S: Simd>(
     let needs_coarse_codes = !distant_chunks.is_empty();
     let stream = PageStream {
         kv: pages,
-        memory_page_count: pages.memory.len() / shape.get_page_bytes(),
+        memory_page_count: pages.memory.byte_count / shape.get_page_bytes(),
         pages: chunks.start * CHUNK_PAGES..end_page,
         distant_chunks,
     };

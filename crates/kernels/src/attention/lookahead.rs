@@ -32,7 +32,7 @@ impl<'a> PageStream<'a> {
         (chunk * CHUNK_PAGES..self.pages.end).take(CHUNK_PAGES).map(|index| {
             let [main, residuals] =
                 self.kv.shape.locate_page(self.kv.page_table[index] as usize, self.memory_page_count);
-            Page { main: &self.kv.memory[main], residuals: &self.kv.memory[residuals] }
+            Page { main: self.kv.memory.get_part(main), residuals: self.kv.memory.get_part(residuals) }
         })
     }
 

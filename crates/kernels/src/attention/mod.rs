@@ -6,6 +6,7 @@
 mod block;
 mod chunk;
 mod lookahead;
+mod memory;
 mod merge;
 mod operands;
 mod page;
@@ -19,8 +20,9 @@ mod softmax;
 use std::ops::Range;
 
 use self::block::{Destination, attend_queries};
+pub use self::memory::KvMemory;
 use self::merge::{PARTIAL_FIELD_COUNT, Totals};
-pub use self::page::store_position;
+pub use self::page::{store_page_position, store_position};
 use self::softmax::Softmaxes;
 use crate::simd::{MAX_LANES, dispatch};
 use crate::{Isa, OutputRows, ShapeError};
@@ -98,7 +100,7 @@ impl KvShape {
 pub struct KvPages<'a> {
     pub shape: KvShape,
     /// Whole pages, as `store_position` writes them. An alignment of 64 bytes is fastest.
-    pub memory: &'a [u8],
+    pub memory: KvMemory<'a>,
     /// Position `t` is in page `page_table[t / PAGE_POSITIONS]`.
     pub page_table: &'a [u32],
 }

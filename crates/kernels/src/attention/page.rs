@@ -114,11 +114,17 @@ pub fn get_value_line(quad: usize) -> usize {
 /// Writes one key and value to the pages in `memory` (`get_page_bytes` bytes each), at position
 /// `index % PAGE_POSITIONS` of page `index / PAGE_POSITIONS`. With latent keys, `value` is the start of `key`.
 pub fn store_position(isa: Isa, shape: KvShape, memory: &mut [u8], index: usize, key: &[f32], value: &[f32]) {
-    assert_eq!((key.len(), value.len()), (shape.key_width, shape.value_width), "key or value has the wrong length");
-    let (slot, page_count) = (index % PAGE_POSITIONS, memory.len() / shape.get_page_bytes());
-    let [main, residual_part] = memory
+    let page_count = memory.len() / shape.get_page_bytes();
+    let parts = memory
         .get_disjoint_mut(shape.locate_page(index / PAGE_POSITIONS, page_count))
         .unwrap_or_else(|_| panic!("index {index} exceeds page_count {page_count}"));
+    store_page_position(isa, shape, parts, index % PAGE_POSITIONS, key, value);
+}
+
+/// `store_position` at position `slot` of the page whose `parts` `KvShape::locate_page` gives.
+pub fn store_page_position(isa: Isa, shape: KvShape, parts: [&mut [u8]; 2], slot: usize, key: &[f32], value: &[f32]) {
+    assert_eq!((key.len(), value.len()), (shape.key_width, shape.value_width), "key or value has the wrong length");
+    let [main, residual_part] = parts;
     let store_scale = |main: &mut [u8], section: usize, scale: f32| {
         let offset = 2 * (section * PAGE_POSITIONS + slot);
         write_prefix((scale.to_bits() >> 16) as u16, &mut main[offset..]);

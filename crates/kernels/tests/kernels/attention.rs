@@ -25,7 +25,7 @@ struct Cache {
 impl Cache {
     fn get_pages(&self) -> KvPages<'_> {
         let Cache { shape, memory, page_table } = self;
-        KvPages { shape: *shape, memory, page_table }
+        KvPages { shape: *shape, memory: layerpool_kernels::KvMemory::new(memory), page_table }
     }
 }
 

@@ -1,0 +1,32 @@
+//! The pages of one KV head, of which a sequence reads some while other threads write others.
+
+use std::marker::PhantomData;
+use std::ops::Range;
+
+/// Unlike a slice, it claims no bytes but those that are read.
+#[derive(Clone, Copy)]
+pub struct KvMemory<'a> {
+    start: *const u8,
+    pub(super) byte_count: usize,
+    borrow: PhantomData<&'a [u8]>,
+}
+
+impl<'a> KvMemory<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { start: bytes.as_ptr(), byte_count: bytes.len(), borrow: PhantomData }
+    }
+
+    /// # Safety
+    /// The `byte_count` bytes at `start` are initialized and stay allocated for `'a`. During `'a`, nothing writes a part
+    /// that `get_part` returns, which for attention is any page of the sequence's page table.
+    pub unsafe fn from_raw_parts(start: *const u8, byte_count: usize) -> Self {
+        Self { start, byte_count, borrow: PhantomData }
+    }
+
+    #[inline(always)]
+    pub fn get_part(self, range: Range<usize>) -> &'a [u8] {
+        assert!(range.start <= range.end && range.end <= self.byte_count);
+        // SAFETY: the range is inside the memory, and both constructors exclude writes to it.
+        unsafe { std::slice::from_raw_parts(self.start.add(range.start), range.len()) }
+    }
+}
