@@ -12,6 +12,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// A step that takes this long is charged to the prompts in full, however short the recent ones were.
+const MIN_PROMPT_CHARGE_LIMIT_SECONDS: f32 = 0.1;
+
 pub struct Job {
     pub work: Work,
     /// Empty while the job runs in the background.
@@ -40,6 +43,8 @@ pub struct JobQueue {
     pub background_batches: Vec<Batch>,
     /// The time that prompt rows may still take from waiting decode rows.
     pub(super) prompt_credit_seconds: f32,
+    /// A decaying maximum of the time that one step was charged.
+    largest_prompt_seconds: f32,
     /// A moving average of one layer's time for one decode row.
     solo_layer_seconds: f32,
     pub(super) utilization: Utilization,
@@ -54,6 +59,7 @@ impl JobQueue {
             slots: (0..slot_count).map(|_| VecDeque::new()).collect(),
             background_batches: Vec::new(),
             prompt_credit_seconds: 0.0,
+            largest_prompt_seconds: 0.0,
             solo_layer_seconds: 0.0,
             utilization: Utilization::new(now),
             thread_share: ThreadShare::new(limits.thread_count),
@@ -108,6 +114,9 @@ impl JobQueue {
     /// Records time in which no decode row could run.
     pub fn record_prompt_time(&mut self, seconds: f32) {
         if self.has_decode_work() {
+            // A step that is far longer than the recent ones has spanned a freeze or a sleep, which no prompt has caused.
+            let seconds = seconds.min(MIN_PROMPT_CHARGE_LIMIT_SECONDS.max(2.0 * self.largest_prompt_seconds));
+            self.largest_prompt_seconds = seconds.max(0.99 * self.largest_prompt_seconds);
             self.prompt_credit_seconds -= seconds;
         }
     }

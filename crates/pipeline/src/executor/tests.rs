@@ -267,3 +267,18 @@ fn a_batch_fits_the_free_workspace() {
     let capacity = RowCapacity { background_rows: 60, ..CAPACITY };
     assert_eq!(stage.queue.select_step(capacity), Some(create_start_step(&[0, 1])));
 }
+
+#[test]
+fn a_freeze_during_a_prompt_step_is_not_charged_to_the_prompts() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    stage.push_chunk(0, 100, 5000);
+    stage.measure_prompt_share(|_| LAYER_TIME);
+    stage.push_decode_rows(&[1], 1);
+    stage.queue.record_prompt_time(30.0);
+    let freeze_end = stage.now;
+    while let Step::RunBatch(batch) = stage.select_step() {
+        stage.finish_batch(&batch, LAYER_TIME);
+        stage.push_decode_rows(&[1], 1);
+    }
+    assert!(stage.now - freeze_end < Duration::from_secs(3), "{:?}", stage.now - freeze_end);
+}
