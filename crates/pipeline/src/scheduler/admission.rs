@@ -13,7 +13,17 @@ use layerpool_types::{GenerationError, GenerationEvent, GenerationRequest, WaitR
 use std::{cmp::Reverse, time::Instant};
 
 impl Scheduler {
-    pub fn handle_request(&mut self, id: RequestId, request: GenerationRequest, earlier: EarlierOutput, now: Instant) {
+    pub fn handle_request(
+        &mut self,
+        id: RequestId,
+        request: GenerationRequest,
+        mut earlier: EarlierOutput,
+        now: Instant,
+    ) {
+        // A draft is only a guess, and may be another model's.
+        if earlier.draft_tokens.iter().any(|&token| token >= self.config.vocabulary_size) {
+            earlier.draft_tokens.clear();
+        }
         let waiting = WaitingRequest::new(id, request, earlier, now);
         if let Err(error) = self.check_request(&waiting) {
             return self.emit_event(id, GenerationEvent::Failed(error));
@@ -178,16 +188,40 @@ impl Scheduler {
     }
 
     fn fits_request(&self, waiting: &WaitingRequest) -> bool {
-        let reserved_count: u32 = self.slots.iter().flatten().map(|session| session.reserved_page_count).sum();
-        self.count_running() < self.slots.len()
-            && reserved_count + count_reserved_pages(&waiting.request, &self.config)
-                <= count_pages(self.config.slot_count, self.config.context_tokens)
+        self.count_running() < self.slots.len() && self.count_missing_pages(waiting, self.slots.iter().flatten()) == 0
     }
 
-    /// Of the user with the most sessions, the one that frees its slot soonest. Within one user, scopes are compared.
+    /// The pages that `waiting` lacks beside `sessions`.
+    fn count_missing_pages<'a>(&self, waiting: &WaitingRequest, sessions: impl Iterator<Item = &'a Session>) -> u32 {
+        let reserved_count: u32 = sessions.map(|session| session.reserved_page_count).sum();
+        (reserved_count + count_reserved_pages(&waiting.request, &self.config))
+            .saturating_sub(count_pages(self.config.slot_count, self.config.context_tokens))
+    }
+
+    /// The first of the sessions that `waiting` may preempt one after another, if together they free enough pages.
     fn find_preemptible_slot(&self, waiting: &WaitingRequest) -> Option<usize> {
         let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
-        let sessions = sessions.filter(|(_, session)| session.exit_reason.is_none());
+        let mut sessions = Vec::from_iter(sessions.filter(|(_, session)| session.exit_reason.is_none()));
+        let mut first_slot = None;
+        loop {
+            let missing_count = self.count_missing_pages(waiting, sessions.iter().map(|&(_, session)| session));
+            if missing_count == 0 && first_slot.is_some() {
+                return first_slot;
+            }
+            let slot = Self::select_excess_slot(&sessions, waiting, missing_count)?;
+            sessions.retain(|&(other_slot, _)| other_slot != slot);
+            first_slot.get_or_insert(slot);
+        }
+    }
+
+    /// Of the user with the most sessions, the one that frees most of `missing_count` pages, and then the one that frees
+    /// its slot soonest. Within one user, scopes are compared.
+    fn select_excess_slot(
+        sessions: &[(usize, &Session)],
+        waiting: &WaitingRequest,
+        missing_count: u32,
+    ) -> Option<usize> {
+        let sessions = sessions.iter().copied();
         let count_sessions = |request: &GenerationRequest| {
             let of_user = sessions.clone().filter(|(_, session)| session.request.user_key == request.user_key);
             (
@@ -203,7 +237,15 @@ impl Scheduler {
                 false => user_count >= own_user_count + 2,
             };
             let row_count: u32 = session.in_flight.iter().map(|work| work.row_count).sum();
-            has_excess.then_some((user_count, scope_count, Reverse(row_count), session.stream.start_time, slot))
+            let page_count = session.reserved_page_count.min(missing_count);
+            has_excess.then_some((
+                user_count,
+                scope_count,
+                page_count,
+                Reverse(row_count),
+                session.stream.start_time,
+                slot,
+            ))
         };
         sessions.clone().filter_map(rank_session).max().map(|(.., slot)| slot)
     }
@@ -214,7 +256,7 @@ impl Scheduler {
         }
     }
 
-    fn check_request(&self, WaitingRequest { request, stream }: &WaitingRequest) -> Result<(), GenerationError> {
+    fn check_request(&self, WaitingRequest { request, .. }: &WaitingRequest) -> Result<(), GenerationError> {
         let SchedulerConfig { context_tokens, vocabulary_size, .. } = self.config;
         let (prompt_length, max_tokens) = (request.prompt.len() as u64, u64::from(request.max_tokens));
         if prompt_length == 0 || max_tokens == 0 {
@@ -226,8 +268,7 @@ impl Scheduler {
         if prompt_length + max_tokens > u64::from(context_tokens) {
             return Err(GenerationError::ModelChanged);
         }
-        if let Some(token) = request.prompt.iter().chain(&stream.draft_tokens).find(|&&token| token >= vocabulary_size)
-        {
+        if let Some(token) = request.prompt.iter().find(|&&token| token >= vocabulary_size) {
             return Err(GenerationError::Invalid(format!(
                 "token {token} is outside the vocabulary of {vocabulary_size}"
             )));

@@ -241,3 +241,42 @@ fn retry_verifies_its_earlier_output_without_decode_steps() {
     chain.check_output(0, &request);
     assert_eq!(chain.steps.len(), 49);
 }
+
+#[test]
+fn draft_of_a_model_with_a_larger_vocabulary_is_dropped() {
+    let mut chain = MockChain::new(CONFIG);
+    let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 30);
+    let earlier = EarlierOutput { delivered_tokens: Vec::new(), draft_tokens: vec![1, CONFIG.vocabulary_size, 2] };
+    chain.scheduler.handle_request(0, request.clone(), earlier, Instant::now());
+    chain.run_until_idle();
+    assert_eq!(chain.list_tokens(0), generate_expected(&request));
+}
+
+#[test]
+fn session_is_preempted_only_if_that_frees_enough_pages() {
+    // Each request is its user and its `max_tokens`. Of 15 pages, 300 tokens reserve five and 100 reserve three.
+    for (running, expected_preempted_ids) in [
+        (&[(0, 300), (0, 40), (1, 300), (2, 100)][..], &[0][..]),
+        (&[(0, 40), (0, 300), (1, 300), (2, 100)], &[1]),
+        (&[(0, 40), (0, 40), (1, 300), (2, 300)], &[]),
+    ] {
+        let (mut chain, mut random) =
+            (MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG }), ChaCha8Rng::seed_from_u64(0));
+        let requests = Vec::from_iter([running, &[(3, 300)]].concat().into_iter().map(|(user_key, max_tokens)| {
+            GenerationRequest { user_key, ..create_request(&mut random, &[], 20, max_tokens) }
+        }));
+        for (request, id) in requests.iter().zip(0..) {
+            chain.submit_request(id, request.clone());
+            chain.collect_outputs();
+            while id < 4 && chain.list_tokens(id).is_empty() {
+                chain.run_step(&mut random);
+            }
+        }
+        (0..20).for_each(|_| _ = chain.run_step(&mut random));
+        let preempted_ids = Vec::from_iter((0..5).filter(|&id| chain.has_waited(id, WaitReason::Preempted)));
+        assert_eq!(preempted_ids, expected_preempted_ids);
+        assert_eq!(chain.list_tokens(4).is_empty(), expected_preempted_ids.is_empty());
+        chain.run_until_idle();
+        requests.iter().zip(0..).for_each(|(request, id)| chain.check_output(id, request));
+    }
+}
