@@ -130,12 +130,24 @@ impl KeyStatus {
     pub(crate) fn check_validity(&self) -> Result<(), ApiError> {
         match self.kind {
             _ if !self.is_revoked => Ok(()),
-            KeyType::Personal => {
-                Err(ApiError::new(StatusCode::UNAUTHORIZED, "key_revoked", "this key has been revoked"))
-            }
+            KeyType::Personal => Err(build_key_revoked_error()),
             KeyType::Link => Err(build_sharing_ended_error()),
         }
     }
+}
+
+/// Checks a key that this node has accepted before. The policy may have pruned its record since its revocation.
+pub fn check_admitted_key(state: &ApiState, id: KeyId) -> Result<(), ApiError> {
+    let is_own_link = id == KeyId::hash_key(&state.get_chat_key());
+    match state.policy.borrow().keys.get(&id) {
+        Some(key) => key.check_validity(),
+        None if is_own_link => Ok(()),
+        None => Err(build_key_revoked_error()),
+    }
+}
+
+fn build_key_revoked_error() -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, "key_revoked", "this key has been revoked")
 }
 
 pub fn build_sharing_ended_error() -> ApiError {
@@ -204,8 +216,9 @@ pub async fn require_confirmed_key(
 /// A restarted node accepts no revocable key until it knows whether that key was revoked meanwhile.
 pub async fn confirm_key(state: &ApiState, caller: &Caller, timeout: Duration) -> Result<(), ApiError> {
     let Some(key_id) = caller.key_id else { return Ok(()) };
-    match tokio::time::timeout(timeout, state.policy.clone().wait_for(|policy| !policy.is_unconfirmed)).await {
-        Ok(Ok(policy)) => policy.keys.get(&key_id).map_or(Ok(()), |key| key.check_validity()),
+    let confirmation = async { state.policy.clone().wait_for(|policy| !policy.is_unconfirmed).await.is_ok() };
+    match tokio::time::timeout(timeout, confirmation).await {
+        Ok(true) => check_admitted_key(state, key_id),
         _ => Err(GenerationError::Unavailable(state.backend.get_status().explanation).into()),
     }
 }

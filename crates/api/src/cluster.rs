@@ -15,8 +15,14 @@ pub trait Cluster: Send + Sync + 'static {
     /// Returns once the key is committed and in the policy.
     async fn add_personal_key(&self, name: &str, id: KeyId) -> Result<(), AdminError>;
 
-    /// Revokes the key of every share link. Returns a warning if that is in effect but not committed.
-    async fn revoke_links(&self) -> Option<String>;
+    /// Returns once the policy holds every earlier commit, or after a short timeout.
+    async fn synchronize_policy(&self);
+
+    /// Exempts this node's link, which has the key `id`, from the earlier calls of `revoke_links` on any node.
+    async fn register_link(&self, id: KeyId) -> Result<(), AdminError>;
+
+    /// Revokes `own_id` and the key of every share link. Returns a warning if that is stored but not committed.
+    async fn revoke_links(&self, own_id: Option<KeyId>) -> Result<Option<String>, AdminError>;
 
     /// The table in which the API records this node's requests.
     fn get_open_requests(&self) -> Arc<OpenRequests>;

@@ -1,6 +1,6 @@
 //! The small files that the API keeps in a node's data directory.
 
-use layerpool_platform::{open_reserved_file, write_reserved_file};
+use layerpool_platform::{open_reserved_file, restrict_permissions, write_reserved_file};
 use std::{io, path::PathBuf};
 
 /// Holds the `HOST:PORT` at which client commands reach the running node.
@@ -32,10 +32,13 @@ impl ApiFiles {
         write_reserved_file(&directory.join(file_name), format!("{value}\n").as_bytes())
     }
 
-    /// Returns the key in `file_name`, which is created if necessary.
+    /// Returns the key in `file_name`, which is created if necessary. Only its owner can read it afterward.
     pub fn load_key(&self, file_name: &str) -> io::Result<String> {
         let key = self.read_value(file_name)?.unwrap_or_else(crate::keys::generate_key);
         self.write_value(file_name, &key)?;
+        if let Some(Err(error)) = self.0.as_ref().map(|directory| restrict_permissions(&directory.join(file_name))) {
+            tracing::warn!("{error}");
+        }
         Ok(key)
     }
 

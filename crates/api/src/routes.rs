@@ -88,10 +88,10 @@ async fn set_sharing(
     let task = tokio::spawn(async move {
         match request.listen {
             Some(listen) => sharing::start_sharing(&state, listen).await,
-            None => Ok(sharing::stop_sharing(&state).await),
+            None => sharing::stop_sharing(&state).await,
         }
     });
-    task.await.map_err(convert_failure)?.map(Json).map_err(convert_failure)
+    task.await.map_err(convert_failure)?.map(Json)
 }
 
 async fn get_sharing(State(state): SharedState, Extension(caller): Extension<Caller>) -> Json<SharingStatus> {

@@ -2,10 +2,12 @@
 //!
 //! The node's files, not the committed state, define its own link. So sharing starts and stops without a quorum.
 
-use crate::access::Exposure;
+use crate::access::{Exposure, check_admitted_key};
+use crate::error::ApiError;
 use crate::files::{CHAT_KEY_FILE_NAME, SHARE_FILE_NAME};
 use crate::keys::generate_key;
 use crate::listener::Listener;
+use crate::routes::convert_failure;
 use crate::server::ApiState;
 use crate::{LocalSharing, ShareReply};
 use layerpool_types::KeyId;
@@ -20,6 +22,8 @@ pub struct SharedListeners {
     /// Kept even if it cannot be bound, since the gateways still serve the link.
     link_address: Option<SocketAddr>,
     link_listener: Option<Listener>,
+    /// The chat key has been replaced, and its file still has the previous one.
+    has_unstored_key: bool,
     gateway_listener: Option<Listener>,
 }
 
@@ -38,9 +42,16 @@ pub async fn resume_sharing(state: &Arc<ApiState>) -> io::Result<()> {
     Ok(())
 }
 
-pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> io::Result<ShareReply> {
+pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> Result<ShareReply, ApiError> {
+    if let Some(cluster) = &state.cluster {
+        cluster.synchronize_policy().await;
+    }
     let mut listeners = state.shared_listeners.lock().await;
-    let result = listeners.open_link(state, listen).await;
+    listeners.close_revoked_link(state).await;
+    if let Some(cluster) = &state.cluster {
+        cluster.register_link(KeyId::hash_key(&state.get_chat_key())).await?;
+    }
+    let result = listeners.open_link(state, listen).await.map_err(convert_failure);
     listeners.update_gateway(state).await;
     drop(listeners);
     let (address, id, mut policy) = (result?, KeyId::hash_key(&state.get_chat_key()), state.policy.clone());
@@ -53,17 +64,19 @@ pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> io::Res
 }
 
 /// Ends sharing in the whole cluster.
-pub async fn stop_sharing(state: &Arc<ApiState>) -> ShareReply {
+pub async fn stop_sharing(state: &Arc<ApiState>) -> Result<ShareReply, ApiError> {
     let mut listeners = state.shared_listeners.lock().await;
-    let local_warning = listeners.close_link(state).await.err().map(|error| describe_storage_failure(&error));
+    let (own_id, had_link) = (KeyId::hash_key(&state.get_chat_key()), listeners.link_address.is_some());
+    let local_result = listeners.close_link(state).await;
     listeners.update_gateway(state).await;
     drop(listeners);
-    let cluster_warning = match &state.cluster {
-        Some(cluster) => cluster.revoke_links().await,
-        None => None,
+    let result = match &state.cluster {
+        // The revocation also ends the link after a restart that finds the previous files.
+        Some(cluster) => Ok(cluster.revoke_links((had_link || local_result.is_err()).then_some(own_id)).await?),
+        None => local_result.map(|()| None).map_err(|error| io::Error::other(describe_storage_failure(&error))),
     };
     state.shared_listeners.lock().await.update_gateway(state).await;
-    build_reply(state, None, cluster_warning.or(local_warning))
+    Ok(build_reply(state, None, result.map_err(convert_failure)?))
 }
 
 /// Applies each change of the policy to the listeners and the open requests.
@@ -71,13 +84,9 @@ pub async fn follow_policy(state: Arc<ApiState>) {
     let mut policy = state.policy.clone();
     loop {
         policy.mark_unchanged();
-        state.open_requests.cancel_by_key(|id| policy.borrow().keys.get(&id)?.check_validity().err());
+        state.open_requests.cancel_by_key(|id| check_admitted_key(&state, id).err());
         let mut listeners = state.shared_listeners.lock().await;
-        let own_id = KeyId::hash_key(&state.get_chat_key());
-        let is_link_revoked = policy.borrow().keys.get(&own_id).is_some_and(|key| key.is_revoked);
-        if is_link_revoked && let Err(error) = listeners.close_link(&state).await {
-            tracing::warn!("{}", describe_storage_failure(&error));
-        }
+        listeners.close_revoked_link(&state).await;
         let is_complete = listeners.update_gateway(&state).await;
         drop(listeners);
         tokio::select! {
@@ -93,6 +102,7 @@ impl SharedListeners {
         if self.link_listener.as_ref().is_some_and(|listener| listener.address == listen) {
             return Ok(listen);
         }
+        self.store_chat_key(state).await?;
         close_listener(self.gateway_listener.take_if(|listener| listener.address.port() == listen.port())).await;
         let listener = Listener::bind_address(listen, Exposure::Shared, state)?;
         let (files, address) = (state.files.clone(), listener.address);
@@ -101,15 +111,32 @@ impl SharedListeners {
         Ok(address)
     }
 
+    async fn close_revoked_link(&mut self, state: &Arc<ApiState>) {
+        let own_id = KeyId::hash_key(&state.get_chat_key());
+        let is_revoked = state.policy.borrow().keys.get(&own_id).is_some_and(|key| key.is_revoked);
+        if is_revoked && let Err(error) = self.close_link(state).await {
+            tracing::warn!("{}", describe_storage_failure(&error));
+        }
+    }
+
     /// Closes the listener and replaces the chat key. An error only says that this was not stored.
     async fn close_link(&mut self, state: &Arc<ApiState>) -> io::Result<()> {
-        let (files, new_key) = (state.files.clone(), generate_key());
-        let old_id = KeyId::hash_key(&std::mem::replace(&mut *state.chat_key.lock(), new_key.clone()));
+        let old_id = KeyId::hash_key(&std::mem::replace(&mut *state.chat_key.lock(), generate_key()));
         state.open_requests.cancel_by_key(|id| (id == old_id).then(crate::access::build_sharing_ended_error));
-        self.link_address = None;
+        (self.link_address, self.has_unstored_key) = (None, true);
         close_listener(self.link_listener.take()).await;
-        let store = move || files.remove_value(SHARE_FILE_NAME).and(files.write_value(CHAT_KEY_FILE_NAME, &new_key));
-        tokio::task::spawn_blocking(store).await?
+        let files = state.files.clone();
+        let result = tokio::task::spawn_blocking(move || files.remove_value(SHARE_FILE_NAME)).await?;
+        result.and(self.store_chat_key(state).await)
+    }
+
+    async fn store_chat_key(&mut self, state: &ApiState) -> io::Result<()> {
+        if self.has_unstored_key {
+            let (files, key) = (state.files.clone(), state.get_chat_key());
+            tokio::task::spawn_blocking(move || files.write_value(CHAT_KEY_FILE_NAME, &key)).await??;
+            self.has_unstored_key = false;
+        }
+        Ok(())
     }
 
     /// Opens or closes the gateway, and publishes the result. Returns `false` if its address cannot be bound.
@@ -140,7 +167,7 @@ async fn close_listener(listener: Option<Listener>) {
 }
 
 fn describe_storage_failure(error: &io::Error) -> String {
-    format!("sharing is off, but this machine could not store that: {error}")
+    format!("sharing is off, but this machine could not store that, so a restart may resume it: {error}")
 }
 
 fn build_reply(state: &ApiState, address: Option<SocketAddr>, warning: Option<String>) -> ShareReply {

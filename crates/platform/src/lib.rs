@@ -28,7 +28,7 @@ pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory};
 pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
-pub use private_file::{read_optional_file, write_private_file};
+pub use private_file::{is_exclusive_file, read_optional_file, restrict_permissions, write_private_file};
 pub use processor::read_processor_model;
 pub use reserved_file::{open_reserved_file, write_reserved_file};
 pub use service::{install_service, uninstall_service};

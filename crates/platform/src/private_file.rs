@@ -25,6 +25,36 @@ pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
+/// Whether `path` is a regular file, and neither a symbolic link nor one of several hard links.
+pub fn is_exclusive_file(path: &Path) -> bool {
+    let Ok(metadata) = fs::symlink_metadata(path) else { return false };
+    #[cfg(unix)]
+    if std::os::unix::fs::MetadataExt::nlink(&metadata) > 1 {
+        return false;
+    }
+    metadata.is_file()
+}
+
+/// Lets only its owner use `path`, if it exists. An error says that others still can: a linked file is not changed, since
+/// other programs may need it.
+pub fn restrict_permissions(#[cfg_attr(not(unix), expect(unused_variables))] path: &Path) -> io::Result<()> {
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::PermissionsExt;
+        let mode = fs::metadata(path).map_or(0, |metadata| metadata.permissions().mode());
+        if mode & 0o077 != 0 {
+            let result = match is_exclusive_file(path) {
+                true => fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o700)),
+                false => Err(io::Error::other("it is a link")),
+            };
+            let describe_error =
+                |error| format!("other users can access {}; run `chmod 600` on it ({error})", path.display());
+            return result.map_err(|error| io::Error::other(describe_error(error)));
+        }
+    }
+    Ok(())
+}
+
 pub(crate) fn attach_path(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }

@@ -1,76 +1,138 @@
 //! Small private files that can be replaced on a full disk.
 //!
-//! `NAME.spare` owns a disk block. A write overwrites it in place and then exchanges it with `NAME`, so it allocates
-//! nothing unless the content outgrows its blocks or the file system copies on write.
+//! A hidden spare file owns the disk blocks for the next write, which overwrites it in place and renames it over `NAME`.
+//! If the disk has no space for another spare, the previous content's file becomes the spare. So a write allocates
+//! nothing, unless the content outgrows its blocks or the file system cannot overwrite in place.
 
-use crate::{read_optional_file, write_private_file};
+use crate::private_file::{attach_path, is_exclusive_file};
+use crate::read_optional_file;
 use std::io::{self, Write};
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
-const SPARE_EXTENSION: &str = "spare";
-/// The name of the previous content during an exchange.
-const PREVIOUS_EXTENSION: &str = "previous";
+const BLOCK_BYTES: usize = 4096;
 
 /// Returns the content of `path`, if it exists, and reserves space for `write_reserved_file` if the disk has any.
 pub fn open_reserved_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    let previous_path = path.with_added_extension(PREVIOUS_EXTENSION);
-    // An exchange that a crash interrupted is undone or completed.
-    if previous_path.try_exists()? {
-        let spare_path = path.with_added_extension(SPARE_EXTENSION);
-        fs::rename(previous_path, if path.try_exists()? { &spare_path } else { path })?;
-    }
-    _ = create_spare(path);
-    read_optional_file(path)
+    let content = read_optional_file(path)?;
+    _ = reserve_space(path, content.as_ref().map_or(0, Vec::len));
+    Ok(content)
 }
 
-/// Replaces `path` durably. After a crash, `open_reserved_file` returns either the old or the new content.
+/// Replaces `path` durably. After a crash, it has either the old or the new content. If `path` is a symbolic or hard
+/// link, the linked file is unchanged.
 pub fn write_reserved_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    create_spare(path)?;
-    let [spare_path, previous_path] = [SPARE_EXTENSION, PREVIOUS_EXTENSION].map(|each| path.with_added_extension(each));
-    let exchange_files = || {
+    let [spare_path, previous_path] = build_hidden_paths(path);
+    let replace_file = || {
+        reserve_space(path, bytes.len())?;
         let mut spare = fs::File::options().write(true).open(&spare_path)?;
-        // The spare may be a file that the user wrote.
+        // A reused file may have wider permissions.
         #[cfg(unix)]
         spare.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
         spare.write_all(bytes)?;
         spare.set_len(bytes.len() as u64)?;
         spare.sync_all()?;
-        let has_previous = path.try_exists()?;
-        if has_previous {
-            fs::rename(path, &previous_path)?;
+        if is_exclusive_file(path) {
+            _ = fs::hard_link(path, &previous_path);
         }
         fs::rename(&spare_path, path)?;
-        if has_previous {
-            fs::rename(&previous_path, &spare_path)?;
-        }
         crate::sync_parent_directory(path)
     };
-    exchange_files().map_err(|error| crate::private_file::attach_path(path, error))?;
-    _ = create_spare(path);
-    Ok(())
+    let result = replace_file().map_err(|error| attach_path(path, error));
+    _ = reserve_space(path, bytes.len());
+    result
 }
 
-fn create_spare(path: &Path) -> io::Result<()> {
-    let spare_path = path.with_added_extension(SPARE_EXTENSION);
-    if spare_path.try_exists()? { Ok(()) } else { write_private_file(&spare_path, b"\n") }
+/// The paths of the spare, and of the previous content during a write.
+fn build_hidden_paths(path: &Path) -> [PathBuf; 2] {
+    let name = path.file_name().unwrap_or_default().display();
+    ["spare", "previous"].map(|role| path.with_file_name(format!(".{name}.layerpool-{role}")))
+}
+
+/// Provides a spare that no other path refers to: a backup may have linked an existing one.
+fn reserve_space(path: &Path, byte_count: usize) -> io::Result<()> {
+    let [spare_path, previous_path] = build_hidden_paths(path);
+    let mut result = Ok(());
+    if !is_exclusive_file(&spare_path) {
+        _ = fs::remove_file(&spare_path);
+        result = create_spare(&spare_path, byte_count);
+        if result.is_err() {
+            _ = fs::remove_file(&spare_path);
+            if is_exclusive_file(&previous_path) {
+                return fs::rename(&previous_path, &spare_path);
+            }
+        }
+    }
+    _ = fs::remove_file(&previous_path);
+    result
+}
+
+fn create_spare(spare_path: &Path, byte_count: usize) -> io::Result<()> {
+    fs::create_dir_all(spare_path.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
+    let mut options = fs::File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    let mut file = options.write(true).create_new(true).open(spare_path)?;
+    // Btrfs overwrites in place only with this flag, which it accepts on an empty file. Other file systems refuse it.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::ioctl_getflags(&file)
+        .and_then(|flags| rustix::fs::ioctl_setflags(&file, flags | rustix::fs::IFlags::NOCOW));
+    file.write_all(&vec![0; byte_count.max(1).next_multiple_of(BLOCK_BYTES)])?;
+    file.sync_all()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn assert_writes_succeed(path: &Path) {
+        for content in ["longer text", "a", "b"] {
+            write_reserved_file(path, content.as_bytes()).unwrap();
+            assert_eq!(fs::read_to_string(path).unwrap(), content);
+        }
+    }
+
     #[test]
-    fn crash_during_an_exchange_leaves_the_old_or_the_new_content() {
-        for (new_file_name, expected) in [("value.spare", "old"), ("value", "new")] {
+    fn crash_during_a_write_leaves_the_old_or_the_new_content() {
+        for (is_renamed, expected) in [(false, "old"), (true, "new")] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path().join("value");
-            fs::write(directory.path().join("value.previous"), "old").unwrap();
-            fs::write(directory.path().join(new_file_name), "new").unwrap();
-            assert_eq!(open_reserved_file(&path).unwrap().unwrap(), expected.as_bytes());
-            for content in ["longer text", "a", "b"] {
-                write_reserved_file(&path, content.as_bytes()).unwrap();
-                assert_eq!(fs::read_to_string(&path).unwrap(), content);
+            let [spare_path, previous_path] = build_hidden_paths(&path);
+            fs::write(&path, "old").unwrap();
+            fs::write(&spare_path, "new").unwrap();
+            fs::hard_link(&path, previous_path).unwrap();
+            if is_renamed {
+                fs::rename(&spare_path, &path).unwrap();
             }
+            assert_eq!(open_reserved_file(&path).unwrap().unwrap(), expected.as_bytes());
+            assert_writes_succeed(&path);
+        }
+    }
+
+    #[test]
+    fn files_with_similar_names_are_neither_read_nor_changed() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, other_paths @ ..] = ["key", "key.previous", "key.spare"].map(|name| directory.path().join(name));
+        other_paths.iter().for_each(|path| fs::write(path, "other").unwrap());
+        assert_eq!(open_reserved_file(&path).unwrap(), None);
+        assert_writes_succeed(&path);
+        other_paths.iter().for_each(|path| assert_eq!(fs::read_to_string(path).unwrap(), "other"));
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn linked_file_is_not_changed() {
+        for create_link in [fs::hard_link, std::os::unix::fs::symlink] as [fn(PathBuf, PathBuf) -> io::Result<()>; 2] {
+            let directory = tempfile::tempdir().unwrap();
+            let [path, target_path] = ["key", "target"].map(|name| directory.path().join(name));
+            fs::write(&target_path, "target").unwrap();
+            create_link(target_path.clone(), path.clone()).unwrap();
+            create_link(target_path.clone(), build_hidden_paths(&path)[0].clone()).unwrap();
+            assert_eq!(open_reserved_file(&path).unwrap().unwrap(), b"target");
+            assert_writes_succeed(&path);
+            assert_eq!(fs::read_to_string(&target_path).unwrap(), "target");
         }
     }
 }

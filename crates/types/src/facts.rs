@@ -29,7 +29,7 @@ pub struct NodeFacts {
     pub equivalent_models: Vec<Vec<ContentHash>>,
     /// The port on which this node serves the cluster's share link.
     pub gateway_port: Option<u16>,
-    /// Keys that were revoked on this node, until the voters have committed that.
+    /// The uncommitted revocations that this node spreads. One live member spreads each.
     pub revoked_keys: Vec<KeyId>,
     pub storage: StorageFacts,
     /// The recent requests of the chains that begin on this node.

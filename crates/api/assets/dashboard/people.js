@@ -60,7 +60,8 @@ function createRow({ id, name, created_unix_seconds }) {
 
 /** @returns {Promise<string>} */
 async function createKey() {
-  const { name, key, sharing } = await fetchJson("/admin/keys", { name: getField("key-name").value });
+  // The node's own timeout is longer than the default, and its error names the cause.
+  const { name, key, sharing } = await fetchJson("/admin/keys", { name: getField("key-name").value }, null);
   getField("key-name").value = "";
   showKey(`The key of ${name}`, "Copy it now: it is shown only once.", key, sharing);
   return "";

@@ -85,8 +85,16 @@ impl Cluster for Node {
         self.access.add_personal_key(name, id).await.map_err(convert_error)
     }
 
-    async fn revoke_links(&self) -> Option<String> {
-        self.access.revoke_links().await
+    async fn synchronize_policy(&self) {
+        self.access.synchronize_policy().await;
+    }
+
+    async fn register_link(&self, id: KeyId) -> Result<(), AdminError> {
+        self.access.register_link(id).await.map_err(convert_error)
+    }
+
+    async fn revoke_links(&self, own_id: Option<KeyId>) -> Result<Option<String>, AdminError> {
+        self.access.revoke_links(own_id).await.map_err(convert_error)
     }
 
     fn get_open_requests(&self) -> Arc<OpenRequests> {

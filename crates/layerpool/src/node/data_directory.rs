@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use layerpool_planner::ForcedStage;
-use layerpool_platform::{open_reserved_file, write_reserved_file};
+use layerpool_platform::{is_exclusive_file, open_reserved_file, restrict_permissions, write_reserved_file};
 use layerpool_types::{ContentHash, KeyId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -14,6 +14,8 @@ use std::{
 /// The version of the data directory's layout.
 const FORMAT_VERSION: u32 = 1;
 const SETTINGS_FILE_NAME: &str = "settings.json";
+/// A restored backup may have lost the permissions of these files.
+const SECRET_FILE_NAMES: [&str; 4] = ["cluster", "identity", "control.redb", "service-environment.json"];
 
 /// The options of earlier starts. `None` selects the default, which is worked out anew at each start.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,7 +52,7 @@ pub struct Settings {
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,
     pub has_left: bool,
-    /// Keys that were revoked on this node, until the voters have committed that.
+    /// An earlier release's uncommitted revocations, until they are in the file `revoked-keys`.
     pub pending_revocations: Vec<KeyId>,
 }
 
@@ -89,8 +91,8 @@ struct Versioned<T> {
 pub struct DataDirectory {
     path: PathBuf,
     settings: parking_lot::Mutex<Settings>,
-    /// The content of the file, which lags behind `settings` after a failed write. Locked during an update.
-    stored_settings: parking_lot::Mutex<Settings>,
+    /// The content of the file, which is unknown after a failed write. Locked during an update.
+    stored_settings: parking_lot::Mutex<Option<Settings>>,
     _lock: File,
 }
 
@@ -98,15 +100,23 @@ impl DataDirectory {
     pub fn open_directory(path: PathBuf) -> anyhow::Result<Self> {
         let describe_error = || format!("cannot use the data directory {}", path.display());
         fs::create_dir_all(&path).with_context(describe_error)?;
-        let lock = File::create(path.join("lock")).with_context(describe_error)?;
+        let lock = File::options()
+            .append(true)
+            .read(true)
+            .create(true)
+            .open(path.join("lock"))
+            .with_context(describe_error)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
                 bail!("another layerpool process uses {}; stop it, or pass another --data-dir", path.display())
             }
             result => result.with_context(describe_error)?,
         }
+        for error in SECRET_FILE_NAMES.iter().filter_map(|name| restrict_permissions(&path.join(name)).err()) {
+            tracing::warn!("{error}");
+        }
         let settings = read_settings(&path.join(SETTINGS_FILE_NAME)).with_context(describe_error)?;
-        Ok(Self { path, stored_settings: settings.clone().into(), settings: settings.into(), _lock: lock })
+        Ok(Self { path, stored_settings: Some(settings.clone()).into(), settings: settings.into(), _lock: lock })
     }
 
     pub fn get_path(&self) -> &Path {
@@ -124,11 +134,12 @@ impl DataDirectory {
         let mut content = self.get_settings();
         update(&mut content);
         *self.settings.lock() = content.clone();
-        if content != *stored {
+        if stored.as_ref() != Some(&content) {
+            *stored = None;
             let text = serde_json::to_string_pretty(&Versioned { format_version: FORMAT_VERSION, content: &content })?;
             let path = self.path.join(SETTINGS_FILE_NAME);
             write_reserved_file(&path, text.as_bytes())?;
-            *stored = content;
+            *stored = Some(content);
         }
         Ok(())
     }
@@ -143,5 +154,9 @@ fn read_settings(path: &Path) -> anyhow::Result<Settings> {
         format_version == FORMAT_VERSION,
         "it has format version {format_version} and this release reads version {FORMAT_VERSION}; install a newer release"
     );
+    // On a full disk this file becomes the spare, which works on Btrfs only if `write_reserved_file` created it.
+    if is_exclusive_file(path) {
+        _ = write_reserved_file(path, &bytes);
+    }
     serde_json::from_value(content).with_context(describe_error)
 }

@@ -156,7 +156,7 @@ impl Node {
             tokio::spawn(speed_monitor.repeat_measurements(worker.clone()));
         }
         Ok(Arc::new(Self {
-            access: AccessManager::start_service(context.clone()),
+            access: AccessManager::start_service(context.clone())?,
             requests: RequestDirectory::start_service(context.clone()),
             served_model: metadata::follow_served_model(context.clone(), shards.clone()),
             status: StatusBuilder {

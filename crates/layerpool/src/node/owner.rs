@@ -1,7 +1,7 @@
 //! The owner comes first: pauses, the memory limit, the power source and memory pressure decide what the node offers.
 
 use super::{context::NodeContext, data_directory::Settings, ledger::MemoryLedger};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use layerpool_api::get_unix_seconds;
 use layerpool_platform::{IdleSleepBlock, MemoryPressureMonitor};
 use layerpool_types::{Availability, ChainPhase, format_size};
@@ -167,7 +167,7 @@ impl OwnerControls {
         let end = duration_seconds.map_or(u64::MAX, |seconds| seconds.saturating_add(get_unix_seconds() + 1));
         let mut charged_bytes = self.ledger.watch_charged_bytes();
         let size = format_size(*charged_bytes.borrow());
-        let warning = self.update_conditions(|conditions| {
+        let result = self.update_conditions(|conditions| {
             ensure!(
                 handover_id.is_none() || conditions.handover_id == handover_id,
                 "a later `layerpool pause` or `layerpool resume` cancelled the handover"
@@ -180,21 +180,21 @@ impl OwnerControls {
             format!("for {}", humantime::format_duration(Duration::from_secs(seconds)))
         });
         let verb = if is_freed { "Freed" } else { "Still freeing" };
-        Ok(format!("Paused {period}. {verb} {size} of memory; the shards stay on disk.{warning}"))
+        result.map(|()| format!("Paused {period}. {verb} {size} of memory; the shards stay on disk."))
     }
 
     pub fn resume_node(&self) -> anyhow::Result<String> {
-        let warning = self.update_conditions(|conditions| {
+        let result = self.update_conditions(|conditions| {
             (conditions.is_draining, conditions.handover_id) = (false, None);
             conditions.resume_count += 1;
             self.change_setting(|settings| settings.pause_end_unix_seconds = None)
         });
-        Ok(format!("Resumed. The cluster may use this machine again.{warning}"))
+        result.map(|()| "Resumed. The cluster may use this machine again.".to_owned())
     }
 
     pub fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
         super::defaults::check_memory_budget(budget_bytes)?;
-        let warning = self.change_setting(|settings| {
+        let result = self.change_setting(|settings| {
             let earlier_bytes = settings.memory_bytes.replace(budget_bytes);
             if !std::mem::replace(&mut settings.is_memory_replaced, true) {
                 settings.replaced_memory_bytes = earlier_bytes;
@@ -208,15 +208,13 @@ impl OwnerControls {
             message +=
                 &format!(" This machine holds {size} until a new plan has moved layers; a pause frees it at once.");
         }
-        Ok(message + &warning)
+        result.map(|()| message)
     }
 
-    /// An owner's command takes effect whatever the state of the disk. Returns a warning, or an empty string.
-    fn change_setting(&self, update: impl FnOnce(&mut Settings)) -> String {
-        let error = self.context.data_directory.update_settings(update).err();
-        error.map_or(String::new(), |error| {
-            format!("\nWarning: a restart undoes this, since it cannot be stored: {error:#}")
-        })
+    /// An owner's command takes effect whatever the state of the disk, so an error only says that it is not durable.
+    fn change_setting(&self, update: impl FnOnce(&mut Settings)) -> anyhow::Result<()> {
+        let result = self.context.data_directory.update_settings(update);
+        result.context("the change is in force, but a restart undoes it, since it cannot be stored")
     }
 }
 

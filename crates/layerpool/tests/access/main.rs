@@ -1,6 +1,7 @@
 //! Many people on one cluster: their keys, the shared address, and limits that keep one client from stopping others.
 #![cfg(target_os = "linux")]
 
+mod durability;
 mod keys;
 mod limits;
 mod schemas;

@@ -16,16 +16,32 @@ const UNMOUNT_ATTEMPT_COUNT: usize = 50;
 
 pub struct Disk {
     mount_point: PathBuf,
+    mount_options: &'static str,
 }
 
 impl Disk {
     /// The image is `MOUNT_POINT.image`, which the sandbox knows to unmount.
     pub fn mount_new_image(mount_point: &Path, byte_count: u64) -> Result<Self> {
-        let disk = Self { mount_point: mount_point.to_owned() };
+        // No blocks are reserved for root, as which the nodes run. `noauto_da_alloc` turns off ext4's leniency toward
+        // programs that rename a file without syncing it.
+        Self::create_disk(mount_point, byte_count, Command::new("mkfs.ext4").args(["-m", "0"]), "loop,noauto_da_alloc")
+    }
+
+    /// As `mount_new_image`, with a file system that copies on write. It does not support `cut_power`.
+    pub fn mount_new_btrfs_image(mount_point: &Path, byte_count: u64) -> Result<Self> {
+        Self::create_disk(mount_point, byte_count, &mut Command::new("mkfs.btrfs"), "loop")
+    }
+
+    fn create_disk(
+        mount_point: &Path,
+        byte_count: u64,
+        mkfs: &mut Command,
+        mount_options: &'static str,
+    ) -> Result<Self> {
+        let disk = Self { mount_point: mount_point.to_owned(), mount_options };
         std::fs::create_dir_all(mount_point)?;
         File::create(disk.get_image_path())?.set_len(byte_count)?;
-        // No blocks are reserved for root, as which the nodes run.
-        run_to_completion(Command::new("mkfs.ext4").args(["-q", "-m", "0"]).arg(disk.get_image_path()))?;
+        run_to_completion(mkfs.arg("-q").arg(disk.get_image_path()))?;
         disk.mount_image()?;
         Ok(disk)
     }
@@ -76,10 +92,9 @@ impl Disk {
         Ok(File::open(&self.mount_point)?.sync_all()?)
     }
 
-    /// `noauto_da_alloc` turns off ext4's leniency toward programs that rename a file without syncing it.
     fn mount_image(&self) -> Result<()> {
         let mut command = Command::new("mount");
-        command.args(["-o", "loop,noauto_da_alloc"]).arg(self.get_image_path()).arg(&self.mount_point);
+        command.args(["-o", self.mount_options]).arg(self.get_image_path()).arg(&self.mount_point);
         run_to_completion(&mut command).map(drop)
     }
 

@@ -1,47 +1,61 @@
 //! Creates and revokes the cluster's keys, and keeps this node's access policy current.
 //!
-//! A revocation must not depend on a quorum or on free disk space. It is therefore stored in this node's settings and
-//! published by gossip until the voters have committed it.
+//! A revocation must not depend on a quorum, on free disk space or on the node that issued it. So every node stores each
+//! one before it refuses the key, and one live node spreads it by gossip until the voters have committed it.
 
+mod commands;
 mod policy;
+mod revocation_file;
+mod revocations;
 
 use super::context::NodeContext;
-use anyhow::{bail, ensure};
-use layerpool_api::{AccessPolicy, KeyStatus, LocalSharing, get_unix_seconds};
-use layerpool_control::ControlView;
+use layerpool_api::{AccessPolicy, LocalSharing, get_unix_seconds};
+use layerpool_control::ControlError;
 use layerpool_types::{KeyId, KeyKind, KeyRecord};
 use policy::PolicyInputs;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::sync::watch;
+use revocation_file::RevocationFile;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
-const MAX_KEY_COUNT: usize = 2000;
-const MAX_NAME_BYTES: usize = 63;
-/// A node's facts must fit one datagram.
-const MAX_GOSSIPED_REVOCATION_COUNT: usize = 24;
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a slow disk may delay a change of the policy.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct AccessManager {
     context: NodeContext,
     policy: watch::Sender<AccessPolicy>,
+    /// Held while a policy is built and published.
+    policy_lock: Mutex<()>,
     /// `None` until the API has started.
     local_sharing: watch::Sender<Option<LocalSharing>>,
-    /// Equals `Settings::pending_revocations`.
-    pending_revocations: watch::Sender<Vec<KeyId>>,
+    revocations: RevocationFile,
+    /// Equals `NodeFacts::revoked_keys`.
+    gossiped_ids: watch::Sender<Vec<KeyId>>,
+    /// `None` without discovery.
+    host_name: Option<String>,
+    name_rank: watch::Sender<Option<u32>>,
 }
 
 impl AccessManager {
-    pub fn start_service(context: NodeContext) -> Arc<Self> {
+    pub fn start_service(context: NodeContext) -> anyhow::Result<Arc<Self>> {
+        let host_name = format!("layerpool-{:.6}.local", context.transport.get_cluster_id());
+        let name_rank = watch::Sender::new(None);
+        let has_name = context.membership.serve_host_name(host_name.clone(), name_rank.subscribe());
         let manager = Arc::new(Self {
-            pending_revocations: watch::Sender::new(context.data_directory.get_settings().pending_revocations),
+            revocations: RevocationFile::open_file(context.data_directory.clone())?,
             policy: watch::Sender::new(AccessPolicy { is_unconfirmed: true, ..AccessPolicy::default() }),
+            policy_lock: Mutex::default(),
             local_sharing: watch::Sender::default(),
+            gossiped_ids: watch::Sender::default(),
+            host_name: has_name.then_some(host_name),
+            name_rank,
             context,
         });
         tokio::spawn(manager.clone().publish_policies());
         tokio::spawn(manager.clone().commit_local_changes());
-        manager
+        Ok(manager)
     }
 
     pub fn watch_policy(&self) -> watch::Receiver<AccessPolicy> {
@@ -54,123 +68,66 @@ impl AccessManager {
         }
     }
 
-    pub async fn add_personal_key(&self, name: &str, id: KeyId) -> anyhow::Result<()> {
-        ensure!(
-            (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control),
-            "a key's name has 1 to {MAX_NAME_BYTES} bytes and no control character"
-        );
-        ensure!(
-            self.find_valid_keys(|key| key.name.to_lowercase() == name.to_lowercase()).is_empty(),
-            "{name:?} already has a key; revoke it first, or choose another name"
-        );
-        ensure!(self.find_valid_keys(|_| true).len() < MAX_KEY_COUNT, "the cluster already has {MAX_KEY_COUNT} keys");
-        self.context.control.store_key(id, build_record(KeyKind::Personal { name: name.to_owned() })).await?;
-        self.watch_policy().wait_for(|policy| policy.keys.contains_key(&id)).await?;
-        Ok(())
-    }
-
-    /// `query` is a key's name in any letter case, or the start of its id.
-    pub async fn revoke_key(&self, query: &str) -> anyhow::Result<String> {
-        let lowercase_query = query.trim().to_lowercase();
-        let matches = self.find_valid_keys(|key| {
-            key.name.to_lowercase() == lowercase_query
-                || (lowercase_query.len() >= super::MIN_ID_PREFIX_LENGTH && key.id.starts_with(&lowercase_query))
-        });
-        let (id, name) = match &matches[..] {
-            [] => bail!("no key has the name or id {query:?}; `layerpool keys list` lists them"),
-            [key] => key,
-            _ => bail!("{query:?} matches {} keys; pass an id from `layerpool keys list`", matches.len()),
-        };
-        let warning = self.revoke_keys(vec![*id]).await.map(|warning| format!("\nWarning: {warning}."));
-        Ok(format!("Revoked the key {name:?}, and ended its requests.{}", warning.unwrap_or_default()))
-    }
-
-    /// Includes the links of removed machines, which keep the gateways open for personal keys.
-    pub async fn revoke_links(&self) -> Option<String> {
-        let view = self.context.get_view();
-        let is_link = |record: &KeyRecord| !record.is_revoked && matches!(record.kind, KeyKind::Link { .. });
-        let ids = view.access.keys.iter().filter(|(_, record)| is_link(record)).map(|(id, _)| *id).collect();
-        let stale_warning = "this machine reaches no leader, so links that it does not know of still work";
-        self.revoke_keys(ids).await.or(view.leader.is_none().then(|| stale_warning.to_owned()))
-    }
-
-    /// Returns a warning if the revocation is not yet committed.
-    async fn revoke_keys(&self, ids: Vec<KeyId>) -> Option<String> {
-        let storage_result = self.update_revocations(|pending| {
-            pending.retain(|id| !ids.contains(id));
-            pending.extend(&ids);
-        });
-        let (mut policy, mut pending) = (self.watch_policy(), self.pending_revocations.subscribe());
-        _ = policy.wait_for(|policy| ids.iter().all(|id| policy.keys.get(id).is_none_or(|key| key.is_revoked))).await;
-        timeout(COMMIT_TIMEOUT, pending.wait_for(|pending| !ids.iter().any(|id| pending.contains(id)))).await.err()?;
-        let warning = "until the voters can commit the revocation, it holds only on machines that this one reaches";
-        Some(match storage_result {
-            Ok(()) => warning.to_owned(),
-            Err(error) => format!("{warning}, and a restart undoes it: {error:#}"),
-        })
-    }
-
-    fn find_valid_keys(&self, is_match: impl Fn(&KeyStatus) -> bool) -> Vec<(KeyId, String)> {
-        let policy = self.policy.borrow();
-        let keys = policy.keys.iter().filter(|(_, key)| !key.is_revoked && is_match(key));
-        keys.map(|(id, key)| (*id, key.name.clone())).collect()
-    }
-
-    /// The change takes effect even if the error says that it was not stored.
-    fn update_revocations(&self, update: impl FnOnce(&mut Vec<KeyId>)) -> anyhow::Result<()> {
-        self.context.data_directory.update_settings(|settings| {
-            update(&mut settings.pending_revocations);
-            send_if_changed(&self.pending_revocations, settings.pending_revocations.clone());
-        })
-    }
-
     async fn publish_policies(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
         let (mut views, mut members) = (self.context.control.watch_view(), self.context.membership.watch_members());
         let (mut revocations, mut local_sharing) =
-            (self.pending_revocations.subscribe(), self.local_sharing.subscribe());
-        let host_name = format!("layerpool-{:.6}.local", self.context.transport.get_cluster_id());
-        let name_rank = watch::Sender::new(None);
-        let has_name = self.context.membership.serve_host_name(host_name.clone(), name_rank.subscribe());
-        revocations.mark_changed();
-        let mut known_revocations = BTreeSet::new();
+            (self.revocations.content.subscribe(), self.local_sharing.subscribe());
         loop {
-            let mut inputs = PolicyInputs {
-                node: self.context.get_id(),
-                cluster_id: self.context.transport.get_cluster_id(),
-                listen_address: self.context.transport.get_local_address().ip(),
-                host_name: has_name.then_some(&host_name),
-                view: views.borrow_and_update().clone(),
-                members: members.borrow_and_update().clone(),
-                pending_revocations: revocations.borrow().clone(),
-                gateway_port: local_sharing.borrow_and_update().and_then(|sharing| sharing.gateway_port),
-            };
-            inputs.merge_revocations(&mut known_revocations);
-            send_if_changed(&self.policy, inputs.build_policy());
-            send_if_changed(&name_rank, inputs.compute_name_rank());
+            let is_stored = self.refresh_policy().await;
+            let has_keys = !self.policy.borrow().keys.is_empty()
+                || local_sharing.borrow().is_some_and(|sharing| sharing.link.is_some());
             tokio::select! {
                 result = views.changed() => result?,
-                result = members.changed(), if !inputs.view.access.keys.is_empty() => result?,
+                result = members.changed(), if has_keys => result?,
                 result = local_sharing.changed() => result?,
-                result = revocations.changed() => {
-                    result?;
-                    let newest = revocations.borrow().iter().rev().take(MAX_GOSSIPED_REVOCATION_COUNT).copied().collect();
-                    self.context.membership.update_facts(|facts| facts.revoked_keys = newest);
-                }
+                result = revocations.changed() => result?,
+                () = sleep(STORAGE_RETRY_DELAY), if !is_stored => {}
             }
         }
     }
 
+    /// Stores the revocations that the view and gossip have added, and then publishes the policy. Returns whether all
+    /// revocations are stored.
+    async fn refresh_policy(&self) -> bool {
+        let _guard = self.policy_lock.lock().await;
+        let (node, cluster_id) = (self.context.get_id(), self.context.transport.get_cluster_id());
+        let (view, members, sharing) =
+            (self.context.get_view(), self.context.get_members(), *self.local_sharing.borrow());
+        self.revocations.update_content(|revocations| {
+            revocations.add_keys(members.values().flat_map(|member| &member.facts.revoked_keys).copied());
+            revocations.merge_view(&view.access);
+            if let Some((id, _)) = sharing.and_then(|sharing| sharing.link) {
+                revocations.revoke_stopped_link(cluster_id, id);
+            }
+        });
+        let revocations = self.revocations.content.borrow().clone();
+        let is_stored = matches!(timeout(STORAGE_TIMEOUT, self.revocations.store_content()).await, Ok(Ok(())));
+        let gossiped_ids = revocations.select_gossip(node, &self.gossiped_ids.borrow(), &members);
+        if send_if_changed(&self.gossiped_ids, gossiped_ids.clone()) {
+            self.context.membership.update_facts(|facts| facts.revoked_keys = gossiped_ids);
+        }
+        let inputs = PolicyInputs {
+            node,
+            cluster_id,
+            listen_address: self.context.transport.get_local_address().ip(),
+            host_name: self.host_name.as_deref(),
+            view,
+            members,
+            revoked_ids: revocations.list_keys(),
+            gateway_port: sharing.and_then(|sharing| sharing.gateway_port),
+        };
+        send_if_changed(&self.policy, inputs.build_policy());
+        send_if_changed(&self.name_rank, inputs.compute_name_rank());
+        is_stored
+    }
+
     /// Makes the committed state agree with this node's link and its pending revocations.
     async fn commit_local_changes(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
-        let mut views = self.context.control.watch_view();
+        let (mut views, mut gossiped_ids) = (self.context.control.watch_view(), self.gossiped_ids.subscribe());
         let (mut revocations, mut local_sharing) =
-            (self.pending_revocations.subscribe(), self.local_sharing.subscribe());
+            (self.revocations.content.subscribe(), self.local_sharing.subscribe());
         loop {
-            let (view, sharing) = (views.borrow_and_update().clone(), *local_sharing.borrow_and_update());
-            let revoked_ids = revocations.borrow_and_update().clone();
-            if let Some(sharing) = sharing.filter(|_| view.leader.is_some())
-                && let Err(error) = self.commit_differences(&view, sharing, revoked_ids).await
-            {
+            if let Err(error) = self.commit_differences().await {
                 tracing::info!("cannot commit a change of keys yet: {error:#}");
                 sleep(COMMIT_RETRY_DELAY).await;
                 continue;
@@ -179,33 +136,44 @@ impl AccessManager {
                 result = views.changed() => result?,
                 result = local_sharing.changed() => result?,
                 result = revocations.changed() => result?,
+                result = gossiped_ids.changed() => result?,
             }
         }
     }
 
-    async fn commit_differences(
-        &self,
-        view: &ControlView,
-        sharing: LocalSharing,
-        mut revoked_ids: Vec<KeyId>,
-    ) -> anyhow::Result<()> {
-        let (own_node, keys) = (self.context.get_id(), &view.access.keys);
+    async fn commit_differences(&self) -> Result<(), ControlError> {
+        let (own_node, view) = (self.context.get_id(), self.context.get_view());
+        let Some(sharing) = self.local_sharing.borrow().filter(|_| view.leader.is_some()) else { return Ok(()) };
         let is_own_link = |record: &KeyRecord| {
             !record.is_revoked && matches!(record.kind, KeyKind::Link { node, .. } if node == own_node)
         };
-        let own_ids = keys.iter().filter(|(_, record)| is_own_link(record)).map(|(id, _)| *id);
-        revoked_ids.extend(own_ids.filter(|id| sharing.link.is_none_or(|(link_id, _)| link_id != *id)));
-        if !revoked_ids.is_empty() {
-            self.context.control.revoke_keys(revoked_ids.clone()).await?;
-            self.update_revocations(|pending| pending.retain(|id| !revoked_ids.contains(id)))?;
+        let own_ids = view.access.keys.iter().filter(|(_, record)| is_own_link(record)).map(|(id, _)| *id);
+        let closed_ids = own_ids.filter(|id| sharing.link.is_none_or(|(link_id, _)| link_id != *id));
+        self.revocations.update_content(|revocations| revocations.add_keys(closed_ids));
+        // Otherwise every member of a large cluster would send the same command.
+        if view.leader == Some(own_node) || !self.gossiped_ids.borrow().is_empty() {
+            self.commit_revocations().await?;
         }
-        if let Some((id, listen)) = sharing.link {
-            let kind = KeyKind::Link { node: own_node, listen };
-            // Owners may have written the same key to the files of several nodes.
-            if keys.get(&id).is_none_or(|record| is_own_link(record) && record.kind != kind) {
+        let Some((id, listen)) = sharing.link else { return Ok(()) };
+        let kind = KeyKind::Link { node: own_node, listen };
+        // Owners may have written the same key to the files of several nodes.
+        let is_outdated = view.access.keys.get(&id).is_none_or(|record| is_own_link(record) && record.kind != kind);
+        let is_revoked = || self.revocations.content.borrow().contains_key(&id);
+        if is_outdated && !is_revoked() {
+            // Sharing may have been stopped while this node was off.
+            self.context.control.synchronize_view().await?;
+            self.refresh_policy().await;
+            if !is_revoked() {
                 self.context.control.store_key(id, build_record(kind)).await?;
             }
         }
+        Ok(())
+    }
+
+    async fn commit_revocations(&self) -> Result<(), ControlError> {
+        let ids = Vec::from_iter(self.revocations.content.borrow().pending.clone());
+        self.context.control.revoke_keys(ids.clone()).await?;
+        self.revocations.update_content(|revocations| revocations.mark_committed(ids));
         Ok(())
     }
 }

@@ -22,8 +22,9 @@ pub struct PolicyInputs<'a> {
     pub host_name: Option<&'a str>,
     pub view: Arc<ControlView>,
     pub members: Arc<MemberMap>,
-    /// This node's facts, which reach `members` only after a delay.
-    pub pending_revocations: Vec<KeyId>,
+    /// Every revocation that this node knows of, committed or not.
+    pub revoked_ids: BTreeSet<KeyId>,
+    /// This node's fact, which reaches `members` only after a delay.
     pub gateway_port: Option<u16>,
 }
 
@@ -58,20 +59,7 @@ impl PolicyInputs<'_> {
         Some((offset + gateways.iter().position(|node| *node == self.node)?) as u32)
     }
 
-    /// A node stops gossiping a revocation once it has the commit, which may reach this node later. `known_ids` keeps
-    /// each revocation until then.
-    pub fn merge_revocations(&mut self, known_ids: &mut BTreeSet<KeyId>) {
-        known_ids.extend(self.list_uncommitted_revocations());
-        known_ids.retain(|id| self.view.access.keys.get(id).is_none_or(|record| !record.is_revoked));
-        self.pending_revocations.extend(&*known_ids);
-    }
-
-    fn list_uncommitted_revocations(&self) -> BTreeSet<&KeyId> {
-        self.members.values().flat_map(|member| &member.facts.revoked_keys).chain(&self.pending_revocations).collect()
-    }
-
     fn describe_keys(&self, names: &DisplayNames) -> BTreeMap<KeyId, KeyStatus> {
-        let revoked_ids = self.list_uncommitted_revocations();
         let keys = self.view.access.keys.iter().map(|(id, record)| {
             let (kind, name, is_exposed) = match &record.kind {
                 KeyKind::Personal { name } => (KeyType::Personal, name.clone(), false),
@@ -80,7 +68,7 @@ impl PolicyInputs<'_> {
                     (KeyType::Link, format!("link of {}", names.get_name(node)), is_removed(&self.view, node))
                 }
             };
-            let is_revoked = record.is_revoked || is_exposed || revoked_ids.contains(id);
+            let is_revoked = record.is_revoked || is_exposed || self.revoked_ids.contains(id);
             (
                 *id,
                 KeyStatus {
@@ -92,14 +80,20 @@ impl PolicyInputs<'_> {
                 },
             )
         });
-        keys.collect()
+        // A node accepts its own link's key even without a record.
+        let describe_unknown_key = |id: &KeyId| {
+            let (name, kind) = (String::new(), KeyType::Link);
+            (*id, KeyStatus { id: id.to_string(), name, kind, created_unix_seconds: 0, is_revoked: true })
+        };
+        let unknown_ids = self.revoked_ids.iter().filter(|id| !self.view.access.keys.contains_key(id));
+        keys.chain(unknown_ids.map(describe_unknown_key)).collect()
     }
 
     /// The port of the oldest link that listens on all addresses, and the live machines that serve it: the voters,
     /// which are chosen for staying on, the link's own machine, and others if those are too few.
     fn select_gateways(&self) -> Option<(u16, Vec<NodeId>)> {
-        let revoked_ids = self.list_uncommitted_revocations();
-        let keys = self.view.access.keys.iter().filter(|(id, record)| !record.is_revoked && !revoked_ids.contains(id));
+        let keys =
+            self.view.access.keys.iter().filter(|(id, record)| !record.is_revoked && !self.revoked_ids.contains(id));
         let links = keys.filter_map(|(_, record)| match record.kind {
             KeyKind::Link { node, listen } if listen.ip().is_unspecified() => {
                 Some((record.created_unix_seconds, node, listen.port()))
@@ -161,20 +155,8 @@ mod tests {
             host_name: None,
             view: view.into(),
             members: members.into(),
-            pending_revocations: Vec::new(),
+            revoked_ids: BTreeSet::new(),
             gateway_port: None,
-        }
-    }
-
-    #[test]
-    fn gossiped_revocation_holds_until_the_commit_arrives() {
-        let mut known_ids = BTreeSet::new();
-        for revoked_keys in [vec![LINK_ID], Vec::new()] {
-            let mut inputs = build_inputs();
-            let origin = Arc::make_mut(&mut inputs.members).get_mut(&ORIGIN).unwrap();
-            Arc::make_mut(&mut origin.facts).revoked_keys = revoked_keys;
-            inputs.merge_revocations(&mut known_ids);
-            assert!(inputs.build_policy().keys[&LINK_ID].is_revoked);
         }
     }
 
@@ -198,7 +180,7 @@ mod tests {
         let policy = inputs.build_policy();
         assert!(policy.keys[&LINK_ID].is_revoked);
         assert_eq!(policy.gateway_listen, Some(([127, 0, 0, 1], 7182).into()));
-        inputs.pending_revocations.push(LINK_ID);
+        inputs.revoked_ids.insert(LINK_ID);
         assert_eq!(inputs.build_policy().gateway_listen, None);
     }
 }

@@ -1,0 +1,68 @@
+//! Keeps this node's revocations in the data directory, in space that is reserved for them.
+
+use super::revocations::Revocations;
+use crate::node::data_directory::DataDirectory;
+use anyhow::{Context, ensure};
+use layerpool_platform::{open_reserved_file, write_reserved_file};
+use std::sync::Arc;
+use tokio::sync::{Mutex, watch};
+
+const FILE_NAME: &str = "revoked-keys";
+const FORMAT_VERSION: u8 = 1;
+/// The content is padded to this size, which holds 4,000 ids.
+const RESERVED_BYTES: usize = 64 << 10;
+
+pub struct RevocationFile {
+    directory: Arc<DataDirectory>,
+    /// In force, whether or not it is stored.
+    pub content: watch::Sender<Revocations>,
+    /// `None` if the file is missing, or after a failed write. Locked during a write.
+    stored_content: Arc<Mutex<Option<Revocations>>>,
+}
+
+impl RevocationFile {
+    pub fn open_file(directory: Arc<DataDirectory>) -> anyhow::Result<Self> {
+        let path = directory.get_path().join(FILE_NAME);
+        let stored_content = open_reserved_file(&path)?.as_deref().map(decode_content).transpose();
+        let stored_content = stored_content.with_context(|| format!("cannot use {}", path.display()))?;
+        let mut content = stored_content.clone().unwrap_or_default();
+        content.add_keys(directory.get_settings().pending_revocations);
+        Ok(Self { directory, content: watch::Sender::new(content), stored_content: Arc::new(stored_content.into()) })
+    }
+
+    pub fn update_content(&self, update: impl FnOnce(&mut Revocations)) {
+        self.content.send_if_modified(|content| {
+            let previous = content.clone();
+            update(content);
+            *content != previous
+        });
+    }
+
+    /// Returns once the current content is durable. Dropping the future does not interrupt a write.
+    pub async fn store_content(&self) -> anyhow::Result<()> {
+        let mut stored_content = self.stored_content.clone().lock_owned().await;
+        let (content, directory) = (self.content.borrow().clone(), self.directory.clone());
+        if stored_content.as_ref() == Some(&content) {
+            return Ok(());
+        }
+        let write_content = move || {
+            *stored_content = None;
+            let mut bytes = postcard::to_extend(&content, vec![FORMAT_VERSION])?;
+            bytes.resize(bytes.len().next_multiple_of(RESERVED_BYTES), 0);
+            write_reserved_file(&directory.get_path().join(FILE_NAME), &bytes)?;
+            *stored_content = Some(content);
+            _ = directory.update_settings(|settings| settings.pending_revocations.clear());
+            Ok(())
+        };
+        tokio::task::spawn_blocking(write_content).await?
+    }
+}
+
+fn decode_content(bytes: &[u8]) -> anyhow::Result<Revocations> {
+    let (version, content) = bytes.split_first().context("it is empty")?;
+    ensure!(
+        *version == FORMAT_VERSION,
+        "it has format version {version} and this release reads version {FORMAT_VERSION}"
+    );
+    postcard::from_bytes(content).context("it is corrupt")
+}

@@ -1,0 +1,146 @@
+//! The revocations that this node knows of, whether it issued them, heard of them or found them committed.
+//!
+//! `share --stop` must also end links whose keys it cannot know, such as that of a machine that is off. So each one
+//! revokes a marker: the id of the current sharing generation, which no key has. A link ends with the marker of the
+//! generation in which it was created.
+
+use layerpool_control::AccessView;
+use layerpool_membership::{MemberMap, MemberState};
+use layerpool_types::{ClusterId, KeyId, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Above the number of revoked keys that the committed state keeps.
+const MAX_COMMITTED_COUNT: usize = 1500;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    /// The revocations that the voters have yet to commit.
+    pub pending: BTreeSet<KeyId>,
+    /// Oldest first. `control.redb` may lack them, since it is written later and needs free space.
+    committed: Vec<KeyId>,
+    /// The key of this node's link and its sharing generation. Any other link is of generation 0.
+    link: Option<(KeyId, u64)>,
+}
+
+impl Revocations {
+    pub fn contains_key(&self, id: &KeyId) -> bool {
+        self.pending.contains(id) || self.committed.contains(id)
+    }
+
+    pub fn list_keys(&self) -> BTreeSet<KeyId> {
+        self.pending.iter().chain(&self.committed).copied().collect()
+    }
+
+    pub fn add_keys(&mut self, ids: impl IntoIterator<Item = KeyId>) {
+        let known_ids = self.list_keys();
+        self.pending.extend(ids.into_iter().filter(|id| !known_ids.contains(id)));
+    }
+
+    pub fn mark_committed(&mut self, ids: impl IntoIterator<Item = KeyId>) {
+        self.committed.extend(ids.into_iter().filter(|id| self.pending.remove(id)));
+    }
+
+    /// Adopts the revocations of `view`. One that `view` contradicts is pending again.
+    pub fn merge_view(&mut self, view: &AccessView) {
+        let revoked_ids = || view.keys.iter().filter(|(_, record)| record.is_revoked).map(|(id, _)| *id);
+        self.add_keys(revoked_ids());
+        self.mark_committed(revoked_ids());
+        let is_valid = |id: &mut KeyId| view.keys.get(id).is_some_and(|record| !record.is_revoked);
+        self.pending.extend(self.committed.extract_if(.., is_valid));
+        let excess_count = self.committed.len().saturating_sub(MAX_COMMITTED_COUNT);
+        self.committed.extract_if(.., |id| !view.keys.contains_key(id)).take(excess_count).for_each(drop);
+    }
+
+    /// The pending revocations that `node` must gossip and commit: those that no other live member spreads, and those
+    /// of `current_ids` that no member with a lower id does.
+    pub fn select_gossip(&self, node: NodeId, current_ids: &[KeyId], members: &MemberMap) -> Vec<KeyId> {
+        let mut ids = self.pending.clone();
+        for (other, member) in members.iter().filter(|(id, each)| **id != node && each.state != MemberState::Dead) {
+            for id in member.facts.revoked_keys.iter().filter(|id| *other < node || !current_ids.contains(id)) {
+                ids.remove(id);
+            }
+        }
+        ids.into_iter().collect()
+    }
+
+    /// The id whose revocation ends every link that exists now.
+    pub fn find_current_marker(&self, cluster_id: ClusterId) -> KeyId {
+        build_marker(cluster_id, self.find_current_generation(cluster_id))
+    }
+
+    pub fn register_link(&mut self, cluster_id: ClusterId, id: KeyId) {
+        self.link = Some((id, self.find_current_generation(cluster_id)));
+    }
+
+    /// Revokes the key `id` of this node's link if sharing was stopped after its creation.
+    pub fn revoke_stopped_link(&mut self, cluster_id: ClusterId, id: KeyId) {
+        let generation = self.link.filter(|(link_id, _)| *link_id == id).map_or(0, |(_, generation)| generation);
+        if self.contains_key(&build_marker(cluster_id, generation)) {
+            self.add_keys([id]);
+        }
+    }
+
+    fn find_current_generation(&self, cluster_id: ClusterId) -> u64 {
+        let ids = self.list_keys();
+        (0..).take_while(|generation| ids.contains(&build_marker(cluster_id, *generation))).count() as u64
+    }
+}
+
+fn build_marker(cluster_id: ClusterId, generation: u64) -> KeyId {
+    // No header can hold a line break, so no request has this key.
+    KeyId::hash_key(&format!("sharing generation\n{cluster_id}\n{generation}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_membership::Member;
+    use layerpool_types::{KeyKind, KeyRecord, NodeFacts};
+
+    const ID: KeyId = KeyId([1; 16]);
+
+    fn build_view(ids: impl IntoIterator<Item = KeyId>, is_revoked: bool) -> AccessView {
+        let record = KeyRecord { kind: KeyKind::Personal { name: "a".into() }, created_unix_seconds: 0, is_revoked };
+        AccessView { keys: ids.into_iter().map(|id| (id, record.clone().into())).collect(), cache_generation: 0 }
+    }
+
+    #[test]
+    fn revocation_is_pending_whenever_the_state_has_a_valid_key() {
+        let mut revocations = Revocations::default();
+        revocations.add_keys([ID]);
+        for is_revoked in [false, true, false] {
+            revocations.merge_view(&build_view([ID], is_revoked));
+            assert_eq!((revocations.contains_key(&ID), revocations.pending.contains(&ID)), (true, !is_revoked));
+        }
+    }
+
+    #[test]
+    fn keys_that_the_state_has_pruned_are_bounded_and_not_pending() {
+        let mut revocations = Revocations::default();
+        for round in 0..4 {
+            let ids = (0..1000).map(|index| KeyId::hash_key(&format!("{round} {index}")));
+            revocations.merge_view(&build_view(ids.chain([ID]), true));
+        }
+        assert_eq!((revocations.pending.len(), revocations.committed.len()), (0, MAX_COMMITTED_COUNT));
+        assert!(revocations.contains_key(&ID));
+    }
+
+    #[test]
+    fn one_live_member_gossips_each_revocation() {
+        let mut revocations = Revocations::default();
+        revocations.add_keys([ID]);
+        for (other, state, current_ids, expected) in [
+            (9, MemberState::Alive, &[][..], &[][..]),
+            (9, MemberState::Alive, &[ID], &[ID]),
+            (1, MemberState::Alive, &[ID], &[]),
+            (1, MemberState::Dead, &[], &[ID]),
+        ] {
+            let (start_id, addresses, link) = Default::default();
+            let facts = NodeFacts { revoked_keys: vec![ID], ..NodeFacts::default() }.into();
+            let mut members = MemberMap::new();
+            members.insert(NodeId([other; 32]), Member { state, start_id, facts, addresses, link });
+            assert_eq!(revocations.select_gossip(NodeId([5; 32]), current_ids, &members), expected);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Revocations and settings outlast restarts and full disks, and storing them changes no file of the user.
+
+use crate::*;
+use layerpool_testbed::{faults::Disk, skip_unless, skip_unless_root};
+use std::{fs, os::unix::fs::PermissionsExt};
+
+/// Returns the index of the only voter, and that of the other node.
+async fn find_pair_roles(cluster: &Cluster) -> Result<[usize; 2]> {
+    let leader = cluster.nodes[0].endpoint.fetch_status().await?.leader.context("there is no leader")?;
+    let leader_index = cluster.find_node(&leader)?;
+    Ok([leader_index, 1 - leader_index])
+}
+
+async fn wait_for_revocations(node: &Node, keys: &[String]) -> Result<()> {
+    for key in keys {
+        wait_for_error_code(&attach_key(&node.endpoint, key), Some("key_revoked")).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revocations_without_a_quorum_reach_a_restarted_node_and_outlast_their_origin() -> Result<()> {
+    let mut cluster = start_loopback_cluster(4).await?;
+    let status = cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    let voters = status.voters.iter().map(|name| cluster.find_node(name)).collect::<Result<Vec<_>>>()?;
+    let origin = (0..4).find(|index| !voters.contains(index)).unwrap();
+    // No datagram holds this many ids.
+    let names = Vec::from_iter((0..90).map(|index| format!("user-{index}")));
+    let keys = names.iter().map(|name| create_key(&cluster.nodes[origin], name)).collect::<Result<Vec<_>>>()?;
+    // The last key's commit implies that a quorum has stored the others.
+    create_key(&cluster.nodes[voters[0]], "last")?;
+    voters.iter().for_each(|index| cluster.nodes[*index].kill_process());
+    for names in names.chunks(30) {
+        let mut commands = JoinSet::new();
+        for name in names {
+            let mut command = cluster.nodes[origin].create_cli_command(&["keys", "revoke", name]);
+            commands.spawn_blocking(move || command.output());
+        }
+        for output in commands.join_all().await {
+            assert!(output.as_ref().is_ok_and(|output| output.status.success()), "{output:?}");
+        }
+    }
+    cluster.nodes[voters[0]].start_process()?;
+    wait_for_revocations(&cluster.nodes[voters[0]], &keys).await?;
+
+    cluster.nodes.iter_mut().for_each(Node::kill_process);
+    voters.iter().try_for_each(|index| cluster.nodes[*index].start_process())?;
+    wait_for_revocations(&cluster.nodes[voters[1]], &keys).await?;
+    // The leader refuses a name until the revocation of its key is committed.
+    wait_until("a name is free", TIMEOUT, async || create_key(&cluster.nodes[voters[2]], &names[0])).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_whose_stored_state_lacks_a_committed_revocation_still_refuses_the_key() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    let key = create_key(member, "Ana")?;
+    let state_path = member.data_directory.join("control.redb");
+    member.kill_process();
+    let old_state = fs::read(&state_path)?;
+    member.start_process()?;
+    leader.run_cli(&["keys", "revoke", "Ana"])?;
+    let endpoint = attach_key(&member.endpoint, &key);
+    wait_for_error_code(&endpoint, Some("key_revoked")).await?;
+    leader.kill_process();
+    member.kill_process();
+    fs::write(&state_path, old_state)?;
+    member.start_process()?;
+    wait_until("the key is refused", TIMEOUT, async || {
+        check_error_code(&endpoint, Some("key_revoked"))
+            .await
+            .or(check_error_code(&endpoint, Some("sharing_ended")).await)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stop_ends_an_uncommitted_link_of_a_machine_that_is_off() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    // The second round starts from a link that is newer than the first stop.
+    for _ in 0..2 {
+        leader.kill_process();
+        let old_link = Endpoint { api_key: share_on_loopback(member)?.api_key, ..member.endpoint.clone() };
+        check_error_code(&old_link, None).await?;
+        member.kill_process();
+        leader.start_process()?;
+        wait_until("sharing is stopped", TIMEOUT, async || leader.run_cli(&["share", "--stop"])).await?;
+        member.start_process()?;
+        wait_for_error_code(&old_link, Some("sharing_ended")).await?;
+    }
+    let new_link = share_on_loopback(member)?;
+    member.kill_process();
+    member.start_process()?;
+    wait_for_error_code(&new_link, None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn command_that_is_neither_stored_nor_committed_fails_and_can_be_repeated() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    let endpoint = attach_key(&member.endpoint, &create_key(member, "Ana")?);
+    leader.kill_process();
+    // No file can replace a directory.
+    let paths = ["settings.json", "revoked-keys"].map(|name| member.data_directory.join(name));
+    for path in &paths {
+        _ = fs::remove_file(path);
+        fs::create_dir(path)?;
+    }
+    let commands = ["keys revoke Ana", "share --stop", "memory 900MB", "pause", "resume"];
+    let run_command = |command: &str| member.run_cli(&Vec::from_iter(command.split(' ')));
+    for command in commands {
+        let message = run_command(command).expect_err(command).to_string();
+        assert!(message.contains("is in force") && message.contains("restart"), "{message}");
+    }
+    check_error_code(&endpoint, Some("key_revoked")).await?;
+    paths.iter().try_for_each(fs::remove_dir)?;
+    commands.into_iter().try_for_each(|command| run_command(command).map(drop))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commands_on_a_full_btrfs_disk_survive_a_restart() -> Result<()> {
+    let test_name = "commands_on_a_full_btrfs_disk_survive_a_restart";
+    let has_btrfs = fs::read_to_string("/proc/filesystems")?.contains("btrfs");
+    if skip_unless_root(test_name) || skip_unless(has_btrfs, test_name, "a kernel with Btrfs") {
+        return Ok(());
+    }
+    let cluster = prepare_cluster(1, Isolation::Loopback)?;
+    let disk = Disk::mount_new_btrfs_image(cluster.nodes[0].data_directory.parent().unwrap(), 160 << 20)?;
+    let mut cluster = start_nodes(cluster).await?;
+    let node = &mut cluster.nodes[0];
+    let (link, key) = (share_on_loopback(node)?, create_key(node, "Ana")?);
+    for command in ["keys revoke Ana", "share --stop", "pause", "resume", "memory 900MB", "pause"] {
+        disk.fill_space()?;
+        node.run_cli(&Vec::from_iter(command.split(' ')))?;
+    }
+    node.kill_process();
+    let settings: Value = serde_json::from_slice(&fs::read(node.data_directory.join("settings.json"))?)?;
+    assert!(settings["memory_bytes"] == 900_000_000 && settings["pause_end_unix_seconds"].is_u64(), "{settings}");
+    disk.free_space()?;
+    node.start_process()?;
+    wait_for_revocations(node, &[key]).await?;
+    wait_for_error_code(&Endpoint { api_key: link.api_key, ..node.endpoint.clone() }, Some("sharing_ended")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_restricts_its_secrets_and_changes_no_file_of_the_user() -> Result<()> {
+    let cluster = prepare_cluster(1, Isolation::Loopback)?;
+    let directory = cluster.nodes[0].data_directory.clone();
+    fs::create_dir_all(&directory)?;
+    let user_names = ["lock", "settings.json.previous", "api-key.spare", "my-secret", "admin-key"];
+    for name in user_names {
+        fs::write(directory.join(name), format!("content-of-{name}"))?;
+    }
+    std::os::unix::fs::symlink("my-secret", directory.join("api-key"))?;
+    let mut cluster = start_nodes(cluster).await?;
+    let node = &mut cluster.nodes[0];
+    for _ in 0..2 {
+        share_on_loopback(node)?;
+        node.run_cli(&["share", "--stop"])?;
+    }
+    node.kill_process();
+    for name in user_names {
+        assert_eq!(fs::read_to_string(directory.join(name))?, format!("content-of-{name}"));
+    }
+
+    fs::rename(directory.join("admin-key"), directory.join("admin-key.previous"))?;
+    let secret_paths = ["api-key", "identity", "cluster", "control.redb"].map(|name| directory.join(name));
+    secret_paths.iter().try_for_each(|path| fs::set_permissions(path, fs::Permissions::from_mode(0o644)))?;
+    node.start_process()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    assert!(fs::read_to_string(directory.join("admin-key"))?.starts_with("lp-"));
+    for path in secret_paths {
+        assert_eq!(fs::metadata(&path)?.permissions().mode() & 0o777, 0o600, "{path:?}");
+    }
+    Ok(())
+}
