@@ -28,6 +28,8 @@ pub enum Request {
     /// Replaces the profile of the requested workload, if that has this model.
     UpdateProfile(ContentHash, Arc<ModelProfile>),
     RemoveNode(NodeId),
+    /// Is refused unless exactly this many nodes have been removed.
+    RemoveCheckedNode(NodeId, usize),
     Recover,
     ChangeAccess(AccessChange),
     /// Only passes the barrier.
@@ -68,6 +70,10 @@ pub struct Commands {
 /// The value that `Command::SetWorkload::replaced` is compared with.
 pub fn get_request_revision(state: &State) -> u64 {
     state.workloads.get_changed_index(&WorkloadRole::Requested).unwrap_or(0)
+}
+
+pub fn count_removed_nodes(state: &State) -> usize {
+    state.nodes.iter_rows().filter(|(_, record)| record.is_removed).count()
 }
 
 impl Commands {
@@ -135,7 +141,9 @@ impl Commands {
         let command = match &pending.request {
             Request::Recover => return advance_recovery(now, leader, consensus, pending),
             // A removal is permanent, so even an outdated state proves it.
-            Request::RemoveNode(node) if state.is_removed(node) || *node == self.id && self.has_left => {
+            Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _)
+                if state.is_removed(node) || *node == self.id && self.has_left =>
+            {
                 return Some(Ok(()));
             }
             // Every node submits this at its start. A newer workload has the profile of the release that requested it.
@@ -172,15 +180,19 @@ impl Commands {
                 }
                 Command::WithdrawWorkload { replaced: get_request_revision(&state) }
             }
-            Request::RemoveNode(node) if !state.is_admitted(node) => {
+            Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _) if !state.is_admitted(node) => {
                 return refuse(format!("node {node} is not a member of this cluster"));
             }
-            Request::RemoveNode(node)
+            Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _)
                 if state.nodes.iter_rows().all(|(id, record)| id == *node || record.is_removed) =>
             {
                 return refuse(format!("{} is the cluster's only member", state.get_node_name(node)));
             }
-            Request::RemoveNode(node) => Command::RemoveNode(*node),
+            Request::RemoveNode(node) => Command::RemoveNode(*node, None),
+            Request::RemoveCheckedNode(_, removed_count) if *removed_count != count_removed_nodes(&state) => {
+                return refuse("another machine has been removed since this command started".into());
+            }
+            Request::RemoveCheckedNode(node, removed_count) => Command::RemoveNode(*node, Some(*removed_count)),
             Request::ChangeAccess(change) => match change.find_conflict(&state) {
                 Some(reason) => return refuse(reason),
                 None if change.is_applied(&state) => return Some(Ok(())),

@@ -59,7 +59,7 @@ fn list_samples() -> Vec<Vec<u8>> {
         Message::ReportReply { start_id, sequence: 1, version },
         Message::BudgetCheck { check_id: 1, memory_bytes: 1000, disk_bytes: 1000 },
         Message::BudgetCheckReply { check_id: 1, result: Err("refused".into()) },
-        Message::Command(Command::RemoveNode(PAIR.ids[1])),
+        Message::Command(Command::RemoveNode(PAIR.ids[1], Some(0))),
         Message::Command(Command::SetWorkload {
             workload: build_workload(1).into(),
             replaced: get_request_revision(committed),

@@ -184,6 +184,12 @@ impl Control {
         self.submit_request(Request::RemoveNode(node)).await
     }
 
+    /// Like `remove_node`, for a caller that relies on the other members. Refused unless the committed state has exactly
+    /// `removed_count` removed nodes.
+    pub async fn remove_checked_node(&self, node: NodeId, removed_count: usize) -> Result<(), ControlError> {
+        self.submit_request(Request::RemoveCheckedNode(node, removed_count)).await
+    }
+
     /// Makes this node the only voter of a new generation. Refused while a leader is alive.
     pub async fn recover_quorum(&self) -> Result<(), ControlError> {
         self.submit_request(Request::Recover).await

@@ -90,7 +90,8 @@ pub enum Command {
     WithdrawWorkload {
         replaced: u64,
     },
-    RemoveNode(NodeId),
+    /// With a count, applies only while exactly that many nodes have been removed.
+    RemoveNode(NodeId, Option<usize>),
     ChangeAccess(AccessChange),
     MergeChanges(Box<UnmergedChanges>),
 }

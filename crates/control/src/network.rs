@@ -58,7 +58,7 @@ impl Network {
         let needs_connection = connection.is_some() || is_fetch && self.unanswered_fetch_count > DATAGRAM_FETCH_COUNT;
         // Members drop a removed node's datagrams. If its `RemovalNotice` is lost, a refused handshake replaces that.
         let is_departure =
-            matches!(message, Message::Command(Command::RemoveNode(node)) if node == self.transport.get_node_id());
+            matches!(message, Message::Command(Command::RemoveNode(node, _)) if node == self.transport.get_node_id());
         if !needs_connection && let Ok(payload) = postcard::to_slice(&message, &mut [0; MAX_DATAGRAM_PAYLOAD_BYTES]) {
             self.transport.send_datagram(to, Service::Control, payload);
             if !is_departure {

@@ -24,7 +24,7 @@ use crate::{
     NodeRecord,
     access::AccessChange,
     answers::RunningAnswers,
-    commands::get_request_revision,
+    commands::{count_removed_nodes, get_request_revision},
     consensus::Consensus,
     members::{Members, is_alive},
     message::{Command, Message, Outbox},
@@ -88,8 +88,8 @@ pub struct Coordinator {
     step_due: Duration,
     admission_due: Duration,
     requested_workload: Option<Arc<Workload>>,
-    /// Nodes to remove, with the time and the sender of the latest request.
-    removals: BTreeMap<NodeId, (Duration, NodeId)>,
+    /// Nodes to remove, with the time, the sender and the condition of the latest request.
+    removals: BTreeMap<NodeId, (Duration, NodeId, Option<usize>)>,
     access_changes: Vec<AccessChange>,
     barriers: Barriers,
     health: Health,
@@ -150,7 +150,7 @@ impl Coordinator {
             {
                 self.requested_workload = consensus.get_accepted().workloads.get_row(&WorkloadRole::Served).cloned();
             }
-            Message::Command(Command::RemoveNode(node)) => _ = self.removals.insert(node, (now, from)),
+            Message::Command(Command::RemoveNode(node, count)) => _ = self.removals.insert(node, (now, from, count)),
             Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
                 self.access_changes.push(change);
             }
@@ -240,10 +240,11 @@ impl Coordinator {
             step.draft.workloads.overwrite_row(WorkloadRole::Requested, workload);
             step.draft.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
         }
-        self.removals.retain(|node, (time, _)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);
+        self.removals.retain(|node, (time, ..)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);
         // A voter is replaced first, since revoking it could cost the quorum.
-        for (&node, &(_, sender)) in &self.removals {
-            if !step.draft.header.voters.contains_node(&node) {
+        for (&node, &(_, sender, removed_count)) in &self.removals {
+            let is_current = removed_count.is_none_or(|count| count == count_removed_nodes(&step.draft));
+            if is_current && !step.draft.header.voters.contains_node(&node) {
                 let reason = if sender == node { "left the cluster" } else { "removed from the cluster" };
                 step.draft.nodes.update_row(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
                 step.draft.backups.remove_row(&node);

@@ -54,3 +54,18 @@ fn leave_succeeds_only_once_it_is_committed() {
         assert_eq!(has_succeeded, world.checker.newest.is_removed(&id), "after {tick_count} ticks");
     }
 }
+
+#[test]
+fn only_one_of_two_removals_that_were_checked_together_applies() {
+    let mut world = World::start_serving(5, &[(12, WIRED_LINK); 8], true);
+    let voters = world.list_voter_machines();
+    let others = (0..8).filter(|index| !voters.contains(index));
+    let ids = Vec::from_iter(others.take(2).map(|index| world.machines[index].id));
+    for (&index, &id) in voters.iter().zip(&ids) {
+        world.submit_request(index, Request::RemoveCheckedNode(id, 0));
+    }
+    let count_removals = |world: &World| ids.iter().filter(|id| world.checker.newest.is_removed(id)).count();
+    world.wait_until(25, |world| count_removals(world) > 0);
+    world.run_seconds(25);
+    assert_eq!(count_removals(&world), 1);
+}

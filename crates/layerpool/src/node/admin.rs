@@ -1,52 +1,65 @@
 //! Commands that change the members or the voters.
 
-use super::{
-    MIN_ID_PREFIX_LENGTH,
-    context::NodeContext,
-    names::{DisplayNames, is_removed},
-};
+mod last_copies;
+
+pub use last_copies::describe_shard_loss;
+
+use super::{MIN_ID_PREFIX_LENGTH, context::NodeContext, names::DisplayNames};
 use anyhow::{bail, ensure};
-use layerpool_membership::{Member, MemberState};
-use layerpool_planner::list_weight_shards;
-use layerpool_types::{NodeId, ShardKey};
+use last_copies::verify_shard_loss;
+use layerpool_control::{ControlError, ControlView};
+use layerpool_store::ShardExchange;
+use layerpool_types::NodeId;
 
 pub async fn approve_machine(context: &NodeContext, code: &str) -> anyhow::Result<String> {
     ensure!(!context.get_view().is_removed, "this machine was removed from the cluster; run the command on a member");
     Ok(format!("Admitted {}.", context.membership.approve_pairing(code.parse()?).await?))
 }
 
-pub async fn remove_member(context: &NodeContext, query: &str, is_forced: bool) -> anyhow::Result<String> {
+pub async fn remove_member(
+    context: &NodeContext,
+    exchange: &ShardExchange,
+    query: &str,
+    is_forced: bool,
+) -> anyhow::Result<String> {
     let (id, name) = find_member(context, query.trim())?;
     ensure!(id != context.get_id(), "{name} is this machine; use `layerpool leave`");
-    let loss = describe_shard_loss(context, id);
-    if let Some(loss) = loss.as_ref().filter(|_| !is_forced) {
+    let loss = describe_shard_loss(context, id).filter(|_| is_forced);
+    if is_forced {
+        context.control.remove_node(id).await?;
+    } else if let Some(loss) = remove_unless_needed(context, exchange, id).await? {
         bail!(
             "{name} was not removed: {loss}. Run `layerpool drain` on it first, or `layerpool model set SOURCE` \
                  on another machine that has the model; `--force` removes it regardless"
         );
     }
-    context.control.remove_node(id).await?;
     Ok(format!(
         "Removed {name}. Its credentials and the old join code no longer work; `layerpool invite` prints the new code.{}",
         format_loss_warning(loss)
     ))
 }
 
-/// Says how many shards of the model depend on node `id`, if any. Without its facts, it may hold every shard.
-pub fn describe_shard_loss(context: &NodeContext, id: NodeId) -> Option<String> {
-    let (view, members) = (context.get_view(), context.get_members());
-    let workload = view.workload.as_ref()?;
-    let has_shard = |member: &Member, key| member.facts.has_shard(workload.model, key);
-    let others = members.iter().filter(|&(other_id, member)| {
-        *other_id != id && member.state != MemberState::Dead && !is_removed(&view, other_id)
-    });
-    let is_last_copy = |&key: &ShardKey| {
-        members.get(&id).is_none_or(|member| has_shard(member, key))
-            && !others.clone().any(|(_, member)| has_shard(member, key))
-    };
-    let shard_count = list_weight_shards(&workload.profile).filter(is_last_copy).count();
-    let name = &workload.profile.name;
-    (shard_count > 0).then(|| format!("no other running machine has {shard_count} of the shards of {name}"))
+/// Removes node `id`, or returns the loss that this would cause. The check is repeated after a concurrent removal.
+async fn remove_unless_needed(
+    context: &NodeContext,
+    exchange: &ShardExchange,
+    id: NodeId,
+) -> Result<Option<String>, ControlError> {
+    let count_removals = |view: &ControlView| view.nodes.values().filter(|record| record.is_removed).count();
+    loop {
+        let view = context.get_view();
+        if let Some(loss) = verify_shard_loss(context, exchange, &view, id).await {
+            return Ok(Some(loss));
+        }
+        let result = context.control.remove_checked_node(id, count_removals(&view)).await;
+        if let Err(ControlError::Refused(_)) = result {
+            context.control.synchronize_view().await?;
+            if count_removals(&context.get_view()) != count_removals(&view) {
+                continue;
+            }
+        }
+        return result.map(|()| None);
+    }
 }
 
 /// Finds a member by its exact name, or else by its name in another letter case or the start of its id.

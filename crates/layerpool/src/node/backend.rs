@@ -56,7 +56,9 @@ impl Backend for Node {
             AdminCommand::SetMemory { budget_bytes } => self.owner.set_memory_budget(budget_bytes),
             AdminCommand::Drain => self.plan_commands.drain_node().await,
             AdminCommand::Leave => self.plan_commands.leave_cluster().await,
-            AdminCommand::Remove { node, force } => admin::remove_member(&self.context, &node, force).await,
+            AdminCommand::Remove { node, force } => {
+                admin::remove_member(&self.context, &self.worker.shards.exchange, &node, force).await
+            }
             AdminCommand::Recover => admin::recover_quorum(&self.context).await,
             AdminCommand::Approve { code } => admin::approve_machine(&self.context, &code).await,
             AdminCommand::RevokeKey { key } => self.access.revoke_key(&key).await,

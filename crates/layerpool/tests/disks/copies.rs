@@ -57,3 +57,30 @@ async fn changed_metadata_needs_no_transfer_and_no_further_disk_space() -> Resul
     assert!(received_bytes <= 80_000_000 && after.local.shard_bytes_received < 1_000_000, "{received_bytes}");
     Ok(())
 }
+
+/// Node 0 has the source, and node 1 a backup of every shard.
+async fn start_cluster_with_two_copies() -> Result<Cluster> {
+    let testbed = Testbed::create_uniform(2, "200 MB", Isolation::Loopback)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &ClusterOptions::new(BINARY, "synthetic:micro", 1, 512), 0..2)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    wait_for_all_shards(&cluster.nodes[1]).await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn corrupt_copy_does_not_justify_a_removal() -> Result<()> {
+    let cluster = start_cluster_with_two_copies().await?;
+    let paths =
+        fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))?.flatten().map(|entry| entry.path());
+    let path = paths.max_by_key(|path| path.metadata().map_or(0, |metadata| metadata.len())).expect("there are shards");
+    let intact_bytes = fs::read(&path)?;
+    fs::write(&path, vec![0; intact_bytes.len()])?;
+    // The command is refused until the node has replaced its copy.
+    wait_until("the removal succeeds", TIMEOUT, async || cluster.nodes[1].run_cli(&["remove", "node-0"]).map(drop))
+        .await?;
+    assert!(fs::read(&path)? == intact_bytes);
+    Ok(())
+}

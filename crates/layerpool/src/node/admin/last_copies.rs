@@ -1,0 +1,74 @@
+//! Finds the shards that would be lost with a node.
+
+use crate::node::{context::NodeContext, names::is_removed};
+use futures::future::join_all;
+use layerpool_control::ControlView;
+use layerpool_membership::MemberState;
+use layerpool_planner::{Workload, get_shard_disk_bytes, list_weight_shards};
+use layerpool_store::ShardExchange;
+use layerpool_types::{NodeId, ShardKey};
+use rand::seq::SliceRandom;
+use std::collections::BTreeMap;
+
+/// Says how many shards of the model depend on node `id`, if any, by what the members announce.
+pub fn describe_shard_loss(context: &NodeContext, id: NodeId) -> Option<String> {
+    let view = context.get_view();
+    let workload = view.workload.as_ref()?;
+    let holders = list_other_holders(context, &view, workload, id);
+    format_loss(workload, holders.values().filter(|holders| holders.is_empty()).count())
+}
+
+/// Like `describe_shard_loss`, but a copy counts only after its holder has read and verified it.
+pub async fn verify_shard_loss(
+    context: &NodeContext,
+    exchange: &ShardExchange,
+    view: &ControlView,
+    id: NodeId,
+) -> Option<String> {
+    let workload = view.workload.as_ref()?;
+    let mut unconfirmed = list_other_holders(context, view, workload, id);
+    while !unconfirmed.is_empty() {
+        let lost_count = unconfirmed.values().filter(|holders| holders.is_empty()).count();
+        if lost_count > 0 {
+            return format_loss(workload, lost_count);
+        }
+        let mut requests = BTreeMap::<NodeId, Vec<(ShardKey, u64)>>::new();
+        for (&key, holders) in &mut unconfirmed {
+            requests.entry(holders.remove(0)).or_default().push((key, get_shard_disk_bytes(&workload.profile, key)));
+        }
+        let confirmations =
+            requests.into_iter().map(|(holder, keys)| exchange.confirm_shards(holder, workload.model, keys, id));
+        for key in join_all(confirmations).await.into_iter().flatten() {
+            unconfirmed.remove(&key);
+        }
+    }
+    None
+}
+
+/// For each weight shard of node `id`, the other running members that announce it, in random order. Without its facts,
+/// the node may hold every shard.
+fn list_other_holders(
+    context: &NodeContext,
+    view: &ControlView,
+    workload: &Workload,
+    id: NodeId,
+) -> BTreeMap<ShardKey, Vec<NodeId>> {
+    let members = context.get_members();
+    let others = members.iter().filter(|&(other_id, member)| {
+        *other_id != id && member.state != MemberState::Dead && !is_removed(view, other_id)
+    });
+    let list_holders = |key| {
+        let holders = others.clone().filter(|(_, member)| member.facts.has_shard(workload.model, key));
+        let mut holders = Vec::from_iter(holders.map(|(&other_id, _)| other_id));
+        holders.shuffle(&mut rand::rng());
+        (key, holders)
+    };
+    let is_held =
+        |&key: &ShardKey| members.get(&id).is_none_or(|member| member.facts.can_send_shard(workload.model, key));
+    list_weight_shards(&workload.profile).filter(is_held).map(list_holders).collect()
+}
+
+fn format_loss(workload: &Workload, shard_count: usize) -> Option<String> {
+    let name = &workload.profile.name;
+    (shard_count > 0).then(|| format!("no other running machine has {shard_count} of the shards of {name}"))
+}
