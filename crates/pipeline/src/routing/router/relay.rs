@@ -89,12 +89,15 @@ impl<'a> Relay<'a> {
         reader: &mut (impl AsyncRead + Unpin),
     ) -> io::Result<Result<(), GenerationError>> {
         let (mut expected_index, mut start_event) = (0, None);
+        let client = self.client.clone();
         loop {
             let StreamMessage::Event { index, event } = read_within(reader, SILENCE_TIMEOUT).await? else { continue };
             if index != expected_index {
                 return Err(io::Error::other(format!("event {index} arrived in place of event {expected_index}")));
             }
             expected_index += 1;
+            // This future may be dropped at any await, so none lies between recording an event and delivering it.
+            let Ok(permits) = client.reserve_many(2).await else { return Ok(Ok(())) };
             self.queue_position.send_replace(if let GenerationEvent::Queued { position } = event {
                 position
             } else {
@@ -103,6 +106,7 @@ impl<'a> Relay<'a> {
             match &event {
                 GenerationEvent::Failed(error) => return Ok(Err(error.clone())),
                 GenerationEvent::Waiting(WaitReason::StageUnavailable) => {
+                    drop(permits);
                     self.begin_outage().await;
                     if self.has_too_many_outages() {
                         return Ok(Err(GenerationError::ChainFailed(format!(
@@ -128,8 +132,8 @@ impl<'a> Relay<'a> {
             }
             self.chain = Some(chain);
             self.outage_start.send_if_modified(|start| start.take().is_some());
-            for event in start_event.take().into_iter().chain([event]) {
-                _ = self.client.send(event).await;
+            for (permit, event) in permits.zip(start_event.take().into_iter().chain([event])) {
+                permit.send(event);
             }
             if self.output.is_finished {
                 return Ok(Ok(()));
@@ -143,5 +147,39 @@ async fn write_request(writer: &mut (impl AsyncWrite + Unpin), message: RouterMe
     loop {
         sleep(HEARTBEAT_INTERVAL).await;
         write_message(writer, &RouterMessage::Heartbeat).await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::routing::retry_drafts::RetryDrafts;
+    use layerpool_types::{ContentHash, SampledToken};
+
+    #[tokio::test(start_paused = true)]
+    async fn only_delivered_tokens_are_recorded_when_a_connection_ends_during_backpressure() {
+        let tokens = (0..10).map(|id| GenerationEvent::Token(SampledToken { id, ..SampledToken::default() }));
+        let start_event = GenerationEvent::Started { epoch: 1, cached_tokens: 0 };
+        let mut bytes = Vec::new();
+        for (event, index) in [GenerationEvent::Queued { position: 0 }, start_event].into_iter().chain(tokens).zip(0..)
+        {
+            write_message(&mut bytes, &StreamMessage::Event { index, event }).await.unwrap();
+        }
+        for capacity in 2..8 {
+            let (request, drafts) = (GenerationRequest::new(vec![0], 100), RetryDrafts::default());
+            let (client, mut events) = mpsc::channel(capacity);
+            let mut relay = Relay::new(&request, client, drafts.start_recording(&request));
+            let (chain, mut reader) = (ChainId { epoch: 1, hash: ContentHash([0; 32]) }, &bytes[..]);
+            assert!(tokio::time::timeout(HEARTBEAT_INTERVAL, relay.relay_events(chain, &mut reader)).await.is_err());
+            let (mut delivered_ids, mut is_started) = (Vec::new(), false);
+            while let Ok(event) = events.try_recv() {
+                is_started |= matches!(event, GenerationEvent::Started { .. });
+                if let GenerationEvent::Token(token) = event {
+                    delivered_ids.push(token.id);
+                }
+            }
+            assert_eq!(relay.output.tokens, delivered_ids, "capacity {capacity}");
+            assert_eq!(is_started, !delivered_ids.is_empty(), "capacity {capacity}");
+        }
     }
 }
