@@ -89,3 +89,30 @@ fn node_serves_while_its_log_cannot_be_written() {
     node.kill().and_then(|()| node.wait()).unwrap();
     assert!(has_answered);
 }
+
+#[test]
+fn output_that_cannot_be_written_is_an_error_unless_its_reader_has_exited() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments =
+        ["reference", "--model=synthetic:micro", "--threads=1", "--api-listen=127.0.0.1:0", "--exit-with-stdin"];
+    let mut reference =
+        create_command(directory.path(), &arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut ready_line = String::new();
+    BufReader::new(reference.stdout.take().unwrap()).read_line(&mut ready_line).unwrap();
+    let url = ready_line.split_whitespace().last().unwrap().trim_end_matches("/v1");
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    for arguments in [
+        &["chat", "--api", url, "--max-tokens=2", "Hello"][..],
+        &["model", "synth", "micro,layers=1", "--output=a.gguf"],
+    ] {
+        let run_with_output = |output: Stdio| {
+            create_command(directory.path(), arguments).current_dir(&directory).stdout(output).output().unwrap()
+        };
+        assert!(run_with_output(closed_pipe.try_clone().unwrap().into()).status.success(), "{arguments:?}");
+        let _ = fs::remove_file(directory.path().join("a.gguf"));
+        let output = run_with_output(fs::File::create("/dev/full").unwrap().into());
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && message.contains("standard output"), "{arguments:?}: {message}");
+    }
+    reference.kill().and_then(|()| reference.wait()).unwrap();
+}

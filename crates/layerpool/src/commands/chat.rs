@@ -1,7 +1,7 @@
 //! `layerpool chat`: a conversation in the terminal.
 
 use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
-use super::terminal::{sanitize_line, sanitize_text, write_notice, write_output};
+use super::terminal::{check_output, sanitize_line, sanitize_text, write_notice, write_output};
 use anyhow::bail;
 use console::style;
 use rustyline::error::ReadlineError;
@@ -125,6 +125,7 @@ async fn stream_answer(client: &ApiClient, options: &ChatOptions, messages: &[Va
     if is_truncated {
         print_notice("(the answer reached the token limit)\n");
     }
+    check_output()?;
     match result {
         Some(result) => result.map(|()| answer),
         None => bail!("the answer was interrupted"),

@@ -59,7 +59,8 @@ pub enum Command {
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Up(options) => up::run_up(options),
+        // A node outlives a full disk under its log.
+        Command::Up(options) => return up::run_up(options),
         Command::Status(options) => run_future(status::run_status(options)),
         Command::Plan(options) => run_future(plan::run_plan(options)),
         Command::Chat(options) => run_future(chat::run_chat(options)),
@@ -73,7 +74,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo(options) => run_future(demo::run_demo(options)),
         Command::Reference(options) => reference::run_reference(options),
         Command::GrammarWorker => Ok(layerpool_model::run_grammar_worker()?),
-    }
+    }?;
+    terminal::check_output()
 }
 
 fn run_future(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {

@@ -1,6 +1,10 @@
 //! Terminal output, in which text from other machines and from models stays text.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
+use std::sync::OnceLock;
+
+/// The first failure of `write_output`.
+static OUTPUT_ERROR: OnceLock<std::io::Error> = OnceLock::new();
 
 /// Replaces control characters other than line feeds and tabs, so that no text can carry an escape sequence.
 pub fn sanitize_text(text: &str) -> String {
@@ -14,9 +18,19 @@ pub fn sanitize_line(text: &str) -> String {
 }
 
 /// Writes to standard output at once. A reader that has exited, as `head` does, is not an error.
+/// `check_output` reports any other failure.
 pub fn write_output(text: &str) {
     let mut output = std::io::stdout().lock();
-    let _ = output.write_all(text.as_bytes()).and_then(|()| output.flush());
+    if let Err(error) = output.write_all(text.as_bytes()).and_then(|()| output.flush())
+        && error.kind() != ErrorKind::BrokenPipe
+    {
+        OUTPUT_ERROR.get_or_init(|| error);
+    }
+}
+
+/// Fails if `write_output` has lost any text.
+pub fn check_output() -> anyhow::Result<()> {
+    OUTPUT_ERROR.get().map_or(Ok(()), |error| Err(anyhow::anyhow!("cannot write to standard output: {error}")))
 }
 
 /// Writes to standard error. Unlike `eprint!`, it does not end the process when the log's disk is full.
