@@ -25,6 +25,9 @@ enum Request {
         unix_seconds: i64,
         /// Tool calls, which are checked against the grammar and parsed.
         output: Option<String>,
+        /// Whether `output` is only parsed.
+        #[serde(default)]
+        is_output_free: bool,
     },
     Logits {
         tokens: Vec<u32>,
@@ -38,24 +41,33 @@ enum Request {
 fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Request) -> anyhow::Result<Value> {
     Ok(match request {
         Request::Prompt { text } => json!({"tokens": tokenizer.encode_prompt(&text)}),
-        Request::Chat { template, messages, tools, enable_thinking, continue_final_message, unix_seconds, output } => {
+        Request::Chat {
+            template,
+            messages,
+            tools,
+            enable_thinking,
+            continue_final_message,
+            unix_seconds,
+            output,
+            is_output_free,
+        } => {
             let input = ChatInput {
                 messages,
                 tools,
                 enable_thinking,
                 unix_seconds,
                 continues_final_message: continue_final_message,
-                tool_choice: if output.is_some() { ToolChoice::Required } else { ToolChoice::Auto },
+                tool_choice: if output.is_some() && !is_output_free { ToolChoice::Required } else { ToolChoice::Auto },
                 allows_parallel_tool_calls: true,
                 ..Default::default()
             };
             let mut prompt = ChatTemplate::new(&template, None)?.encode_chat(tokenizer, &input)?;
-            let Some((output, grammar)) = output.zip(prompt.grammar) else {
-                return Ok(json!({"tokens": prompt.tokens}));
-            };
-            let mut matcher = GrammarCompiler::new(tokenizer.clone()).compile_grammar(&grammar)?;
-            for id in tokenizer.encode_text(&output).into_iter().chain([tokenizer.get_stop_tokens()[0]]) {
-                matcher.accept_token(id).map_err(|error| anyhow::anyhow!("{output:?}: {error}"))?;
+            let Some(output) = output else { return Ok(json!({"tokens": prompt.tokens})) };
+            if let Some(grammar) = prompt.grammar {
+                let mut matcher = GrammarCompiler::new(tokenizer.clone()).compile_grammar(&grammar)?;
+                for id in tokenizer.encode_text(&output).into_iter().chain([tokenizer.get_stop_tokens()[0]]) {
+                    matcher.accept_token(id).map_err(|error| anyhow::anyhow!("{output:?}: {error}"))?;
+                }
             }
             let events = [prompt.output_parser.push_text(&output), prompt.output_parser.finish_output()].concat();
             let calls = events.into_iter().map(|event| match event {

@@ -35,7 +35,7 @@ mod tokenizer;
 
 pub use chat::{
     ChatError, ChatInput, ChatPrompt, ChatTemplate, OutputEvent, OutputParser, ResponseSchema, THINKING_VARIABLES,
-    ToolChoice,
+    ToolChoice, has_inexact_number,
 };
 pub use config::*;
 pub use error::{ModelError, Result};

@@ -1,5 +1,10 @@
 //! Chat templates and the parsing of replies, with minimal templates in each family's style.
 
+#[path = "chat/calls.rs"]
+mod calls;
+#[path = "chat/prompts.rs"]
+mod prompts;
+
 use OutputEvent::{Reasoning, Text, ToolCall};
 use layerpool_model::*;
 use proptest::prelude::*;
@@ -315,7 +320,8 @@ fn check_arguments(text: &str) {
 /// Samples as a model that writes markers in random order wherever the mask allows them, and otherwise any token.
 fn generate_text(grammar: &str, random: &mut impl Rng) -> String {
     const FRAGMENTS: &str = "<think> </think> <tool_call> </tool_call> <function= </parameter> </arg_value> \" { } a \n \
-        <minimax:tool_call> <|tool_calls_section_begin|> <|tool_call|> <|python_tag|> [TOOL_CALLS] <｜tool▁calls▁begin｜>";
+        <minimax:tool_call> <|tool_calls_section_begin|> <|tool_call|> <|python_tag|> [TOOL_CALLS] <｜tool▁calls▁begin｜> \
+        \n</parameter>\n </arg_value>\n \n<parameter> <arg_value>";
     let mut fragments: Vec<Vec<u32>> = FRAGMENTS.split(' ').map(|text| TOKENIZER.encode_text(text)).collect();
     fragments.push(TOKENIZER.get_stop_tokens().to_vec());
     let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(grammar).expect(grammar);

@@ -111,8 +111,7 @@ def render_calls(tokenizer: Any, template: str) -> str | None:
         )
         for message in [answer, {**answer, "tool_calls": CALLS}]
     )
-    # The first template of Qwen3-Coder writes lists as Python literals, where the grammar requires JSON.
-    if plain_text is None or call_text is None or str(ARGUMENTS["units"]) in call_text:
+    if plain_text is None or call_text is None:
         return None
     return call_text.split("PART_answer")[1].removesuffix(plain_text.split("PART_answer")[1]).strip()
 
@@ -135,7 +134,12 @@ def compare_templates(model_path: Path, template_paths: list[Path]) -> Outcomes:
     for name, template in templates.items():
         cases += [(f"{name}, {title}", template, convert_call_ids(template, chat)) for title, chat in CHATS.items()]
         if output := render_calls(tokenizer, template):
-            cases.append((f"{name}, output", template, {**CHATS["tools"], "enable_thinking": False, "output": output}))
+            chat = {**CHATS["tools"], "enable_thinking": False, "output": output}
+            cases.append((f"{name}, free output", template, {**chat, "is_output_free": True}))
+            # The first template of Qwen3-Coder writes Python literals, where the grammar requires JSON.
+            for value in [ARGUMENTS["units"], ARGUMENTS["area"]]:
+                output = output.replace(str(value), json.dumps(value, ensure_ascii=False))
+            cases.append((f"{name}, output", template, {**chat, "output": output}))
     requests = [{**chat, "template": template, "unix_seconds": unix_seconds} for _, template, chat in cases]
     exact_count = 0
     for (name, template, chat), answer in zip(cases, evaluate_requests(model_path, requests), strict=True):

@@ -158,7 +158,8 @@ impl Completion {
         let mut output = Output::default();
         self.has_stop_token = self.request.generation.stop_tokens.contains(&token.id);
         if !self.has_stop_token {
-            let text = self.decoder.push_token(&self.request.model.tokenizer, token.id);
+            let id = token.id;
+            let text = self.decoder.push_token(&self.request.model.tokenizer, id);
             if token.logprob.is_some() {
                 output.tokens.push((token, self.text_offset));
             }
@@ -167,8 +168,27 @@ impl Completion {
             let events = self.parse_text(text);
             self.reasoning_token_count += u32::from(was_reasoning || self.is_reasoning());
             self.apply_events(events, &mut output);
+            self.match_control_token(id, &mut output);
         }
         output
+    }
+
+    /// Most control tokens decode to no text, but a stop string can name one.
+    fn match_control_token(&mut self, id: u32, output: &mut Output) {
+        let model = self.request.model.clone();
+        let Some(text) = model.tokenizer.get_hidden_text(id).filter(|text| self.stop_filter.names_control_token(text))
+        else {
+            return;
+        };
+        let Some(events) = self.request.output_parser.as_mut().map_or(Some(Vec::new()), OutputParser::flush_answer)
+        else {
+            return;
+        };
+        self.apply_events(events, output);
+        output.text += &self.stop_filter.push_control_token(text);
+        if self.stop_filter.is_stopped() {
+            output.stop_reason = Some(self.get_stop_reason());
+        }
     }
 
     fn is_reasoning(&self) -> bool {
@@ -178,7 +198,9 @@ impl Completion {
     fn finish_output(&mut self) -> Output {
         let text = self.decoder.finish_text();
         let mut events = self.parse_text(text);
-        events.extend(self.request.output_parser.iter_mut().flat_map(|parser| parser.finish_output()));
+        let finish_parser =
+            if self.has_stop_token { OutputParser::finish_output } else { OutputParser::finish_truncated_output };
+        events.extend(self.request.output_parser.iter_mut().flat_map(finish_parser));
         let mut output = Output::default();
         self.apply_events(events, &mut output);
         output.text += &self.stop_filter.flush_text();

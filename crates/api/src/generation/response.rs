@@ -2,12 +2,15 @@
 
 use super::completion::{Completion, Output, Update};
 use crate::error::ApiError;
+use crate::routes::convert_failure;
 use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use serde_json::{Value, json};
+use serde::Serialize;
+use serde_json::json;
+use serde_json::value::{RawValue, to_raw_value};
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -19,6 +22,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(240);
 
 /// Writes one response in a protocol's format. The `encode_` methods return server-sent events.
 pub trait Encoder: Send + 'static {
+    type WholeResponse: Serialize;
+
     /// Directly precedes the first output.
     fn encode_start(&mut self, completion: &Completion) -> String;
 
@@ -28,7 +33,7 @@ pub trait Encoder: Send + 'static {
     /// Ends the stream, in a way on which the protocol's clients raise an error.
     fn encode_error(&mut self, completion: &Completion, error: &ApiError) -> String;
 
-    fn build_whole_response(self, completion: &Completion, output: &Output) -> Value;
+    fn build_whole_response(self, completion: &Completion, output: &Output) -> Self::WholeResponse;
 
     /// The size of what the encoder keeps of the request.
     fn count_retained_bytes(&self) -> usize {
@@ -123,12 +128,12 @@ async fn build_whole_response(completion: Completion, encoder: impl Encoder) -> 
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
 
-async fn collect_response(mut completion: Completion, encoder: impl Encoder) -> Result<Value, ApiError> {
+async fn collect_response(mut completion: Completion, encoder: impl Encoder) -> Result<Box<RawValue>, ApiError> {
     let mut whole_output = Output::default();
     while whole_output.stop_reason.is_none() {
         if let Update::Output(output) = completion.receive_update().await? {
             whole_output.append_output(output);
         }
     }
-    Ok(encoder.build_whole_response(&completion, &whole_output))
+    to_raw_value(&encoder.build_whole_response(&completion, &whole_output)).map_err(convert_failure)
 }

@@ -1,16 +1,20 @@
 //! Stop strings, found in streamed text wherever the token boundaries fall.
 
+use std::ops::Range;
+
 /// Passes text on up to the first stop string, and holds back what might become one.
 pub struct StopFilter {
     stop_strings: Vec<String>,
     held_text: String,
+    /// The parts of `held_text` that are control tokens, which are matched but never passed on.
+    hidden_ranges: Vec<Range<usize>>,
     matched_string: Option<String>,
 }
 
 impl StopFilter {
     /// No string of `stop_strings` may be empty.
     pub fn new(stop_strings: Vec<String>) -> Self {
-        Self { stop_strings, held_text: String::new(), matched_string: None }
+        Self { stop_strings, held_text: String::new(), hidden_ranges: Vec::new(), matched_string: None }
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -21,29 +25,51 @@ impl StopFilter {
         self.matched_string.as_deref()
     }
 
+    /// Whether a stop string has the text of this control token, or more than its first character. A mere part of its
+    /// name, such as `end`, is meant for the answer's text.
+    pub fn names_control_token(&self, token_text: &str) -> bool {
+        let is_prefix = |stop: &str| stop.chars().count() > 1 && token_text.starts_with(stop);
+        self.stop_strings.iter().any(|stop| stop.contains(token_text) || is_prefix(stop))
+    }
+
+    /// As `push_text`, for a control token that adds nothing to the output.
+    pub fn push_control_token(&mut self, token_text: &str) -> String {
+        self.hidden_ranges.push(self.held_text.len()..self.held_text.len() + token_text.len());
+        self.push_text(token_text)
+    }
+
     /// Returns the text that is now known to precede every stop string.
     pub fn push_text(&mut self, text: &str) -> String {
         if self.is_stopped() {
             return String::new();
         }
-        let mut text = std::mem::take(&mut self.held_text) + text;
+        self.held_text += text;
+        let text = &self.held_text;
         // The match that ends first is the one that would be found with one character in each token.
         let matches = self.stop_strings.iter().filter_map(|stop| text.find(stop).map(|at| (at + stop.len(), at)));
         if let Some((end_index, start_index)) = matches.min() {
             self.matched_string = Some(text[start_index..end_index].to_owned());
-            text.truncate(start_index);
-            return text;
+            self.held_text.truncate(start_index);
+            return self.flush_text();
         }
         let begins_stop = |&index: &usize| self.stop_strings.iter().any(|stop| stop.starts_with(&text[index..]));
-        if let Some(held_index) = text.char_indices().map(|(index, _)| index).find(begins_stop) {
-            self.held_text = text.split_off(held_index);
-        }
-        text
+        self.release_text(text.char_indices().map(|(index, _)| index).find(begins_stop).unwrap_or(text.len()))
     }
 
     /// Returns the held text, when nothing can follow it.
     pub fn flush_text(&mut self) -> String {
-        std::mem::take(&mut self.held_text)
+        self.release_text(self.held_text.len())
+    }
+
+    /// Takes the first `byte_count` bytes of the held text, and returns them without control tokens.
+    fn release_text(&mut self, byte_count: usize) -> String {
+        let mut text: String = self.held_text.drain(..byte_count).collect();
+        for range in self.hidden_ranges.iter_mut().rev() {
+            text.drain(range.start.min(text.len())..range.end.min(text.len()));
+            *range = range.start.saturating_sub(byte_count)..range.end.saturating_sub(byte_count);
+        }
+        self.hidden_ranges.retain(|range| !range.is_empty());
+        text
     }
 }
 

@@ -86,7 +86,7 @@ impl BodyPermit<'_> {
 }
 
 /// Counts the members of all arrays and objects without allocating them.
-fn check_value_count(json: &[u8], max_value_count: usize) -> Result<(), ApiError> {
+pub fn count_values(json: &[u8]) -> usize {
     let (mut bytes, mut is_in_string, mut value_count) = (json.iter(), false, 0);
     while let Some(byte) = bytes.next() {
         match byte {
@@ -96,6 +96,11 @@ fn check_value_count(json: &[u8], max_value_count: usize) -> Result<(), ApiError
             _ => {}
         }
     }
+    value_count
+}
+
+fn check_value_count(json: &[u8], max_value_count: usize) -> Result<(), ApiError> {
+    let value_count = count_values(json);
     if value_count > max_value_count {
         let message = format!("the request body has {value_count} JSON values, and the limit is {max_value_count}");
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message));

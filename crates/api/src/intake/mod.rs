@@ -3,7 +3,7 @@
 mod body;
 mod grammar_queue;
 
-pub use body::BodyQueues;
+pub use body::{BodyQueues, count_values};
 pub use grammar_queue::GrammarQueue;
 
 use crate::ServedModel;

@@ -1,5 +1,6 @@
 //! From the bytes of a request body to its fields.
 
+use super::exact_arguments::restore_exact_arguments;
 use super::fields::Fields;
 use crate::error::ApiError;
 use axum::http::StatusCode;
@@ -17,8 +18,10 @@ pub fn parse_body(bytes: &[u8]) -> Result<Fields, ApiError> {
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     let replace_escape =
         |captures: &Captures| captures.get(1).map_or(&br"\ufffd"[..], |valid| valid.as_bytes()).to_vec();
-    let body = serde_json::from_slice(&ESCAPE_PATTERN.replace_all(bytes, replace_escape)).map_err(|error| {
+    let json = ESCAPE_PATTERN.replace_all(bytes, replace_escape);
+    let mut body = serde_json::from_slice(&json).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", format!("the request body is not valid JSON: {error}"))
     })?;
+    restore_exact_arguments(&mut body, &String::from_utf8_lossy(&json));
     Fields::new(String::new(), body)
 }

@@ -1,13 +1,18 @@
 //! The parts of a conversation that all chat protocols share, converted to the input of a chat template.
 
 use super::fields::Fields;
+use crate::ServedModel;
 use crate::error::ApiError;
 use crate::generation::Input;
+use crate::intake::count_values;
+use axum::http::StatusCode;
 use layerpool_model::{ChatInput, ResponseSchema, THINKING_VARIABLES, ToolChoice};
 use serde_json::{Map, Value, json};
 
 const MAX_MESSAGE_COUNT: usize = 20_000;
 const MAX_TOOL_COUNT: usize = 512;
+/// The limit on JSON values in arguments is the context's size, since each takes a token, and at least this.
+const MIN_ARGUMENT_VALUE_LIMIT: usize = 32_768;
 const SECONDS_PER_DAY: u64 = 86_400;
 /// The last second of the year 9998.
 const MAX_UNIX_SECONDS: i64 = 253_370_764_799;
@@ -175,6 +180,21 @@ pub fn take_tool_call(fields: &mut Fields, id: Option<String>, arguments_name: &
     let name: String = fields.take_required("name")?;
     let arguments: Option<Value> = fields.take_optional(arguments_name)?;
     Ok(json!({"id": id.unwrap_or_default(), "type": "function", "function": {"name": name, "arguments": arguments}}))
+}
+
+/// Arguments in JSON text become a tree for the template, and the body's limit on values has not counted them.
+pub fn check_argument_size(messages: &[Value], messages_name: &str, model: &ServedModel) -> Result<(), ApiError> {
+    let calls = messages.iter().filter_map(|message| message["tool_calls"].as_array()).flatten();
+    let texts = calls.filter_map(|call| call["function"]["arguments"].as_str());
+    let value_count: usize = texts.map(|text| count_values(text.as_bytes())).sum();
+    let max_value_count = MIN_ARGUMENT_VALUE_LIMIT.max(model.context_tokens as usize);
+    if value_count > max_value_count {
+        let message = format!(
+            "the calls in {messages_name} have {value_count} JSON values in their arguments, and the limit is {max_value_count}"
+        );
+        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message));
+    }
+    Ok(())
 }
 
 /// Converts a function's definition, whose schema is in the field `schema_name`.

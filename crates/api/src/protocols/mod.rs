@@ -6,6 +6,7 @@ mod blocks;
 mod body;
 mod chat_input;
 mod completions;
+mod exact_arguments;
 mod fields;
 mod messages;
 mod models;

@@ -1,5 +1,6 @@
 //! The parameters that all protocols share: sampling, limits and the cache scope.
 
+use super::chat_input::check_argument_size;
 use super::fields::Fields;
 use crate::ServedModel;
 use crate::error::ApiError;
@@ -44,6 +45,9 @@ pub fn build_request(
     model: &ServedModel,
 ) -> Result<Request, ApiError> {
     refuse_unimplemented_parameters(&mut fields)?;
+    if let Input::Chat(input) = &input {
+        check_argument_size(&input.messages, parameter_names.input, model)?;
+    }
     let (seed, sampling) = take_sampling(&mut fields, model)?;
     let request = Request {
         input,

@@ -1,6 +1,7 @@
 //! The API over real sockets, in front of a scripted backend.
 
 mod access;
+mod chat_format;
 mod parameters;
 mod protocols;
 mod streams;

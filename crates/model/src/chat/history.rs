@@ -3,7 +3,7 @@
 use super::json::format_json;
 use super::tool_format::ToolFormat;
 use serde_json::{Map, Value, json};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 /// How a template needs an assistant message with tool calls.
 #[derive(Clone, Copy, Default)]
@@ -77,11 +77,55 @@ pub fn move_calls_to_content(message: &mut Value, format: &ToolFormat) {
     }
 }
 
+/// Moves the texts of the messages at `indexes` to where a template renders them: a message's calls join its text, and
+/// system messages precede the text of the last user message.
+pub fn relocate_texts(messages: &mut Vec<Value>, indexes: &BTreeSet<usize>, format: &ToolFormat) {
+    let mut instructions = json!({"role": "user", "content": ""});
+    for (index, mut message) in std::mem::take(messages).into_iter().enumerate() {
+        if indexes.contains(&index) {
+            if message["role"] == "system" {
+                append_content(&mut instructions, "\n\n", get_content(&message));
+                continue;
+            }
+            move_calls_to_content(&mut message, format);
+        }
+        messages.push(message);
+    }
+    if get_content(&instructions).is_empty() {
+        return;
+    }
+    match messages.iter_mut().rfind(|message| message["role"] == "user") {
+        Some(message) => {
+            append_content(&mut instructions, "\n\n", get_content(message));
+            message["content"] = instructions["content"].take();
+        }
+        None => messages.insert(0, instructions),
+    }
+}
+
 pub fn convert_result_to_user_message(message: &mut Value) {
     if message["role"] == "tool" {
         *message =
             json!({"role": "user", "content": format!("<tool_response>\n{}\n</tool_response>", get_content(message))});
     }
+}
+
+/// Adds the optional fields of functions, without which some templates fail. Returns whether any was missing.
+pub fn add_default_fields(tools: &mut Value) -> bool {
+    let mut has_changed = false;
+    for function in tools.as_array_mut().into_iter().flatten().filter_map(|tool| tool.get_mut("function")) {
+        let mut add_field = |object: &mut Value, name: &str, default: Value| {
+            if object.is_object() && object[name].is_null() {
+                (object[name], has_changed) = (default, true);
+            }
+        };
+        add_field(function, "description", "".into());
+        add_field(function, "parameters", json!({"type": "object"}));
+        if let Some(parameters) = function.get_mut("parameters") {
+            add_field(parameters, "properties", json!({}));
+        }
+    }
+    has_changed
 }
 
 /// Lists the tools at the end of the leading system messages.

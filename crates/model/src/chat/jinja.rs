@@ -1,5 +1,6 @@
 //! The Jinja environment that Hugging Face's `apply_chat_template` provides.
 
+use super::jinja_filters;
 use super::json::PythonFormatter;
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::Kwargs;
@@ -26,6 +27,7 @@ pub fn build_environment() -> Result<Environment<'static>, Error> {
     environment.add_function("raise_exception", |message: String| Err::<Value, _>(create_error(message)));
     environment.add_function("strftime_now", format_request_time);
     environment.add_filter("tojson", convert_to_json);
+    jinja_filters::add_filters(&mut environment);
     // minijinja can iterate over `none`. Qwen3-Coder's template uses this test to detect that there are no tools.
     environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
     // Jinja counts everything with a length and an index operator as a sequence.

@@ -1,6 +1,6 @@
 //! JSON as Python's `json.dumps` writes it.
 
-use super::escape::ESCAPE;
+use super::escape::RESERVED_CHARACTERS;
 use serde::Serialize;
 use serde_json::Value;
 use serde_json::ser::Formatter;
@@ -95,7 +95,9 @@ impl Formatter for PythonFormatter {
             return writer.write_all(fragment.as_bytes());
         }
         fragment.chars().try_for_each(|character| match character {
-            ' '..='~' | ESCAPE => write!(writer, "{character}"),
+            _ if matches!(character, ' '..='~') || RESERVED_CHARACTERS.contains(&character) => {
+                write!(writer, "{character}")
+            }
             _ => character.encode_utf16(&mut [0; 2]).iter().try_for_each(|unit| write!(writer, "\\u{unit:04x}")),
         })
     }

@@ -1,21 +1,31 @@
 //! From chat messages to prompt tokens, and from generated text to the parts of a reply.
 
+mod argument_type;
+mod assembled_tokens;
+mod call_order;
+mod code_tracker;
 mod escape;
 mod history;
 mod jinja;
+mod jinja_filters;
 mod json;
+mod json_text;
 mod output_grammar;
 mod output_parser;
 mod renderer;
+mod scanner;
 mod schema;
 mod schema_limits;
+mod tagged_arguments;
 mod tool_format;
 mod tool_parser;
 
+pub use json_text::has_inexact_number;
 pub use output_parser::{OutputEvent, OutputParser, is_output_marker};
 pub use renderer::THINKING_VARIABLES;
 
 use crate::Tokenizer;
+use assembled_tokens::replace_texts;
 use output_parser::{ReasoningMode, THINK_END, THINK_START};
 use renderer::Renderer;
 use serde_json::{Map, Value};
@@ -123,11 +133,11 @@ impl ChatTemplate {
         let format = renderer.tool_format;
         let grammar = output_grammar::build_grammar(input, reasoning, format)?;
         let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, grammar.is_some()));
-        Ok(ChatPrompt {
-            tokens: tokenizer.encode_with_control_tokens(&text, escape::unescape_text),
-            output_parser: OutputParser::new(reasoning, tool_parser),
-            grammar,
-        })
+        let mut output_parser = OutputParser::new(reasoning, tool_parser);
+        output_parser.strips_prefix_space = tokenizer.adds_prefix_space() && !input.continues_final_message;
+        output_parser.has_response_schema = input.response_schema.is_some();
+        let tokens = tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
+        Ok(ChatPrompt { tokens, output_parser, grammar })
     }
 }
 
@@ -138,7 +148,9 @@ fn render_prompt(
     input: &ChatInput,
 ) -> Result<(String, ReasoningMode), ChatError> {
     let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
-    let mut messages: Vec<Value> = input.messages.iter().map(escape).collect();
+    let mut messages: Vec<Value> =
+        input.messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
+    call_order::align_results_with_calls(&mut messages);
     let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
     if let Some(response) = &input.response_schema {
         history::describe_response_schema(&mut messages, &escape(&response.schema));
@@ -157,12 +169,23 @@ fn render_prompt(
             }
         }
     }
-    let [bos_text, eos_text] = tokenizer.get_boundary_texts();
+    let [bos_text, eos_text] = tokenizer.get_boundary_texts().map(|text| escape::mark_control_tokens(tokenizer, &text));
     let mut variables =
         renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, input.enable_thinking);
-    variables.extend(input.variables.iter().map(|(name, value)| (name.clone(), escape(value))));
     variables.insert("add_generation_prompt".to_owned(), (!continues_answer).into());
-    let mut text = renderer.render_chat(messages, tools, &variables)?;
+    let marked_renderer = renderer.mark_control_tokens(tokenizer)?;
+    let message_count = messages.len();
+    let mut request_variables = variables.clone();
+    request_variables.extend(input.variables.iter().map(|(name, value)| (name.clone(), escape(value))));
+    let text = marked_renderer.render_chat(messages, tools, &request_variables)?;
+    let mut text = assembled_tokens::resolve_control_tokens(tokenizer, &text, || {
+        let messages = input.messages[..message_count].iter().map(replace_texts).collect();
+        let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(replace_texts).collect() };
+        // A template may refuse a placeholder where it expects one of a few words, so those get their default.
+        let other_variables = input.variables.iter().filter(|(_, value)| !value.is_string());
+        variables.extend(other_variables.map(|(name, value)| (name.clone(), replace_texts(value))));
+        marked_renderer.render_chat(messages, tools, &variables)
+    })?;
 
     let is_open = text.trim_end().ends_with(THINK_START);
     let block_start = if is_open { String::new() } else { format!("{THINK_START}\n") };

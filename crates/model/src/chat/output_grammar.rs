@@ -3,6 +3,7 @@
 //! It accepts only text that `OutputParser` divides in the same way.
 
 use super::output_parser::{ReasoningMode, THINK_END, THINK_START};
+use super::tagged_arguments::ArgumentTags;
 use super::tool_format::{KIMI, LLAMA, QWEN_CODER, ToolFormat};
 use super::tool_parser::is_name_character;
 use super::{ChatError, ChatInput, ToolChoice, output_parser, schema};
@@ -15,7 +16,7 @@ const COMMON_TERMINALS: &str = "TEXT: /(?s:.*)/\nSPACE: /[ \\n]{1,2}/\n";
 pub fn build_grammar(
     input: &ChatInput,
     reasoning: ReasoningMode,
-    format: &ToolFormat,
+    format: &'static ToolFormat,
 ) -> Result<Option<String>, ChatError> {
     if !input.has_forced_format() && input.tools.iter().all(|tool| tool["function"]["strict"] != true) {
         return Ok(None);
@@ -27,6 +28,7 @@ pub fn build_grammar(
         return Err(ChatError::Schema(reason));
     }
     let mut builder = GrammarBuilder { input, format, rules: COMMON_TERMINALS.to_owned(), rule_count: 0 };
+    builder.rules.extend(ArgumentTags::from_format(format).map(define_tagged_text));
     let reasoning_rule = builder.add_reasoning(reasoning)?;
     let answer_rule = builder.add_answer()?;
     Ok(Some(format!("start: {reasoning_rule} ({answer_rule})\n{}", builder.rules)))
@@ -35,7 +37,7 @@ pub fn build_grammar(
 /// Each method returns an expression for use in other rules.
 struct GrammarBuilder<'a> {
     input: &'a ChatInput,
-    format: &'a ToolFormat,
+    format: &'static ToolFormat,
     rules: String,
     rule_count: usize,
 }
@@ -155,8 +157,8 @@ impl GrammarBuilder<'_> {
             parameters["additionalProperties"] = false.into();
         }
         let is_strict = function["strict"] == true;
-        let arguments = match self.format.argument_delimiters {
-            Some(delimiters) => self.add_tagged_arguments(&function["parameters"], delimiters, is_strict)?,
+        let arguments = match ArgumentTags::from_format(self.format) {
+            Some(tags) => self.add_tagged_arguments(&function["parameters"], tags, is_strict)?,
             None => self.add_json(&parameters, is_strict)?,
         };
         let [start, middle, end] = self.format.call_delimiters;
@@ -171,7 +173,7 @@ impl GrammarBuilder<'_> {
     fn add_tagged_arguments(
         &mut self,
         parameters: &Value,
-        delimiters: [&str; 3],
+        tags: ArgumentTags,
         is_strict: bool,
     ) -> Result<String, ChatError> {
         let object = schema::resolve_reference(parameters, parameters);
@@ -188,29 +190,30 @@ impl GrammarBuilder<'_> {
         if let Some(name) = required_names.iter().find(|&&name| object["properties"].get(name).is_none()) {
             return Err(ChatError::Schema(format!("the required property {name:?} is not in properties")));
         }
-        let [start, middle, end] = delimiters;
+        let ArgumentTags { name_start, name_end, .. } = tags;
         let mut expression = String::new();
         for (name, property) in object["properties"].as_object().unwrap_or(&Map::new()) {
-            let value = self.add_tagged_value(property, parameters, end, is_strict)?;
+            let value = self.add_tagged_value(property, parameters, tags, is_strict)?;
             let repetition = if required_names.contains(&name.as_str()) { "" } else { "?" };
-            expression += &format!("({} {value}){repetition} ", quote_text(&format!("{start}{name}{middle}")));
+            expression += &format!("({} {value}){repetition} ", quote_text(&format!("{name_start}{name}{name_end}")));
         }
         Ok(expression)
     }
 
-    /// A value and the delimiter `end`. llguidance applies patterns and lengths to JSON strings only, so a string
+    /// A value with its padding and closing tag. llguidance applies patterns and lengths to JSON strings only, so a string
     /// that has them is written with quotes.
     fn add_tagged_value(
         &mut self,
         property: &Value,
         parameters: &Value,
-        end: &str,
+        tags: ArgumentTags,
         is_strict: bool,
     ) -> Result<String, ChatError> {
         let alternatives = schema::list_alternatives(property, parameters);
         if alternatives.iter().copied().any(schema::accepts_any_string) {
-            return Ok(format!("{} {}", self.add_text_until(end.trim())?, quote_text(&end[end.trim_end().len()..])));
+            return self.add_rule("[lazy]", "TAGGED_TEXT");
         }
+        let (padding, end) = (quote_text(tags.value_padding[0]), tags.value_end);
         let json = match property.to_string().contains("\"$ref\"") {
             true => {
                 // References are relative to `parameters`, which is no longer the root.
@@ -223,8 +226,15 @@ impl GrammarBuilder<'_> {
         let constants = alternatives.into_iter().flat_map(schema::list_string_constants);
         let choices: String =
             constants.map(|constant| format!("{} | ", quote_text(&format!("{constant}{end}")))).collect();
-        self.add_rule("", &format!("{choices}{json} {}", quote_text(end)))
+        self.add_rule("", &format!("{padding} ({choices}{json} {})", quote_text(end)))
     }
+}
+
+/// A string value, through the first delimiter that does not close an XML element within it.
+fn define_tagged_text(tags: ArgumentTags) -> String {
+    let [padding, closing_tag, end] = [tags.value_padding[0], tags.closing_tag, tags.value_end].map(quote_text);
+    let open_element = format!("/{}/ (TEXT & ~(TEXT {closing_tag} TEXT))", tags.build_element_pattern());
+    format!("TAGGED_TEXT: ({padding} TEXT) & (TEXT {end}) & ~(TEXT {open_element} {end})\n")
 }
 
 fn check_byte_count(byte_count: usize) -> Result<(), ChatError> {

@@ -1,14 +1,20 @@
 //! Splits streamed output into text, reasoning and tool calls.
 //!
 //! The result does not depend on how the output is divided into pushes. Whitespace next to a marker belongs to the
-//! format and is dropped; all other text is passed on unchanged.
+//! format and is dropped, except that it separates texts around calls; all other text is passed on unchanged.
+//!
+//! A block in reasoning or in Markdown code is a draft or an example. It is a call only if the model ends its output
+//! with it, and so has merely left the reasoning or the code open.
 
-use super::tool_format::{GRANITE, HERMES, LLAMA, QWEN_CODER, TOOL_FORMATS, ToolFormat};
-use super::tool_parser::ToolParser;
-use serde_json::Value;
+use super::code_tracker::CodeTracker;
+use super::scanner::{Mismatch, ScanResult};
+use super::tool_format::{GRANITE, HERMES, LLAMA, TOOL_FORMATS, ToolFormat};
+use super::tool_parser::{Call, ToolParser};
 
 pub const THINK_START: &str = "<think>";
 pub const THINK_END: &str = "</think>";
+/// Starts a Llama call without a marker, and also an answer in JSON.
+const UNMARKED_JSON_START: &str = "{";
 
 /// Whether the parser needs to see this control token's text.
 pub fn is_output_marker(text: &str) -> bool {
@@ -50,11 +56,19 @@ enum State {
     Reasoning,
     BeforeText,
     Text,
-    /// The buffer holds the block from its start, and its calls begin at the offset `calls_start`.
+    /// The buffer holds the block from its start, which is `marker`.
     ToolBlock {
-        calls_start: usize,
-        has_start_marker: bool,
+        marker: &'static str,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Progress {
+    Running,
+    /// The model has ended its output.
+    Finished,
+    /// The token limit has ended it.
+    Truncated,
 }
 
 /// Splits streamed output into text, reasoning and tool calls. A malformed or unfinished call becomes text.
@@ -66,6 +80,14 @@ pub struct OutputParser {
     /// Whether the last consumed text was a marker, whose following whitespace is dropped.
     follows_marker: bool,
     tool_parser: Option<ToolParser>,
+    /// Whether a space at the start of the output is SentencePiece's prefix, and not text.
+    pub(super) strips_prefix_space: bool,
+    /// Whether the answer is either JSON or calls, so that a marker after its start is part of a string.
+    pub(super) has_response_schema: bool,
+    /// Follows the answer's text. `None` before there is any.
+    code_tracker: Option<CodeTracker>,
+    /// The whitespace around the calls since the last text.
+    separator: String,
 }
 
 impl OutputParser {
@@ -75,7 +97,16 @@ impl OutputParser {
             ReasoningMode::Optional => State::BeforeReasoning,
             ReasoningMode::Started | ReasoningMode::Continued => State::Reasoning,
         };
-        Self { state, buffer: String::new(), follows_marker: matches!(reasoning, ReasoningMode::Started), tool_parser }
+        Self {
+            state,
+            buffer: String::new(),
+            follows_marker: matches!(reasoning, ReasoningMode::Started),
+            tool_parser,
+            strips_prefix_space: false,
+            has_response_schema: false,
+            code_tracker: None,
+            separator: String::new(),
+        }
     }
 
     /// The size of the tools' schemas.
@@ -88,22 +119,36 @@ impl OutputParser {
     }
 
     pub fn push_text(&mut self, text: &str) -> Vec<OutputEvent> {
-        self.buffer += text;
-        self.parse_buffer(false)
+        self.buffer += text.strip_prefix(' ').filter(|_| self.strips_prefix_space).unwrap_or(text);
+        self.strips_prefix_space &= text.is_empty();
+        self.parse_buffer(Progress::Running)
     }
 
+    /// For an output that the model has ended.
     pub fn finish_output(&mut self) -> Vec<OutputEvent> {
-        self.parse_buffer(true)
+        self.parse_buffer(Progress::Finished)
     }
 
-    fn parse_buffer(&mut self, is_final: bool) -> Vec<OutputEvent> {
+    /// For an output that the token limit has ended.
+    pub fn finish_truncated_output(&mut self) -> Vec<OutputEvent> {
+        self.parse_buffer(Progress::Truncated)
+    }
+
+    /// Releases what is held back, at a point where the answer may end. `None` inside reasoning or a call.
+    pub fn flush_answer(&mut self) -> Option<Vec<OutputEvent>> {
+        let is_in_call = matches!(self.state, State::ToolBlock { marker } if marker != UNMARKED_JSON_START)
+            && self.parse_all_blocks(true).is_err();
+        (!self.is_reasoning() && !is_in_call).then(|| self.finish_output())
+    }
+
+    fn parse_buffer(&mut self, progress: Progress) -> Vec<OutputEvent> {
         let mut events = Vec::new();
         loop {
             if self.follows_marker {
-                self.buffer.drain(..self.buffer.len() - self.buffer.trim_start().len());
+                self.drop_leading_whitespace();
                 self.follows_marker = self.buffer.is_empty();
             }
-            match self.advance_state(is_final, &mut events) {
+            match self.advance_state(progress, &mut events) {
                 Some(state) => self.state = state,
                 None => return events,
             }
@@ -111,9 +156,10 @@ impl OutputParser {
     }
 
     /// Returns the next state, or `None` if more output is needed.
-    fn advance_state(&mut self, is_final: bool, events: &mut Vec<OutputEvent>) -> Option<State> {
-        const UNMARKED_BLOCK: State = State::ToolBlock { calls_start: 0, has_start_marker: false };
+    fn advance_state(&mut self, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<State> {
+        let is_final = progress != Progress::Running;
         let (visible, format) = (self.buffer.trim_start(), self.tool_parser.as_ref().map(|parser| parser.format));
+        let mut markers = self.tool_parser.as_ref().map(ToolParser::list_block_starts).unwrap_or_default();
         match self.state {
             State::BeforeReasoning if visible.starts_with(THINK_START) => {
                 self.consume_marker(THINK_START);
@@ -121,53 +167,117 @@ impl OutputParser {
             }
             State::BeforeReasoning => (is_final || !THINK_START.starts_with(visible)).then_some(State::BeforeText),
             State::Reasoning => {
-                let (text, marker) = self.take_until_marker(&[THINK_END], is_final);
+                markers.push(THINK_END);
+                let (text, marker) = self.take_until_marker(&markers, is_final);
                 events.extend(text.map(OutputEvent::Reasoning));
-                self.consume_marker(marker?);
-                Some(State::BeforeText)
+                if marker? == THINK_END {
+                    self.consume_marker(THINK_END);
+                    return Some(State::BeforeText);
+                }
+                if !self.buffer.contains(THINK_END) && self.take_final_calls(progress, events)? {
+                    return Some(State::Text);
+                }
+                events.extend(self.take_prefix(self.count_marker_bytes(marker?)).map(OutputEvent::Reasoning));
+                Some(State::Reasoning)
             }
             State::BeforeText if format == Some(&LLAMA) => match visible.chars().next() {
-                Some('{') => Some(UNMARKED_BLOCK),
+                Some('{') => Some(State::ToolBlock { marker: UNMARKED_JSON_START }),
                 first => (first.is_some() || is_final).then_some(State::Text),
             },
             State::BeforeText => Some(State::Text),
+            State::Text if format.is_none() => {
+                events.extend(self.take_prefix(self.buffer.len()).map(OutputEvent::Text));
+                None
+            }
             State::Text => {
-                let Some(format) = format else {
-                    events.extend(self.take_prefix(self.buffer.len()).map(OutputEvent::Text));
-                    return None;
-                };
-                // Qwen3-Coder often omits the start marker.
-                let call_start = (*format == QWEN_CODER).then_some(format.call_delimiters[0]);
-                let markers: Vec<&str> = list_start_markers(format).into_iter().chain(call_start).collect();
-                let (text, marker) = self.take_until_marker(&markers, is_final);
-                events.extend(text.map(OutputEvent::Text));
-                let calls_start = self.count_marker_bytes(marker?);
-                Some(if marker == call_start {
-                    UNMARKED_BLOCK
-                } else {
-                    State::ToolBlock { calls_start, has_start_marker: true }
-                })
-            }
-            State::ToolBlock { calls_start, has_start_marker } => {
-                let parser = self.tool_parser.as_ref()?;
-                let block = &self.buffer[calls_start..];
-                let calls_end = parser.find_end_marker(block).or(is_final.then_some(block.len()))?;
-                let calls = parser.parse_block(&block[..calls_end], has_start_marker);
-                // The quotes of a malformed block mean nothing, so it ends at its first marker.
-                let search_start = if calls.is_some() { calls_end } else { 0 };
-                let find_end = |marker: &str| Some(search_start + block[search_start..].find(marker)? + marker.len());
-                let block_end = parser.format.end_marker.and_then(find_end).unwrap_or(block.len());
-                let block_text = self.take_prefix(calls_start + block_end);
-                self.follows_marker = calls.is_some();
-                match calls {
-                    Some(calls) => events.extend(calls.into_iter().map(|(name, arguments)| OutputEvent::ToolCall {
-                        name,
-                        arguments: Value::Object(arguments).to_string(),
-                    })),
-                    None => events.extend(block_text.map(OutputEvent::Text)),
+                let may_start_block = |marker: &&str| visible.starts_with(marker) || marker.starts_with(visible);
+                if self.has_response_schema && !markers.iter().any(may_start_block) {
+                    self.tool_parser = None;
+                    return Some(State::Text);
                 }
-                Some(State::Text)
+                let (text, marker) = self.take_until_marker(&markers, is_final);
+                self.emit_text(text, events);
+                Some(State::ToolBlock { marker: marker? })
             }
+            State::ToolBlock { marker } => self.take_block(marker, progress, events).map(|()| State::Text),
+        }
+    }
+
+    /// Takes the block at the start of the buffer as calls or as text. `None` if more output is needed.
+    fn take_block(&mut self, marker: &str, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<()> {
+        let is_in_code = self.code_tracker.as_ref().is_some_and(|tracker| tracker.is_in_code(&self.buffer));
+        if is_in_code && self.take_final_calls(progress, events)? {
+            return Some(());
+        }
+        let remaining_bytes = match self.tool_parser.as_ref()?.parse_block(&self.buffer, progress != Progress::Running)
+        {
+            Ok((calls, rest)) if !is_in_code => {
+                self.emit_calls(calls, rest.len(), events);
+                return Some(());
+            }
+            Ok((_, rest)) => rest.len(),
+            Err(Mismatch::Malformed { remaining_bytes }) => remaining_bytes,
+            Err(Mismatch::Unfinished) => match progress {
+                Progress::Running => return None,
+                // An example may be a fragment, which a call follows.
+                Progress::Finished if is_in_code => self.buffer.len(),
+                // What resembles a call inside an unfinished one is part of an argument.
+                Progress::Finished | Progress::Truncated => 0,
+            },
+        };
+        let text = self.take_prefix((self.buffer.len() - remaining_bytes).max(self.count_marker_bytes(marker)));
+        self.emit_text(text, events);
+        Some(())
+    }
+
+    /// Takes the buffer if it consists of blocks with which the model has ended its output, and returns whether it
+    /// does. `None` if more output is needed.
+    fn take_final_calls(&mut self, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<bool> {
+        match (self.parse_all_blocks(progress != Progress::Running), progress) {
+            (Ok(_) | Err(Mismatch::Unfinished), Progress::Running) => None,
+            (Ok(calls), Progress::Finished) => {
+                self.emit_calls(calls, 0, events);
+                Some(true)
+            }
+            _ => Some(false),
+        }
+    }
+
+    fn parse_all_blocks(&self, is_final: bool) -> ScanResult<Vec<Call>> {
+        let (mut calls, mut text) = (Vec::new(), self.buffer.as_str());
+        while let Some(parser) = self.tool_parser.as_ref().filter(|_| !text.trim_start().is_empty()) {
+            let (block_calls, rest) = parser.parse_block(text, is_final)?;
+            calls.extend(block_calls);
+            text = rest;
+        }
+        Ok(calls)
+    }
+
+    /// `calls` replace all but the last `remaining_bytes` of the buffer.
+    fn emit_calls(&mut self, calls: Vec<Call>, remaining_bytes: usize, events: &mut Vec<OutputEvent>) {
+        self.drop_leading_whitespace();
+        self.buffer.drain(..self.buffer.len() - remaining_bytes);
+        self.follows_marker = true;
+        events.extend(calls.into_iter().map(|(name, arguments)| OutputEvent::ToolCall { name, arguments }));
+    }
+
+    fn emit_text(&mut self, text: Option<String>, events: &mut Vec<OutputEvent>) {
+        let Some(text) = text else { return };
+        let whitespace = std::mem::take(&mut self.separator);
+        let separator = match whitespace.matches('\n').count() {
+            0 => &whitespace,
+            1 => "\n",
+            _ => "\n\n",
+        };
+        let text = format!("{separator}{text}");
+        self.code_tracker.get_or_insert_default().push_text(&text);
+        events.push(OutputEvent::Text(text));
+    }
+
+    fn drop_leading_whitespace(&mut self) {
+        let whitespace = self.buffer.drain(..self.buffer.len() - self.buffer.trim_start().len());
+        if self.code_tracker.is_some() {
+            self.separator += whitespace.as_str();
         }
     }
 

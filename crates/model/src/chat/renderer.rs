@@ -3,10 +3,12 @@
 use super::history::{self, CallEncoding};
 use super::output_parser::{THINK_END, THINK_START};
 use super::tool_format::{HERMES, ToolFormat};
-use super::{ChatError, jinja};
+use super::{ChatError, escape, jinja};
+use crate::Tokenizer;
 use minijinja::Environment;
 use minijinja::value::Serde;
 use serde_json::{Map, Value, json};
+use std::collections::BTreeSet;
 
 const TEMPLATE_NAME: &str = "chat_template";
 /// Qwen's name for the switch, and DeepSeek's and Granite's.
@@ -22,7 +24,7 @@ pub struct Renderer {
     pub capabilities: Capabilities,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Capabilities {
     pub has_thinking_switch: bool,
     /// Whether turning the switch off changes the prompt.
@@ -50,6 +52,14 @@ impl Renderer {
         };
         renderer.capabilities = renderer.probe_capabilities(native_format.is_some());
         Ok(renderer)
+    }
+
+    /// A copy that marks the control tokens which the template's source spells.
+    pub fn mark_control_tokens(&self, tokenizer: &Tokenizer) -> Result<Self, ChatError> {
+        let source = escape::mark_control_tokens(tokenizer, self.environment.get_template(TEMPLATE_NAME)?.source());
+        let mut environment = self.environment.clone();
+        environment.add_template_owned(TEMPLATE_NAME, source)?;
+        Ok(Self { environment, ..*self })
     }
 
     /// A template's own rendering of tools is used only if the calls that it asks for can be parsed.
@@ -139,10 +149,50 @@ impl Renderer {
                 history::convert_result_to_user_message(message);
             }
         }
-        self.render_template(&messages, &tools, variables).or_else(|error| {
+        let render_completely = |messages: &mut Vec<Value>, tools: &Value| {
+            let omitted_indexes = self.find_omitted_texts(messages, tools, variables)?;
+            history::relocate_texts(messages, &omitted_indexes, format);
+            self.render_template(messages, tools, variables)
+        };
+        render_completely(&mut messages, &tools).or_else(|error| {
+            if history::add_default_fields(&mut tools)
+                && let Ok(text) = render_completely(&mut messages, &tools)
+            {
+                return Ok(text);
+            }
             history::flatten_messages(&mut messages, format);
-            self.render_template(&messages, &tools, variables).map_err(|_| error)
+            render_completely(&mut messages, &tools).map_err(|_| error)
         })
+    }
+
+    /// The indexes of the system messages and of the messages with calls whose text the template omits. That depends
+    /// on the conversation: Mistral's templates render the system message only if a user message is last.
+    fn find_omitted_texts(
+        &self,
+        messages: &mut [Value],
+        tools: &Value,
+        variables: &Map<String, Value>,
+    ) -> Result<BTreeSet<usize>, ChatError> {
+        let is_probed = |message: &Value| {
+            (message["role"] == "system" || message["tool_calls"].is_array())
+                && !history::get_content(message).trim().is_empty()
+        };
+        let mut indexes: BTreeSet<usize> = (0..messages.len()).filter(|&index| is_probed(&messages[index])).collect();
+        if indexes.is_empty() {
+            return Ok(indexes);
+        }
+        let format_probe = |index| format!("{PROBE_TEXT}{index}.");
+        indexes.iter().for_each(|&index| history::append_content(&mut messages[index], "", &format_probe(index)));
+        let text = self.render_template(messages, tools, variables);
+        for &index in &indexes {
+            if let Value::String(content) = &mut messages[index]["content"] {
+                content.truncate(content.len() - format_probe(index).len());
+            }
+        }
+        for index in text?.split(PROBE_TEXT).skip(1).filter_map(|tail| tail.split_once('.')?.0.parse().ok()) {
+            indexes.remove(&index);
+        }
+        Ok(indexes)
     }
 
     fn render_template(

@@ -25,7 +25,7 @@ pub fn resolve_reference<'a>(schema: &'a Value, root: &'a Value) -> &'a Value {
     target.filter(|_| find_other_keyword(schema, &["$ref"]).is_none()).unwrap_or(schema)
 }
 
-fn find_target<'a>(schema: &Value, root: &'a Value) -> Option<&'a Value> {
+pub fn find_target<'a>(schema: &Value, root: &'a Value) -> Option<&'a Value> {
     root.pointer(schema["$ref"].as_str()?.strip_prefix('#')?)
 }
 

@@ -130,6 +130,11 @@ impl ToolFormat {
         TOOL_FORMATS.into_iter().find(|format| format.signatures.iter().any(|text| template.contains(text)))
     }
 
+    /// Whether only the end marker shows that a call has all of its name and arguments, as in GLM's formats.
+    pub fn needs_end_marker(&self) -> bool {
+        self.argument_delimiters.is_some() && self.call_delimiters[2].is_empty()
+    }
+
     /// Whether `text` is part of a marker or a delimiter.
     pub fn contains_text(&self, text: &str) -> bool {
         let markers = [self.start_marker].into_iter().chain(self.end_marker).chain(self.call_delimiters);

@@ -1,146 +1,175 @@
 //! Parses the calls of one block. Whitespace around delimiters may differ from the format's.
 
-use super::schema;
-use super::tool_format::{KIMI, TOOL_FORMATS, ToolFormat};
-use serde_json::{Map, Value};
+use super::argument_type::ArgumentSchema;
+use super::json_text::compact_json;
+use super::output_parser::list_start_markers;
+use super::scanner::{Mismatch, ScanResult, split_after_json, split_before, strip_delimiter, strip_optional_delimiter};
+use super::tagged_arguments::ArgumentTags;
+use super::tool_format::{KIMI, LLAMA, QWEN_CODER, TOOL_FORMATS, ToolFormat};
+use regex::Regex;
+use serde_json::Value;
+use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 
-/// A function's name and its arguments.
-pub type Call = (String, Map<String, Value>);
+/// A function's name, and its arguments as a JSON object with the digits that the model wrote.
+pub type Call = (String, String);
 
 #[derive(Clone, Debug)]
 pub struct ToolParser {
     pub format: &'static ToolFormat,
     /// By function name. JSON text takes a fraction of the memory of a tree.
     schemas: BTreeMap<String, String>,
-    /// Whether a grammar applies, which puts quotes around strings that have a pattern or a length.
-    is_constrained: bool,
+    /// `Some` if a grammar applies to tagged arguments.
+    element_pattern: Option<Regex>,
+}
+
+/// Arguments as the model wrote them.
+enum Arguments<'a> {
+    Json(String),
+    Tagged(Vec<(&'a str, &'a str)>),
 }
 
 impl ToolParser {
     pub fn new(format: &'static ToolFormat, tools: &[Value], is_constrained: bool) -> Self {
         let get_entry =
             |function: &Value| Some((function["name"].as_str()?.to_owned(), function["parameters"].to_string()));
-        Self { format, schemas: tools.iter().filter_map(|tool| get_entry(&tool["function"])).collect(), is_constrained }
+        let tags = ArgumentTags::from_format(format).filter(|_| is_constrained);
+        Self {
+            format,
+            schemas: tools.iter().filter_map(|tool| get_entry(&tool["function"])).collect(),
+            element_pattern: tags.map(|tags| Regex::new(&tags.build_element_pattern()).expect("the pattern is valid")),
+        }
     }
 
     pub fn count_retained_bytes(&self) -> usize {
         self.schemas.iter().map(|(name, schema)| name.len() + schema.len()).sum()
     }
 
-    /// The offset of the first end marker that is not inside an argument's value.
-    pub fn find_end_marker(&self, block: &str) -> Option<usize> {
-        let marker = self.format.end_marker.filter(|marker| block.contains(marker))?;
-        let [value_start, value_end] =
-            self.format.argument_delimiters.map_or(["\""; 2], |[start, _, end]| [start, end.trim()]);
-        let has_escapes = self.format.argument_delimiters.is_none();
-        let (mut offset, mut is_in_value) = (0, false);
-        while let Some(rest @ [first_byte, ..]) = block.as_bytes().get(offset..) {
-            if !is_in_value && rest.starts_with(marker.as_bytes()) {
-                return Some(offset);
-            }
-            is_in_value ^= rest.starts_with(if is_in_value { value_end } else { value_start }.as_bytes());
-            offset += if has_escapes && *first_byte == b'\\' { 2 } else { 1 };
-        }
-        None
+    /// The texts with which a block can start. Qwen3-Coder often omits the start marker.
+    pub fn list_block_starts(&self) -> Vec<&'static str> {
+        let call_start = (*self.format == QWEN_CODER).then_some(self.format.call_delimiters[0]);
+        list_start_markers(self.format).into_iter().chain(call_start).collect()
     }
 
-    /// Parses the text between the markers. `None` if any of it is malformed.
-    pub fn parse_block(&self, block: &str, has_start_marker: bool) -> Option<Vec<Call>> {
+    /// Parses the block at the start of `text`, and also returns the text after it.
+    pub fn parse_block<'a>(&self, text: &'a str, is_final: bool) -> ScanResult<(Vec<Call>, &'a str)> {
+        let marked_body = self.strip_start_marker(text)?;
+        if marked_body.is_none() && ![&QWEN_CODER, &LLAMA].contains(&self.format) {
+            return Err(Mismatch::from_remaining_text(text));
+        }
+        let body = marked_body.unwrap_or(text);
+        let (mut remaining_bytes, mut is_unfinished) = (body.len(), false);
         // Models also write the syntax of a related family.
-        let related_formats = TOOL_FORMATS.into_iter().filter(|format| format.start_marker == self.format.start_marker);
-        [self.format].into_iter().chain(related_formats).find_map(|format| {
-            let calls = self.parse_calls(format, block.trim()).filter(|calls| !calls.is_empty())?;
-            // Without a marker, only a known name distinguishes a call from an answer that resembles one.
-            let has_known_names = || calls.iter().all(|(name, _)| self.schemas.contains_key(name));
-            ((has_start_marker && format == self.format) || has_known_names()).then_some(calls)
-        })
+        let related_formats = TOOL_FORMATS
+            .into_iter()
+            .filter(|&format| format.start_marker == self.format.start_marker && format != self.format);
+        for format in [self.format].into_iter().chain(related_formats.filter(|_| marked_body.is_some())) {
+            match self.parse_calls(format, body, is_final) {
+                Ok((calls, rest)) => {
+                    // Without a marker, only a known name distinguishes a call from an answer that resembles one.
+                    // So it does for GLM's call without arguments, which is one word between the markers.
+                    let is_call = |(name, arguments): &(String, Arguments)| {
+                        let is_one_word = format.needs_end_marker()
+                            && matches!(arguments, Arguments::Tagged(arguments) if arguments.is_empty());
+                        (marked_body.is_some() && format == self.format && !is_one_word)
+                            || self.schemas.contains_key(name)
+                    };
+                    if !calls.is_empty() && calls.iter().all(is_call) {
+                        return Ok((calls.into_iter().map(|call| self.convert_call(call)).collect(), rest));
+                    }
+                    remaining_bytes = remaining_bytes.min(rest.len());
+                }
+                Err(Mismatch::Malformed { remaining_bytes: count }) => remaining_bytes = remaining_bytes.min(count),
+                Err(Mismatch::Unfinished) if is_final => is_unfinished = true,
+                Err(Mismatch::Unfinished) => return Err(Mismatch::Unfinished),
+            }
+        }
+        Err(if is_unfinished { Mismatch::Unfinished } else { Mismatch::Malformed { remaining_bytes } })
     }
 
-    fn parse_calls(&self, format: &ToolFormat, mut text: &str) -> Option<Vec<Call>> {
-        if format.call_delimiters[0].starts_with('{') {
-            return match serde_json::from_str(text).ok()? {
-                Value::Array(calls) => calls.iter().map(parse_json_call).collect(),
-                call => Some(vec![parse_json_call(&call)?]),
-            };
-        }
-        let mut calls = Vec::new();
+    fn strip_start_marker<'a>(&self, text: &'a str) -> ScanResult<Option<&'a str>> {
+        let results = list_start_markers(self.format).into_iter().map(|marker| strip_optional_delimiter(text, marker));
+        results.filter_map(Result::transpose).next().transpose()
+    }
+
+    /// Parses all of a block but its start marker.
+    fn parse_calls<'a>(
+        &self,
+        format: &'static ToolFormat,
+        mut text: &'a str,
+        is_final: bool,
+    ) -> ScanResult<(Vec<(String, Arguments<'a>)>, &'a str)> {
+        let (is_json, mut calls) = (format.call_delimiters[0].starts_with('{'), Vec::new());
         loop {
-            calls.push(self.take_call(format, &mut text)?);
-            if text.is_empty() {
-                return Some(calls);
+            if is_json {
+                let json;
+                (json, text) = split_after_json(text)?;
+                calls = parse_json_calls(json).ok_or(Mismatch::from_remaining_text(text))?;
+            } else {
+                calls.push(self.take_call(format, &mut text)?);
+            }
+            if !format.needs_end_marker()
+                && ((is_final && text.trim_start().is_empty()) || self.strip_start_marker(text)?.is_some())
+            {
+                return Ok((calls, text));
+            }
+            if let Some(marker) = format.end_marker
+                && let Some(rest) = strip_optional_delimiter(text, marker)?
+            {
+                return Ok((calls, rest));
             }
             let separator = format.call_separator.unwrap_or_default();
-            if separator.is_empty() && format.call_delimiters[0].is_empty() {
-                return None;
+            if is_json || (separator.is_empty() && format.call_delimiters[0].is_empty()) {
+                return Err(Mismatch::from_remaining_text(text));
             }
             text = strip_delimiter(text, separator)?;
         }
     }
 
-    fn take_call(&self, format: &ToolFormat, text: &mut &str) -> Option<Call> {
+    fn take_call<'a>(&self, format: &'static ToolFormat, text: &mut &'a str) -> ScanResult<(String, Arguments<'a>)> {
         let [start, middle, end] = format.call_delimiters;
-        let mut rest = strip_delimiter(text, start)?.trim_start();
-        let name_length = rest.find(|character| !is_name_character(character)).unwrap_or(rest.len());
-        let mut name = &rest[..name_length];
+        let head = strip_delimiter(text, start)?;
+        let (mut name, mut rest) = split_before(head.trim_start(), |character| !is_name_character(character))?;
         if *format == KIMI {
-            name = name.rsplit_once(':')?.0;
+            name = name.rsplit_once(':').unwrap_or_default().0;
         }
-        rest = strip_delimiter(&rest[name_length..], middle)?;
-        let arguments = match format.argument_delimiters {
-            Some(delimiters) => self.take_tagged_arguments(name, delimiters, &mut rest)?,
+        if name.is_empty() {
+            return Err(Mismatch::from_remaining_text(head));
+        }
+        rest = strip_delimiter(rest, middle)?;
+        let arguments = match ArgumentTags::from_format(format) {
+            Some(tags) => {
+                let grammar = self.element_pattern.as_ref().map(|pattern| (self.parse_parameters(name), pattern));
+                let grammar = grammar.as_ref().map(|(parameters, pattern)| (parameters, *pattern));
+                Arguments::Tagged(tags.take_arguments(&mut rest, grammar)?)
+            }
             None => {
-                let mut objects = serde_json::Deserializer::from_str(rest).into_iter();
-                let arguments = objects.next()?.ok()?;
-                rest = &rest[objects.byte_offset()..];
-                arguments
+                let json;
+                (json, rest) = split_after_json(rest)?;
+                parse_json_arguments(json).ok_or(Mismatch::from_remaining_text(rest))?
             }
         };
         *text = strip_delimiter(rest, end)?;
-        (!name.is_empty()).then(|| (name.to_owned(), arguments))
+        Ok((name.to_owned(), arguments))
     }
 
-    fn take_tagged_arguments(
-        &self,
-        function_name: &str,
-        delimiters: [&str; 3],
-        text: &mut &str,
-    ) -> Option<Map<String, Value>> {
-        let [start, middle, end] = delimiters;
-        let parameters = self.schemas.get(function_name).and_then(|text| text.parse().ok()).unwrap_or_default();
-        let mut arguments = Map::new();
-        while let Some(rest) = strip_delimiter(text, start) {
-            let (name, rest) = rest.split_at(rest.find(&middle[..1])?);
-            let (value, rest) = strip_delimiter(rest, middle)?.split_once(end.trim())?;
-            let value = value.strip_prefix(&middle[middle.trim_end().len()..]).unwrap_or(value);
-            let value = value.strip_suffix(&end[..end.len() - end.trim_start().len()]).unwrap_or(value);
-            arguments.insert(name.to_owned(), self.parse_tagged_value(value, &parameters, name));
-            *text = rest;
-        }
-        Some(arguments)
+    fn parse_parameters(&self, function_name: &str) -> Value {
+        self.schemas.get(function_name).and_then(|text| text.parse().ok()).unwrap_or_default()
     }
 
-    /// Strings have no quotes, so the schema decides whether `text` is JSON.
-    fn parse_tagged_value(&self, text: &str, parameters: &Value, name: &str) -> Value {
-        let property = &schema::resolve_reference(parameters, parameters)["properties"][name];
-        let alternatives = schema::list_alternatives(property, parameters);
-        // The model may write constants as Python does, since some templates render earlier calls in that way.
-        let json_text = match text {
-            "True" => "true",
-            "False" => "false",
-            "None" => "null",
-            _ => text,
+    fn convert_call(&self, (function_name, arguments): (String, Arguments)) -> Call {
+        let json = match arguments {
+            Arguments::Json(json) => json,
+            Arguments::Tagged(arguments) => {
+                let parameters = self.parse_parameters(&function_name);
+                let format_field = |(name, text)| {
+                    let schema = ArgumentSchema::new(&parameters, name, self.element_pattern.is_some());
+                    format!("{}:{}", Value::from(name), schema.convert_text(text))
+                };
+                format!("{{{}}}", arguments.into_iter().map(format_field).collect::<Vec<_>>().join(","))
+            }
         };
-        let is_null = json_text == "null" && alternatives.iter().any(|schema| schema::has_type(schema, "null"));
-        let is_string = alternatives.iter().any(|schema| {
-            let accepts_text = if self.is_constrained {
-                schema::accepts_any_string(schema)
-            } else {
-                schema::has_type(schema, "string")
-            };
-            (accepts_text && !is_null) || schema::list_string_constants(schema).any(|constant| constant == text)
-        });
-        serde_json::from_str(json_text).ok().filter(|_| !is_string).unwrap_or_else(|| text.into())
+        (function_name, json)
     }
 }
 
@@ -149,17 +178,19 @@ pub fn is_name_character(character: char) -> bool {
     !(character.is_whitespace() || character.is_control() || "<>[\"\\`".contains(character))
 }
 
-/// Skips whitespace before each word of `delimiter`, and none after it.
-fn strip_delimiter<'a>(text: &'a str, delimiter: &str) -> Option<&'a str> {
-    let mut words = delimiter.split_whitespace().flat_map(|word| word.split_inclusive('>'));
-    words.try_fold(text, |text, word| text.trim_start().strip_prefix(word))
+/// `json` is one call or an array of calls.
+fn parse_json_calls<'a>(json: &str) -> Option<Vec<(String, Arguments<'a>)>> {
+    type Fields<'a> = BTreeMap<String, &'a RawValue>;
+    let calls = serde_json::from_str(json).or_else(|_| serde_json::from_str(json).map(|call: Fields| vec![call]));
+    let parse_call = |call: &Fields| {
+        let arguments = call.get("arguments").or(call.get("parameters")).map_or("{}", |arguments| arguments.get());
+        let quoted_arguments = serde_json::from_str::<String>(arguments).ok();
+        let name = serde_json::from_str(call.get("name")?.get()).ok()?;
+        Some((name, parse_json_arguments(quoted_arguments.as_deref().unwrap_or(arguments))?))
+    };
+    calls.ok()?.iter().map(parse_call).collect()
 }
 
-fn parse_json_call(call: &Value) -> Option<Call> {
-    let arguments = match call.get("arguments").or(call.get("parameters")) {
-        None => Map::new(),
-        Some(Value::String(text)) => serde_json::from_str(text).ok()?,
-        Some(arguments) => arguments.as_object()?.clone(),
-    };
-    Some((call.get("name")?.as_str()?.to_owned(), arguments))
+fn parse_json_arguments<'a>(json: &str) -> Option<Arguments<'a>> {
+    compact_json(json).filter(|json| json.starts_with('{')).map(Arguments::Json)
 }

@@ -13,7 +13,7 @@ use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel};
 use crate::error::{invalid, require};
 use crate::file_set::FileOpener;
 use crate::properties::Properties;
-use crate::{ModelError, Result, SamplingDefaults};
+use crate::{ModelError, Result, SamplingDefaults, Vocabulary};
 use reader::read_file;
 use std::collections::BTreeMap;
 
@@ -67,24 +67,36 @@ pub fn read_model(file_name: &str, opener: FileOpener) -> Result<StoredModel> {
     tensors::remove_prediction_layers(&mut hyperparameters, &mut tensors)?;
     defaults::add_defaults(architecture, &tensors, &mut hyperparameters)?;
     let file_stem = || first_name.trim_end_matches(".gguf").to_owned();
+    let vocabulary = vocabulary::read_vocabulary(&properties)?;
     Ok(StoredModel {
         name: properties.get_optional("general.name")?.unwrap_or_else(file_stem),
         architecture,
         hyperparameters,
         rope_layout: architecture.gguf_rope_layout,
         tensors: tensors::rename_tensors(architecture, tensors),
-        vocabulary: vocabulary::read_vocabulary(&properties)?,
-        chat_templates: read_templates(&properties)?,
+        chat_templates: read_templates(&properties, &vocabulary)?,
+        vocabulary,
         sampling: SamplingDefaults::from_gguf(&properties),
     })
 }
 
-fn read_templates(properties: &Properties) -> Result<BTreeMap<String, String>> {
+fn read_templates(properties: &Properties, vocabulary: &Vocabulary) -> Result<BTreeMap<String, String>> {
     let mut templates = properties.select_scope(TEMPLATE_KEY);
     if let Some(template) = properties.get_optional::<String>(TEMPLATE_KEY)? {
         templates.set_value(DEFAULT_TEMPLATE_NAME, template);
     }
-    templates.0.keys().map(|name| Ok((name.clone(), templates.get_required(name)?))).collect()
+    templates.0.keys().map(|name| Ok((name.clone(), add_bos(templates.get_required(name)?, vocabulary)))).collect()
+}
+
+/// llama.cpp adds BOS to a chat prompt as to any other, so a GGUF file's template need not write it.
+fn add_bos(template: String, vocabulary: &Vocabulary) -> String {
+    match vocabulary.get_added_bos_text() {
+        // Jinja drops the line feed after a comment, and the template still starts on a line of its own.
+        Some(bos_text) if !template.contains("bos_token") && !template.contains(bos_text) => {
+            ["{{ bos_token }}{# #}\n", &template].concat()
+        }
+        _ => template,
+    }
 }
 
 /// For a name of the form `NAME-00002-of-00009.gguf`, the name of the split with the given 1-based number.

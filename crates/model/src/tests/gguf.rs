@@ -231,3 +231,23 @@ proptest! {
         assert_error(open_bytes(SMALL_FILE[..length].to_vec()), "truncated");
     }
 }
+
+#[test]
+fn chat_prompt_has_one_bos_if_the_file_asks_for_it() {
+    for (adds_bos, template, expected) in [
+        (true, "  {% if true %}a{% endif %}", "<|endoftext|>a"),
+        (true, "{{ bos_token }}a", "<|endoftext|>a"),
+        (true, "<|endoftext|>a", "<|endoftext|>a"),
+        (false, "a", "a"),
+    ] {
+        let edit = |keys: &mut Properties, _: &mut NamedTensors| {
+            keys.set_value("tokenizer.ggml.add_bos_token", adds_bos);
+            keys.set_value("tokenizer.chat_template", template.to_owned());
+        };
+        let metadata = open_edited("llama", edit).unwrap().get_metadata().clone();
+        let tokenizer = crate::Tokenizer::new(&metadata.vocabulary).unwrap();
+        let template = crate::ChatTemplate::new(&metadata.chat_template.unwrap(), None).unwrap();
+        let tokens = template.encode_chat(&tokenizer, &Default::default()).unwrap().tokens;
+        assert_eq!(tokens, tokenizer.encode_prompt(expected));
+    }
+}

@@ -81,3 +81,20 @@ proptest! {
         prop_assert!(decode_tokens(tokenizer, &tokens).ends_with(&expected_end));
     }
 }
+
+#[test]
+fn sentencepiece_prefix_is_not_part_of_a_new_answer() {
+    let parse_answer = |prefix, continues_final_message| {
+        let options = TokenizerOptions { alphabet: Alphabet::Characters(prefix), ..Default::default() };
+        let vocabulary = Vocabulary::new(&[("a", TokenKind::Normal)], MergeSource::Scores(vec![0.0]), options).unwrap();
+        let messages = vec![json!({"role": "assistant", "content": "a"})];
+        let input = ChatInput { messages, continues_final_message, ..Default::default() };
+        let template = ChatTemplate::new("{{ messages[0].content }}", None).unwrap();
+        let mut parser = template.encode_chat(&Tokenizer::new(&vocabulary).unwrap(), &input).unwrap().output_parser;
+        ["", " a", " b"].map(|text| parser.push_text(text)).concat()
+    };
+    let build_events = |first: &str| [first, " b"].map(|text| crate::OutputEvent::Text(text.to_owned()));
+    assert_eq!(parse_answer(SpacePrefix::Always, false), build_events("a"));
+    assert_eq!(parse_answer(SpacePrefix::Always, true), build_events(" a"));
+    assert_eq!(parse_answer(SpacePrefix::Never, false), build_events(" a"));
+}

@@ -1,6 +1,6 @@
 //! Streaming conversion of tokens to text.
 
-use super::Tokenizer;
+use super::{Alphabet, SpacePrefix, Tokenizer};
 use crate::chat::is_output_marker;
 
 impl Tokenizer {
@@ -8,6 +8,17 @@ impl Tokenizer {
     pub(crate) fn get_output_bytes(&self, id: u32) -> &[u8] {
         let bytes = self.get_token_bytes(id);
         if !self.is_control_token(id) || str::from_utf8(bytes).is_ok_and(is_output_marker) { bytes } else { &[] }
+    }
+
+    /// The text of a control token that adds nothing to the output.
+    pub fn get_hidden_text(&self, id: u32) -> Option<&str> {
+        let is_hidden = self.is_control_token(id) && self.get_output_bytes(id).is_empty();
+        str::from_utf8(self.get_token_bytes(id)).ok().filter(|text| is_hidden && !text.is_empty())
+    }
+
+    /// Whether encoding puts a space before a text, which decoding must remove.
+    pub(crate) fn adds_prefix_space(&self) -> bool {
+        matches!(self.options.alphabet, Alphabet::Characters(SpacePrefix::Always | SpacePrefix::AtStart))
     }
 }
 

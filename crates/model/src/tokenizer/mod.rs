@@ -113,9 +113,9 @@ impl Tokenizer {
             .map(|id| String::from_utf8_lossy(id.map_or(&[], |id| self.get_token_bytes(id))))
     }
 
-    /// The offset of the first control token's text.
-    pub(crate) fn find_control_text(&self, text: &str) -> Option<usize> {
-        self.control_tokens.find_tokens(text).next().map(|(range, _)| range.start)
+    /// The range and the id of the first control token's text.
+    pub(crate) fn find_control_token(&self, text: &str) -> Option<(Range<usize>, u32)> {
+        self.control_tokens.find_tokens(text).next()
     }
 
     /// Splits `text` at control tokens, and encodes `transform` of each run between them as plain text.

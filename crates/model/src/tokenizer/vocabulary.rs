@@ -195,6 +195,11 @@ impl Vocabulary {
         &self.options.split_patterns
     }
 
+    /// The text of BOS, if prompts start with it.
+    pub(crate) fn get_added_bos_text(&self) -> Option<&str> {
+        str::from_utf8(self.tokens.get_bytes(self.options.bos_token.filter(|_| self.options.adds_bos)?)).ok()
+    }
+
     /// Adds unused tokens until every row of the embedding has one.
     pub(crate) fn pad_tokens(&mut self, row_count: usize) -> Result<()> {
         let token_count = self.tokens.get_count();

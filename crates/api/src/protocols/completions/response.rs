@@ -14,6 +14,8 @@ pub struct CompletionEncoder {
 }
 
 impl Encoder for CompletionEncoder {
+    type WholeResponse = Value;
+
     /// The chunk that names the role; raw completions have none.
     fn encode_start(&mut self, completion: &Completion) -> String {
         let delta = json!({"role": "assistant", "content": ""});

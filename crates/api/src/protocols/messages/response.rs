@@ -4,6 +4,8 @@ use crate::error::ApiError;
 use crate::generation::{Completion, Encoder, Output, StopReason};
 use crate::protocols::blocks::{Block, BlockEvent, BlockKind, append_output, encode_named_event};
 use axum::http::StatusCode;
+use serde::Serialize;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 /// Never verified. Some clients send reasoning back only if it has a signature.
@@ -14,7 +16,25 @@ pub struct MessageEncoder {
     blocks: Vec<Block>,
 }
 
+#[derive(Serialize)]
+pub struct Message {
+    #[serde(flatten)]
+    fields: Value,
+    content: Vec<ContentBlock>,
+}
+
+#[derive(Serialize)]
+struct ContentBlock {
+    #[serde(flatten)]
+    fields: Value,
+    /// A call's arguments stay text, since a `Value` would round their numbers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    input: Option<Box<RawValue>>,
+}
+
 impl Encoder for MessageEncoder {
+    type WholeResponse = Message;
+
     fn encode_start(&mut self, completion: &Completion) -> String {
         encode_named_event("message_start", json!({"message": self.build_message(completion, None)}))
     }
@@ -54,42 +74,44 @@ impl Encoder for MessageEncoder {
         encode_named_event("error", build_error_body(error))
     }
 
-    fn build_whole_response(mut self, completion: &Completion, output: &Output) -> Value {
+    fn build_whole_response(mut self, completion: &Completion, output: &Output) -> Message {
         append_output(&mut self.blocks, output);
         self.build_message(completion, output.stop_reason.as_ref())
     }
 }
 
 impl MessageEncoder {
-    fn build_message(&self, completion: &Completion, stop_reason: Option<&StopReason>) -> Value {
+    fn build_message(&self, completion: &Completion, stop_reason: Option<&StopReason>) -> Message {
         let (stop_reason, stop_sequence) = stop_reason.map(convert_stop_reason).unzip();
-        json!({
+        let fields = json!({
             "id": format!("msg_{}", completion.id),
             "type": "message",
             "role": "assistant",
             "model": completion.request.model.name,
-            "content": self.blocks.iter().map(|block| build_block(&block.kind, &block.text)).collect::<Value>(),
             "stop_reason": stop_reason,
             "stop_sequence": stop_sequence,
             "usage": build_usage(completion),
             "system_fingerprint": completion.get_fingerprint(),
             "seed": completion.request.seed,
-        })
+        });
+        Message { fields, content: self.blocks.iter().map(|block| build_block(&block.kind, &block.text)).collect() }
     }
 }
 
 /// With an empty `text`, the start of a streamed block.
-fn build_block(kind: &BlockKind, text: &str) -> Value {
-    match kind {
+fn build_block(kind: &BlockKind, text: &str) -> ContentBlock {
+    let mut input = None;
+    let fields = match kind {
         BlockKind::Reasoning => {
             json!({"type": "thinking", "thinking": text, "signature": if text.is_empty() { "" } else { SIGNATURE }})
         }
         BlockKind::Text => json!({"type": "text", "text": text}),
         BlockKind::ToolCall { id, name } => {
-            let input = Value::Object(serde_json::from_str(text).unwrap_or_default());
-            json!({"type": "tool_use", "id": id, "name": name, "input": input})
+            input = RawValue::from_string(if text.is_empty() { "{}" } else { text }.to_owned()).ok();
+            json!({"type": "tool_use", "id": id, "name": name})
         }
-    }
+    };
+    ContentBlock { fields, input }
 }
 
 /// Returns `stop_reason` and `stop_sequence`.

@@ -25,6 +25,8 @@ pub struct ResponseEncoder {
 }
 
 impl Encoder for ResponseEncoder {
+    type WholeResponse = Value;
+
     fn encode_start(&mut self, completion: &Completion) -> String {
         let data = json!({"response": self.build_response(completion)});
         self.encode_event("response.created", data.clone()) + &self.encode_event("response.in_progress", data)

@@ -1,0 +1,107 @@
+//! Calls and control tokens between the sampled tokens and each protocol's response.
+
+use crate::support::ScriptedBackend;
+use crate::{CHAT_PATH, Fixture, TEXT_PATH, build_chat, read_json};
+use layerpool_model::Tokenizer;
+use layerpool_types::{GenerationEvent, SampledToken};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+const PARCEL_NUMBER: &str = "9400111899223197428490";
+
+async fn start_with_template_suffix(suffix: &str) -> (Fixture, Tokenizer) {
+    let mut tokenizer = None;
+    let (backend, jobs) = ScriptedBackend::create_with_metadata(|metadata| {
+        metadata.chat_template.as_mut().unwrap().push_str(suffix);
+        tokenizer = Tokenizer::new(&metadata.vocabulary).ok();
+    });
+    (Fixture::start_with_backend(backend, jobs, None).await, tokenizer.unwrap())
+}
+
+fn build_tools() -> Value {
+    json!([{"type": "function", "function": {"name": "f"}}])
+}
+
+#[tokio::test]
+async fn token_limit_creates_no_call() {
+    let call = "<tool_call>f\n<arg_key>a</arg_key>\n<arg_value>1</arg_value>\n</tool_call>";
+    let (mut fixture, _) = start_with_template_suffix("{# <arg_key></think> #}").await;
+    for answer in [call.replace("</tool_call>", ""), format!("```\n{call}"), format!("<think>{call}")] {
+        let body =
+            build_chat(json!({"tools": build_tools(), "parallel_tool_calls": false, "max_tokens": answer.len()}));
+        let choice = read_json(fixture.request_answer(CHAT_PATH, body, &answer).await).await["choices"][0].take();
+        assert_eq!([&choice["finish_reason"], &choice["message"]["tool_calls"]], [&json!("length"), &Value::Null]);
+    }
+}
+
+#[tokio::test]
+async fn call_has_the_sampled_digits_in_every_protocol() {
+    let answer = format!(r#"<tool_call>{{"name": "f", "arguments": {{"a": {PARCEL_NUMBER}}}}}</tool_call>"#);
+    let mut fixture = Fixture::start_server(None).await;
+    for (path, mut body) in [
+        (CHAT_PATH, build_chat(json!({"tools": build_tools()}))),
+        ("/v1/messages", build_chat(json!({"tools": [{"name": "f"}]}))),
+        ("/v1/responses", json!({"input": "Q", "tools": [{"type": "function", "name": "f"}]})),
+    ] {
+        for is_streamed in [false, true] {
+            body["stream"] = is_streamed.into();
+            let text = fixture.request_answer(path, body.clone(), &answer).await.text().await.unwrap();
+            assert!(text.contains(&format!("\":{PARCEL_NUMBER}}}")), "{text}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn arguments_that_are_an_object_reach_the_model_with_their_digits() {
+    let mut fixture = Fixture::start_server(None).await;
+    let arguments = json!({"a": "NUMBER"});
+    let build_history = |name: &str, content| json!({"messages": [{"role": "assistant", name: [content]}]});
+    for (path, body) in [
+        (CHAT_PATH, build_history("tool_calls", json!({"function": {"name": "f", "arguments": arguments}}))),
+        ("/v1/messages", build_history("content", json!({"type": "tool_use", "name": "f", "input": arguments}))),
+        ("/v1/responses", json!({"input": [{"type": "function_call", "name": "f", "arguments": arguments}]})),
+    ] {
+        let request = fixture.build_request(Method::POST, path).header("content-type", "application/json");
+        let response = tokio::spawn(request.body(body.to_string().replace("\"NUMBER\"", PARCEL_NUMBER)).send());
+        let prompt = tokio::select! {
+            job = fixture.jobs.recv() => job.unwrap().get_prompt_text(),
+            response = response => panic!("refused: {response:?}"),
+        };
+        assert!(prompt.contains(&format!("{{\"a\": {PARCEL_NUMBER}}}")), "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn stop_string_matches_a_control_token() {
+    let (mut fixture, tokenizer) = start_with_template_suffix("{# </think> #}").await;
+    for (stop, answer, expected) in [
+        ("<|im_start|>", "a <<|im_start|>b", "a <"),
+        ("<|im_", "a<|im_start|>b", "a"),
+        ("\n<|im_start|>user", "a\n<|im_start|>us\n<|im_start|>user b", "a\nus"),
+        ("<|im_start|>user", "a<|im_start|>us", "aus"),
+        ("start", "a<|im_start|>b", "ab"),
+    ] {
+        for (path, mut body, prefix) in [
+            (TEXT_PATH, json!({"prompt": "Q", "max_tokens": 99}), ""),
+            (CHAT_PATH, build_chat(json!({"tools": build_tools()})), "<think><|im_start|>user</think>"),
+        ] {
+            body["stop"] = stop.into();
+            let (job, response) = fixture.start_job(path, body).await;
+            let tokens = tokenizer.encode_prompt(&format!("{prefix}{answer}")).into_iter();
+            let mut events = job.build_answer("");
+            events.splice(1..1, tokens.map(|id| GenerationEvent::Token(SampledToken { id, ..Default::default() })));
+            job.send_events(events).await;
+            let choice = read_json(response.await).await["choices"][0].take();
+            assert_eq!(choice.get("text").unwrap_or(&choice["message"]["content"]), expected, "{stop:?} on {path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn values_in_the_text_of_arguments_are_limited() {
+    let fixture = Fixture::start_server(None).await;
+    let call = json!({"function": {"name": "f", "arguments": json!({"a": vec![0; 20_000]}).to_string()}});
+    let body = json!({"messages": [{"role": "assistant", "tool_calls": [call, call]}]});
+    let response = fixture.build_request(Method::POST, CHAT_PATH).json(&body).send().await.unwrap();
+    assert_eq!(read_json(response).await["error"]["code"], "body_too_large");
+}

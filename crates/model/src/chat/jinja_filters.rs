@@ -1,0 +1,67 @@
+//! Filters that minijinja lacks, or that behave differently in Jinja.
+
+use super::escape::RESERVED_CHARACTERS;
+use minijinja::value::{Kwargs, ValueKind};
+use minijinja::{Environment, Error, State, Value, filters};
+use regex::{Captures, Regex};
+use std::sync::LazyLock;
+
+const DEFAULT_CENTER_WIDTH: usize = 80;
+const MAX_CENTER_WIDTH: usize = 1 << 16;
+
+static WORD_PATTERN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"[\pL\pN_]+").expect("the pattern is valid"));
+/// What Python's `repr` escapes, besides the control characters that minijinja has escaped already.
+static UNPRINTABLE_PATTERN: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"[\pZ\p{Cf}\p{Co}\p{Cn}--[ ]]").expect("the pattern is valid"));
+
+pub fn add_filters(environment: &mut Environment) {
+    environment.add_filter("center", center_text);
+    environment.add_filter("wordcount", |text: String| WORD_PATTERN.find_iter(&text).count());
+    environment.add_filter("int", convert_to_integer);
+    environment.add_filter("string", |state: &State, value: &Value| {
+        Ok::<_, Error>(escape_printed_container(value, filters::string(state, value)?))
+    });
+    environment.set_formatter(|output, state, value| match value.kind() {
+        ValueKind::Map | ValueKind::Seq => {
+            let text = escape_printed_container(value, filters::string(state, value)?);
+            minijinja::escape_formatter(output, state, &text)
+        }
+        _ => minijinja::escape_formatter(output, state, value),
+    });
+}
+
+/// `text` is `value` as a string.
+fn escape_printed_container(value: &Value, text: Value) -> Value {
+    let escape_character = |captures: &Captures| match captures[0].chars().next().map_or(0, u32::from) {
+        _ if captures[0].starts_with(RESERVED_CHARACTERS) => captures[0].to_owned(),
+        code @ ..=0xff => format!("\\x{code:02x}"),
+        code @ ..=0xffff => format!("\\u{code:04x}"),
+        code => format!("\\U{code:08x}"),
+    };
+    match (value.kind(), text.as_str()) {
+        (ValueKind::Map | ValueKind::Seq, Some(text)) => {
+            UNPRINTABLE_PATTERN.replace_all(text, escape_character).into_owned().into()
+        }
+        _ => text,
+    }
+}
+
+/// Python's `str.center`, which puts an odd space on the left only if `width` is odd.
+fn center_text(text: String, width: Option<usize>) -> String {
+    let width = width.unwrap_or(DEFAULT_CENTER_WIDTH).min(MAX_CENTER_WIDTH);
+    let space_count = width.saturating_sub(text.chars().count());
+    let left_count = space_count / 2 + (space_count & width & 1);
+    format!("{}{text}{}", " ".repeat(left_count), " ".repeat(space_count - left_count))
+}
+
+/// Jinja returns `default`, or 0, for a value that is not a number.
+fn convert_to_integer(
+    state: &State,
+    value: &Value,
+    default: Option<Value>,
+    base: Option<u32>,
+    options: Kwargs,
+) -> Result<Value, Error> {
+    let default = default.or(options.get("default")?).unwrap_or(0.into());
+    Ok(filters::int(state, value, Some(default.clone()), base, options).unwrap_or(default))
+}

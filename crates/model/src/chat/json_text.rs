@@ -1,0 +1,75 @@
+//! Operations on JSON as text. A `Value` would round integers beyond 64 bits and decimals beyond 17 digits.
+
+use regex::{Captures, Regex};
+use serde::de::IgnoredAny;
+use serde_json::{Number, Value};
+use std::sync::LazyLock;
+
+/// A string, a number or whitespace. The closing quote is optional, so that the search is linear in malformed text.
+static JSON_TOKEN_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#"(?s)"(?:[^"\\]|\\.)*"?|-?[0-9][0-9.eE+-]*|[ \t\r\n]+"#).expect("the pattern is valid")
+});
+static PYTHON_TOKEN_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#"(?s)"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)'|True|False|None"#).expect("the pattern is valid")
+});
+static PYTHON_ESCAPE_PATTERN: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r#"(?s)\\(?:x([0-9a-f]{2})|U([0-9a-f]{8})|.)|""#).expect("the pattern is valid"));
+/// Every decimal with this many digits survives a conversion to `f64`.
+const EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
+
+/// Replaces each string, number and run of whitespace for which `rewrite_token` returns a text.
+pub fn rewrite_tokens(json: &str, mut rewrite_token: impl FnMut(&str) -> Option<String>) -> String {
+    let replace_token = |token: &Captures| rewrite_token(&token[0]).unwrap_or_else(|| token[0].to_owned());
+    JSON_TOKEN_PATTERN.replace_all(json, replace_token).into_owned()
+}
+
+/// `json` without whitespace and optional escapes, and with its numbers unchanged. `None` if it is malformed.
+pub fn compact_json(json: &str) -> Option<String> {
+    serde_json::from_str::<IgnoredAny>(json).ok()?;
+    let mut has_lone_surrogate = false;
+    let compact_text = rewrite_tokens(json, |token| match token.starts_with('"') {
+        true => {
+            let text = serde_json::from_str::<String>(token).inspect_err(|_| has_lone_surrogate = true);
+            Some(Value::from(text.ok()?).to_string())
+        }
+        false => Some(token.trim().to_owned()),
+    });
+    (!has_lone_surrogate).then_some(compact_text)
+}
+
+/// Whether `token` is a number whose digits a `Value` would not keep.
+pub fn is_inexact_number(token: &str) -> bool {
+    let is_number = token.starts_with(|character: char| character == '-' || character.is_ascii_digit());
+    is_number
+        && match token.parse::<Number>() {
+            Ok(number) => {
+                token.bytes().filter(u8::is_ascii_digit).count() > EXACT_DIGIT_COUNT && number.to_string() != token
+            }
+            Err(_) => serde_json::from_str::<IgnoredAny>(token).is_ok(),
+        }
+}
+
+/// Whether parsing `json` into a `Value` would change the digits of a number.
+pub fn has_inexact_number(json: &str) -> bool {
+    JSON_TOKEN_PATTERN.find_iter(json).any(|token| is_inexact_number(token.as_str()))
+}
+
+/// The compact JSON for a constant, a list or a dictionary as Python prints it.
+pub fn convert_python_literal(text: &str) -> Option<String> {
+    let convert_escape = |escape: &Captures| {
+        let code = escape.get(1).or(escape.get(2)).and_then(|digits| u32::from_str_radix(digits.as_str(), 16).ok());
+        match (code.and_then(char::from_u32), &escape[0]) {
+            (Some(character), _) => {
+                character.encode_utf16(&mut [0; 2]).iter().map(|unit| format!("\\u{unit:04x}")).collect()
+            }
+            (None, "\\'") => "'".to_owned(),
+            (None, "\"") => "\\\"".to_owned(),
+            (None, other) => other.to_owned(),
+        }
+    };
+    let convert_token = |token: &Captures| match token.get(1).or(token.get(2)) {
+        Some(content) => format!("\"{}\"", PYTHON_ESCAPE_PATTERN.replace_all(content.as_str(), convert_escape)),
+        None => token[0].replace("None", "null").to_lowercase(),
+    };
+    compact_json(&PYTHON_TOKEN_PATTERN.replace_all(text, convert_token)).filter(|json| !json.starts_with('"'))
+}

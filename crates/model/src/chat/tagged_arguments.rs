@@ -1,0 +1,125 @@
+//! Arguments between tags. A value has no escapes, so a closing tag may be either its end or a part of it.
+
+use super::argument_type::ArgumentSchema;
+use super::json_text::compact_json;
+use super::scanner::{
+    Mismatch, ScanResult, convert_to_option, split_before, strip_delimiter, strip_optional_delimiter,
+};
+use super::tool_format::ToolFormat;
+use regex::Regex;
+use serde_json::Value;
+
+/// The parts of a format's `argument_delimiters`.
+#[derive(Clone, Copy)]
+pub struct ArgumentTags {
+    format: &'static ToolFormat,
+    pub name_start: &'static str,
+    pub name_end: &'static str,
+    /// The whitespace before and after a value.
+    pub value_padding: [&'static str; 2],
+    pub closing_tag: &'static str,
+    /// `closing_tag` with the whitespace around it.
+    pub value_end: &'static str,
+}
+
+impl ArgumentTags {
+    pub fn from_format(format: &'static ToolFormat) -> Option<Self> {
+        let [name_start, middle, value_end] = format.argument_delimiters?;
+        let (name_end, leading_padding) = middle.split_at(middle.trim_end().len());
+        let value_padding = [leading_padding, &value_end[..value_end.len() - value_end.trim_start().len()]];
+        Some(Self { format, name_start, name_end, value_padding, closing_tag: value_end.trim(), value_end })
+    }
+
+    /// Matches the start of an XML element that `closing_tag` closes. Under a grammar, the next closing tag after it
+    /// is part of the value.
+    pub fn build_element_pattern(&self) -> String {
+        let name = self.closing_tag.trim_matches(['<', '/', '>']);
+        format!(r"{}<{name}( [^<>]*[^<>\x2f])?>", self.value_padding[1].escape_default())
+    }
+
+    /// Takes the names and the texts of all arguments. `grammar` has the function's parameters and the compiled
+    /// `build_element_pattern`, if the output is constrained.
+    pub fn take_arguments<'a>(
+        &self,
+        text: &mut &'a str,
+        grammar: Option<(&Value, &Regex)>,
+    ) -> ScanResult<Vec<(&'a str, &'a str)>> {
+        let mut arguments: Vec<(&str, &str)> = Vec::new();
+        while strip_optional_delimiter(text, self.name_start)?.is_some() {
+            let (name, rest) = self.split_after_name(text)?;
+            let end_index = match grammar {
+                Some((parameters, element_pattern)) => {
+                    self.find_constrained_end(rest, &ArgumentSchema::new(parameters, name, true), element_pattern)?
+                }
+                None => self.find_unconstrained_end(rest)?,
+            };
+            *text = &rest[end_index + self.closing_tag.len()..];
+            if arguments.iter().any(|&(other_name, _)| other_name == name) {
+                return Err(Mismatch::from_remaining_text(text));
+            }
+            arguments.push((name, self.strip_padding(&rest[..end_index])));
+        }
+        Ok(arguments)
+    }
+
+    fn split_after_name<'a>(&self, text: &'a str) -> ScanResult<(&'a str, &'a str)> {
+        let is_end = |character| matches!(character, '<' | '\n') || self.name_end.starts_with(character);
+        let (name, rest) = split_before(strip_delimiter(text, self.name_start)?, is_end)?;
+        Ok((name, strip_delimiter(rest, self.name_end)?))
+    }
+
+    fn strip_padding<'a>(&self, value: &'a str) -> &'a str {
+        let value = value.strip_prefix(self.value_padding[0]).unwrap_or(value);
+        value.strip_suffix(self.value_padding[1]).unwrap_or(value)
+    }
+
+    /// The offset of the closing tag at which the grammar ends the value.
+    fn find_constrained_end(&self, text: &str, schema: &ArgumentSchema, element_pattern: &Regex) -> ScanResult<usize> {
+        let (accepts_any_text, mut segment_start) = (schema.accepts_any_text(), 0);
+        for (index, _) in text.match_indices(self.closing_tag) {
+            let (segment, value) = (&text[segment_start..index], self.strip_padding(&text[..index]));
+            segment_start = index + self.closing_tag.len();
+            let is_end = segment.ends_with(self.value_padding[1])
+                && text[index..].starts_with(self.value_end.trim_start())
+                && match accepts_any_text {
+                    true => !element_pattern.is_match(segment),
+                    false => schema.is_string_constant(value) || compact_json(value).is_some(),
+                };
+            if is_end {
+                return Ok(index);
+            }
+        }
+        Err(Mismatch::Unfinished)
+    }
+
+    /// The offset of the first closing tag that closes nothing within the value, and that another argument or the end
+    /// of the call follows. So a value whose closing tag is missing does not end at that of the next argument.
+    fn find_unconstrained_end(&self, text: &str) -> ScanResult<usize> {
+        // For each open tag in the value, whether it is within a line.
+        let mut open_tags = Vec::new();
+        for (index, _) in text.match_indices('<') {
+            let (head, tail) = text.split_at(index);
+            if let Ok((_, rest)) = self.split_after_name(tail) {
+                open_tags.push(!head.ends_with('\n') && !rest.starts_with('\n'));
+            } else if let Some(rest) = tail.strip_prefix(self.closing_tag) {
+                // Where the delimiter has a line of its own, it closes no tag that is within a line.
+                if self.value_padding[1] == "\n" && head.ends_with('\n') {
+                    while open_tags.pop_if(|is_inline| *is_inline).is_some() {}
+                }
+                if open_tags.pop().is_none() && self.can_follow_value(rest)? {
+                    return Ok(index);
+                }
+            }
+        }
+        Err(Mismatch::Unfinished)
+    }
+
+    fn can_follow_value(&self, text: &str) -> ScanResult<bool> {
+        for call_end in [self.format.call_delimiters[2], self.format.end_marker.unwrap_or_default()] {
+            if !call_end.is_empty() && strip_optional_delimiter(text, call_end)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(convert_to_option(self.split_after_name(text))?.is_some())
+    }
+}

@@ -1,0 +1,230 @@
+//! The calls of a reply are those that the model made, with the values that it wrote.
+
+use super::*;
+
+const JSON_CALL: &str = "<tool_call>\n{\"name\": \"find\", \"arguments\": {\"days\": 2}}\n</tool_call>";
+const TAGGED_CALL: &str = "<tool_call>\n<function=find>\n<parameter=days>\n2\n</parameter>\n</function>\n</tool_call>";
+const TAGGED_FAMILIES: [&str; 4] = [QWEN_CODER, GLM, GLM_4_7, MINIMAX];
+
+fn build_find_input(properties: Value, is_strict: bool) -> ChatInput {
+    let parameters = json!({"type": "object", "properties": properties});
+    let tools = vec![json!({"function": {"name": "find", "parameters": parameters, "strict": is_strict}})];
+    ChatInput { tools, enable_thinking: Some(false), ..build_history(&[("user", "")]) }
+}
+
+fn write_tagged_call(family: &str, arguments: &[(&str, &str)]) -> String {
+    let (call, argument) = match family {
+        QWEN_CODER => ("<tool_call>\n<function=find>\n@</function>\n</tool_call>", "<parameter=#>\n@\n</parameter>\n"),
+        GLM => ("<tool_call>find\n@</tool_call>", "<arg_key>#</arg_key>\n<arg_value>@</arg_value>\n"),
+        GLM_4_7 => ("<tool_call>find@</tool_call>", "<arg_key>#</arg_key><arg_value>@</arg_value>"),
+        _ => (
+            "<minimax:tool_call>\n<invoke name=\"find\">\n@</invoke>\n</minimax:tool_call>",
+            "<parameter name=\"#\">@</parameter>\n",
+        ),
+    };
+    let write_argument = |(name, value): &(&str, &str)| argument.replace('#', name).replace('@', value);
+    call.replace('@', &arguments.iter().map(write_argument).collect::<String>())
+}
+
+/// As `parse_output`, for an output that the grammar must allow if there is one.
+fn parse_allowed_output(source: &str, input: &ChatInput, output: &str) -> Vec<OutputEvent> {
+    if let Some(grammar) = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().grammar {
+        let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(&grammar).unwrap();
+        let mut tokens = TOKENIZER.encode_text(output).into_iter().chain([TOKENIZER.get_stop_tokens()[0]]);
+        assert!(tokens.all(|id| matcher.accept_token(id).is_ok()), "the grammar refuses {output:?}");
+    }
+    parse_output(source, input, output)
+}
+
+fn build_raw_call(arguments: &str) -> OutputEvent {
+    ToolCall { name: "find".to_owned(), arguments: arguments.to_owned() }
+}
+
+#[test]
+fn no_prefix_of_a_call_is_a_different_call() {
+    let input = build_find_input(json!({"code": {"type": "string"}, "days": {"type": "integer"}}), false);
+    let expected = [build_call(json!({"code": "a", "days": 30}))];
+    // A Qwen model may write GLM's syntax too.
+    for (source, family) in TAGGED_FAMILIES.map(|family| (family, family)).into_iter().chain([(HERMES, GLM)]) {
+        let output = write_tagged_call(family, &[("code", "a"), ("days", "30")]);
+        assert_eq!(parse_output(source, &input, &output), expected);
+        for prefix in (1..output.len()).map(|length| &output[..length]) {
+            let events = parse_output(source, &input, prefix);
+            assert!(events == [Text(prefix.into())] || events == expected, "{prefix:?} gave {events:?}");
+        }
+    }
+}
+
+#[test]
+fn call_within_the_argument_of_an_unfinished_call_is_text() {
+    let output = format!("<tool_call>\n<function=find>\n<parameter=code>\n{TAGGED_CALL}\n{TAGGED_CALL}\nand");
+    assert_eq!(parse_output(QWEN_CODER, &build_input(), &output), [Text(output)]);
+}
+
+#[test]
+fn closing_tag_within_a_value_is_part_of_it() {
+    let properties = json!({"code": {"type": "string"}, "tags": {"type": "array", "items": {"type": "string"}}});
+    let values = [
+        "",
+        "a\n",
+        "<a>\n  <parameter name=\"port\">80</parameter>\n  <parameter name=\"host\">b</parameter>\n</a>",
+        "<parameter>\n<name>a</name>\n</parameter>\n<b/>",
+        "<parameter name=\"a\"/>",
+        "<arg_value>1</arg_value>\n2",
+    ];
+    for (family, is_strict) in TAGGED_FAMILIES.into_iter().flat_map(|family| [(family, false), (family, true)]) {
+        for value in values {
+            let output = write_tagged_call(family, &[("code", value), ("tags", r#"["</parameter></arg_value>"]"#)]);
+            let events = parse_allowed_output(family, &build_find_input(properties.clone(), is_strict), &output);
+            let expected = build_call(json!({"code": value, "tags": ["</parameter></arg_value>"]}));
+            assert_eq!(events, [expected], "is_strict {is_strict}: {output}");
+        }
+    }
+    for value in [TAGGED_CALL, "Write <parameter=a> first."] {
+        let output = write_tagged_call(QWEN_CODER, &[("code", value)]);
+        assert_eq!(parse_output(QWEN_CODER, &build_input(), &output), [build_call(json!({"code": value}))]);
+    }
+}
+
+#[test]
+fn missing_closing_tag_does_not_merge_two_arguments() {
+    for family in TAGGED_FAMILIES {
+        let output = write_tagged_call(family, &[("code", "MISSING"), ("days", "2")]);
+        let output = ["\n</parameter>", "</parameter>", "</arg_value>"]
+            .iter()
+            .fold(output, |output, tag| output.replace(&format!("MISSING{tag}"), "a"));
+        assert_eq!(parse_output(family, &build_find_input(json!({}), false), &output), [Text(output)]);
+    }
+}
+
+#[test]
+fn call_that_ends_the_output_also_ends_the_reasoning() {
+    let call = || build_call(json!({"days": 2}));
+    let parse_reasoning = |text: String| parse_output(HERMES, &build_input(), &format!("<think>{text}"));
+    assert_eq!(parse_reasoning(format!("a\n{JSON_CALL}\n{JSON_CALL}\n")), [Reasoning("a".into()), call(), call()]);
+    let draft = format!("a {JSON_CALL}");
+    assert_eq!(parse_reasoning(format!("{draft} b")), [Reasoning(format!("{draft} b"))]);
+    assert_eq!(parse_reasoning(format!("{draft}</think>b")), [Reasoning(draft), Text("b".into())]);
+    let fragment = "<tool_call>{\"name\": \"a";
+    assert_eq!(parse_reasoning(format!("{fragment}</think>{JSON_CALL}")), [Reasoning(fragment.into()), call()]);
+}
+
+#[test]
+fn marker_in_prose_does_not_hide_a_later_call() {
+    let glm_call = write_tagged_call(GLM, &[("days", "2")]);
+    for (source, prose, call) in [
+        (HERMES, "I use the <tool_call> tag.", JSON_CALL),
+        (QWEN_CODER, "I use <tool_call> and <function=NAME> tags.", TAGGED_CALL),
+        (GLM, "It is between <tool_call> and </tool_call>.", &glm_call),
+        (MISTRAL_3, "I use the [TOOL_CALLS] tag.", r#"[TOOL_CALLS]find[ARGS]{"days": 2}"#),
+    ] {
+        let events = parse_output(source, &build_input(), &format!("{prose}\n{call}"));
+        assert_eq!(events, [Text(prose.into()), build_call(json!({"days": 2}))]);
+    }
+}
+
+#[test]
+fn example_in_markdown_code_is_text() {
+    for (source, call) in [(HERMES, JSON_CALL), (QWEN_CODER, TAGGED_CALL), (QWEN_CODER, &TAGGED_CALL[12..])] {
+        let fragment = &call[..call.len() - 30];
+        for text in [
+            format!("Like this:\n\n```xml\n{call}\n```"),
+            format!("1. ~~~~\n   ~~~\n{call}\n{call}\n   ~~~~\nDone."),
+            format!("Write `{}`.", call.replace('\n', "")),
+            format!("```\n{fragment}\n```"),
+        ] {
+            assert_eq!(parse_output(source, &build_input(), &text), [Text(text.clone())]);
+            let events = parse_output(source, &build_input(), &format!("{text}\n{call}"));
+            assert_eq!(events, [Text(text), build_call(json!({"days": 2}))]);
+        }
+        // Models often nest fences of one length, which leaves the last one open.
+        let text = "```markdown\n```sh\nls\n```\n```";
+        let events = parse_output(source, &build_input(), &format!("{text}\n{call}"));
+        assert_eq!(events, [Text(text.into()), build_call(json!({"days": 2}))]);
+        assert_eq!(parse_output(source, &build_input(), &format!("It`s\n{call} b"))[1], build_call(json!({"days": 2})));
+    }
+}
+
+#[test]
+fn call_syntax_in_a_json_answer_is_text() {
+    let response_schema = Some(ResponseSchema { schema: json!({"type": "array"}), is_strict: true });
+    let (input, output) =
+        (ChatInput { response_schema, ..build_input() }, r#"["<function=find></function></tool_call>"]"#);
+    assert_eq!(parse_allowed_output(QWEN_CODER, &input, output), [Text(output.into())]);
+}
+
+#[test]
+fn texts_around_a_call_keep_a_separator() {
+    for (before, after, expected) in [("\n", "\n", "\n\nb"), (" ", "", " b"), ("", "\n", "\nb")] {
+        let events = parse_output(HERMES, &build_input(), &format!("a{before}{JSON_CALL}{after}b"));
+        assert_eq!(events, [Text("a".into()), build_call(json!({"days": 2})), Text(expected.into())]);
+    }
+}
+
+#[test]
+fn numbers_keep_their_digits() {
+    let input = build_find_input(json!({"a": {"type": "integer"}, "b": {"type": "array"}}), false);
+    let (integer, list) = ("9400111899223197428490", "[0.12345678901234567890,1.50,1e999]");
+    let arguments = format!(r#"{{"a":{integer},"b":{list}}}"#);
+    let json_outputs = [
+        (HERMES, format!(r#"<tool_call>{{"name": "find", "arguments": {arguments}}}</tool_call>"#)),
+        (GRANITE, format!(r#"<|tool_call|>[{{"name": "find", "arguments": {arguments:?}}}]"#)),
+        (MISTRAL_3, format!("[TOOL_CALLS]find[ARGS]{arguments}")),
+    ];
+    let tagged_outputs =
+        TAGGED_FAMILIES.map(|family| (family, write_tagged_call(family, &[("a", integer), ("b", list)])));
+    for (source, output) in json_outputs.into_iter().chain(tagged_outputs) {
+        assert_eq!(parse_output(source, &input, &output), [build_raw_call(&arguments)]);
+    }
+}
+
+#[test]
+fn tagged_argument_has_a_type_of_its_schema() {
+    let (string, integer) = (json!({"type": "string"}), json!({"type": "integer"}));
+    let list = json!({"type": "array", "items": string});
+    for (schema, text, expected, is_strict) in [
+        (json!({"anyOf": [list, string]}), r#"["a", "b"]"#, json!(["a", "b"]), false),
+        (json!({"anyOf": [list, string]}), r#"["a", "b"]"#, json!(["a", "b"]), true),
+        (json!({"anyOf": [list, string]}), "[1]", json!("[1]"), false),
+        (json!({"anyOf": [{"type": "array", "minItems": 2}, string]}), "[1]", json!("[1]"), true),
+        (json!({"anyOf": [string, {"type": "null"}], "example": "1"}), "90210", json!("90210"), false),
+        (json!({"allOf": [string]}), "3.10", json!("3.10"), false),
+        (json!({"$ref": "#/properties/text", "minLength": 1}), "true", json!("true"), false),
+        (json!({"type": ["string", "number"]}), "3.10", json!("3.10"), false),
+        (json!({"oneOf": [string, integer]}), "3", json!(3), false),
+        (json!({"oneOf": [string, integer]}), "3.5", json!("3.5"), false),
+        (json!({"allOf": [{"enum": ["1", 2]}]}), "1", json!("1"), false),
+        (json!({"type": ["string", "null"]}), "None", Value::Null, false),
+        (string.clone(), "\"a\"", json!("\"a\""), false),
+        (json!({"$ref": "#/properties/a"}), "b", json!("b"), false),
+    ] {
+        let input = build_find_input(json!({"a": schema, "text": string}), is_strict);
+        for family in TAGGED_FAMILIES {
+            let events = parse_allowed_output(family, &input, &write_tagged_call(family, &[("a", text)]));
+            assert_eq!(events, [build_call(json!({"a": expected}))], "{schema}");
+        }
+    }
+}
+
+#[test]
+fn list_in_python_syntax_is_a_list() {
+    let input = build_find_input(json!({"a": {"type": "array"}, "b": {"type": "string"}}), false);
+    let text = r#"['None', None, {'a"\'': True}, "it's\xa0\n\U0001f642"]"#;
+    let expected = json!({"a": ["None", null, {"a\"'": true}, "it's\u{a0}\n🙂"], "b": text});
+    let output = write_tagged_call(QWEN_CODER, &[("a", text), ("b", text)]);
+    assert_eq!(parse_output(QWEN_CODER, &input, &output), [build_call(expected)]);
+}
+
+const MUTATED_OUTPUT_PATTERN: &str = r#"(<think>|</think>|<tool_call>|</tool_call>|<function=find>|</function>|<parameter=a>|</parameter>|find|<arg_key>a</arg_key><arg_value>|</arg_value>|\{"name":"find"|,"a":-?1\.?|\[TOOL_CALLS\]|\[ARGS\]|```|[ \n`"\[\]{}é]){1,16}"#;
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+    #[test]
+    fn output_without_a_call_loses_no_text(source in prop::sample::select(&FAMILIES[..]), output in MUTATED_OUTPUT_PATTERN) {
+        parse_output(source, &build_input(), &output);
+        let events = parse_output(source, &ChatInput { enable_thinking: Some(false), ..build_input() }, &output);
+        if !events.iter().any(|event| matches!(event, ToolCall { .. })) {
+            prop_assert_eq!(events, [Text(output)]);
+        }
+    }
+}

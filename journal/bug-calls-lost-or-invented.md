@@ -1,0 +1,23 @@
+# Calls were lost in reasoning and prose, and invented from examples
+
+Id: F32. Status: fixed.
+
+Found by a model-run check of failures that users of other servers have reported. A call without a preceding `</think>`
+stayed in the reasoning. A start marker named in prose turned the next valid call into text. An example in a code fence
+became a real call, and in GLM's format so did the word between two markers in prose.
+
+**Cause.** Reasoning ended only at `</think>`, a malformed block extended to the next end marker, and the parser knew
+nothing of Markdown.
+
+**Fix.** A malformed block ends where its syntax does, and the search continues from there. A block in reasoning, a
+fence or a code span is a call only if the model ends its output with it; the token limit does not count. A GLM call
+without arguments needs a known name. With a response schema, markers inside the JSON are text.
+
+**Rejected.** Treating all fenced text as text. Models nest fences of one length, which leaves the last one open, and
+the real call after it would be lost.
+
+**Cost.** A real call in a closed fence is now text. A call after an open fence or `<think>` arrives only when the
+output ends. Under a grammar, the model must still close its reasoning before a call counts.
+
+**Test.** `call_that_ends_the_output_also_ends_the_reasoning`, `marker_in_prose_does_not_hide_a_later_call`,
+`example_in_markdown_code_is_text` and `call_syntax_in_a_json_answer_is_text` in crates/model/tests/chat/calls.rs.

@@ -1,0 +1,15 @@
+# Texts before and after a call were joined without whitespace
+
+Id: a lead. Status: fixed.
+
+Found by a model-run test of the clients. "I check." and "Then I read." around a call became "I check.Then I read." in
+`content`.
+
+**Cause.** Whitespace on both sides of a block was dropped as part of the format.
+
+**Fix.** It is kept until more text follows, and then precedes that text, with at most two line feeds. An answer that
+ends with a call has no trailing whitespace, as before.
+
+**Cost.** In a stream of `/v1/messages` or `/v1/responses`, the second text block starts with that whitespace.
+
+**Test.** `texts_around_a_call_keep_a_separator` in crates/model/tests/chat/calls.rs.
