@@ -1,8 +1,8 @@
 # Beyond 1,000 revoked keys, a revocation did not end open requests
 
-Id: none (a lead). Status: fixed.
+Id: operator-6. Status: fixed.
 
-**Found by** a model that read the code, and confirmed by a unit test.
+**Found by** a model that read the code, and confirmed by a model-run test of the operator's commands.
 
 **Symptom.** With 1,000 newer keys revoked, the entry that revoked an old key also removed its record. Nodes that had not heard
 the gossip never saw the key as revoked, so its open requests ran on.

@@ -31,7 +31,7 @@ pub use admin::*;
 pub use async_trait::async_trait;
 pub use backend::*;
 pub use cluster::*;
-pub use files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, trim_value};
+pub use files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, WRITE_TIMEOUT, trim_value};
 pub use keys::{CreateKeyReply, CreateKeyRequest};
 pub use open_requests::{OpenRequests, RequestState, RequestSummary};
 pub use request_list::{RequestList, RequestStatus};

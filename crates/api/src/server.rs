@@ -48,7 +48,7 @@ async fn start_server(
     backend: Arc<dyn Backend>,
     cluster: Option<Arc<dyn Cluster>>,
 ) -> io::Result<ApiServer> {
-    let files = ApiFiles(data_directory.map(Path::to_owned));
+    let files = ApiFiles::new(data_directory.map(Path::to_owned));
     let headroom_bytes = cluster.as_ref().map_or(u64::MAX, |cluster| cluster.get_headroom_bytes());
     let capacity = Capacity::new(layerpool_platform::raise_descriptor_limit()?, headroom_bytes);
     let state = Arc::new(ApiState {

@@ -4,7 +4,7 @@
 
 use crate::access::{Exposure, check_admitted_key};
 use crate::error::ApiError;
-use crate::files::{CHAT_KEY_FILE_NAME, SHARE_FILE_NAME};
+use crate::files::{ApiFiles, CHAT_KEY_FILE_NAME, SHARE_FILE_NAME};
 use crate::keys::generate_key;
 use crate::listener::Listener;
 use crate::routes::convert_failure;
@@ -66,28 +66,47 @@ pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> Result<
 /// Ends sharing in the whole cluster.
 pub async fn stop_sharing(state: &Arc<ApiState>) -> Result<ShareReply, ApiError> {
     let mut listeners = state.shared_listeners.lock().await;
-    let (own_id, had_link) = (KeyId::hash_key(&state.get_chat_key()), listeners.link_address.is_some());
-    let local_result = listeners.close_link(state).await;
+    let own_id = KeyId::hash_key(&state.get_chat_key());
+    let revoked_id = listeners.link_address.map(|_| own_id);
+    listeners.close_link(state).await;
+    listeners.update_gateway(state).await;
+    let revoke_links = async |own_id| match &state.cluster {
+        Some(cluster) => cluster.revoke_links(own_id).await,
+        None => Ok(None),
+    };
+    // A stalled disk must not delay the revocation.
+    let (local_result, mut result) = tokio::join!(listeners.store_closed_link(state), revoke_links(revoked_id));
     listeners.update_gateway(state).await;
     drop(listeners);
-    let result = match &state.cluster {
-        // The revocation also ends the link after a restart that finds the previous files.
-        Some(cluster) => Ok(cluster.revoke_links((had_link || local_result.is_err()).then_some(own_id)).await?),
-        None => local_result.map(|()| None).map_err(|error| io::Error::other(describe_storage_failure(&error))),
-    };
-    state.shared_listeners.lock().await.update_gateway(state).await;
-    Ok(build_reply(state, None, result.map_err(convert_failure)?))
+    // The key's revocation also ends the link after a restart that finds the previous files.
+    match local_result {
+        Err(error) if state.cluster.is_none() => {
+            return Err(convert_failure(io::Error::other(describe_storage_failure(&error))));
+        }
+        Err(_) if revoked_id.is_none() => result = revoke_links(Some(own_id)).await,
+        _ => {}
+    }
+    Ok(build_reply(state, None, result?))
 }
 
-/// Applies each change of the policy to the listeners and the open requests.
+/// Applies each change of the policy to the open requests and, independently of them, to the listeners.
 pub async fn follow_policy(state: Arc<ApiState>) {
+    let cancel_requests = async {
+        let mut policy = state.policy.clone();
+        while policy.changed().await.is_ok() {
+            state.open_requests.cancel_by_key(|id| check_admitted_key(&state, id).err());
+        }
+    };
+    tokio::join!(cancel_requests, update_listeners(&state));
+}
+
+async fn update_listeners(state: &Arc<ApiState>) {
     let mut policy = state.policy.clone();
     loop {
         policy.mark_unchanged();
-        state.open_requests.cancel_by_key(|id| check_admitted_key(&state, id).err());
         let mut listeners = state.shared_listeners.lock().await;
-        listeners.close_revoked_link(&state).await;
-        let is_complete = listeners.update_gateway(&state).await;
+        listeners.close_revoked_link(state).await;
+        let is_complete = listeners.update_gateway(state).await;
         drop(listeners);
         tokio::select! {
             result = policy.changed() => if result.is_err() { return },
@@ -102,11 +121,11 @@ impl SharedListeners {
         if self.link_listener.as_ref().is_some_and(|listener| listener.address == listen) {
             return Ok(listen);
         }
-        self.store_chat_key(state).await?;
+        self.store_closed_link(state).await?;
         close_listener(self.gateway_listener.take_if(|listener| listener.address.port() == listen.port())).await;
         let listener = Listener::bind_address(listen, Exposure::Shared, state)?;
-        let (files, address) = (state.files.clone(), listener.address);
-        tokio::task::spawn_blocking(move || files.write_value(SHARE_FILE_NAME, &address.to_string())).await??;
+        let address = listener.address;
+        state.files.run_write(move |files| files.write_value(SHARE_FILE_NAME, &address.to_string())).await?;
         (self.link_address, self.link_listener) = (Some(address), Some(listener));
         Ok(address)
     }
@@ -114,26 +133,29 @@ impl SharedListeners {
     async fn close_revoked_link(&mut self, state: &Arc<ApiState>) {
         let own_id = KeyId::hash_key(&state.get_chat_key());
         let is_revoked = state.policy.borrow().keys.get(&own_id).is_some_and(|key| key.is_revoked);
-        if is_revoked && let Err(error) = self.close_link(state).await {
-            tracing::warn!("{}", describe_storage_failure(&error));
+        if is_revoked {
+            self.close_link(state).await;
+            if let Err(error) = self.store_closed_link(state).await {
+                tracing::warn!("{}", describe_storage_failure(&error));
+            }
         }
     }
 
-    /// Closes the listener and replaces the chat key. An error only says that this was not stored.
-    async fn close_link(&mut self, state: &Arc<ApiState>) -> io::Result<()> {
+    /// Closes the listener and replaces the chat key. `store_closed_link` makes that durable.
+    async fn close_link(&mut self, state: &Arc<ApiState>) {
         let old_id = KeyId::hash_key(&std::mem::replace(&mut *state.chat_key.lock(), generate_key()));
         state.open_requests.cancel_by_key(|id| (id == old_id).then(crate::access::build_sharing_ended_error));
         (self.link_address, self.has_unstored_key) = (None, true);
         close_listener(self.link_listener.take()).await;
-        let files = state.files.clone();
-        let result = tokio::task::spawn_blocking(move || files.remove_value(SHARE_FILE_NAME)).await?;
-        result.and(self.store_chat_key(state).await)
     }
 
-    async fn store_chat_key(&mut self, state: &ApiState) -> io::Result<()> {
+    async fn store_closed_link(&mut self, state: &ApiState) -> io::Result<()> {
         if self.has_unstored_key {
-            let (files, key) = (state.files.clone(), state.get_chat_key());
-            tokio::task::spawn_blocking(move || files.write_value(CHAT_KEY_FILE_NAME, &key)).await??;
+            let key = state.get_chat_key();
+            let write = move |files: &ApiFiles| {
+                files.remove_value(SHARE_FILE_NAME).and(files.write_value(CHAT_KEY_FILE_NAME, &key))
+            };
+            state.files.run_write(write).await?;
             self.has_unstored_key = false;
         }
         Ok(())

@@ -1,4 +1,4 @@
-// Sharing, and the keys of people and scripts.
+// Sharing, and the keys of people and scripts. The requests have no timeout: the node's own error names the cause.
 
 import { fetchJson } from "../api.js";
 import { createButton, createCopyButton, createElement, getElement, getField, openDialog, updateChildren } from "../dom.js";
@@ -20,7 +20,7 @@ export function setUpPeople() {
   getElement("start-sharing").onclick = () => showResult(RESULT_ID, startSharing());
   getElement("stop-sharing").onclick = () => {
     if (!confirm("Stop sharing? Only the cluster’s own machines can chat then.")) return;
-    showResult(RESULT_ID, fetchJson("/admin/share", { listen: null }).then(describeWarning));
+    showResult(RESULT_ID, fetchJson("/admin/share", { listen: null }, null).then(describeWarning));
   };
 }
 
@@ -60,7 +60,6 @@ function createRow({ id, name, created_unix_seconds }) {
 
 /** @returns {Promise<string>} */
 async function createKey() {
-  // The node's own timeout is longer than the default, and its error names the cause.
   const { name, key, sharing } = await fetchJson("/admin/keys", { name: getField("key-name").value }, null);
   getField("key-name").value = "";
   showKey(`The key of ${name}`, "Copy it now: it is shown only once.", key, sharing);
@@ -69,7 +68,7 @@ async function createKey() {
 
 /** @returns {Promise<string>} */
 async function startSharing() {
-  const reply = await fetchJson("/admin/share", { listen: SHARE_ADDRESS });
+  const reply = await fetchJson("/admin/share", { listen: SHARE_ADDRESS }, null);
   showKey("The link for everyone", "Anyone on your network who has it can chat.", reply.chat_key, reply.sharing);
   return describeWarning(reply);
 }

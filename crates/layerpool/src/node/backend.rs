@@ -52,8 +52,8 @@ impl Backend for Node {
                 self.plan_commands.hand_over_and_pause(duration_seconds).await
             }
             AdminCommand::Pause { duration_seconds, handover: false } => self.owner.pause_node(duration_seconds).await,
-            AdminCommand::Resume => self.owner.resume_node(),
-            AdminCommand::SetMemory { budget_bytes } => self.owner.set_memory_budget(budget_bytes),
+            AdminCommand::Resume => self.owner.resume_node().await,
+            AdminCommand::SetMemory { budget_bytes } => self.owner.set_memory_budget(budget_bytes).await,
             AdminCommand::Drain => self.plan_commands.drain_node().await,
             AdminCommand::Leave => self.plan_commands.leave_cluster().await,
             AdminCommand::Remove { node, force } => {

@@ -1,6 +1,7 @@
 //! The data directory's lock and the settings that `layerpool up` resumes with.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
+use layerpool_api::WRITE_TIMEOUT;
 use layerpool_planner::ForcedStage;
 use layerpool_platform::{is_exclusive_file, open_reserved_file, restrict_permissions, write_reserved_file};
 use layerpool_types::{ContentHash, KeyId};
@@ -9,6 +10,7 @@ use std::{
     fs::{self, File, TryLockError},
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 /// The version of the data directory's layout.
@@ -91,7 +93,7 @@ struct Versioned<T> {
 pub struct DataDirectory {
     path: PathBuf,
     settings: parking_lot::Mutex<Settings>,
-    /// The content of the file, which is unknown after a failed write. Locked during an update.
+    /// The content of the file, which is unknown after a failed write. Locked during a write.
     stored_settings: parking_lot::Mutex<Option<Settings>>,
     _lock: File,
 }
@@ -128,12 +130,26 @@ impl DataDirectory {
     }
 
     /// Applies `update` and stores the result durably, in space that is reserved for it. The result is in effect even
-    /// if an error says that it was not stored.
+    /// if an error says that it was not stored. A stalled disk blocks the caller, but no other task.
     pub fn update_settings(&self, update: impl FnOnce(&mut Settings)) -> anyhow::Result<()> {
+        self.apply_settings(update);
+        tokio::task::block_in_place(|| self.write_settings())
+    }
+
+    /// Applies `update` in memory only.
+    pub fn apply_settings(&self, update: impl FnOnce(&mut Settings)) {
+        update(&mut self.settings.lock());
+    }
+
+    /// Stores the current settings. After a timeout, the write continues in the background.
+    pub async fn store_settings(self: &Arc<Self>) -> anyhow::Result<()> {
+        let directory = self.clone();
+        wait_for_write(async { tokio::task::spawn_blocking(move || directory.write_settings()).await? }).await
+    }
+
+    fn write_settings(&self) -> anyhow::Result<()> {
         let mut stored = self.stored_settings.lock();
-        let mut content = self.get_settings();
-        update(&mut content);
-        *self.settings.lock() = content.clone();
+        let content = self.get_settings();
         if stored.as_ref() != Some(&content) {
             *stored = None;
             let text = serde_json::to_string_pretty(&Versioned { format_version: FORMAT_VERSION, content: &content })?;
@@ -143,6 +159,12 @@ impl DataDirectory {
         }
         Ok(())
     }
+}
+
+/// Limits how long a command waits for a stalled disk.
+pub async fn wait_for_write(write: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let result = tokio::time::timeout(WRITE_TIMEOUT, write).await;
+    result.map_err(|_| anyhow!("the disk has not completed the write within {} s", WRITE_TIMEOUT.as_secs()))?
 }
 
 fn read_settings(path: &Path) -> anyhow::Result<Settings> {

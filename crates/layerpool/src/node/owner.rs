@@ -1,6 +1,6 @@
 //! The owner comes first: pauses, the memory limit, the power source and memory pressure decide what the node offers.
 
-use super::{context::NodeContext, data_directory::Settings, ledger::MemoryLedger};
+use super::{context::NodeContext, ledger::MemoryLedger};
 use anyhow::{Context, ensure};
 use layerpool_api::get_unix_seconds;
 use layerpool_platform::{IdleSleepBlock, MemoryPressureMonitor};
@@ -167,14 +167,16 @@ impl OwnerControls {
         let end = duration_seconds.map_or(u64::MAX, |seconds| seconds.saturating_add(get_unix_seconds() + 1));
         let mut charged_bytes = self.ledger.watch_charged_bytes();
         let size = format_size(*charged_bytes.borrow());
-        let result = self.update_conditions(|conditions| {
+        self.update_conditions(|conditions| {
             ensure!(
                 handover_id.is_none() || conditions.handover_id == handover_id,
                 "a later `layerpool pause` or `layerpool resume` cancelled the handover"
             );
             conditions.handover_id = None;
-            Ok(self.change_setting(|settings| settings.pause_end_unix_seconds = Some(end)))
+            self.context.data_directory.apply_settings(|settings| settings.pause_end_unix_seconds = Some(end));
+            Ok(())
         })?;
+        let result = self.store_change().await;
         let is_freed = tokio::time::timeout(RELEASE_TIMEOUT, charged_bytes.wait_for(|&bytes| bytes == 0)).await.is_ok();
         let period = duration_seconds.map_or("until `layerpool resume`".to_owned(), |seconds| {
             format!("for {}", humantime::format_duration(Duration::from_secs(seconds)))
@@ -183,18 +185,18 @@ impl OwnerControls {
         result.map(|()| format!("Paused {period}. {verb} {size} of memory; the shards stay on disk."))
     }
 
-    pub fn resume_node(&self) -> anyhow::Result<String> {
-        let result = self.update_conditions(|conditions| {
+    pub async fn resume_node(&self) -> anyhow::Result<String> {
+        self.update_conditions(|conditions| {
             (conditions.is_draining, conditions.handover_id) = (false, None);
             conditions.resume_count += 1;
-            self.change_setting(|settings| settings.pause_end_unix_seconds = None)
+            self.context.data_directory.apply_settings(|settings| settings.pause_end_unix_seconds = None);
         });
-        result.map(|()| "Resumed. The cluster may use this machine again.".to_owned())
+        self.store_change().await.map(|()| "Resumed. The cluster may use this machine again.".to_owned())
     }
 
-    pub fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
+    pub async fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {
         super::defaults::check_memory_budget(budget_bytes)?;
-        let result = self.change_setting(|settings| {
+        self.context.data_directory.apply_settings(|settings| {
             let earlier_bytes = settings.memory_bytes.replace(budget_bytes);
             if !std::mem::replace(&mut settings.is_memory_replaced, true) {
                 settings.replaced_memory_bytes = earlier_bytes;
@@ -208,13 +210,13 @@ impl OwnerControls {
             message +=
                 &format!(" This machine holds {size} until a new plan has moved layers; a pause frees it at once.");
         }
-        result.map(|()| message)
+        self.store_change().await.map(|()| message)
     }
 
     /// An owner's command takes effect whatever the state of the disk, so an error only says that it is not durable.
-    fn change_setting(&self, update: impl FnOnce(&mut Settings)) -> anyhow::Result<()> {
-        let result = self.context.data_directory.update_settings(update);
-        result.context("the change is in force, but a restart undoes it, since it cannot be stored")
+    async fn store_change(&self) -> anyhow::Result<()> {
+        let result = self.context.data_directory.store_settings().await;
+        result.context("the change is in force, but a restart may undo it, since it cannot be stored")
     }
 }
 

@@ -147,6 +147,31 @@ async fn commands_on_a_full_btrfs_disk_survive_a_restart() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commands_on_a_stalled_disk_take_effect_and_leave_the_node_responsive() -> Result<()> {
+    if skip_unless_root("commands_on_a_stalled_disk_take_effect_and_leave_the_node_responsive") {
+        return Ok(());
+    }
+    let cluster = prepare_cluster(1, Isolation::Loopback)?;
+    let disk = Disk::mount_new_image(cluster.nodes[0].data_directory.parent().unwrap(), 64 << 20)?;
+    let cluster = start_nodes(cluster).await?;
+    let node = &cluster.nodes[0];
+    let (link, key) = (share_on_loopback(node)?, create_key(node, "Ana")?);
+    let _stall = disk.stall_writes()?;
+    let mut commands = JoinSet::new();
+    for command in ["memory 900MB", "memory 800MB", "resume", "keys revoke Ana", "share --stop"] {
+        let mut command = tokio::process::Command::from(node.create_cli_command(&Vec::from_iter(command.split(' '))));
+        commands.spawn(command.kill_on_drop(true).output());
+    }
+    for output in tokio::time::timeout(TIMEOUT, commands.join_all()).await.context("a command hangs")? {
+        let message = String::from_utf8(output?.stderr)?;
+        assert!(message.contains("is in force") && message.contains("has not completed the write"), "{message}");
+    }
+    check_error_code(&attach_key(&node.endpoint, &key), Some("key_revoked")).await?;
+    check_error_code(&Endpoint { api_key: link.api_key, ..node.endpoint.clone() }, Some("sharing_ended")).await?;
+    request_answer(&node.endpoint).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_restricts_its_secrets_and_changes_no_file_of_the_user() -> Result<()> {
     let cluster = prepare_cluster(1, Isolation::Loopback)?;
     let directory = cluster.nodes[0].data_directory.clone();

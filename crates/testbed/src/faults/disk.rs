@@ -87,6 +87,18 @@ impl Disk {
         Ok(())
     }
 
+    /// Blocks every write until the result is dropped.
+    pub fn stall_writes(&self) -> Result<impl Drop + use<>> {
+        struct Stall(PathBuf);
+        impl Drop for Stall {
+            fn drop(&mut self) {
+                _ = run_to_completion(Command::new("fsfreeze").arg("--unfreeze").arg(&self.0));
+            }
+        }
+        run_to_completion(Command::new("fsfreeze").arg("--freeze").arg(&self.mount_point))?;
+        Ok(Stall(self.mount_point.clone()))
+    }
+
     pub fn free_space(&self) -> Result<()> {
         std::fs::remove_file(self.get_filler_path())?;
         Ok(File::open(&self.mount_point)?.sync_all()?)

@@ -1,7 +1,7 @@
 //! The administrator's commands for keys and links. Each succeeds only once its effect is committed or stored.
 
 use super::{AccessManager, build_record};
-use crate::node::MIN_ID_PREFIX_LENGTH;
+use crate::node::{MIN_ID_PREFIX_LENGTH, data_directory::wait_for_write};
 use anyhow::{Context, bail, ensure};
 use layerpool_control::ControlError;
 use layerpool_types::{KeyId, KeyKind, KeyRecord};
@@ -66,7 +66,7 @@ impl AccessManager {
     pub async fn register_link(&self, id: KeyId) -> anyhow::Result<()> {
         let cluster_id = self.context.transport.get_cluster_id();
         self.revocations.update_content(|revocations| revocations.register_link(cluster_id, id));
-        self.revocations.store_content().await
+        wait_for_write(self.revocations.store_content()).await
     }
 
     /// Returns whether the policy holds every commit that precedes this call, which takes a quorum.
@@ -87,9 +87,9 @@ impl AccessManager {
         if timeout(COMMIT_TIMEOUT, commit).await.is_ok() {
             return Ok(None);
         }
-        self.revocations.store_content().await.context(
+        wait_for_write(self.revocations.store_content()).await.context(
             "the revocation is in force on the machines that this one reaches, but a restart may undo it, since it is \
-             neither committed nor stored; free disk space and repeat the command",
+             neither committed nor stored; repeat the command once the disk can be written",
         )?;
         Ok(Some("until the voters can commit the revocation, it holds only on machines that this one reaches".into()))
     }
