@@ -35,7 +35,7 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
         .route("/metrics", get(metrics::get_metrics))
         .route_layer(from_fn_with_state(state.clone(), require_confirmed_key))
         // A generation request waits longer for the confirmation, as an open request.
-        .merge(protocols::build_router())
+        .merge(protocols::build_router(state))
         .route_layer(from_fn(require_chat_permission));
     if exposure != Exposure::Shared {
         let admin_router = Router::new()

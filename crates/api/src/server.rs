@@ -6,6 +6,7 @@ use crate::capacity::Capacity;
 use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME};
 use crate::intake::{BodyQueues, GrammarQueue};
 use crate::listener::{ConnectionTable, Listener};
+use crate::protocols::Responses;
 use crate::sharing::{self, SharedListeners};
 use crate::{AccessPolicy, Backend, Cluster, OpenRequests};
 use parking_lot::Mutex;
@@ -59,6 +60,7 @@ async fn start_server(
         admin_key: files.load_key(ADMIN_KEY_FILE_NAME)?,
         chat_key: Mutex::new(files.load_key(CHAT_KEY_FILE_NAME)?),
         activity: Arc::default(),
+        responses: Responses::default(),
         capacity,
         body_queues: BodyQueues::default(),
         grammar_queue: GrammarQueue::default(),
@@ -122,6 +124,8 @@ pub struct ApiState {
     /// The key of this node's share link, and of `--api-listen` on a network address.
     pub chat_key: Mutex<String>,
     pub activity: Arc<Activity>,
+    /// Holds the output items of all listeners.
+    pub responses: Responses,
     pub open_requests: Arc<OpenRequests>,
     pub capacity: Capacity,
     pub body_queues: BodyQueues,

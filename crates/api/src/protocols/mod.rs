@@ -13,6 +13,8 @@ mod models;
 mod parameters;
 mod responses;
 
+pub use responses::Responses;
+
 use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
@@ -44,11 +46,11 @@ trait Protocol: Clone + Send + Sync + 'static {
     }
 }
 
-pub fn build_router() -> Router<Arc<ApiState>> {
+pub fn build_router(state: &ApiState) -> Router<Arc<ApiState>> {
     Router::new()
         .route("/v1/chat/completions", serve_protocol(completions::Endpoint::Chat))
         .route("/v1/completions", serve_protocol(completions::Endpoint::Text))
-        .route("/v1/responses", serve_protocol(responses::Responses::default()))
+        .route("/v1/responses", serve_protocol(state.responses.clone()))
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
 }

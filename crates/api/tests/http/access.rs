@@ -60,6 +60,26 @@ async fn shared_listener_needs_the_chat_key_and_cannot_administer() {
 }
 
 #[tokio::test]
+async fn item_reference_resolves_on_another_listener() {
+    let (mut fixture, path) = (Fixture::start_server(None).await, "/v1/responses");
+    let key = fixture.server.get_admin_key().to_owned();
+    let request = fixture.build_request(Method::POST, path).bearer_auth(&key).json(&json!({"input": "Q"}));
+    let answer_job = async {
+        let job = fixture.jobs.recv().await.unwrap();
+        job.send_events(job.build_answer("earlier")).await;
+    };
+    let (response, ()) = tokio::join!(request.send(), answer_job);
+    let reference =
+        json!({"type": "item_reference", "id": crate::read_json(response.unwrap()).await["output"][0]["id"]});
+    let address = set_sharing(&fixture, json!("127.0.0.1:0")).await.address.unwrap();
+    let body = json!({"input": [reference, {"role": "user", "content": "Q"}]});
+    tokio::select! {
+        job = fixture.jobs.recv() => assert!(job.unwrap().get_prompt_text().contains("earlier")),
+        response = build_request(address, Method::POST, path).bearer_auth(&key).json(&body).send() => panic!("{response:?}"),
+    }
+}
+
+#[tokio::test]
 async fn keys_and_sharing_survive_a_restart_until_sharing_stops() {
     let directory = tempfile::tempdir().unwrap();
     let first = Fixture::start_server(Some(directory.path())).await;

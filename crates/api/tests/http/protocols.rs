@@ -128,6 +128,32 @@ async fn item_reference_resolves_unless_the_response_was_not_to_be_stored() {
 }
 
 #[tokio::test]
+async fn item_reference_resolves_only_in_its_cache_scope() {
+    let mut fixture = Fixture::start_server(None).await;
+    for label in ["user", "safety_identifier", "cache_salt"] {
+        let response = fixture.request_answer(RESPONSES_PATH, json!({"input": "Q", label: "ana"}), "earlier").await;
+        let reference = json!({"type": "item_reference", "id": read_json(response).await["output"][0]["id"]});
+        let build_body = |name| json!({"input": [reference, {"role": "user", "content": "Q"}], label: name});
+        assert!(fixture.start_job(RESPONSES_PATH, build_body("ana")).await.0.get_prompt_text().contains("earlier"));
+        let mut body = build_body("ben");
+        // The item is resolved first. This parameter makes the request fail even if that succeeds.
+        body["max_output_tokens"] = "invalid".into();
+        assert_eq!(post_json(&fixture, RESPONSES_PATH, &body).await["error"]["code"], "item_not_found", "{label}");
+    }
+}
+
+#[tokio::test]
+async fn user_and_metadata_user_id_both_divide_the_cache_scope() {
+    let (mut fixture, mut scopes) = (Fixture::start_server(None).await, std::collections::HashSet::new());
+    let label_pairs = [("ana", "app"), ("ben", "app"), ("ana", "other"), ("an", "aapp")];
+    for (user, user_id) in label_pairs {
+        let body = build_chat(json!({"max_tokens": 1, "user": user, "metadata": {"user_id": user_id}}));
+        scopes.insert(fixture.start_job(MESSAGES_PATH, body).await.0.request.cache_scope);
+    }
+    assert_eq!(scopes.len(), label_pairs.len());
+}
+
+#[tokio::test]
 async fn impossible_unsupported_and_huge_schemas_are_refused() {
     let fixture = Fixture::start_server(None).await;
     for schema in [

@@ -49,12 +49,17 @@ impl Protocol for Messages {
             verbosity: None,
         };
         let input = conversation.build_input(&mut fields, PARAMETER_NAMES.input)?;
-        let user = fields.take_object_or_empty("metadata")?.take_optional("user_id")?;
+        let user_id: Option<String> = fields.take_object_or_empty("metadata")?.take_optional("user_id")?;
         // This permits the server to shorten the history, which it never does.
         fields.take_optional::<Value>("context_management")?;
         let max_tokens = parameters::take_max_tokens(&mut fields, &["max_tokens"])?;
         let request = parameters::build_request(fields, input, PARAMETER_NAMES, max_tokens, model)?;
-        Ok((Request { user: user.or(request.user), ..request }, MessageEncoder::default()))
+        // A relay may set `user` for a client that sends one `user_id` for everybody.
+        let user = match (&request.user, user_id) {
+            (Some(user), Some(user_id)) => Some(json!([user, user_id]).to_string()),
+            (user, user_id) => user_id.or(user.clone()),
+        };
+        Ok((Request { user, ..request }, MessageEncoder::default()))
     }
 
     fn build_error_body(error: &ApiError) -> Value {

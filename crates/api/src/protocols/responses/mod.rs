@@ -33,7 +33,8 @@ impl Protocol for Responses {
         caller: &Caller,
     ) -> Result<(Request, ResponseEncoder), ApiError> {
         refuse_unimplemented_parameters(&mut fields)?;
-        let scope = caller.derive_cache_scope(&[]);
+        let labels = ["user", "safety_identifier", "cache_salt"];
+        let scope = caller.derive_cache_scope(&labels.map(|name| fields.get_value(name).as_str().map(str::to_owned)));
         let keeps_items = fields.take_optional("store")?.unwrap_or(true);
         let encoder = ResponseEncoder::new(&fields, keeps_items.then(|| (self.item_cache.clone(), scope)));
         let mut text = fields.take_object_or_empty("text")?;
