@@ -177,8 +177,11 @@ impl PageMemory {
 
     /// Runs on the compute thread, where no later work can start between the check and the copy.
     fn access_current_page(&self, model: &mut StageModel, allocation: &PageAllocation, access: PageAccess) -> bool {
+        self.is_current(allocation) && model.access_page(allocation.page, access).is_ok()
+    }
+
+    fn is_current(&self, allocation: &PageAllocation) -> bool {
         self.versions.get(allocation.page as usize).is_some_and(|version| version.load(SeqCst) == allocation.version)
-            && model.access_page(allocation.page, access).is_ok()
     }
 
     fn submit_access<T: Send + 'static>(

@@ -52,7 +52,7 @@ impl PageWriter {
         let writer = Self {
             queue,
             permits: Arc::new(Semaphore::new(2 * memory.versions.len() + buffer_count)),
-            free_buffers: Arc::new(Mutex::new(vec![memory.allocate_buffer(1); buffer_count])),
+            free_buffers: Arc::new(Mutex::new(vec![memory.allocate_buffer(1); buffer_count.max(2)])),
             memory: memory.clone(),
         };
         let task_writer = writer.clone();
@@ -65,6 +65,7 @@ impl PageWriter {
     }
 
     /// Call this on the compute thread, once `work` has passed all layers of the stage.
+    /// It leaves one buffer for `store_pages`.
     pub fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work) {
         let Some(mut batch) = work.store_request.as_deref().and_then(|request| self.build_batch(request)) else {
             return;
@@ -73,17 +74,27 @@ impl PageWriter {
         for write in &mut batch.writes {
             write.incarnation = Some(fence.incarnation);
             let mut free_buffers = self.free_buffers.lock();
-            write.buffer =
-                free_buffers.pop_if(|buffer| is_enabled && write.is_computed && self.export_page(model, write, buffer));
+            let is_due = is_enabled && write.is_computed && free_buffers.len() > 1;
+            write.buffer = free_buffers.pop_if(|buffer| is_due && self.export_page(model, write, buffer));
         }
         _ = self.queue.send(batch);
     }
 
-    /// Every row of `request` must be confirmed.
+    /// Every row of `request` must be confirmed. The next request may take its last page at once, so that page is
+    /// copied ahead of any later command to the compute thread.
     pub fn store_pages(&self, request: &StoreRequest) {
-        if let Some(batch) = self.build_batch(request) {
-            _ = self.queue.send(batch);
-        }
+        let Some(mut batch) = self.build_batch(request) else { return };
+        let is_enabled = self.memory.service.get_store().has_budget(self.memory.get_page_bytes() as u64);
+        let is_due = |write: &PageWrite| is_enabled && write.is_computed && self.memory.is_current(&write.page.0);
+        let (copies_last_page, writer) = (batch.writes.last().is_some_and(is_due), self.clone());
+        self.memory.submit_access(move |model| {
+            if let Some(write) = batch.writes.last_mut().filter(|_| copies_last_page) {
+                let mut buffers = writer.free_buffers.lock();
+                write.buffer =
+                    buffers.pop_if(|buffer| model.access_page(write.page.0.page, PageAccess::Export(buffer)).is_ok());
+            }
+            _ = writer.queue.send(batch);
+        });
     }
 
     fn build_batch(&self, request: &StoreRequest) -> Option<WriteBatch> {
