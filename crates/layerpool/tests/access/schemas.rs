@@ -13,7 +13,11 @@ const MAX_WORKER_BYTES: u64 = 120 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 async fn start_node() -> Result<Cluster> {
-    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=2", 1, 32_768);
+    start_node_with_slots(1).await
+}
+
+async fn start_node_with_slots(slot_count: u32) -> Result<Cluster> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=2", slot_count, 32_768);
     let testbed = Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?;
     start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await
 }
@@ -176,4 +180,22 @@ async fn integers_stay_within_bounds_beyond_2_to_the_53() -> Result<()> {
         assert!(values.iter().all(|value| (minimum + 1..=maximum).contains(value)), "{items} gave {values:?}");
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug grammar-memory-unbudgeted")]
+async fn workers_of_concurrent_sessions_stay_within_the_fixed_overhead() {
+    let mut cluster = start_node_with_slots(6).await.unwrap();
+    let (node, mut peak_bytes) = (&mut cluster.nodes[0], 0);
+    let client = ChatClient::new(&node.endpoint, TIMEOUT);
+    let request = create_request(json!({"type": "string", "minLength": 9000, "maxLength": 9100}), true, 32_000);
+    let requests = (0..6).map(|_| client.complete_request(request.clone()));
+    let mut answers = std::pin::pin!(futures::future::try_join_all(requests));
+    let max_bytes = node.budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES;
+    while peak_bytes <= max_bytes && tokio::time::timeout(Duration::from_millis(50), &mut answers).await.is_err() {
+        let worker_sizes = read_worker_status(node.get_process().unwrap().get_id(), "RssAnon:");
+        let worker_bytes: u64 = worker_sizes.iter().map(|kibibytes| kibibytes.parse::<u64>().unwrap() << 10).sum();
+        peak_bytes = peak_bytes.max(node.measure_resources().unwrap().anonymous_bytes + worker_bytes);
+    }
+    assert!(peak_bytes <= max_bytes, "known bug grammar-memory-unbudgeted: {peak_bytes} bytes");
 }

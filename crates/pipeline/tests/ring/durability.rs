@@ -226,3 +226,56 @@ async fn waiting_request_keeps_trying_a_chain_that_has_returned() {
         assert!(expected_seconds.contains(&seconds), "failed after {seconds} s, expected {expected_seconds:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn last_page_is_stored_although_the_next_request_takes_its_memory_at_once() {
+    let mut random = ChaCha8Rng::seed_from_u64(6);
+    let cluster = Cluster::start_nodes("llama", &mut random).await;
+    let chain =
+        Arc::new(Chain { slot_count: 1, context_tokens: 128, ..Chain::clone(&cluster.build_chain(1, &PLACEMENT)) });
+    let _stages = cluster.start_chain(&chain);
+    for _ in 0..5 {
+        let requests = [100, 127].map(|token_count| make_request(&mut random, &[], token_count, 1));
+        // The first stage computes nothing until the second request is queued.
+        let (gate, gate_receiver) = std::sync::mpsc::channel::<()>();
+        let mut block = std::pin::pin!(cluster.compute_threads[0].run_task(move |_| _ = gate_receiver.recv()));
+        assert!(futures::poll!(&mut block).is_pending());
+        let mut streams = Vec::new();
+        for request in &requests {
+            streams.push(cluster.submit_request(3, request));
+            assert!(matches!(streams.last_mut().unwrap().recv().await, Some(GenerationEvent::Queued { .. })));
+        }
+        drop(gate);
+        futures::future::join_all(streams.into_iter().map(collect_outcome)).await;
+        for request in &requests {
+            cluster.wait_until_stored(&chain, &request.prompt).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug cancelled-prefill-holds-slot")]
+async fn cancelled_prefill_frees_its_slot_while_a_later_stage_is_busy() {
+    let mut random = ChaCha8Rng::seed_from_u64(7);
+    let cluster = Cluster::start_nodes("llama", &mut random).await;
+    let chain = Arc::new(Chain { slot_count: 1, ..Chain::clone(&cluster.build_chain(1, &[(0, 0), (1, 1)])) });
+    let _stages = cluster.start_chain(&chain);
+    // Each of the last stage's seven layers takes half a second.
+    let compute = cluster.compute_threads[1].clone();
+    let _delays = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            let delay = || compute.run_task(|_| std::thread::sleep(Duration::from_millis(250)));
+            tokio::join!(delay(), delay());
+        }
+    }));
+    let mut events = cluster.submit_request(3, &make_request(&mut random, &[], 1000, 1));
+    assert_eq!(events.recv().await, Some(GenerationEvent::Queued { position: 0 }));
+    while cluster.page_services[0].get_store().get_status().stored_bytes == 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    drop(events);
+    let mut events = cluster.submit_request(3, &make_request(&mut random, &[], 10, 1));
+    let wait_for_slot = async { while events.recv().await.unwrap() != (GenerationEvent::Queued { position: 0 }) {} };
+    let is_admitted = tokio::time::timeout(Duration::from_secs(2), wait_for_slot).await.is_ok();
+    assert!(is_admitted, "known bug cancelled-prefill-holds-slot");
+}
