@@ -18,6 +18,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a recovery collects the entries of the voters that are still up.
 const RECOVERY_DELAY: Duration = Duration::from_secs(2);
+/// The id of a request that no caller waits for.
+const INTERNAL_REQUEST_ID: u64 = u64::MAX;
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -102,6 +104,13 @@ impl Commands {
         }
     }
 
+    /// Starts a recovery, unless one is in progress.
+    pub fn request_recovery(&mut self, now: Duration) {
+        if !self.pending.iter().any(|pending| matches!(pending.request, Request::Recover)) {
+            self.submit_request(now, INTERNAL_REQUEST_ID, Request::Recover);
+        }
+    }
+
     pub fn handle_own_removal(&mut self) {
         self.has_left = true;
     }
@@ -118,6 +127,7 @@ impl Commands {
     pub fn advance_commands(&mut self, now: Duration, leader: Option<NodeId>, consensus: &mut Consensus) {
         for mut pending in std::mem::take(&mut self.pending) {
             match self.advance_request(now, leader, consensus, &mut pending) {
+                Some(_) if pending.request_id == INTERNAL_REQUEST_ID => {}
                 Some(result) => self.results.push((pending.request_id, result)),
                 None => self.pending.push(pending),
             }
@@ -139,6 +149,11 @@ impl Commands {
             pending.retry_due = now + RETRY_INTERVAL;
         }
         let command = match &pending.request {
+            Request::Recover
+                if (self.has_left || consensus.get_accepted().is_removed(&self.id)) && !pending.is_sent =>
+            {
+                return refuse("this machine was removed from the cluster; run the command on a member".into());
+            }
             Request::Recover => return advance_recovery(now, leader, consensus, pending),
             // A removal is permanent, so even an outdated state proves it.
             Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _)

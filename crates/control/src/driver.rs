@@ -23,6 +23,9 @@ use tokio::{
     task::JoinSet,
 };
 
+/// The node runs every few seconds. A longer pause on the wall clock is a sleep, during which the monotonic clock may stop.
+const MIN_SLEEP_SECONDS: u64 = 60;
+
 pub type ReplySender = oneshot::Sender<Result<(), ControlError>>;
 type JobSender = std::sync::mpsc::Sender<(PlanJob, oneshot::Sender<PlanOutcome>)>;
 
@@ -36,6 +39,8 @@ enum Completion {
 pub struct Driver {
     node: ControlNode,
     clock: Clock,
+    /// The time of the latest `advance_node`.
+    unix_seconds: u64,
     transport: Transport,
     membership: Membership,
     network: Network,
@@ -55,6 +60,7 @@ impl Driver {
         Self {
             node,
             clock: transport.get_clock(),
+            unix_seconds: get_unix_seconds(),
             network: Network::new(transport.clone()),
             transport,
             membership,
@@ -117,9 +123,13 @@ impl Driver {
 
     /// Carries out the node's effects, and returns its next deadline.
     pub fn advance_node(&mut self) -> Duration {
+        let previous_unix_seconds = std::mem::replace(&mut self.unix_seconds, get_unix_seconds());
+        if self.unix_seconds >= previous_unix_seconds + MIN_SLEEP_SECONDS {
+            self.node.handle_wake(self.clock.get_time());
+        }
         self.node.set_incompatibilities(self.transport.list_incompatible_peers().into_iter().map(|(_, reason)| reason));
         let Effects { messages, write, plan_jobs, hops, path_checks, committed, view, results, deadline } =
-            self.node.advance_time(self.clock.get_time(), get_unix_seconds());
+            self.node.advance_time(self.clock.get_time(), self.unix_seconds);
         for (to, message) in messages {
             self.network.send_message(to, message);
         }

@@ -126,17 +126,17 @@ pub struct Control {
 }
 
 impl Control {
-    /// Must be called inside a tokio runtime. `join_secret` is the data directory's. On return, the view is that of
-    /// `stored`.
+    /// Must be called inside a tokio runtime. `join_secret` is the data directory's, and with `is_secret_new` this
+    /// start has changed it. On return, the view is that of `stored`.
     pub fn start_service(
         transport: Transport,
         membership: Membership,
         stored: StoredState,
-        join_secret: ClusterSecret,
+        (join_secret, is_secret_new): (ClusterSecret, bool),
         reports: watch::Receiver<WorkerReport>,
     ) -> Self {
         let mut node = ControlNode::new(transport.get_node_id(), stored.durable, stored.is_new_cluster, rand::random());
-        node.set_join_secret(join_secret);
+        node.set_join_secret(join_secret, is_secret_new);
         let mut driver = Driver::new(node, transport, membership, stored.storage);
         driver.advance_node();
         let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);

@@ -25,7 +25,7 @@ pub struct UnmergedChanges {
     keys: BTreeMap<KeyId, Arc<KeyRecord>>,
     cache_generation: Option<u64>,
     replaced_secrets: BTreeSet<ClusterSecret>,
-    /// The secret that replaced the one of the removed `nodes`.
+    /// The secret of a rotation that the committed state lacks.
     rotated_secret: Option<ClusterSecret>,
     /// Descriptions, by the newest epoch of each history.
     discarded_histories: BTreeMap<u64, String>,
@@ -68,7 +68,8 @@ impl UnmergedChanges {
         self.keys.retain(|id, record| lacks_key(adopted, id, record));
         self.cache_generation.take_if(|generation| *generation <= get_cache_generation(adopted));
         self.replaced_secrets.retain(|secret| lacks_secret(adopted, secret));
-        self.rotated_secret.take_if(|_| self.nodes.values().all(|record| !record.is_removed));
+        let has_removal = self.nodes.values().any(|record| record.is_removed);
+        self.rotated_secret.take_if(|_| !has_removal && adopted.header.rotated_secret.is_some());
         self.discarded_histories.retain(|epoch, _| adopted.discarded_histories.get_row(epoch).is_none());
     }
 
@@ -77,6 +78,11 @@ impl UnmergedChanges {
         if committed.header.rotated_secret.is_some() && lacks_secret(committed, &secret) {
             self.replaced_secrets.insert(secret);
         }
+    }
+
+    /// Whether neither `committed` nor these changes have `secret` as a current or replaced one.
+    pub fn is_unknown_secret(&self, secret: &ClusterSecret, committed: &State) -> bool {
+        lacks_secret(committed, secret) && !self.replaced_secrets.contains(secret)
     }
 
     /// Applies every change but the removal of a voter, which must be replaced first. `draw_secret` is given the
@@ -100,7 +106,8 @@ impl UnmergedChanges {
                 state.replaced_secrets.insert_row(*secret, ());
             }
         }
-        if let Some(secret) = self.rotated_secret.filter(|_| has_removed_node) {
+        if let Some(secret) = self.rotated_secret.filter(|_| has_removed_node || state.header.rotated_secret.is_none())
+        {
             state.rotate_secret(draw_secret(secret));
         }
         let keys: Vec<_> = self.keys.iter().filter(|(id, record)| lacks_key(state, id, record)).collect();

@@ -63,6 +63,10 @@ pub enum Message {
     },
     /// The recipient's removal is committed. A removed node is not sent the committed state.
     RemovalNotice,
+    /// The sender is the only voter of the committed state `version`, and cannot write. See `handover.rs`.
+    RecoveryRequest {
+        version: Version,
+    },
     /// Tells a voter that `leader` has not answered the sender for `silence`.
     LeaderSilent {
         leader: NodeId,

@@ -65,6 +65,8 @@ pub struct ControlNode {
     exclusion: Option<Exclusion>,
     /// The secret in the data directory, which a rotation may have replaced.
     join_secret: Option<ClusterSecret>,
+    /// While this is the committed version, `join_secret` is newer than that state's secret.
+    outdated_version: Option<Version>,
     merge_due: Duration,
     published_state: Option<Entry>,
     /// The inputs of the last view; `None` if the view is outdated.
@@ -90,6 +92,7 @@ impl ControlNode {
             is_cold_start: !is_new_cluster,
             exclusion: None,
             join_secret: None,
+            outdated_version: None,
             merge_due: Duration::ZERO,
             published_state: None,
             published_view: None,
@@ -97,12 +100,24 @@ impl ControlNode {
         }
     }
 
-    pub fn set_join_secret(&mut self, secret: ClusterSecret) {
-        self.join_secret = Some(secret);
+    /// With `is_new`, the user has just supplied `secret`. Unless it is known to be replaced, it is in force until the
+    /// members have updated the state.
+    pub fn set_join_secret(&mut self, secret: ClusterSecret, is_new: bool) {
+        let committed = self.consensus.get_committed();
+        let is_newer = is_new && self.consensus.get_unmerged().is_unknown_secret(&secret, committed);
+        (self.join_secret, self.outdated_version) = (Some(secret), is_newer.then_some(committed.version));
     }
 
     pub fn build_enforced_state(&self) -> State {
-        self.consensus.build_enforced_state()
+        let mut state = self.consensus.build_enforced_state();
+        if let Some(secret) = self.join_secret.filter(|_| self.has_outdated_secret()) {
+            state.rotate_secret(secret);
+        }
+        state
+    }
+
+    fn has_outdated_secret(&self) -> bool {
+        self.outdated_version == Some(self.consensus.get_committed().version)
     }
 
     pub fn set_members(&mut self, members: Arc<Members>) {
@@ -142,6 +157,12 @@ impl ControlNode {
     /// `version` is the highest that gossip has carried.
     pub fn handle_beacon(&mut self, now: Duration, version: Version) {
         self.fetcher.handle_rumor(now, version, self.consensus.get_committed());
+    }
+
+    /// The machine has slept, so what this node last heard from the leader is of any age.
+    pub fn handle_wake(&mut self, now: Duration) {
+        self.consensus.resign_leadership(now);
+        self.reporter.repeat_confirmation(now);
     }
 
     pub fn handle_write_result(&mut self, now: Duration, is_synced: bool) {
@@ -205,6 +226,12 @@ impl ControlNode {
                 return self.consensus.suspect_leader(now, leader, now.saturating_sub(silence));
             }
             Message::AnswerAges(ages) => return self.answers.handle_ages(now, from, ages),
+            Message::RecoveryRequest { version } => {
+                if self.consensus.can_replace_voter(from, version) {
+                    self.commands.request_recovery(now);
+                }
+                return self.fetcher.handle_announcement(now, from, version, committed.version);
+            }
             Message::RemovalNotice => return self.exclusion = Some(Exclusion::Removed),
             Message::BarrierReply { id, version } => {
                 self.commands.handle_barrier_reply(id, version);
@@ -248,7 +275,8 @@ impl ControlNode {
         let is_member = exclusion != Some(Exclusion::Removed);
         let (leader, is_confirmed) =
             (self.get_leader(now).filter(|_| is_member), self.reporter.is_confirmed() && is_member);
-        let status = LocalStatus { leader, is_confirmed, is_starting: now < STARTUP_PERIOD, exclusion };
+        let (is_starting, is_blocked_by_disk) = (now < STARTUP_PERIOD, self.consensus.is_blocked_by_disk());
+        let status = LocalStatus { leader, is_confirmed, is_starting, is_blocked_by_disk, exclusion };
         if self.published_view.replace(status) != Some(status) {
             effects.view = Some(build_view(self.id, &self.build_enforced_state(), &self.members, status));
         }
@@ -310,7 +338,7 @@ impl ControlNode {
     }
 
     fn send_unmerged_changes(&mut self, now: Duration) {
-        if let Some(secret) = self.join_secret {
+        if let Some(secret) = self.join_secret.filter(|_| !self.has_outdated_secret()) {
             self.consensus.add_join_secret(secret);
         }
         let (changes, committed) = (self.consensus.get_unmerged(), self.consensus.get_committed());

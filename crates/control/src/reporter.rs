@@ -18,6 +18,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a restarted node waits for a leader before it confirms with the stages of a chain instead.
 pub const STARTUP_PERIOD: Duration = Duration::from_secs(4);
+/// A node that has slept and reaches nobody for this long is cut off, and serves from the state that it has.
+const WAKE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The number of members that the only stage of a chain asks.
 const WITNESS_COUNT: usize = 4;
 
@@ -37,6 +39,10 @@ pub struct Reporter {
     required_version: Option<Version>,
     /// Nodes that have shown since this process started that they know no newer state.
     witnesses: BTreeSet<NodeId>,
+    /// When this process started or last woke.
+    start_time: Duration,
+    /// The node had confirmed its state before it slept.
+    was_confirmed: bool,
     is_confirmed: bool,
 }
 
@@ -54,12 +60,21 @@ impl Reporter {
             reply_time: None,
             required_version: None,
             witnesses: [id].into(),
+            start_time: Duration::ZERO,
+            was_confirmed: false,
             is_confirmed: false,
         }
     }
 
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
+    }
+
+    /// Forgets every reply, and reports at once.
+    pub fn repeat_confirmation(&mut self, now: Duration) {
+        self.was_confirmed |= std::mem::take(&mut self.is_confirmed);
+        (self.reply_time, self.required_version, self.witnesses) = (None, None, [self.id].into());
+        (self.start_time, self.send_due) = (now, now);
     }
 
     pub fn has_leader(&self, now: Duration, state: &State) -> bool {
@@ -106,6 +121,7 @@ impl Reporter {
 
     pub fn advance_reporting(&mut self, now: Duration, state: &State, members: &Members, outbox: &mut Outbox) {
         self.is_confirmed |= self.required_version.is_some_and(|version| version <= state.version);
+        self.is_confirmed |= self.was_confirmed && now >= self.start_time + WAKE_TIMEOUT;
         let recipient = state.header.leader.map(|leader| (leader, state.version.term));
         if std::mem::replace(&mut self.recipient, recipient) != recipient {
             (self.send_due, self.unanswered_count, self.alert_due) = (now, 0, None);
@@ -128,7 +144,7 @@ impl Reporter {
         if let Some((leader, _)) = recipient {
             outbox.send_message(leader, self.build_report());
         }
-        if !self.is_confirmed && self.required_version.is_none() && now >= STARTUP_PERIOD {
+        if !self.is_confirmed && self.required_version.is_none() && now >= self.start_time + STARTUP_PERIOD {
             self.confirm_with_stages(state, members, outbox);
         }
     }

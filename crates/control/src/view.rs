@@ -15,7 +15,8 @@ use std::{collections::BTreeMap, sync::Arc};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ControlView {
     /// Whether this node has confirmed, since its start, that its stored state is current. Until then it must
-    /// neither load nor serve a chain. It reverts to `false` only when this node learns of its removal.
+    /// neither load nor serve a chain. It reverts to `false` when this node learns of its removal, and briefly after
+    /// the machine has slept.
     pub is_confirmed: bool,
     /// `None` while no leader is alive.
     pub leader: Option<NodeId>,
@@ -152,6 +153,8 @@ pub(crate) struct LocalStatus {
     pub is_confirmed: bool,
     /// The process is too new to know which members are absent.
     pub is_starting: bool,
+    /// This node is the only voter, and cannot write.
+    pub is_blocked_by_disk: bool,
     pub exclusion: Option<Exclusion>,
 }
 
@@ -166,7 +169,7 @@ pub(crate) fn build_view(
     id: NodeId,
     state: &State,
     members: &Members,
-    LocalStatus { leader, is_confirmed, is_starting, exclusion }: LocalStatus,
+    LocalStatus { leader, is_confirmed, is_starting, is_blocked_by_disk, exclusion }: LocalStatus,
 ) -> ControlView {
     let list_absent = |nodes: &mut dyn Iterator<Item = NodeId>| -> Vec<NodeId> {
         nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
@@ -209,6 +212,11 @@ pub(crate) fn build_view(
         && view.workload.as_ref().is_some_and(|workload| view.count_serving_slots() < workload.session_count)
         && view.chains.iter().all(|chain| chain.phase != ChainPhase::Pending);
     let problem = match leader {
+        _ if is_blocked_by_disk => {
+            "this machine is the only voter and cannot write `control.redb`, so the plan cannot change: free space on \
+             its disk"
+                .into()
+        }
         Some(_) if summary.awaited_nodes.is_empty() && summary.problem.is_empty() && lacks_slots => {
             "the leader is preparing a plan for the others".into()
         }

@@ -8,6 +8,7 @@
 
 mod confirmation;
 mod election;
+mod handover;
 mod leader_check;
 mod replication;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use crate::{
 };
 use confirmation::Confirmation;
 use election::Campaign;
+use handover::WriteFailure;
 use layerpool_transport::ClusterSecret;
 use layerpool_types::NodeId;
 use leader_check::Heartbeat;
@@ -136,7 +138,8 @@ pub struct Consensus {
     /// When the unwritten changes to `durable` are next offered to `poll_write`.
     write_due: Option<Duration>,
     pending_write: Option<PendingWrite>,
-    has_write_failed: bool,
+    /// `None` if the latest write has succeeded.
+    write_failure: Option<WriteFailure>,
     /// Messages that wait for the write after `pending_write`.
     deferred_messages: Vec<(NodeId, ConsensusMessage)>,
     pub outbox: Outbox,
@@ -193,7 +196,7 @@ impl Consensus {
             synced: durable.accepted.version,
             write_due: None,
             pending_write: None,
-            has_write_failed: false,
+            write_failure: None,
             deferred_messages: Vec::new(),
             outbox: Outbox::default(),
             durable,
@@ -252,8 +255,10 @@ impl Consensus {
     /// `live_members` are the other nodes that gossip reports alive.
     pub fn handle_tick(&mut self, now: Duration, live_members: impl Iterator<Item = NodeId>) {
         if self.confirmation.is_some() {
-            self.advance_confirmation(now, live_members);
-        } else if matches!(self.role, Role::Leader(_)) {
+            return self.advance_confirmation(now, live_members);
+        }
+        self.advance_handover(now, live_members);
+        if matches!(self.role, Role::Leader(_)) {
             self.advance_leadership(now);
         } else if self.may_campaign() && now >= self.election_deadline {
             self.start_pre_vote(now);
@@ -294,6 +299,16 @@ impl Consensus {
             return;
         }
         let Some(entry) = self.apply_delta(delta) else { return };
+        let committed = &self.durable.committed;
+        if entry.version.generation > committed.version.generation
+            && !entry.header.voters.has_quorum(|voter| !committed.is_removed(voter))
+        {
+            // A removed node has recovered, and its history can commit nothing without it. This one must outrank it.
+            if self.get_leader_term().is_some() {
+                self.start_generation(now, entry.version.generation);
+            }
+            return;
+        }
         let accepted = self.durable.accepted.version;
         if accepted < entry.version || accepted.get_log_rank() < entry.version.get_log_rank() {
             // Only a sole voter that started from an old disk can learn of an entry that it did not propose.
@@ -309,10 +324,14 @@ impl Consensus {
 
     /// Starts a new generation whose only voter is this node, from the newest entry that it knows.
     pub fn force_recovery(&mut self, now: Duration) {
+        self.start_generation(now, self.durable.accepted.version.generation);
+    }
+
+    fn start_generation(&mut self, now: Duration, replaced_generation: u64) {
         let mut draft = State::clone(&self.durable.accepted);
         let random_value = u64::from(self.random.random::<u32>() >> (u32::BITS - GENERATION_RANDOM_BIT_COUNT));
         // Of two recoveries that know nothing of each other, the later one wins.
-        let time = self.unix_seconds.max((draft.version.generation >> GENERATION_RANDOM_BIT_COUNT) + 1);
+        let time = self.unix_seconds.max((replaced_generation >> GENERATION_RANDOM_BIT_COUNT) + 1);
         draft.version.generation = time << GENERATION_RANDOM_BIT_COUNT | random_value;
         draft.header.voters = VoterSet { current: [self.id].into(), outgoing: Default::default() };
         draft.header.leader = None;
@@ -321,6 +340,13 @@ impl Consensus {
         self.durable.accepted = entry.clone();
         self.set_committed(entry);
         (self.confirmation, self.role, self.election_deadline) = (None, Role::Follower, now);
+    }
+
+    /// After a sleep, the other voters may have another leader, although no timeout of this one has expired.
+    pub fn resign_leadership(&mut self, now: Duration) {
+        if matches!(self.role, Role::Leader(_)) && !self.durable.accepted.header.voters.is_only_voter(self.id) {
+            self.become_follower(now);
+        }
     }
 
     /// Returns the state to sync. At most one write is in progress.
@@ -337,12 +363,13 @@ impl Consensus {
     /// A node whose writes fail keeps learning committed states, but neither votes nor acknowledges.
     pub fn handle_write_result(&mut self, now: Duration, is_synced: bool) {
         let Some(write) = self.pending_write.take() else { return };
-        self.has_write_failed = !is_synced;
         if !is_synced {
+            self.write_failure.get_or_insert(WriteFailure::new(now));
             self.deferred_messages.clear();
             self.write_due = Some(now + WRITE_RETRY_INTERVAL);
             return;
         }
+        self.write_failure = None;
         for (to, message) in write.messages {
             self.send_message(to, message);
         }
@@ -386,7 +413,7 @@ impl Consensus {
 
     /// A candidate counts only the votes of the first quorum of pre-votes, so a node that cannot sync must not be in it.
     fn can_sync_promptly(&self, now: Duration) -> bool {
-        !self.has_write_failed
+        self.write_failure.is_none()
             && self.pending_write.as_ref().is_none_or(|write| now < write.start_time + SLOW_WRITE_DURATION)
     }
 

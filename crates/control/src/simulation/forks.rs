@@ -92,17 +92,40 @@ fn changes_behind_a_partition_survive_a_recovery_and_restarts() {
     }
 }
 
+/// The machines that are no voters are cut off, and the first of them recovers and is removed by the voters. Returns
+/// that machine, and one voter.
+fn remove_recovered_machine(world: &mut World) -> (usize, usize) {
+    let voters = world.list_voter_machines();
+    let others: Vec<usize> = (0..world.machines.len()).filter(|index| !voters.contains(index)).collect();
+    let (recovered, voter) = (others[0], *voters.first().unwrap());
+    isolate_machines(world, &others);
+    recover_quorum(world, recovered);
+    world.run_request(voter, Request::RemoveNode(world.machines[recovered].id)).unwrap();
+    world.run_seconds(5);
+    (recovered, voter)
+}
+
 #[test]
 fn merge_removes_a_voter_of_the_surviving_history() {
-    let mut world = start_cluster(1, 7);
-    let others: Vec<usize> = (0..7).filter(|index| !world.list_voter_machines().contains(index)).collect();
-    let (voter, recovered_id) = (*world.list_voter_machines().first().unwrap(), world.machines[others[0]].id);
-    isolate_machines(&mut world, &others);
-    recover_quorum(&mut world, others[0]);
-    world.run_request(voter, Request::RemoveNode(recovered_id)).unwrap();
+    let mut world = start_cluster(1, 8);
+    let (recovered, _) = remove_recovered_machine(&mut world);
+    let (generation, id) = (world.checker.newest.version.generation, world.machines[recovered].id);
+    assert!(world.list_voter_machines().len() == 3 && world.list_voter_machines().contains(&recovered));
     world.blocked_pairs.clear();
-    world.wait_until(60, |world| world.checker.newest.is_removed(&recovered_id));
-    assert!(world.checker.newest.version.generation > 0);
+    world.wait_until(60, |world| world.checker.newest.is_removed(&id));
+    assert_eq!(world.checker.newest.version.generation, generation);
+}
+
+#[test]
+fn history_that_depends_on_a_removed_node_replaces_no_other() {
+    let mut world = start_cluster(1, 7);
+    let (recovered, voter) = remove_recovered_machine(&mut world);
+    change_model(&mut world, voter, 1);
+    let workload = get_view(&world, voter).workload.clone();
+    world.kill_processes([recovered]);
+    world.blocked_pairs.clear();
+    world.assert_throughout(20, |world| get_view(world, voter).workload == workload);
+    assert!(world.has_recovered() && world.list_views().all(|view| view.workload == workload));
 }
 
 #[test]
@@ -174,4 +197,23 @@ fn node_that_only_lags_merges_nothing() {
     world.start_process(absent);
     world.run_seconds(10);
     assert!(world.list_views().all(|view| !accepts_key(view, "alice") && view.discarded_histories.is_empty()));
+}
+
+#[test]
+fn sole_voter_that_cannot_write_hands_over_to_a_member() {
+    for restarts in [false, true] {
+        let mut world = start_cluster(3, 2);
+        let voter = get_machine_index(world.checker.newest.header.leader.unwrap());
+        create_key(&mut world, voter, "alice");
+        world.machines[voter].is_disk_full = true;
+        if restarts {
+            world.start_process(voter);
+            world.run_seconds(4);
+        }
+        world.submit_request(voter, Request::Synchronize);
+        world.wait_until(5, |world| get_view(world, voter).explanation.contains("cannot write"));
+        world.wait_until(30, |world| world.list_voter_machines() == [1 - voter].into());
+        change_model(&mut world, voter, 1);
+        assert!(world.list_views().all(|view| accepts_key(view, "alice") && view.discarded_histories.is_empty()));
+    }
 }

@@ -4,7 +4,9 @@ use super::{
     machine::{WIRED_LINK, get_machine_index},
     world::World,
 };
-use crate::commands::Request;
+use crate::{ControlError, commands::Request, node::ControlNode};
+use layerpool_transport::ClusterSecret;
+use std::time::Duration;
 
 /// Three voters that hold no layers, and a fourth machine that holds the whole chain.
 fn start_with_sole_stage() -> (World, usize) {
@@ -34,6 +36,15 @@ fn removed_node_stops_serving() {
     world.run_request(0, Request::RemoveNode(world.machines[stage].id)).unwrap();
     world.wait_until(1, |world| !is_confirmed(world, stage));
     assert!(world.get_process(stage).view.chains.is_empty());
+}
+
+#[test]
+fn removed_node_cannot_recover() {
+    let (mut world, stage) = start_with_sole_stage();
+    world.run_request(0, Request::RemoveNode(world.machines[stage].id)).unwrap();
+    world.run_seconds(10);
+    let result = world.run_request(stage, Request::Recover);
+    assert!(matches!(&result, Err(ControlError::Refused(reason)) if reason.contains("was removed")), "{result:?}");
 }
 
 #[test]
@@ -68,4 +79,40 @@ fn only_one_of_two_removals_that_were_checked_together_applies() {
     world.wait_until(25, |world| count_removals(world) > 0);
     world.run_seconds(25);
     assert_eq!(count_removals(&world), 1);
+}
+
+#[test]
+fn node_that_has_slept_confirms_its_state_again_or_is_taken_for_cut_off() {
+    for (is_leader, is_cut_off) in [(false, false), (false, true), (true, false)] {
+        let (mut world, stage) = start_with_sole_stage();
+        let sleeper = if is_leader { get_machine_index(world.checker.newest.header.leader.unwrap()) } else { stage };
+        world.blocked_pairs = (0..4).flat_map(|other| [(sleeper, other), (other, sleeper)]).collect();
+        let uptime = world.now - world.get_process(sleeper).start_time;
+        world.get_process(sleeper).control.handle_wake(uptime);
+        world.wait_until(1, |world| !is_confirmed(world, sleeper));
+        assert_eq!(world.get_process(sleeper).view.leader, None);
+        world.assert_throughout(5, |world| !is_confirmed(world, sleeper));
+        world.blocked_pairs.retain(|_| is_cut_off);
+        world.wait_until(if is_cut_off { 12 } else { 8 }, |world| is_confirmed(world, sleeper));
+    }
+}
+
+#[test]
+fn join_code_overrides_the_stored_secret_unless_it_is_known_to_be_replaced() {
+    let (mut world, _) = start_with_sole_stage();
+    let secrets = [3, 2].map(|index| {
+        world.run_request(0, Request::RemoveNode(world.machines[index].id)).unwrap();
+        world.checker.newest.header.rotated_secret.unwrap()
+    });
+    world.run_seconds(1);
+    let unknown = ClusterSecret([1; 16]);
+    for (secret, is_new, expected) in
+        [(unknown, true, unknown), (unknown, false, secrets[1]), (secrets[0], true, secrets[1])]
+    {
+        let machine = &world.machines[0];
+        let mut node = ControlNode::new(machine.id, machine.disks.last().unwrap().clone(), false, [0; 32]);
+        node.set_join_secret(secret, is_new);
+        node.advance_time(Duration::ZERO, 0);
+        assert_eq!(node.build_enforced_state().build_admission(secret).secret, expected);
+    }
 }

@@ -157,6 +157,7 @@ async fn establish_cluster(
             directory.update_settings(|settings| {
                 settings.hints = hints;
                 settings.is_creator &= stored.is_some();
+                settings.has_new_secret = stored.is_some_and(|stored| stored != credentials);
             })?;
             if stored == Some(credentials) {
                 return Ok(credentials);

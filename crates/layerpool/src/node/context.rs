@@ -49,8 +49,13 @@ impl NodeContext {
             data_directory: Some(path.clone()),
         };
         let membership = Membership::start_service(transport.clone(), config, facts)?;
-        let control =
-            Control::start_service(transport.clone(), membership.clone(), stored_state, credentials.secret, reports);
+        let control = Control::start_service(
+            transport.clone(),
+            membership.clone(),
+            stored_state,
+            (credentials.secret, settings.has_new_secret),
+            reports,
+        );
         tokio::spawn(store_rotated_secrets(transport.watch_admission(), credentials, path));
         Ok(Self { data_directory: Arc::new(data_directory), transport, membership, control })
     }

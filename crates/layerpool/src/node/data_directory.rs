@@ -39,6 +39,9 @@ pub struct Settings {
     pub is_speculation_disabled: bool,
     /// The node that created the cluster, which matters only until the first state is committed.
     pub is_creator: bool,
+    /// The join code of this start has replaced the stored secret.
+    #[serde(skip)]
+    pub has_new_secret: bool,
     /// The latest model that took effect through this node, which keeps serving its shards from that source.
     pub model: Option<ModelRequest>,
     /// `model` only supplies shards, and never changes the cluster's model.
