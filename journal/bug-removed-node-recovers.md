@@ -1,0 +1,21 @@
+# `recover` on a removed machine undid its removal
+
+Id: operator-9. Status: fixed.
+
+Found by a model-run test of the operator's commands.
+
+**Symptom.** A removed machine ran `recover`. A laptop that had been off adopted that history and passed it to the voters. The
+removed machine led the cluster, and a revoked key worked.
+
+**Cause.** `recover` ignored the removal, and voters adopted any higher generation.
+
+**Fix.** A machine that knows of its removal, or has accepted an entry with it, refuses the command. One that does not know can
+still recover. So no node adopts a generation whose quorum needs a machine that it has removed, and a leader that sees one starts
+a higher generation from its own state, which the laptop then adopts.
+
+**Failed attempt.** The merge of histories alone kept the revocation, but left the voters with the removed machine as their only
+voter, and so without a leader.
+
+**Cost.** The leader chooses its voters again, and epochs skip.
+
+**Tests.** `removed_node_cannot_recover`, `history_that_depends_on_a_removed_node_replaces_no_other`.

@@ -1,0 +1,19 @@
+# A sole voter with a full disk silently blocked every repair
+
+Id: F66. Status: fixed.
+
+Found by a model-run test of the control plane.
+
+**Symptom.** In a cluster of two, the voter's disk filled and the other machine paused. Nothing served, status gave no cause, and
+`recover` said that none was needed.
+
+**Cause.** The voter could not commit its own replacement, and stayed leader, since it is its own quorum.
+
+**Fix.** After 10 s of failed writes with work waiting, it steps down and asks a live member that has the same state to recover.
+That recovery collects the voter's newest entry. Its status names the disk meanwhile.
+
+**Rejected.** Committing the change of voters in memory: after a restart, the voter could commit another state at the same index.
+
+**Cost.** Epochs skip, as after any recovery.
+
+**Test.** `sole_voter_that_cannot_write_hands_over_to_a_member`.
