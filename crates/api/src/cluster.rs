@@ -57,6 +57,9 @@ pub struct KeyStatus {
     pub created_unix_seconds: u64,
     #[serde(skip)]
     pub is_revoked: bool,
+    /// Nobody revoked the key but its machine has left, so its open requests may finish.
+    #[serde(skip)]
+    pub is_draining: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

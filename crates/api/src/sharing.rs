@@ -94,7 +94,8 @@ pub async fn follow_policy(state: Arc<ApiState>) {
     let cancel_requests = async {
         let mut policy = state.policy.clone();
         while policy.changed().await.is_ok() {
-            state.open_requests.cancel_by_key(|id| check_admitted_key(&state, id).err());
+            let is_draining = |id| state.policy.borrow().keys.get(&id).is_some_and(|key| key.is_draining);
+            state.open_requests.cancel_by_key(|id| check_admitted_key(&state, id).err().filter(|_| !is_draining(id)));
         }
     };
     tokio::join!(cancel_requests, update_listeners(&state));

@@ -292,6 +292,7 @@ fn propose_changes(
 }
 
 /// Keeps the placement if only the model's metadata has changed and the stages still fit, so that no weights move.
+/// Missing slots stay missing until a restoration.
 fn propose_reload(context: &Context, Inputs { workload, pool, chains }: Inputs) -> Option<Proposal> {
     let rebuild_layout = |CurrentChain { chain, .. }: &CurrentChain| {
         if !pool.equivalent_models.contains(&chain.model) || chain.context_tokens != workload.context_tokens {
@@ -305,8 +306,9 @@ fn propose_reload(context: &Context, Inputs { workload, pool, chains }: Inputs) 
     };
     let added: Vec<ChainLayout> = chains.iter().map(rebuild_layout).collect::<Option<_>>()?;
     let reason = format!("reloaded {} with changed metadata", workload.profile.name);
-    (sum_slots(chains.iter()) == workload.session_count && !list_nodes(&added).any(|id| context.is_contested(id)))
-        .then(|| Proposal { kind: ChangeKind::Formation, replaced: (0..chains.len()).collect(), added, reason })
+    ((1..=workload.session_count).contains(&sum_slots(chains.iter()))
+        && !list_nodes(&added).any(|id| context.is_contested(id)))
+    .then(|| Proposal { kind: ChangeKind::Formation, replaced: (0..chains.len()).collect(), added, reason })
 }
 
 fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {

@@ -112,7 +112,7 @@ impl PlanJob {
             planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool: &self.build_pool(workload), chains })
         };
         let mut workload = &self.preconditions.workloads[0];
-        let mut decision = self.plan_reload(workload, chains).unwrap_or_else(|| decide(&mut planners[0], workload));
+        let mut decision = decide(&mut planners[0], workload);
         let (mut problem, shortfall_bytes) =
             decision.error.as_ref().map(|error| self.describe_error(error)).unwrap_or_default();
         let current_workload = self.get_current_workload(chains);

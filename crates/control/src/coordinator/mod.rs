@@ -57,6 +57,14 @@ const MAX_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
 const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// A removal is forgotten this long after its sender stops repeating it.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(2);
+const LEFT_REASON: &str = "left the cluster";
+
+impl NodeRecord {
+    /// Whether the node has removed itself.
+    pub fn has_left(&self) -> bool {
+        self.is_removed && self.reason == LEFT_REASON
+    }
+}
 
 /// The inputs and outputs of one step.
 struct Step<'a> {
@@ -245,7 +253,7 @@ impl Coordinator {
         for (&node, &(_, sender, removed_count)) in &self.removals {
             let is_current = removed_count.is_none_or(|count| count == count_removed_nodes(&step.draft));
             if is_current && !step.draft.header.voters.contains_node(&node) {
-                let reason = if sender == node { "left the cluster" } else { "removed from the cluster" };
+                let reason = if sender == node { LEFT_REASON } else { "removed from the cluster" };
                 step.draft.nodes.update_row(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
                 step.draft.backups.remove_row(&node);
                 if sender != node {

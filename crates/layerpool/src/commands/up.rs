@@ -120,7 +120,8 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
     let result = runtime.block_on(async {
         let credentials = establish_cluster(&directory, &options, join_code, &request).await?;
-        let is_copy = !options.join.is_empty() || !directory.get_settings().is_creator;
+        let has_workload_option = options.sessions.or(options.context).is_some() || options.placement.is_some();
+        let is_copy = !options.join.is_empty() || !(directory.get_settings().is_creator || has_workload_option);
         let request = request.map(|request| StartRequest { request, session_count: options.sessions, is_copy });
         run_node(directory, credentials, options.node.compute.get_isa(), request).await
     });

@@ -29,6 +29,8 @@ struct Conditions {
     handover_id: Option<u64>,
     handover_count: u64,
     resume_count: u64,
+    /// The node's removal is being committed, which no resume can undo.
+    is_leaving: bool,
     is_on_battery: bool,
     has_memory_pressure: bool,
 }
@@ -74,6 +76,16 @@ impl OwnerControls {
             conditions.resume_count
         });
         move || self.conditions.lock().resume_count != resume_count
+    }
+
+    /// Runs `commit_removal` if this node still drains, and refuses resumes meanwhile.
+    pub async fn run_departure(&self, commit_removal: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+        self.update_conditions(|conditions| {
+            ensure!(conditions.is_draining, "`layerpool resume` cancelled the drain");
+            conditions.is_leaving = true;
+            Ok(())
+        })?;
+        commit_removal.await.inspect_err(|_| self.conditions.lock().is_leaving = false)
     }
 
     /// Drains this node until `finish_handover`, and returns the id to pass to that.
@@ -129,6 +141,7 @@ impl OwnerControls {
             if sample_index % SAMPLES_PER_BATTERY_CHECK == 0 {
                 is_on_battery = tokio::task::spawn_blocking(layerpool_platform::is_on_battery).await.unwrap_or(false);
             }
+            self.clear_expired_pause();
             let has_memory_pressure = pressure_monitor.sample_pressure();
             self.update_conditions(|conditions| {
                 (conditions.is_on_battery, conditions.has_memory_pressure) = (is_on_battery, has_memory_pressure);
@@ -143,6 +156,21 @@ impl OwnerControls {
                 sleep_block = None;
             }
             self.context.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// Otherwise a clock that is set back would pause the node again.
+    fn clear_expired_pause(&self) {
+        let (directory, mut is_cleared) = (self.context.data_directory.clone(), false);
+        directory.apply_settings(|settings| {
+            is_cleared = settings.pause_end_unix_seconds.take_if(|end| get_unix_seconds() >= *end).is_some();
+        });
+        if is_cleared {
+            tokio::spawn(async move {
+                if let Err(error) = directory.store_settings().await {
+                    tracing::warn!("cannot store the end of the pause: {error:#}");
+                }
+            });
         }
     }
 
@@ -187,10 +215,12 @@ impl OwnerControls {
 
     pub async fn resume_node(&self) -> anyhow::Result<String> {
         self.update_conditions(|conditions| {
+            ensure!(!conditions.is_leaving, "it is too late to resume: this machine is leaving the cluster");
             (conditions.is_draining, conditions.handover_id) = (false, None);
             conditions.resume_count += 1;
             self.context.data_directory.apply_settings(|settings| settings.pause_end_unix_seconds = None);
-        });
+            Ok(())
+        })?;
         self.store_change().await.map(|()| "Resumed. The cluster may use this machine again.".to_owned())
     }
 

@@ -11,7 +11,7 @@ use super::{
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_control::ControlView;
-use layerpool_types::ChainPhase;
+use layerpool_types::{ChainPhase, KeyKind, KeyRecord};
 use model_change::RunningChanges;
 use std::{
     sync::Arc,
@@ -92,8 +92,17 @@ impl PlanCommands {
 
     pub(super) async fn leave_cluster(&self) -> anyhow::Result<String> {
         self.drain_node().await.context("cannot leave without stopping service (to leave regardless, pause first)")?;
-        let warning = format_loss_warning(describe_shard_loss(&self.context, self.context.get_id()));
-        self.context.control.remove_node(self.context.get_id()).await?;
+        let id = self.context.get_id();
+        let is_own_link = |record: &KeyRecord| matches!(record.kind, KeyKind::Link { node, .. } if node == id);
+        let has_link =
+            self.context.get_view().access.keys.values().any(|record| !record.is_revoked && is_own_link(record));
+        let loss = describe_shard_loss(&self.context, id);
+        self.owner.run_departure(async { Ok(self.context.control.remove_node(id).await?) }).await?;
+        // Another holder may have been removed meanwhile.
+        let mut warning = format_loss_warning(loss.or_else(|| describe_shard_loss(&self.context, id)));
+        if has_link {
+            warning += "\nWarning: this machine's share link takes no new requests. Run `layerpool share` on another.";
+        }
         self.context.data_directory.update_settings(|settings| settings.has_left = true)?;
         self.departure.notify_one();
         let path = self.context.data_directory.get_path().display();

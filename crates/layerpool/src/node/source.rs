@@ -20,7 +20,10 @@ use anyhow::{bail, ensure};
 use download_check::DownloadShortfall;
 use layerpool_api::Progress;
 use layerpool_engine::build_profile;
-use layerpool_model::{Activity, ModelCache, ModelHeader, ModelMetadata, ModelSource, inspect_model, open_model};
+use layerpool_model::{
+    Activity, ModelCache, ModelFile, ModelHeader, ModelMetadata, ModelSource, ProgressCallback, inspect_model,
+    open_model,
+};
 use layerpool_planner::Workload;
 use layerpool_platform::IdleSleepBlock;
 use layerpool_store::{Holdings, Priority, ShardExchange, Store};
@@ -210,7 +213,27 @@ impl ShardSupply {
 
     /// Downloads the model if it fits this node's disk budget, hashes it, and lets peers fetch its shards from this node.
     async fn serve_source(self: &Arc<Self>, request: ModelRequest) -> anyhow::Result<Workload> {
-        let (supply, source) = (self.clone(), request.source.parse()?);
+        self.read_source(request.source.parse()?, move |supply, model, report_progress| {
+            let source = &request.source;
+            if model.is_remote() {
+                tracing::info!("{source} does not fit this machine's disk, so its shards are read from the hub");
+            }
+            let manifest = Arc::new(model.compute_manifest(report_progress)?);
+            // Unlike the header that `inspect_model` read from a hub, this one is verified.
+            let workload = Workload { model: manifest.compute_hash(), ..request.build_workload(model.get_header())? };
+            supply.store.add_source(manifest, Arc::new(model))?;
+            Ok(workload)
+        })
+        .await
+    }
+
+    /// Opens `source`, which downloads it if it fits this node's disk budget, and calls `read` on a blocking thread.
+    async fn read_source<T: Send + 'static>(
+        self: &Arc<Self>,
+        source: ModelSource,
+        read: impl FnOnce(&Self, ModelFile, ProgressCallback) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let supply = self.clone();
         let open_blocking = move || {
             let report_progress = |progress| *supply.source_progress.lock() = Some(convert_progress(progress));
             let download_limit_bytes = supply.disk_budget_bytes.saturating_sub(supply.store.get_used_bytes());
@@ -218,15 +241,7 @@ impl ShardSupply {
             let _sleep_block = matches!(source, ModelSource::Hub { .. }).then(|| {
                 IdleSleepBlock::acquire_block().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
             });
-            let model = open_model(&source, &cache, &report_progress)?;
-            if model.is_remote() {
-                tracing::info!("{source} does not fit this machine's disk, so its shards are read from the hub");
-            }
-            let manifest = Arc::new(model.compute_manifest(&report_progress)?);
-            // Unlike the header that `inspect_model` read from a hub, this one is verified.
-            let workload = Workload { model: manifest.compute_hash(), ..request.build_workload(model.get_header())? };
-            supply.store.add_source(manifest, Arc::new(model))?;
-            anyhow::Ok(workload)
+            read(&supply, open_model(&source, &cache, &report_progress)?, &report_progress)
         };
         let result = tokio::task::spawn_blocking(open_blocking).await?;
         *self.source_progress.lock() = None;

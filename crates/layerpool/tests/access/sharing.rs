@@ -128,3 +128,25 @@ async fn owner_controls_work_on_a_full_disk_and_survive_a_restart() -> Result<()
     })
     .await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn link_of_a_machine_that_leaves_refuses_only_new_requests() -> Result<()> {
+    let mut cluster = prepare_cluster(2, Isolation::Loopback)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    let cluster = start_nodes(cluster).await?;
+    let key = share_on_loopback(&cluster.nodes[1])?.api_key.context("the link has no key")?;
+    let (admin, link) = (&cluster.nodes[0].endpoint, attach_key(&cluster.nodes[0].endpoint, &key));
+    wait_for_error_code(&link, None).await?;
+    let mut requests = start_long_requests(&link, 1);
+    wait_for_requests(admin, |list| list.requests.len() == 1).await?;
+
+    let message = cluster.nodes[1].run_cli(&["leave"])?;
+    wait_for_error_code(&link, Some("sharing_ended")).await?;
+    let count_tokens = |list: &RequestList| list.requests.first().map(|request| request.output_tokens);
+    let token_count = count_tokens(&wait_for_requests(admin, |_| true).await?).context("the request has ended")?;
+    wait_for_requests(admin, |list| count_tokens(list) > Some(token_count + 10)).await?;
+    assert!(message.contains("share link"), "{message}");
+    cluster.nodes[0].run_cli(&["share", "--stop"])?;
+    requests.join_next().await.context("no request was started")??;
+    Ok(())
+}

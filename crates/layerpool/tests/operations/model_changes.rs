@@ -199,6 +199,14 @@ async fn edit_of_the_metadata_and_its_reversal_are_followed_and_other_weights_ar
     wait_for_warning(&mut cluster, "its weights have changed").await.map(drop)
 }
 
+/// Restarts `node` with `role_arguments`, and without its shard files.
+fn restart_member(node: &mut Node, role_arguments: Vec<String>) -> Result<()> {
+    node.kill_process();
+    fs::remove_dir_all(node.data_directory.join("shards/shards"))?;
+    node.role_arguments = role_arguments;
+    node.start_process()
+}
+
 /// The manifests differ only in a chunk that the comparison of samples does not read.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restarted_copy_is_matched_with_the_current_manifest() -> Result<()> {
@@ -224,13 +232,20 @@ async fn restarted_copy_is_matched_with_the_current_manifest() -> Result<()> {
     cluster.nodes[0].run_cli(&["model", "set", &variant_path.display().to_string()])?;
     cluster.nodes[1].role_arguments.push(format!("--model={}", variant_path.display()));
     for _ in 0..2 {
-        cluster.nodes[1].kill_process();
-        fs::remove_dir_all(cluster.nodes[1].data_directory.join("shards/shards"))?;
-        cluster.nodes[1].start_process()?;
+        let arguments = cluster.nodes[1].role_arguments.clone();
+        restart_member(&mut cluster.nodes[1], arguments)?;
         wait_until("the member answers", TIMEOUT, async || check_answer(&cluster.nodes[1]).await).await?;
         assert_eq!(cluster.nodes[1].endpoint.fetch_status().await?.local.shard_bytes_received, 0);
     }
-    Ok(())
+
+    // As a copy, the earlier file passes the samples and fails when it is read.
+    let join_argument = cluster.nodes[1].role_arguments[0].clone();
+    restart_member(&mut cluster.nodes[1], vec![join_argument, format!("--model={}", path.display())])?;
+    wait_for_warning(&mut cluster, "model.gguf is not used").await?;
+    // With an option of the workload and without --join, it is requested under its own hash.
+    let epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
+    restart_member(&mut cluster.nodes[1], vec![format!("--model={}", path.display()), "--context=512".into()])?;
+    cluster.wait_for_status("the model changes", TIMEOUT / 3, |status| status.epoch > epoch).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -308,4 +323,34 @@ async fn edit_of_the_metadata_keeps_the_placement_and_moves_no_weights() -> Resu
     assert_eq!(list_nodes(&after), list_nodes(&before));
     assert!(cluster.nodes[1].endpoint.fetch_status().await?.local.shard_bytes_received < 100_000);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn superseded_source_of_an_earlier_release_does_not_return_when_its_hash_changes() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    start_serving(&mut cluster).await?;
+    let fixed_path = path.with_file_name("fixed.gguf");
+    fs::copy(&path, &fixed_path)?;
+    write_role(&fixed_path, b"ASSISTANT")?;
+    cluster.options.model = fixed_path.display().to_string();
+    cluster.nodes[1].run_cli(&["model", "set", &cluster.options.model])?;
+    wait_for_reference_answer(&cluster).await?;
+
+    // An upgrade finds no recorded hash, and may give the same file another one.
+    cluster.nodes[0].kill_process();
+    let settings_path = cluster.nodes[0].data_directory.join("settings.json");
+    let read_settings = || anyhow::Ok(serde_json::from_slice::<Value>(&fs::read(&settings_path)?)?);
+    let mut settings = read_settings()?;
+    settings.as_object_mut().context("the settings are no object")?.remove("source_models");
+    fs::write(&settings_path, settings.to_string())?;
+    write_role(&path, b"Assistant")?;
+    cluster.nodes[0].start_process()?;
+    let is_decided = async || {
+        ensure!(read_settings()?["source_models"].as_array().is_some_and(|models| models.len() == 1), "it is open");
+        Ok(())
+    };
+    wait_until("the node has compared its source", TIMEOUT, is_decided).await?;
+    // This waits for the requested workload, whichever it is.
+    cluster.nodes[1].run_cli(&["model", "set", &format!("--sessions={SESSION_COUNT}")])?;
+    wait_for_reference_answer(&cluster).await
 }

@@ -12,6 +12,19 @@ async fn fetch_own_member(node: &Node) -> Result<Value> {
     members.find(|member| member["name"] == *node.name).cloned().ok_or(anyhow::anyhow!("the node is not listed"))
 }
 
+async fn wait_until_draining(node: &Node) -> Result<()> {
+    let is_draining = async || {
+        ensure!(fetch_own_member(node).await?["availability"] == "draining", "it is not draining");
+        Ok(())
+    };
+    wait_until("the drain starts", TIMEOUT, is_draining).await
+}
+
+fn read_pause_end(node: &Node) -> Result<Value> {
+    let mut settings: Value = serde_json::from_slice(&std::fs::read(node.data_directory.join("settings.json"))?)?;
+    Ok(settings["pause_end_unix_seconds"].take())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_a_changed_memory_option_undoes_the_memory_command() -> Result<()> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
@@ -41,16 +54,44 @@ async fn later_pause_or_resume_cancels_a_handover() -> Result<()> {
     for (later_command, expected_end) in [("resume", Value::Null), ("pause", u64::MAX.into())] {
         let mut command = node.create_cli_command(&["pause", "1h", "--handover"]);
         let handover = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
-        let is_draining = async || {
-            ensure!(fetch_own_member(node).await?["availability"] == "draining", "it is not draining");
-            Ok(())
-        };
-        wait_until("the handover starts", TIMEOUT, is_draining).await?;
+        wait_until_draining(node).await?;
         node.run_cli(&[later_command])?;
         let output = handover.wait_with_output()?;
-        let settings: Value = serde_json::from_slice(&std::fs::read(node.data_directory.join("settings.json"))?)?;
-        assert_eq!(settings["pause_end_unix_seconds"], expected_end);
+        assert_eq!(read_pause_end(node)?, expected_end);
         assert!(!output.status.success(), "the handover succeeded");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_pause_is_cleared_so_that_no_clock_step_revives_it() -> Result<()> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
+    let cluster =
+        Cluster::start_on_all_hosts(&Testbed::create_uniform(1, BUDGET, Isolation::Loopback)?, &options).await?;
+    cluster.nodes[0].run_cli(&["pause", "1s"])?;
+    let is_cleared = async || {
+        ensure!(read_pause_end(&cluster.nodes[0])?.is_null(), "the pause is stored");
+        Ok(())
+    };
+    wait_until("the pause is cleared", TIMEOUT / 6, is_cleared).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resume_is_not_confirmed_if_the_machine_leaves() -> Result<()> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
+    let mut cluster =
+        Cluster::prepare_nodes(&Testbed::create_uniform(2, BUDGET, Isolation::Loopback)?, &options, 0..2)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    // The removal waits for the only voter.
+    cluster.nodes[0].pause_process()?;
+    let node = &cluster.nodes[1];
+    let leave = node.create_cli_command(&["leave"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    wait_until_draining(node).await?;
+    let is_resumed = node.run_cli(&["resume"]).is_ok();
+    cluster.nodes[0].resume_process()?;
+    assert_ne!(leave.wait_with_output()?.status.success(), is_resumed);
     Ok(())
 }

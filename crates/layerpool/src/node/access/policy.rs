@@ -68,7 +68,9 @@ impl PolicyInputs<'_> {
                     (KeyType::Link, format!("link of {}", names.get_name(node)), is_removed(&self.view, node))
                 }
             };
-            let is_revoked = record.is_revoked || is_exposed || self.revoked_ids.contains(id);
+            let is_revoked = record.is_revoked || self.revoked_ids.contains(id);
+            let has_left = |node| self.view.nodes.get(node).is_some_and(|record| record.has_left());
+            let is_draining = !is_revoked && matches!(&record.kind, KeyKind::Link { node, .. } if has_left(node));
             (
                 *id,
                 KeyStatus {
@@ -76,14 +78,25 @@ impl PolicyInputs<'_> {
                     name,
                     kind,
                     created_unix_seconds: record.created_unix_seconds,
-                    is_revoked,
+                    is_revoked: is_revoked || is_exposed,
+                    is_draining,
                 },
             )
         });
         // A node accepts its own link's key even without a record.
         let describe_unknown_key = |id: &KeyId| {
             let (name, kind) = (String::new(), KeyType::Link);
-            (*id, KeyStatus { id: id.to_string(), name, kind, created_unix_seconds: 0, is_revoked: true })
+            (
+                *id,
+                KeyStatus {
+                    id: id.to_string(),
+                    name,
+                    kind,
+                    created_unix_seconds: 0,
+                    is_revoked: true,
+                    is_draining: false,
+                },
+            )
         };
         let unknown_ids = self.revoked_ids.iter().filter(|id| !self.view.access.keys.contains_key(id));
         keys.chain(unknown_ids.map(describe_unknown_key)).collect()

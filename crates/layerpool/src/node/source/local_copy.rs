@@ -1,13 +1,9 @@
 //! A joining machine's own copy of the cluster's model, from which it reads its shards instead of fetching them.
 
 use super::{REOPEN_TIMEOUT, RETRY_DELAY, ShardSupply, build_unattended_cache};
-use crate::node::{
-    data_directory::ModelRequest,
-    defaults::{DEFAULT_SESSION_COUNT, resolve_cache_directory},
-};
+use crate::node::{data_directory::ModelRequest, defaults::DEFAULT_SESSION_COUNT};
 use layerpool_control::{ControlView, WorkloadRequest};
 use layerpool_membership::MemberState;
-use layerpool_model::{ModelCache, ModelSource, open_model};
 use layerpool_planner::Workload;
 use layerpool_store::Priority;
 use layerpool_types::{ContentHash, ShardSet};
@@ -33,7 +29,18 @@ impl ShardSupply {
                 Err(error) => Some(format!("{source} is not used: {error:#}")),
             };
             // A `layerpool model set` on this node may have replaced the copy.
-            self.report_mismatch(mismatch.filter(|_| self.context.data_directory.get_settings().is_model_copy));
+            let is_copy = || self.context.data_directory.get_settings().is_model_copy;
+            let is_used = mismatch.is_none();
+            self.report_mismatch(mismatch.filter(|_| is_copy()));
+            // Samples miss small differences, which show when a shard is read.
+            let mut loss_counts = self.store.watch_loss_count();
+            let is_supplied = |model: &ContentHash| self.store.list_source_models().contains(model);
+            while is_used && (is_supplied(&served.model) || is_supplied(&requested.model)) {
+                loss_counts.changed().await?;
+            }
+            if is_used && is_copy() {
+                self.report_mismatch(Some(format!("a part of {source} is not used, since it differs from {name}")));
+            }
             Ok(())
         };
         self.context.follow_view(select_workloads, compare_copy).await;
@@ -52,7 +59,7 @@ impl ShardSupply {
             || request.context_tokens.is_some()
             || request.forced_placement.is_some();
         if has_options {
-            tracing::warn!("a member's --sessions, --context and --placement are ignored; use `layerpool model set`");
+            tracing::warn!("with --join, --sessions, --context and --placement are ignored; use `layerpool model set`");
         }
         Ok(())
     }
@@ -122,19 +129,14 @@ impl ShardSupply {
         model: ContentHash,
     ) -> anyhow::Result<Option<ContentHash>> {
         let Some(manifest) = self.store.list_manifests().remove(&model) else { return Ok(None) };
-        let (supply, source) = (self.clone(), request.source.parse::<ModelSource>()?);
-        let open_blocking = move || {
-            let cache = ModelCache { download_limit_bytes: 0, ..ModelCache::new(resolve_cache_directory()?) };
-            let model = open_model(&source, &cache, &|_| {})?;
+        self.read_source(request.source.parse()?, move |supply, model, _| {
             let manifest = Arc::new(model.replace_metadata_shard(Arc::unwrap_or_clone(manifest))?);
             if !model.matches_manifest(&manifest)? {
                 return Ok(None);
             }
             supply.store.add_source(manifest.clone(), Arc::new(model))?;
             Ok(Some(manifest.compute_hash()))
-        };
-        let result = tokio::task::spawn_blocking(open_blocking).await?;
-        layerpool_platform::release_free_heap();
-        result
+        })
+        .await
     }
 }

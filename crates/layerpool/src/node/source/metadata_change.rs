@@ -13,13 +13,25 @@ use layerpool_types::{ContentHash, Manifest, ShardKey};
 use std::{collections::BTreeMap, sync::Arc};
 
 impl ShardSupply {
+    /// The cluster's model, if this node's source seems to have supplied it. Earlier releases did not record that. A
+    /// source's own metadata is not stored as a shard, and that of a model from another machine is. To be called before
+    /// the source is opened.
+    pub(super) fn infer_source_model(&self) -> Option<ContentHash> {
+        let model = self.context.get_view().requested_workload.as_ref()?.model;
+        let holdings = self.store.watch_holdings().borrow().durable.clone();
+        let has_fetched = holdings.iter().any(|(hash, keys)| *hash == model && keys.contains(&ShardKey::Metadata));
+        let manifests = self.store.list_manifests();
+        let variant_count = manifests.keys().filter(|&&other| self.has_same_weights(model, other)).count();
+        (variant_count == 1 || variant_count > 1 && !has_fetched).then_some(model)
+    }
+
     /// Records that the source of `request` has the hash `model` now. The node may restart before a quorum exists.
-    /// `earlier_view` and `earlier_manifests` precede the opening of the source.
+    /// `earlier_model`, from `infer_source_model`, and `earlier_manifests` precede the opening of the source.
     pub(super) fn record_source_model(
         &self,
         request: &ModelRequest,
         model: ContentHash,
-        earlier_view: &ControlView,
+        earlier_model: Option<ContentHash>,
         earlier_manifests: &BTreeMap<ContentHash, Arc<Manifest>>,
     ) {
         self.record_source(|settings| {
@@ -30,8 +42,7 @@ impl ShardSupply {
             let has_changed =
                 std::mem::take(&mut settings.has_changed_source) || !earlier_manifests.contains_key(&model);
             if settings.source_models.is_empty() && has_changed {
-                let current = earlier_view.requested_workload.as_ref().map(|workload| workload.model);
-                settings.source_models.extend(current.filter(|&current| self.has_same_weights(current, model)));
+                settings.source_models.extend(earlier_model.filter(|&earlier| self.has_same_weights(earlier, model)));
             }
             settings.source_models.retain(|other| *other != model);
             settings.source_models.push(model);

@@ -5,6 +5,7 @@ use crate::node::data_directory::ModelRequest;
 use anyhow::Context;
 use layerpool_control::{ControlError, ControlView, WorkloadRequest};
 use layerpool_planner::Workload;
+use layerpool_types::ContentHash;
 use std::sync::Arc;
 
 /// The model options of a `layerpool up` that does not repeat the previous one.
@@ -12,7 +13,7 @@ pub struct StartRequest {
     pub request: ModelRequest,
     /// `--sessions`, without the default that `request` has.
     pub session_count: Option<u32>,
-    /// The machine has joined the cluster, so `request` names its own copy of the cluster's model.
+    /// `request` names this machine's own copy of the cluster's model.
     pub is_copy: bool,
 }
 
@@ -77,12 +78,12 @@ impl ShardSupply {
 
     /// Opens the stored source. It is requested if the cluster has no model, and followed if it has changed.
     async fn supply_source(self: &Arc<Self>, request: &ModelRequest) -> anyhow::Result<()> {
-        let (earlier_view, earlier_manifests) = (self.context.get_view(), self.store.list_manifests());
-        let first_request = earlier_view.requested_workload.is_none().then(WorkloadRequest::default);
+        let (earlier_model, earlier_manifests) = (self.infer_source_model(), self.store.list_manifests());
+        let first_request = self.context.get_view().requested_workload.is_none().then(WorkloadRequest::default);
         let opened = self.open_at_start(request, first_request.as_ref()).await;
         self.source_deadline.send_replace(None);
         if let Ok(workload) = &opened {
-            self.record_source_model(request, workload.model, &earlier_view, &earlier_manifests);
+            self.record_source_model(request, workload.model, earlier_model, &earlier_manifests);
         }
         match (self.wait_for_confirmed_view().await?.requested_workload.is_some(), opened) {
             (false, opened) => self.request_at_start(request, opened, WorkloadRequest::default()).await,
@@ -105,17 +106,24 @@ impl ShardSupply {
             if let Some(replaced) = replaced.filter(|_| is_remote) {
                 self.wait_for_capacity(&workload, replaced).await?;
             }
-            // An earlier release did not record whether a member's source is a copy, which must not be hashed whole.
-            if let Some(current) = self.context.get_view().workload.clone()
-                && !is_remote
-                && !self.context.data_directory.get_settings().is_creator
-                && let Some(model) = self.serve_local_copy(request, current.model).await?
+            if !is_remote
+                && let Some(model) = self.find_member_model(request).filter(|_| replaced.is_none())
+                && let Some(model) = self.serve_local_copy(request, model).await?
             {
                 return Ok(Workload { model, ..workload });
             }
             self.serve_source(request.clone()).await
         };
         open_source.await.with_context(|| format!("cannot open {}", request.source))
+    }
+
+    /// The hash that `request` last had, if it is the stored source of a node other than the creator. An earlier release
+    /// did not record whether such a source is a copy, which must not be hashed whole.
+    fn find_member_model(&self, request: &ModelRequest) -> Option<ContentHash> {
+        let settings = self.context.data_directory.get_settings();
+        let requested_model = self.context.get_view().requested_workload.as_ref().map(|workload| workload.model);
+        let is_stored = !settings.is_creator && settings.model.as_ref() == Some(request);
+        settings.source_models.last().copied().or(requested_model).filter(|_| is_stored)
     }
 
     /// Commits the workload that was opened for `request`, unless another command has replaced `replaced` meanwhile.
