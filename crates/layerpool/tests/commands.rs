@@ -1,6 +1,9 @@
 //! Commands that need no cluster of their own: the demo, and clients without a node.
 #![cfg(target_os = "linux")]
 
+#[path = "commands/chat.rs"]
+mod chat;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::{fs, path::Path};

@@ -2,8 +2,9 @@
 
 use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
 use super::terminal::{check_output, sanitize_line, sanitize_text, write_notice, write_output};
-use anyhow::bail;
+use anyhow::anyhow;
 use console::style;
+use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 use serde_json::{Value, json};
 use std::io::IsTerminal;
@@ -34,45 +35,81 @@ pub struct ChatOptions {
     max_tokens: Option<u32>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the answer was interrupted")]
+struct Interruption;
+
 pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let client = options.client.build_client()?;
-    // User and assistant messages alternate; the last one is the user's only after a failure.
+    // User and assistant messages alternate; the last one is the user's only after a failure. An answer that was
+    // interrupted before its first word is empty.
     let mut messages = Vec::new();
     if !options.message.is_empty() {
         messages.push(build_message("user", &options.message.join(" ")));
-        return stream_answer(&client, &options, &messages).await.map(drop);
+        return stream_answer(&client, &options, &messages, &mut String::new()).await;
     }
     let is_interactive = std::io::stdin().is_terminal();
     if is_interactive {
         client.fetch_json::<Value>("/v1/models").await?;
         write_notice(style(format!("{HELP_TEXT}\n")).for_stderr().dim());
     }
-    let mut editor = rustyline::DefaultEditor::new()?;
+    let mut editor = DefaultEditor::new()?;
     loop {
-        let line = match editor.readline("> ") {
+        let result;
+        (editor, result) = read_line(editor, is_interactive).await?;
+        let line = match result {
             Err(ReadlineError::Eof | ReadlineError::Interrupted) => return Ok(()),
             line => line?,
         };
         editor.add_history_entry(&line)?;
+        let mut previous_answer = None;
         match line.trim_start_matches('\u{feff}').trim() {
             "" => continue,
             "/quit" => return Ok(()),
             "/new" => messages.clear(),
-            "/retry" => drop(messages.pop_if(|message| message["role"] == "assistant")),
+            "/retry" => previous_answer = messages.pop_if(|message| message["role"] == "assistant"),
             "/trim" => drop(messages.drain(..(messages.len() / 2).div_ceil(2) * 2)),
             text => {
-                messages.pop_if(|message| message["role"] == "user");
+                if messages.pop_if(|message| message["role"] == "user").is_some() {
+                    write_notice(style("(this replaces the message that got no answer)\n").for_stderr().dim());
+                }
                 messages.push(build_message("user", text));
             }
         }
         if messages.len() % 2 == 0 {
             continue;
         }
-        match stream_answer(&client, &options, &messages).await {
-            Ok(answer) => messages.push(build_message("assistant", &answer)),
+        let mut answer = String::new();
+        let result = stream_answer(&client, &options, &messages, &mut answer).await;
+        // The history keeps what the screen shows.
+        match &result {
+            Err(error) if answer.is_empty() => {
+                messages.extend(previous_answer.or(error.is::<Interruption>().then(|| build_message("assistant", ""))));
+            }
+            _ => messages.push(build_message("assistant", &answer)),
+        }
+        match result {
+            Ok(()) => {}
             Err(error) if is_interactive => write_notice(style(describe_error(&error) + "\n").for_stderr().red()),
             Err(error) => return Err(error),
         }
+    }
+}
+
+/// Reads on another thread, since this one must keep running the connections: it closes that of an interrupted answer,
+/// and notices when the node closes an idle one.
+async fn read_line(
+    mut editor: DefaultEditor,
+    is_interactive: bool,
+) -> anyhow::Result<(DefaultEditor, rustyline::Result<String>)> {
+    let reader = tokio::task::spawn_blocking(move || {
+        let result = editor.readline("> ");
+        (editor, result)
+    });
+    tokio::select! {
+        result = reader => Ok(result?),
+        // In a terminal, the editor receives Ctrl-C as a key.
+        _ = tokio::signal::ctrl_c(), if !is_interactive => Err(anyhow!("the conversation was interrupted")),
     }
 }
 
@@ -89,18 +126,22 @@ fn describe_error(error: &anyhow::Error) -> String {
     }
 }
 
-/// Prints the answer as it arrives, and returns it. Reasoning and notices go to standard error.
-async fn stream_answer(client: &ApiClient, options: &ChatOptions, messages: &[Value]) -> anyhow::Result<String> {
+/// Prints the answer as it arrives, and appends it to `answer`. Reasoning and notices go to standard error.
+async fn stream_answer(
+    client: &ApiClient,
+    options: &ChatOptions,
+    messages: &[Value],
+    answer: &mut String,
+) -> anyhow::Result<()> {
     let system_message = options.system.iter().map(|text| build_message("system", text));
     let has_own_settings = client.fetch_json::<Value>("/v1/models").await?["data"][0]["has_sampling_settings"] == true;
     let body = json!({
-        "messages": system_message.chain(messages.iter().cloned()).collect::<Value>(),
+        "messages": system_message.chain(messages.iter().filter(|message| message["content"] != "" || message["role"] == "user").cloned()).collect::<Value>(),
         "seed": options.seed,
         "temperature": options.temperature.or((!has_own_settings).then_some(DEFAULT_TEMPERATURE)),
         "max_tokens": options.max_tokens,
     });
     let print_notice = |text: &str| write_notice(style(sanitize_text(text)).for_stderr().dim());
-    let mut answer = String::new();
     let mut is_truncated = false;
     let stream = client.stream_chat(body, |event| match event {
         ChatEvent::Queued { position: 0 } => {}
@@ -111,7 +152,7 @@ async fn stream_answer(client: &ApiClient, options: &ChatOptions, messages: &[Va
             print_notice(choice["delta"]["reasoning_content"].as_str().unwrap_or_default());
             let text = choice["delta"]["content"].as_str().unwrap_or_default();
             write_output(&sanitize_text(text));
-            answer += text;
+            *answer += text;
             is_truncated |= choice["finish_reason"] == "length";
         }
     });
@@ -126,8 +167,5 @@ async fn stream_answer(client: &ApiClient, options: &ChatOptions, messages: &[Va
         print_notice("(the answer reached the token limit)\n");
     }
     check_output()?;
-    match result {
-        Some(result) => result.map(|()| answer),
-        None => bail!("the answer was interrupted"),
-    }
+    result.unwrap_or_else(|| Err(Interruption.into()))
 }

@@ -1,0 +1,176 @@
+//! `layerpool chat` in a pseudo-terminal, in front of a scripted API.
+
+use super::create_command;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::{Child, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+/// rustyline enables bracketed paste when it shows the prompt.
+const PROMPT_START: &str = "\x1b[?2004h";
+
+struct Chat {
+    process: Child,
+    input: Box<dyn Write>,
+    output_bytes: mpsc::Receiver<u8>,
+    /// Connections that have fetched `/v1/models`.
+    model_connections: mpsc::Receiver<TcpStream>,
+    /// The texts of a chat request's messages, and its connection.
+    requests: mpsc::Receiver<(Vec<String>, TcpStream)>,
+}
+
+impl Chat {
+    fn start_process(is_interactive: bool) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut command =
+            create_command(&std::env::temp_dir(), &["chat", "--api", &listener.local_addr().unwrap().to_string()]);
+        let terminal = nix::pty::openpty(None, None).unwrap();
+        let [input, output, errors] = [(); 3].map(|()| Stdio::from(terminal.slave.try_clone().unwrap()));
+        command.stdin(if is_interactive { input } else { Stdio::piped() }).stdout(output).stderr(errors);
+        let (mut process, master) = (command.spawn().unwrap(), File::from(terminal.master));
+        let input: Box<dyn Write> = match process.stdin.take() {
+            Some(pipe) => Box::new(pipe),
+            None => Box::new(master.try_clone().unwrap()),
+        };
+        let (byte_sender, output_bytes) = mpsc::channel();
+        std::thread::spawn(move || {
+            BufReader::new(master).bytes().map_while(Result::ok).try_for_each(|byte| byte_sender.send(byte))
+        });
+        let ((model_sender, model_connections), (request_sender, requests)) = (mpsc::channel(), mpsc::channel());
+        std::thread::spawn(move || {
+            for connection in listener.incoming().flatten() {
+                let (model_sender, request_sender) = (model_sender.clone(), request_sender.clone());
+                std::thread::spawn(move || serve_connection(connection, &model_sender, &request_sender));
+            }
+        });
+        Self { process, input, output_bytes, model_connections, requests }
+    }
+
+    fn wait_for_output(&self, text: &str) {
+        let mut output = Vec::new();
+        while !output.ends_with(text.as_bytes()) {
+            output.push(self.output_bytes.recv_timeout(TIMEOUT).expect(text));
+        }
+    }
+
+    fn enter_line(&mut self, line: &str) {
+        self.wait_for_output(PROMPT_START);
+        self.input.write_all(format!("{line}\n").as_bytes()).unwrap();
+    }
+
+    /// Checks the next request, and starts its answer with `text`.
+    fn start_answer(&self, expected_messages: &[&str], text: &str) -> TcpStream {
+        let (messages, mut connection) = self.requests.recv_timeout(TIMEOUT).expect("a chat request");
+        assert_eq!(messages, expected_messages);
+        let chunk = json!({"choices": [{"delta": {"content": text}}]});
+        write!(connection, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\ndata: {chunk}\n\n").unwrap();
+        self.wait_for_output(text);
+        connection
+    }
+
+    fn interrupt_process(&self) {
+        kill(Pid::from_raw(self.process.id() as i32), Signal::SIGINT).unwrap();
+    }
+}
+
+impl Drop for Chat {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// Answers requests for the model list until a chat request arrives.
+fn serve_connection(
+    mut connection: TcpStream,
+    model_sender: &mpsc::Sender<TcpStream>,
+    request_sender: &mpsc::Sender<(Vec<String>, TcpStream)>,
+) -> Option<()> {
+    let mut reader = BufReader::new(connection.try_clone().ok()?);
+    loop {
+        let head: Vec<String> =
+            (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+        if head.first()?.starts_with("GET") {
+            connection.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").ok()?;
+            model_sender.send(connection.try_clone().ok()?).ok()?;
+            continue;
+        }
+        let byte_count = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok())?;
+        let body: Value = serde_json::from_reader(reader.take(byte_count)).ok()?;
+        let texts = body["messages"].as_array()?.iter().filter_map(|message| message["content"].as_str());
+        return request_sender.send((texts.map(str::to_owned).collect(), connection)).ok();
+    }
+}
+
+fn finish_answer(mut connection: TcpStream) {
+    connection.write_all(b"data: [DONE]\n\n").unwrap();
+}
+
+fn expect_close(mut connection: TcpStream) {
+    connection.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let result = connection.read(&mut [0]).map_err(|error| error.kind());
+    assert!(matches!(result, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "the connection is open: {result:?}");
+}
+
+#[test]
+fn interrupt_closes_the_connection_of_the_answer() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let connection = chat.start_answer(&["Q1"], "A1");
+    chat.interrupt_process();
+    expect_close(connection);
+}
+
+#[test]
+fn connection_that_the_node_closes_during_the_prompt_is_not_reused() {
+    let mut chat = Chat::start_process(true);
+    chat.wait_for_output(PROMPT_START);
+    let connection = chat.model_connections.recv_timeout(TIMEOUT).unwrap();
+    connection.shutdown(Shutdown::Write).unwrap();
+    expect_close(connection);
+    chat.input.write_all(b"Q1\n").unwrap();
+    chat.start_answer(&["Q1"], "A1");
+}
+
+#[test]
+fn interrupted_turns_stay_in_the_history() {
+    let mut chat = Chat::start_process(true);
+    let mut interrupt_answer = |line, expected_messages: &[&str], text| {
+        chat.enter_line(line);
+        let connection = chat.start_answer(expected_messages, text);
+        chat.interrupt_process();
+        connection
+    };
+    let _first = interrupt_answer("Q1", &["Q1"], "A1");
+    let _second = interrupt_answer("/retry", &["Q1"], "");
+    let _third = interrupt_answer("Q2", &["Q1", "A1", "Q2"], "");
+    let _fourth = interrupt_answer("Q3", &["Q1", "A1", "Q2", "Q3"], "");
+}
+
+#[test]
+fn lines_that_are_typed_during_an_answer_are_all_sent() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let connection = chat.start_answer(&["Q1"], "A1");
+    chat.input.write_all(b"Q2\nQ3\n").unwrap();
+    chat.wait_for_output("Q3\r\n");
+    finish_answer(connection);
+    finish_answer(chat.start_answer(&["Q1", "A1", "Q2"], "A2"));
+    chat.start_answer(&["Q1", "A1", "Q2", "A2", "Q3"], "A3");
+}
+
+#[test]
+fn interrupt_ends_a_chat_that_waits_for_a_pipe() {
+    let mut chat = Chat::start_process(false);
+    chat.input.write_all(b"Q1\n").unwrap();
+    finish_answer(chat.start_answer(&["Q1"], "A1"));
+    chat.wait_for_output("\n");
+    chat.interrupt_process();
+    chat.wait_for_output("interrupted");
+    assert_eq!(chat.process.wait().unwrap().code(), Some(1));
+}
