@@ -1,6 +1,7 @@
 //! The parts of a conversation that all chat protocols share, converted to the input of a chat template.
 
 use super::fields::Fields;
+use super::result_parts::convert_result_array;
 use crate::ServedModel;
 use crate::error::ApiError;
 use crate::generation::Input;
@@ -149,20 +150,10 @@ pub fn take_text(fields: &mut Fields, name: &str) -> Result<Option<String>, ApiE
 /// Takes a tool's result. Nothing is refused, since the user cannot remove a result from the conversation: other JSON
 /// becomes text, and the model is told of each image or file that it cannot see.
 pub fn take_result_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
-    const MEDIA_TYPES: [&str; 8] =
-        ["image", "image_url", "input_image", "input_audio", "audio", "file", "input_file", "document"];
-    let is_part =
-        |part: &Value| part["type"].as_str().is_some_and(|name| name.ends_with("text") || MEDIA_TYPES.contains(&name));
-    let convert_part = |part: &Value| match part["text"].as_str() {
-        Some(text) => text.to_owned(),
-        None => format!("[Content of type {} is omitted, because this model reads only text.]", part["type"]),
-    };
     Ok(match fields.take_optional(name)? {
         None => String::new(),
         Some(Value::String(text)) => text,
-        Some(Value::Array(parts)) if parts.iter().any(is_part) => {
-            parts.iter().map(convert_part).collect::<Vec<_>>().join("\n")
-        }
+        Some(Value::Array(elements)) => convert_result_array(elements),
         Some(value) => value.to_string(),
     })
 }
@@ -199,14 +190,21 @@ pub fn check_argument_size(messages: &[Value], messages_name: &str, model: &Serv
 
 /// Converts a function's definition, whose schema is in the field `schema_name`.
 pub fn convert_function(mut fields: Fields, schema_name: &str) -> Result<Value, ApiError> {
+    let description = fields.take_optional::<String>("description")?;
+    let examples =
+        fields.take_optional::<Value>("input_examples")?.map(|examples| format!("Example inputs: {examples}"));
     let entries = [
         ("name", Some(fields.take_required::<String>("name")?.into())),
-        ("description", fields.take_optional::<String>("description")?.map(Value::from)),
+        ("description", join_paragraphs([description, examples]).map(Value::from)),
         ("parameters", fields.take_optional(schema_name)?.map(Value::Object)),
         ("strict", fields.take_optional("strict")?.filter(|&is_strict| is_strict).map(Value::Bool)),
     ];
     let function: Value = entries.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
     Ok(json!({"type": "function", "function": function}))
+}
+
+fn join_paragraphs(texts: [Option<String>; 2]) -> Option<String> {
+    texts.into_iter().flatten().reduce(|head, tail| format!("{head}\n\n{tail}"))
 }
 
 /// OpenAI's `tool_choice`. A function's name is in the object itself or in its field `function`.
@@ -228,11 +226,16 @@ pub fn take_response_schema(fields: &mut Fields, name: &str) -> Result<Option<Re
     let Some(mut format) = fields.take_object(name)? else { return Ok(None) };
     let format_type = format.take_choice("type", &["text", "json_object", "json_schema"])?;
     let mut definition = format.take_object("json_schema")?.unwrap_or(format);
-    let schema = match format_type {
+    let mut schema = match format_type {
         "text" => return Ok(None),
         // llama.cpp's clients send a schema with this type too.
         "json_object" => definition.take_optional("schema")?.map_or(json!({"type": "object"}), Value::Object),
         _ => Value::Object(definition.take_required("schema")?),
     };
+    // The model sees only the schema.
+    let descriptions = [definition.take_optional("description")?, schema["description"].as_str().map(str::to_owned)];
+    if let Some(description) = join_paragraphs(descriptions) {
+        schema["description"] = description.into();
+    }
     Ok(Some(ResponseSchema { schema, is_strict: definition.take_optional("strict")?.unwrap_or(true) }))
 }

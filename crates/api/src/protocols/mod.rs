@@ -12,6 +12,7 @@ mod messages;
 mod models;
 mod parameters;
 mod responses;
+mod result_parts;
 
 pub use responses::Responses;
 

@@ -105,3 +105,40 @@ async fn values_in_the_text_of_arguments_are_limited() {
     let response = fixture.build_request(Method::POST, CHAT_PATH).json(&body).send().await.unwrap();
     assert_eq!(read_json(response).await["error"]["code"], "body_too_large");
 }
+
+#[tokio::test]
+async fn result_loses_only_binary_content() {
+    let mut fixture = Fixture::start_server(None).await;
+    let text_part = json!({"type": "text", "text": "a"});
+    for content in [
+        json!([{"type": "document", "source": {"type": "text", "media_type": "text/plain", "data": "KEPT"}}]),
+        json!([{"type": "document", "source": {"type": "content", "content": [{"type": "text", "text": "KEPT"}]}}]),
+        json!([text_part, {"type": "search_result", "source": "b", "content": [{"type": "text", "text": "KEPT"}]}]),
+        json!([text_part, "KEPT"]),
+        json!([{"type": "file", "name": "KEPT"}, {"type": "image", "name": "b"}]),
+        json!([{"type": "text", "text": "a", "author": "KEPT"}]),
+        json!([{"type": "text", "text": "KEPT"}, {"type": "image", "source": {"type": "base64", "data": "BINARY"}}]),
+        json!([{"type": "image_url", "image_url": {"url": "BINARY"}}, {"type": "json", "json": "KEPT"}]),
+        json!([{"type": "audio", "mimeType": "audio/wav", "data": "BINARY"}, {"type": "file", "data": "KEPT"}]),
+    ] {
+        let body = json!({"messages": [{"role": "tool", "content": content}]});
+        let prompt = fixture.start_job(CHAT_PATH, body).await.0.get_prompt_text();
+        assert!(prompt.contains("KEPT") && !prompt.contains("BINARY"), "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn descriptions_of_formats_and_tools_reach_the_model() {
+    let mut fixture = Fixture::start_server(None).await;
+    let schema = json!({"type": "object", "description": "INNER"});
+    let format = json!({"type": "json_schema", "json_schema": {"description": "OUTER", "schema": schema}});
+    let build_body = |role| json!({"messages": [{"role": role, "content": "a"}], "response_format": format});
+    let tools = json!([{"name": "f", "description": "OUTER", "input_examples": [{"a": "INNER"}]}]);
+    let bodies = ["user", "system", "assistant"].map(|role| (CHAT_PATH, build_body(role)));
+    for (path, body) in bodies.into_iter().chain([("/v1/messages", build_chat(json!({"tools": tools})))]) {
+        let prompt = fixture.start_job(path, body).await.0.get_prompt_text();
+        assert!(prompt.contains("OUTER") && prompt.contains("INNER"), "{prompt}");
+    }
+    let body = json!({"input": "a", "reasoning": {"enabled": false}});
+    assert!(fixture.start_job("/v1/responses", body).await.0.get_prompt_text().ends_with("</think>"));
+}

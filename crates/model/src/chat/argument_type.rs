@@ -48,7 +48,7 @@ impl<'a> ArgumentSchema<'a> {
     }
 
     pub fn is_string_constant(&self, text: &str) -> bool {
-        self.list_alternatives().into_iter().flat_map(schema::list_string_constants).any(|constant| constant == text)
+        self.list_alternatives().into_iter().flat_map(list_unquoted_constants).any(|constant| constant == text)
     }
 
     /// The compact JSON that `text` stands for.
@@ -121,9 +121,7 @@ impl<'a> ArgumentSchema<'a> {
             matches_part(field, schema["properties"].get(name).unwrap_or(&schema["additionalProperties"]))
         };
         let mut required_names = schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
-        (schema["type"].is_null() || matches_type(value, schema))
-            && schema["enum"].as_array().is_none_or(|constants| constants.contains(value))
-            && schema.get("const").is_none_or(|constant| constant == value)
+        matches_type_and_constants(value, schema)
             && schema::find_target(schema, self.parameters).is_none_or(matches_member)
             && schema["allOf"].as_array().into_iter().flatten().all(matches_member)
             && matches_any("anyOf")
@@ -133,6 +131,24 @@ impl<'a> ArgumentSchema<'a> {
                 required_names.all(|name| fields.contains_key(name)) && fields.iter().all(matches_field)
             })
     }
+}
+
+/// The string constants of `schema` that certainly satisfy its other keywords. The grammar allows them without quotes.
+pub fn list_unquoted_constants(schema: &Value) -> impl Iterator<Item = &str> {
+    const UNCHECKED_KEYWORDS: [&str; 8] = ["pattern", "format", "$ref", "allOf", "anyOf", "oneOf", "not", "if"];
+    let is_checked = UNCHECKED_KEYWORDS.iter().all(|keyword| schema.get(keyword).is_none());
+    let lengths = schema["minLength"].as_f64().unwrap_or(0.0)..=schema["maxLength"].as_f64().unwrap_or(f64::MAX);
+    schema::list_string_constants(schema).filter(move |&text| {
+        is_checked
+            && lengths.contains(&(text.chars().count() as f64))
+            && matches_type_and_constants(&text.into(), schema)
+    })
+}
+
+fn matches_type_and_constants(value: &Value, schema: &Value) -> bool {
+    (schema["type"].is_null() || matches_type(value, schema))
+        && schema["enum"].as_array().is_none_or(|constants| constants.contains(value))
+        && schema.get("const").is_none_or(|constant| constant == value)
 }
 
 fn matches_type(value: &Value, schema: &Value) -> bool {

@@ -139,14 +139,15 @@ pub fn describe_tools(messages: &mut Vec<Value>, tools: &Value, format: &ToolFor
 }
 
 /// The grammar enforces a schema, but only the prompt can tell the model what its fields mean. The last user message
-/// gets it, so that the cached prefix does not depend on the schema.
-pub fn describe_response_schema(messages: &mut [Value], schema: &Value) {
-    if let Some(message) = messages.iter_mut().rfind(|message| message["role"] == "user") {
-        let instruction = match *schema == json!({"type": "object"}) {
-            true => "Answer with a JSON object.".to_owned(),
-            false => format!("Answer in JSON that matches this schema: {}", format_json(schema)),
-        };
-        append_content(message, "\n\n", &instruction);
+/// gets it, so that the cached prefix does not depend on the schema, or else a new one.
+pub fn describe_response_schema(messages: &mut Vec<Value>, schema: &Value) {
+    let instruction = match *schema == json!({"type": "object"}) {
+        true => "Answer with a JSON object.".to_owned(),
+        false => format!("Answer in JSON that matches this schema: {}", format_json(schema)),
+    };
+    match messages.iter_mut().rfind(|message| message["role"] == "user") {
+        Some(message) => append_content(message, "\n\n", &instruction),
+        None => messages.push(json!({"role": "user", "content": instruction})),
     }
 }
 

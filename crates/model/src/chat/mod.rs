@@ -152,34 +152,34 @@ fn render_prompt(
         input.messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
     call_order::align_results_with_calls(&mut messages);
     let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
+    // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.
+    let (mut continues_answer, mut reasoning_prefix) = (false, None);
+    if let Some(message) = messages.last_mut().filter(|_| input.continues_final_message) {
+        reasoning_prefix = find_unfinished_reasoning(message).map(str::to_owned);
+        continues_answer = reasoning_prefix.is_none() && !history::get_content(message).trim().is_empty();
+        match continues_answer {
+            true => history::append_content(message, "", CONTINUATION_TAG),
+            false => drop(messages.pop()),
+        }
+    }
+    let message_count = messages.len();
     if let Some(response) = &input.response_schema {
         history::describe_response_schema(&mut messages, &escape(&response.schema));
     }
-    // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.
-    let (mut continues_answer, mut reasoning_prefix) = (false, String::new());
-    if let Some(message) = messages.last_mut().filter(|_| input.continues_final_message) {
-        match find_unfinished_reasoning(message) {
-            Some(reasoning) => {
-                reasoning_prefix = reasoning.to_owned();
-                messages.pop();
-            }
-            None => {
-                history::append_content(message, "", CONTINUATION_TAG);
-                continues_answer = true;
-            }
-        }
-    }
+    // With thinking off, a template would close the block that is to be continued.
+    let enable_thinking = input.enable_thinking.map(|is_enabled| is_enabled || reasoning_prefix.is_some());
     let [bos_text, eos_text] = tokenizer.get_boundary_texts().map(|text| escape::mark_control_tokens(tokenizer, &text));
-    let mut variables =
-        renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, input.enable_thinking);
+    let mut variables = renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, enable_thinking);
     variables.insert("add_generation_prompt".to_owned(), (!continues_answer).into());
     let marked_renderer = renderer.mark_control_tokens(tokenizer)?;
-    let message_count = messages.len();
     let mut request_variables = variables.clone();
     request_variables.extend(input.variables.iter().map(|(name, value)| (name.clone(), escape(value))));
     let text = marked_renderer.render_chat(messages, tools, &request_variables)?;
     let mut text = assembled_tokens::resolve_control_tokens(tokenizer, &text, || {
-        let messages = input.messages[..message_count].iter().map(replace_texts).collect();
+        let mut messages = input.messages[..message_count].iter().map(replace_texts).collect();
+        if input.response_schema.is_some() {
+            history::describe_response_schema(&mut messages, &Value::Null);
+        }
         let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(replace_texts).collect() };
         // A template may refuse a placeholder where it expects one of a few words, so those get their default.
         let other_variables = input.variables.iter().filter(|(_, value)| !value.is_string());
@@ -193,14 +193,14 @@ fn render_prompt(
     let reasoning = if continues_answer {
         cut_at_continuation_tag(&mut text)?;
         ReasoningMode::Absent
+    } else if let Some(reasoning) = reasoning_prefix {
+        text += &format!("{block_start}{reasoning}");
+        if reasoning.is_empty() { ReasoningMode::Started } else { ReasoningMode::Continued }
     } else if text.trim_end().ends_with(THINK_END) {
         ReasoningMode::Absent
     } else if input.enable_thinking == Some(false) && lacks_switch {
         text += &format!("{block_start}\n{THINK_END}\n\n");
         ReasoningMode::Absent
-    } else if !reasoning_prefix.is_empty() {
-        text += &format!("{block_start}{reasoning_prefix}");
-        ReasoningMode::Continued
     } else if is_open {
         ReasoningMode::Started
     } else if renderer.has_reasoning {
@@ -211,10 +211,10 @@ fn render_prompt(
     Ok((text, reasoning))
 }
 
-/// The reasoning, perhaps empty, of an assistant message whose answer has not begun.
+/// The reasoning, perhaps empty, of an assistant message that has begun it and not its answer.
 fn find_unfinished_reasoning(message: &Value) -> Option<&str> {
     match history::get_content(message).trim_start() {
-        "" => Some(message["reasoning_content"].as_str().unwrap_or_default()),
+        "" => message["reasoning_content"].as_str().filter(|reasoning| !reasoning.is_empty()),
         content => {
             content.strip_prefix(THINK_START).filter(|reasoning| !reasoning.contains(THINK_END)).map(str::trim_start)
         }

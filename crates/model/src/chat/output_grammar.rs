@@ -2,6 +2,7 @@
 //!
 //! It accepts only text that `OutputParser` divides in the same way.
 
+use super::argument_type::list_unquoted_constants;
 use super::output_parser::{ReasoningMode, THINK_END, THINK_START};
 use super::tagged_arguments::ArgumentTags;
 use super::tool_format::{KIMI, LLAMA, QWEN_CODER, ToolFormat};
@@ -223,7 +224,7 @@ impl GrammarBuilder<'_> {
             }
             false => self.add_json(property, is_strict)?,
         };
-        let constants = alternatives.into_iter().flat_map(schema::list_string_constants);
+        let constants = alternatives.into_iter().flat_map(list_unquoted_constants);
         let choices: String =
             constants.map(|constant| format!("{} | ", quote_text(&format!("{constant}{end}")))).collect();
         self.add_rule("", &format!("{padding} ({choices}{json} {})", quote_text(end)))

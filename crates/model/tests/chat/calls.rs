@@ -207,6 +207,22 @@ fn tagged_argument_has_a_type_of_its_schema() {
 }
 
 #[test]
+fn grammar_allows_no_constant_that_another_keyword_excludes() {
+    for schema in [
+        json!({"enum": ["a", "bb"], "maxLength": 1}),
+        json!({"enum": [1, "bb"], "type": "integer"}),
+        json!({"enum": ["a", "bb"], "pattern": "^a$"}),
+        json!({"enum": ["a", "bb"], "const": "a"}),
+    ] {
+        let input = build_find_input(json!({"a": schema}), true);
+        let grammar = ChatTemplate::new(GLM, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().grammar.unwrap();
+        let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(&grammar).unwrap();
+        let tokens = TOKENIZER.encode_text(&write_tagged_call(GLM, &[("a", "bb")]));
+        assert!(tokens.into_iter().any(|id| matcher.accept_token(id).is_err()), "{schema}");
+    }
+}
+
+#[test]
 fn list_in_python_syntax_is_a_list() {
     let input = build_find_input(json!({"a": {"type": "array"}, "b": {"type": "string"}}), false);
     let text = r#"['None', None, {'a"\'': True}, "it's\xa0\n\U0001f642"]"#;

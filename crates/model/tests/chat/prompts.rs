@@ -124,6 +124,19 @@ fn function_without_parameters_is_rendered_by_a_template_that_needs_them() {
 }
 
 #[test]
+fn final_message_that_opens_the_reasoning_is_continued() {
+    let source = format!("{PLAIN}{{{{ '<think></think>' if enable_thinking is false }}}}");
+    for enable_thinking in [None, Some(false)] {
+        for content in ["<think>\n", "<think>\n1, 2,"] {
+            let input = build_history(&[("user", "q"), ("assistant", content)]);
+            let input = ChatInput { continues_final_message: true, enable_thinking, ..input };
+            assert_eq!(render_template(&source, &input).unwrap(), format!("[user]q;[assistant]{content}"));
+            assert_eq!(parse_output(&source, &input, "3</think>4"), [Reasoning("3".into()), Text("4".into())]);
+        }
+    }
+}
+
+#[test]
 fn filters_behave_as_in_jinja() {
     for (source, expected) in [
         ("{{ 'ab' | center(5) }}|{{ 'a' | center(4) }}|{{ 'a b_c, é' | wordcount }}", "  ab | a  |3"),

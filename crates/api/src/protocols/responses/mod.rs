@@ -38,6 +38,7 @@ impl Protocol for Responses {
         let keeps_items = fields.take_optional("store")?.unwrap_or(true);
         let encoder = ResponseEncoder::new(&fields, keeps_items.then(|| (self.item_cache.clone(), scope)));
         let mut text = fields.take_object_or_empty("text")?;
+        let mut reasoning = fields.take_object_or_empty("reasoning")?;
         let conversation = Conversation {
             messages: self.take_messages(&mut fields, scope)?,
             tools: fields.take_objects("tools", |mut tool| {
@@ -47,8 +48,8 @@ impl Protocol for Responses {
             tool_choice: chat_input::take_tool_choice(&mut fields)?,
             allows_parallel_tool_calls: fields.take_optional("parallel_tool_calls")?.unwrap_or(true),
             response_schema: chat_input::take_response_schema(&mut text, "format")?,
-            default_thinking: None,
-            reasoning_effort: fields.take_object_or_empty("reasoning")?.take_optional("effort")?,
+            default_thinking: reasoning.take_optional("enabled")?,
+            reasoning_effort: reasoning.take_optional("effort")?,
             verbosity: text.take_optional("verbosity")?,
         };
         let input = conversation.build_input(&mut fields, PARAMETER_NAMES.input)?;

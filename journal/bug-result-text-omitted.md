@@ -1,0 +1,16 @@
+# Text in a tool's result was replaced by a notice
+
+Id: clients-4. Status: fixed.
+
+Found by a model-run test of the clients. A plain-text `document`, a `search_result` beside a text part, and records
+such as `{"type": "file", "name": "a.txt"}` reached the model as "omitted, because this model reads only text".
+
+**Cause.** Once one element of an array looked like a content part, every element without a top-level `text` was
+omitted.
+
+**Fix.** Only an element that carries an image's or a file's bytes, or a reference to them, is omitted. A plain text
+part becomes its text, and anything else JSON.
+
+**Cost.** Binary data in a shape that no protocol defines now reaches the prompt as JSON.
+
+**Test.** `result_loses_only_binary_content` in crates/api/tests/http/chat_format.rs.
