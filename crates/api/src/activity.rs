@@ -73,11 +73,6 @@ impl Activity {
         self.update_sample(|sample| *sample)
     }
 
-    pub fn count_open_requests(&self) -> usize {
-        let sample = self.get_current_sample();
-        sample.waiting_count + sample.running_count
-    }
-
     /// Whole seconds, oldest first.
     pub fn list_samples(&self) -> Vec<Sample> {
         self.update_sample(|_| ());

@@ -1,35 +1,38 @@
-//! Accepts HTTP connections, and closes idle ones so that they cannot exhaust the node's descriptors or memory.
+//! Accepts HTTP connections, and closes idle and stalled ones so that they cannot exhaust the node's descriptors or memory.
+
+mod socket;
+mod table;
+
+pub use table::{Connection, ConnectionTable};
 
 use crate::access::Exposure;
 use crate::routes::build_router;
 use crate::server::ApiState;
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::ConnectInfo;
-use futures::{StreamExt, TryFutureExt};
-use hyper::body::Incoming;
+use axum::http::{HeaderValue, Version, header};
+use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
+use socket::{ClientSocket, enable_reset_on_close, wait_for_disconnect};
 use socket2::SockRef;
-use std::sync::{Arc, Weak};
-use std::{io, net::SocketAddr, pin::pin, time::Duration};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::{io, net::SocketAddr, time::Duration};
+use table::{Peer, Phase, RETRY_DELAY};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// For a request's header, counted from the connection's start or its previous response.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// After a response, a connection is exempt from eviction for this time.
-const MIN_IDLE_TIME: Duration = Duration::from_millis(250);
-/// Clients do not retry on a new connection, so it gets this time for each entry of the table to send its request.
-/// A table of any size that is full of silent connections then admits 125 new ones a second.
-const FIRST_REQUEST_TIME_PER_ENTRY: Duration = Duration::from_millis(8);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
-const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// When a listener's backlog has not been empty for this time, a peer that holds most connections gets no more.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// Limits each connection's buffers, and therefore the size of a header.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// Left to itself the kernel buffers megabytes, which would hide a client that has stopped reading.
@@ -51,7 +54,7 @@ impl Listener {
         SockRef::from(&socket).listen(BACKLOG_LENGTH)?;
         let (address, socket) = (socket.local_addr()?, TcpListener::from_std(socket)?);
         let (router, shutdown) = (build_router(state, exposure), state.shutdown.child_token());
-        let accept_loop = accept_connections(socket, router, state.connections.clone(), shutdown.clone());
+        let accept_loop = accept_connections(socket, exposure, router, state.connections.clone(), shutdown.clone());
         let task = tokio::spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
         Ok(Self { address, shutdown: shutdown.drop_guard(), task })
     }
@@ -63,101 +66,62 @@ impl Listener {
     }
 }
 
-/// The open connections of all listeners.
-pub struct ConnectionTable {
-    permits: Arc<Semaphore>,
-    first_request_time: Duration,
-    connections: Mutex<Vec<Weak<Connection>>>,
+/// Tells its connection when hyper has taken the whole body.
+struct ResponseBody {
+    body: Body,
+    request_number: u64,
+    connection: Arc<Connection>,
 }
 
-struct Connection {
-    /// The time from which it may be evicted; `None` during a request.
-    eviction_time: Mutex<Option<Instant>>,
-    shutdown: CancellationToken,
-    _permit: OwnedSemaphorePermit,
-}
+impl HttpBody for ResponseBody {
+    type Data = Bytes;
+    type Error = axum::Error;
 
-impl ConnectionTable {
-    pub fn new(max_connection_count: usize) -> Self {
-        Self {
-            permits: Arc::new(Semaphore::new(max_connection_count)),
-            first_request_time: FIRST_REQUEST_TIME_PER_ENTRY * max_connection_count as u32,
-            connections: Mutex::default(),
-        }
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        Pin::new(&mut self.body).poll_frame(context)
     }
 
-    /// Waits while the table is full of connections that have a request.
-    async fn insert_connection(&self, shutdown: CancellationToken) -> Arc<Connection> {
-        let _permit = loop {
-            if self.permits.available_permits() == 0 {
-                self.evict_idle_connection();
-            }
-            if let Ok(Ok(permit)) = timeout(RETRY_DELAY, self.permits.clone().acquire_owned()).await {
-                break permit;
-            }
-        };
-        let connection = Arc::new(Connection {
-            eviction_time: Mutex::new(Some(Instant::now() + self.first_request_time)),
-            shutdown,
-            _permit,
-        });
-        let mut connections = self.connections.lock();
-        connections.retain(|each| each.strong_count() > 0);
-        connections.push(Arc::downgrade(&connection));
-        connection
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
     }
 
-    fn evict_idle_connection(&self) {
-        let connections = self.connections.lock();
-        let candidates = connections.iter().filter_map(Weak::upgrade).filter_map(|connection| {
-            let eviction_time = connection.eviction_time.lock().filter(|time| *time <= Instant::now())?;
-            (!connection.shutdown.is_cancelled()).then_some((eviction_time, connection))
-        });
-        if let Some((_, connection)) = candidates.min_by_key(|(eviction_time, _)| *eviction_time) {
-            connection.shutdown.cancel();
-        }
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }
 
-/// Exempts a connection from eviction until it is dropped.
-struct BusyGuard(Arc<Connection>);
-
-impl BusyGuard {
-    fn new(connection: Arc<Connection>) -> Self {
-        *connection.eviction_time.lock() = None;
-        Self(connection)
-    }
-
-    /// A streamed body keeps the guard until it ends.
-    fn attach_to_body(self, body: Body) -> Body {
-        match body.size_hint().exact() {
-            Some(_) => body,
-            None => Body::from_stream(body.into_data_stream().inspect(move |_| _ = &self)),
-        }
-    }
-}
-
-impl Drop for BusyGuard {
+impl Drop for ResponseBody {
     fn drop(&mut self) {
-        *self.0.eviction_time.lock() = Some(Instant::now() + MIN_IDLE_TIME);
+        self.connection.record_body_end(self.request_number);
     }
 }
 
 async fn accept_connections(
     socket: TcpListener,
+    exposure: Exposure,
     router: Router,
     table: Arc<ConnectionTable>,
     shutdown: CancellationToken,
 ) {
+    let mut refusal_time = Instant::now() + BACKLOG_TIMEOUT;
     loop {
-        match socket.accept().await {
-            Ok((stream, peer)) => {
-                let connection = table.insert_connection(shutdown.child_token()).await;
-                tokio::spawn(serve_connection(stream, peer, router.clone(), connection));
+        let start_time = Instant::now();
+        let result = socket.accept().await;
+        if start_time.elapsed() >= RETRY_DELAY {
+            refusal_time = Instant::now() + BACKLOG_TIMEOUT;
+        }
+        match result {
+            Ok((stream, address)) => {
+                let peer = Peer::new(address.ip(), exposure);
+                if let Some(connection) = table.insert_connection(peer, refusal_time, shutdown.child_token()).await {
+                    let abort = connection.abort.clone();
+                    let task = serve_connection(stream, address, router.clone(), table.clone(), connection);
+                    tokio::spawn(abort.run_until_cancelled_owned(task));
+                }
             }
             Err(error) => {
                 tracing::debug!("cannot accept an HTTP connection: {error}");
-                table.evict_idle_connection();
+                table.evict_expired_connection();
                 sleep(RETRY_DELAY).await;
             }
         }
@@ -168,23 +132,52 @@ async fn serve_connection(
     stream: TcpStream,
     peer: SocketAddr,
     router: Router,
+    table: Arc<ConnectionTable>,
     connection: Arc<Connection>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    let (stream, table, connection) = (&stream, &table, &connection);
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
-        let guard = BusyGuard::new(connection.clone());
+        let request_number = connection.record_request();
         request.extensions_mut().insert(ConnectInfo(peer));
-        router.call(request).map_ok(|response| response.map(|body| guard.attach_to_body(body)))
+        request.extensions_mut().insert(connection.clone());
+        let (version, response) = (request.version(), router.call(request));
+        async move {
+            let Ok(mut response) = response.await;
+            // HTTP/1.0 has no chunks, so a regular close would mark a truncated body of unknown length as complete.
+            if version == Version::HTTP_10 && !response.headers().contains_key(header::CONTENT_LENGTH) {
+                enable_reset_on_close(stream)?;
+            }
+            // Otherwise a client could keep its connections from eviction by reusing them often.
+            if table.is_full() {
+                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            io::Result::Ok(response.map(|body| ResponseBody { body, request_number, connection: connection.clone() }))
+        }
     });
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
-    let mut http = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    if connection.shutdown.run_until_cancelled(http.as_mut()).await.is_none() {
-        http.as_mut().graceful_shutdown();
-        // hyper would wait for the rest of a partial header.
-        while timeout(CLOSE_TIMEOUT, http.as_mut()).await.is_err() && connection.eviction_time.lock().is_none() {}
+    let mut http = pin!(builder.serve_connection(TokioIo::new(ClientSocket::new(stream, connection.clone())), service));
+    let serve_requests = async {
+        if connection.shutdown.run_until_cancelled(http.as_mut()).await.is_none() {
+            http.as_mut().graceful_shutdown();
+            // hyper would wait for the rest of a partial header.
+            while timeout(CLOSE_TIMEOUT, http.as_mut()).await.is_err() && connection.get_phase() != Phase::Idle {}
+        }
+    };
+    // hyper does not notice a disconnect while it has buffered bytes that follow the current request.
+    let wait_for_abandonment = async {
+        wait_for_disconnect(stream).await;
+        while connection.get_phase() != Phase::Responding {
+            wait_for_disconnect(stream).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = serve_requests => {}
+        () = wait_for_abandonment => {}
     }
     Ok(())
 }

@@ -13,6 +13,10 @@ use tokio::time::Instant;
 
 /// One caller may hold this many times what remains free of a limit: 80% of it alone, and never all of it.
 const MAX_SHARE_OF_FREE: u64 = 4;
+/// The same for the output of requests that are already admitted, so that admission stops before a running request fails.
+const MAX_OUTPUT_SHARE_OF_FREE: u64 = 16;
+/// A request's output is charged but never refused up to this size: 16,000 tokens of text, or a backlog of 1,000.
+const MIN_OUTPUT_BYTES: u64 = 64 << 10;
 /// A request's speed is measured over one to two of these.
 const SPEED_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -40,6 +44,8 @@ struct RequestProgress {
     prompt_tokens: u32,
     output_tokens: u32,
     charged_bytes: u64,
+    /// Of output that is not yet written to the client.
+    output_bytes: u64,
     /// Two times at which a token arrived, the older first, each with the value of `output_tokens`.
     speed_samples: Option<[(Instant, u32); 2]>,
 }
@@ -70,6 +76,10 @@ impl OpenRequests {
     /// The requests that wait or run.
     pub fn list_summaries(&self) -> Vec<RequestSummary> {
         self.list_requests().iter().filter_map(|request| request.build_summary()).collect()
+    }
+
+    pub(crate) fn count_requests(&self) -> usize {
+        self.list_requests().len()
     }
 
     /// Returns at once if a request was validated since the previous call.
@@ -117,8 +127,14 @@ impl OpenRequests {
         max_bytes: u64,
     ) -> Result<(), ApiError> {
         let requests = self.requests.lock();
-        let get_bytes = |each: &OpenRequest| each.progress.lock().charged_bytes;
-        check_share(&requests, &request.caller, get_bytes, byte_count, max_bytes, "bytes for open requests")?;
+        check_share(
+            &requests,
+            &request.caller,
+            OpenRequest::count_bytes,
+            byte_count,
+            max_bytes,
+            "bytes for open requests",
+        )?;
         let state = Some(RequestState::Waiting);
         *request.progress.lock() =
             RequestProgress { state, prompt_tokens, charged_bytes: byte_count, ..Default::default() };
@@ -141,25 +157,86 @@ fn check_share(
     limit: u64,
     unit: &str,
 ) -> Result<(), ApiError> {
+    let (own_amount, total_amount) = sum_amounts(requests, caller, get_amount);
+    let free_amount = limit.saturating_sub(total_amount + amount);
+    if (own_amount == 0 && total_amount < limit) || own_amount + amount <= free_amount.saturating_mul(MAX_SHARE_OF_FREE)
+    {
+        return Ok(());
+    }
+    Err(build_limit_error(own_amount, total_amount, limit, unit))
+}
+
+/// Returns the sums of `get_amount` over the requests of `caller`, and over all requests.
+fn sum_amounts(
+    requests: &[Weak<OpenRequest>],
+    caller: &Caller,
+    get_amount: impl Fn(&OpenRequest) -> u64,
+) -> (u64, u64) {
     let (mut own_amount, mut total_amount) = (0, 0);
     for request in requests.iter().filter_map(Weak::upgrade) {
         let each = get_amount(&request);
         total_amount += each;
         own_amount += if request.caller.get_queue_key() == caller.get_queue_key() { each } else { 0 };
     }
-    let free_amount = limit.saturating_sub(total_amount + amount);
-    if (own_amount == 0 && total_amount < limit) || own_amount + amount <= free_amount.saturating_mul(MAX_SHARE_OF_FREE)
-    {
-        return Ok(());
-    }
+    (own_amount, total_amount)
+}
+
+fn build_limit_error(own_amount: u64, total_amount: u64, limit: u64, unit: &str) -> ApiError {
     let message = format!("{total_amount} of this node's {limit} {unit} are in use, {own_amount} of them by this user");
-    Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, "queue_full", message))
+    ApiError::new(StatusCode::TOO_MANY_REQUESTS, "queue_full", message)
+}
+
+/// Charges the output of one request as it grows. What is not released stays charged while the request is open.
+#[derive(Clone)]
+pub(crate) struct OutputCharge {
+    table: Arc<OpenRequests>,
+    pub request: Arc<OpenRequest>,
+    max_bytes: u64,
+}
+
+impl OutputCharge {
+    pub fn new(table: Arc<OpenRequests>, request: Arc<OpenRequest>, max_bytes: u64) -> Self {
+        Self { table, request, max_bytes }
+    }
+
+    #[cfg(test)]
+    pub fn create_for_test(max_bytes: u64) -> Self {
+        let table = Arc::new(OpenRequests::default());
+        Self::new(table.clone(), table.open_request(&Caller::from_personal_key("key"), 1).unwrap(), max_bytes)
+    }
+
+    /// Adds nothing if the caller's share of `max_bytes` would be exceeded.
+    pub fn add_bytes(&self, byte_count: usize) -> Result<(), ApiError> {
+        let byte_count = byte_count as u64;
+        let old_bytes = self.request.progress.lock().output_bytes;
+        // The table is scanned once for each `MIN_OUTPUT_BYTES`, not for each token.
+        if (old_bytes + byte_count) / MIN_OUTPUT_BYTES > old_bytes / MIN_OUTPUT_BYTES {
+            let requests = self.table.requests.lock();
+            let (own_bytes, total_bytes) = sum_amounts(&requests, &self.request.caller, OpenRequest::count_bytes);
+            let free_bytes = self.max_bytes.saturating_sub(total_bytes + byte_count);
+            if own_bytes + byte_count > free_bytes.saturating_mul(MAX_OUTPUT_SHARE_OF_FREE) {
+                let unit = "bytes for open requests and their unsent output";
+                return Err(build_limit_error(own_bytes, total_bytes, self.max_bytes, unit));
+            }
+        }
+        self.request.progress.lock().output_bytes += byte_count;
+        Ok(())
+    }
+
+    pub fn release_bytes(&self, byte_count: usize) {
+        self.request.progress.lock().output_bytes -= byte_count as u64;
+    }
 }
 
 impl OpenRequest {
     #[cfg(test)]
     pub fn create_for_test() -> Arc<Self> {
         OpenRequests::default().open_request(&Caller::from_personal_key("key"), 1).unwrap()
+    }
+
+    fn count_bytes(&self) -> u64 {
+        let progress = self.progress.lock();
+        progress.charged_bytes + progress.output_bytes
     }
 
     pub fn record_event(&self, event: &GenerationEvent) {

@@ -6,6 +6,7 @@ use crate::access::{
 };
 use crate::caller::Caller;
 use crate::error::ApiError;
+use crate::intake::{admit_chat_body, receive_admin_body};
 use crate::server::ApiState;
 use crate::{
     AdminCommand, AdminReply, KeyType, ShareReply, ShareRequest, SharingStatus, dashboard, keys, metrics, protocols,
@@ -29,7 +30,10 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
         .route("/cluster/status", get(async |State(state): SharedState| Json(state.backend.get_status())))
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
         .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))
-        .route("/chat/markdown", crate::markdown::build_route())
+        .route(
+            "/chat/markdown",
+            crate::markdown::build_route().route_layer(from_fn_with_state(state.clone(), admit_chat_body)),
+        )
         .route("/cluster/requests", get(request_list::list_requests))
         .route("/cluster/sharing", get(get_sharing))
         .route("/metrics", get(metrics::get_metrics))
@@ -43,6 +47,7 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
             .route("/admin/command", post(run_command))
             .route("/admin/keys", get(keys::list_keys).post(keys::create_key))
             .route("/admin/share", post(set_sharing))
+            .route_layer(from_fn(receive_admin_body))
             .route_layer(from_fn(require_admin_permission));
         router = router.merge(admin_router);
     }

@@ -103,9 +103,9 @@ impl ApiServer {
         &self.state.admin_key
     }
 
-    /// Completion requests that this node has accepted and not yet answered in full.
+    /// Requests that this node has accepted, and whose response is not yet written to its socket in full.
     pub fn count_open_requests(&self) -> usize {
-        self.state.activity.count_open_requests()
+        self.state.open_requests.count_requests()
     }
 }
 

@@ -33,6 +33,7 @@ fn abort_on_panic() {
 }
 
 fn main() -> ExitCode {
+    layerpool_platform::fix_mmap_threshold();
     abort_on_panic();
     layerpool_model::enable_grammar_workers(commands::GRAMMAR_WORKER_COMMAND);
     let arguments = Arguments::parse();

@@ -9,3 +9,14 @@ pub fn release_free_heap() {
         libc::malloc_trim(0);
     }
 }
+
+/// Makes every large allocation return to the system when it is freed. glibc otherwise raises its threshold for that
+/// to the largest size freed so far, up to 32 MiB, and keeps smaller buffers resident in each thread's arena.
+pub fn fix_mmap_threshold() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        const MMAP_THRESHOLD_BYTES: libc::c_int = 256 << 10;
+        // SAFETY: `mallopt` takes the allocator's lock, and the parameter affects only later allocations.
+        unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES) };
+    }
+}

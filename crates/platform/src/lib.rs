@@ -23,7 +23,7 @@ pub use change_time::format_change_time;
 pub use cpu_share::CpuShareSampler;
 pub use descriptors::raise_descriptor_limit;
 pub use directory_sync::sync_parent_directory;
-pub use heap::release_free_heap;
+pub use heap::{fix_mmap_threshold, release_free_heap};
 pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory};
 pub use memory_pressure::MemoryPressureMonitor;

@@ -5,6 +5,7 @@ use super::request::ValidRequest;
 use super::stop::StopFilter;
 use crate::activity::RequestTracker;
 use crate::error::ApiError;
+use crate::open_requests::OutputCharge;
 use axum::http::StatusCode;
 use layerpool_model::{OutputEvent, OutputParser, StreamDecoder};
 use layerpool_types::{FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason};
@@ -23,6 +24,7 @@ pub struct Completion {
     pub reasoning_token_count: u32,
     events: RelayedEvents,
     tracker: RequestTracker,
+    charge: OutputCharge,
     decoder: StreamDecoder,
     stop_filter: StopFilter,
     /// Characters that the tokens so far have decoded to.
@@ -75,13 +77,25 @@ impl Output {
         self.stop_reason = other.stop_reason;
     }
 
+    /// The bytes that stay in memory until the response ends. Encoders keep a stream's text, but not its tokens.
+    fn count_retained_bytes(&self, is_streamed: bool) -> usize {
+        let call_bytes: usize = self.tool_calls.iter().map(|call| call.arguments.len()).sum();
+        let token_sizes = self.tokens.iter().map(|entry| size_of_val(entry) + size_of_val(&entry.0.top_logprobs[..]));
+        self.text.len() + self.reasoning.len() + call_bytes + if is_streamed { 0 } else { token_sizes.sum() }
+    }
+
     pub fn has_content(&self) -> bool {
         !(self.text.is_empty() && self.reasoning.is_empty() && self.tool_calls.is_empty() && self.tokens.is_empty())
     }
 }
 
 impl Completion {
-    pub fn new(mut request: ValidRequest, events: mpsc::Receiver<GenerationEvent>, tracker: RequestTracker) -> Self {
+    pub fn new(
+        mut request: ValidRequest,
+        events: mpsc::Receiver<GenerationEvent>,
+        tracker: RequestTracker,
+        charge: OutputCharge,
+    ) -> Self {
         Self {
             id: hex::encode(rand::random::<[u8; 12]>()),
             created_unix_seconds: crate::get_unix_seconds(),
@@ -90,8 +104,9 @@ impl Completion {
             cached_token_count: 0,
             output_token_count: 0,
             reasoning_token_count: 0,
-            events: relay_events(events, tracker.request.clone()),
+            events: relay_events(events, charge.clone()),
             tracker,
+            charge,
             decoder: StreamDecoder::default(),
             stop_filter: StopFilter::new(std::mem::take(&mut request.stop_strings)),
             text_offset: 0,
@@ -142,7 +157,9 @@ impl Completion {
                 Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_schema", message))
             }
             GenerationEvent::Token(token) if is_started && !is_at_limit && !self.has_stop_token => {
-                Ok(Update::Output(self.handle_token(token)))
+                let output = self.handle_token(token);
+                self.charge.add_bytes(output.count_retained_bytes(self.request.is_streamed))?;
+                Ok(Update::Output(output))
             }
             GenerationEvent::Finished(FinishReason::StopToken) if self.has_stop_token => {
                 Ok(Update::Output(self.finish_output()))

@@ -4,11 +4,13 @@
 //! the text into a streamed or whole response (`response`).
 
 mod completion;
+mod fragments;
 mod relay;
 mod request;
 mod response;
 mod stop;
 
 pub use completion::{Completion, Output, StopReason, ToolCall};
+pub use fragments::{ElementBuilder, Fragment};
 pub use request::{Input, ParameterNames, Request, ValidRequest, build_schema_error};
 pub use response::{Encoder, build_response};

@@ -1,11 +1,10 @@
 //! Decouples a backend from a slow client, and cancels the request of a client that has stopped reading.
 
 use crate::error::ApiError;
-use crate::open_requests::OpenRequest;
+use crate::open_requests::OutputCharge;
 use axum::http::StatusCode;
 use layerpool_types::GenerationEvent;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -15,11 +14,11 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub type RelayedEvents = mpsc::Receiver<Result<GenerationEvent, ApiError>>;
 
-/// Drains `source` as fast as it fills. The backlog is bounded by the request's `max_tokens`.
-pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>, request: Arc<OpenRequest>) -> RelayedEvents {
+/// Drains `source` as fast as it fills. The request fails when `charge` refuses the backlog.
+pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>, charge: OutputCharge) -> RelayedEvents {
     let (sender, receiver) = mpsc::channel(1);
     tokio::spawn(async move {
-        let mut backlog = VecDeque::new();
+        let (request, mut backlog) = (&charge.request, VecDeque::new());
         let mut deadline = Instant::now();
         let mut is_source_open = true;
         let error = loop {
@@ -31,7 +30,12 @@ pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>, request: Arc<Op
                 () = sender.closed() => break None,
                 error = request.wait_for_cancellation() => break Some(error),
                 Ok(permit) = sender.reserve(), if !backlog.is_empty() => {
-                    permit.send(Ok(backlog.pop_front().expect("the backlog is not empty")));
+                    let event = backlog.pop_front().expect("the backlog is not empty");
+                    charge.release_bytes(count_event_bytes(&event));
+                    permit.send(Ok(event));
+                    if backlog.len() < backlog.capacity() / 4 {
+                        backlog.shrink_to(backlog.capacity() / 2);
+                    }
                     deadline = Instant::now() + STALL_TIMEOUT;
                 }
                 () = sleep_until(deadline), if !backlog.is_empty() => {
@@ -43,10 +47,17 @@ pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>, request: Arc<Op
                         deadline = Instant::now() + STALL_TIMEOUT;
                     }
                     is_source_open = event.is_some();
-                    backlog.extend(event.inspect(|event| request.record_event(event)));
+                    if let Some(event) = event {
+                        if let Err(error) = charge.add_bytes(count_event_bytes(&event)) {
+                            break Some(error);
+                        }
+                        request.record_event(&event);
+                        backlog.push_back(event);
+                    }
                 }
             }
         };
+        charge.release_bytes(backlog.iter().map(count_event_bytes).sum());
         drop((source, backlog));
         request.record_end();
         if let Some(error) = error {
@@ -57,6 +68,13 @@ pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>, request: Arc<Op
     receiver
 }
 
+fn count_event_bytes(event: &GenerationEvent) -> usize {
+    match event {
+        GenerationEvent::Token(token) => size_of_val(event) + size_of_val(&token.top_logprobs[..]),
+        _ => size_of_val(event),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -64,7 +82,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_client_gets_every_event_and_never_blocks_the_source() {
         let (sender, source) = mpsc::channel(1);
-        let mut events = relay_events(source, OpenRequest::create_for_test());
+        let mut events = relay_events(source, OutputCharge::create_for_test(u64::MAX));
         let start_time = Instant::now();
         for position in 0..100 {
             sender.send(GenerationEvent::Queued { position }).await.unwrap();
@@ -81,7 +99,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn stalled_client_is_cancelled_and_then_told_why() {
         let (sender, source) = mpsc::channel(1);
-        let mut events = relay_events(source, OpenRequest::create_for_test());
+        let mut events = relay_events(source, OutputCharge::create_for_test(u64::MAX));
         let start_time = Instant::now();
         for position in 0..3 {
             sender.send(GenerationEvent::Queued { position }).await.unwrap();
@@ -90,5 +108,25 @@ mod tests {
         assert_eq!(start_time.elapsed(), STALL_TIMEOUT);
         assert!(events.recv().await.unwrap().is_ok());
         assert_eq!(events.recv().await.unwrap().unwrap_err().code, "client_stalled");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_is_limited_and_delivered_events_are_not_charged() {
+        let (sender, source) = mpsc::channel(1);
+        let mut events = relay_events(source, OutputCharge::create_for_test(1 << 20));
+        let token = layerpool_types::SampledToken { top_logprobs: vec![(0, 0.0); 20], ..Default::default() };
+        let (event, start_time) = (GenerationEvent::Token(token), Instant::now());
+        for _ in 0..10_000 {
+            sender.send(event.clone()).await.unwrap();
+            events.recv().await.unwrap().unwrap();
+        }
+        let mut backlog_count = 0;
+        while backlog_count < 10_000 && sender.send(event.clone()).await.is_ok() {
+            backlog_count += 1;
+        }
+        assert!((4000..5500).contains(&backlog_count), "{backlog_count}");
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
+        assert!(events.recv().await.unwrap().is_ok());
+        assert_eq!(events.recv().await.unwrap().unwrap_err().code, "queue_full");
     }
 }

@@ -1,16 +1,15 @@
 //! Streamed and whole responses, with keep-alives. Neither can end cleanly without a stop reason or an error.
 
 use super::completion::{Completion, Output, Update};
+use super::fragments::{Fragment, FragmentList};
 use crate::error::ApiError;
 use crate::routes::convert_failure;
-use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
-use serde_json::value::{RawValue, to_raw_value};
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -19,6 +18,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a whole response withholds its status line, so that a failure can still be an HTTP error. Node's `fetch`
 /// waits 300 s for headers, and the OpenAI SDKs wait 600 s.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(240);
+const LINE_FEED: Bytes = Bytes::from_static(b"\n");
 
 /// Writes one response in a protocol's format. The `encode_` methods return server-sent events.
 pub trait Encoder: Send + 'static {
@@ -35,9 +35,18 @@ pub trait Encoder: Send + 'static {
 
     fn build_whole_response(self, completion: &Completion, output: &Output) -> Self::WholeResponse;
 
+    /// What the placeholders in the encoder's JSON stand for, by index.
+    fn get_fragments(&self) -> &[Fragment] {
+        &[]
+    }
+
     /// The size of what the encoder keeps of the request.
     fn count_retained_bytes(&self) -> usize {
-        0
+        let sizes = self.get_fragments().iter().map(|fragment| match fragment {
+            Fragment::Text(text) => text.len(),
+            Fragment::TokenArray(_) => 0,
+        });
+        sizes.sum()
     }
 }
 
@@ -53,10 +62,12 @@ async fn build_streamed_response(mut completion: Completion, mut encoder: impl E
     let first_update = receive_or_idle(&mut completion).await?;
     let first_text = encode_comment("seed", &completion.request.seed)
         + &encode_update(&completion, &mut encoder, Ok(first_update)).0;
+    let first_text = FragmentList::new(&completion, first_text, encoder.get_fragments(), Vec::new());
     let later_texts = stream::unfold(Some((completion, encoder)), async |state| {
         let (mut completion, mut encoder) = state?;
         let update = receive_or_idle(&mut completion).await;
         let (text, is_last) = encode_update(&completion, &mut encoder, update);
+        let text = FragmentList::new(&completion, text, encoder.get_fragments(), Vec::new());
         Some((text, (!is_last).then_some((completion, encoder))))
     });
     let headers = [
@@ -64,7 +75,7 @@ async fn build_streamed_response(mut completion: Completion, mut encoder: impl E
         (header::CACHE_CONTROL, "no-cache"),
         (HeaderName::from_static("x-accel-buffering"), "no"),
     ];
-    let texts = stream::iter([first_text]).chain(later_texts);
+    let texts = stream::iter([first_text]).chain(later_texts).flat_map(FragmentList::encode_chunks);
     Ok((headers, Body::from_stream(texts.map(Ok::<_, Infallible>))).into_response())
 }
 
@@ -113,27 +124,33 @@ fn encode_comment(name: &str, value: impl std::fmt::Display) -> String {
 async fn build_whole_response(completion: Completion, encoder: impl Encoder) -> Result<Response, ApiError> {
     let mut collection = Box::pin(collect_response(completion, encoder));
     if let Ok(result) = timeout(STATUS_TIMEOUT, &mut collection).await {
-        return Ok(Json(result?).into_response());
+        let text = result?;
+        let length = [(header::CONTENT_LENGTH, text.count_bytes().await)];
+        let body = Body::from_stream(text.encode_chunks().map(Ok::<_, Infallible>));
+        return Ok(([(header::CONTENT_TYPE, "application/json")], length, body).into_response());
     }
     // JSON allows leading whitespace. Under a status of 200 an SDK would take an error object for a completion, so a
     // failure aborts the chunked body instead.
     let later_texts = stream::unfold(Some(collection), async |collection| {
         let mut collection = collection?;
         Some(match timeout(KEEP_ALIVE_INTERVAL, &mut collection).await {
-            Err(_) => (Ok("\n".to_owned()), Some(collection)),
-            Ok(result) => (result.map(|response| response.to_string()).map_err(|error| error.message), None),
+            Err(_) => (stream::iter([Ok(LINE_FEED)]).boxed(), Some(collection)),
+            Ok(Ok(text)) => (text.encode_chunks().map(Ok).boxed(), None),
+            Ok(Err(error)) => (stream::iter([Err(error.message)]).boxed(), None),
         })
     });
-    let body = Body::from_stream(stream::iter([Ok("\n".to_owned())]).chain(later_texts));
+    let body = Body::from_stream(stream::iter([Ok(LINE_FEED)]).chain(later_texts.flatten()));
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
 
-async fn collect_response(mut completion: Completion, encoder: impl Encoder) -> Result<Box<RawValue>, ApiError> {
+async fn collect_response(mut completion: Completion, encoder: impl Encoder) -> Result<FragmentList, ApiError> {
     let mut whole_output = Output::default();
     while whole_output.stop_reason.is_none() {
         if let Update::Output(output) = completion.receive_update().await? {
             whole_output.append_output(output);
         }
     }
-    to_raw_value(&encoder.build_whole_response(&completion, &whole_output)).map_err(convert_failure)
+    let fragments = encoder.get_fragments().to_vec();
+    let text = serde_json::to_string(&encoder.build_whole_response(&completion, &whole_output));
+    Ok(FragmentList::new(&completion, text.map_err(convert_failure)?, &fragments, whole_output.tokens))
 }

@@ -2,15 +2,18 @@
 
 mod body;
 mod grammar_queue;
+mod middleware;
 
 pub use body::{BodyQueues, count_values};
 pub use grammar_queue::GrammarQueue;
+pub use middleware::{admit_chat_body, receive_admin_body};
 
 use crate::ServedModel;
 use crate::access::confirm_key;
 use crate::activity::RequestTracker;
 use crate::caller::Caller;
 use crate::error::ApiError;
+use crate::listener::Connection;
 use crate::routes::convert_failure;
 use crate::server::ApiState;
 use axum::body::{Body, HttpBody};
@@ -46,10 +49,11 @@ impl RequestSize {
 pub async fn receive_request<T: Send + 'static>(
     state: &ApiState,
     caller: &Caller,
+    connection: &Connection,
     body: Body,
     parse_body: impl FnOnce(&[u8], Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
 ) -> Result<(T, RequestTracker), ApiError> {
-    let (mut tracker, permit) = match admit_request(state, caller, body.size_hint().exact()).await {
+    let (mut tracker, permit) = match admit_request(state, caller, connection, body.size_hint().exact()).await {
         Ok(admission) => admission,
         Err(error) => {
             discard_body(body).await;
@@ -77,10 +81,12 @@ pub async fn receive_request<T: Send + 'static>(
 async fn admit_request<'a>(
     state: &'a ApiState,
     caller: &Caller,
+    connection: &Connection,
     body_bytes: Option<u64>,
 ) -> Result<(RequestTracker, BodyPermit<'a>), ApiError> {
     let mut tracker =
         state.activity.track_request(state.open_requests.open_request(caller, state.capacity.request_count)?);
+    connection.attach_request(tracker.request.clone());
     confirm_key(state, caller, CONFIRMATION_TIMEOUT).await.inspect_err(|error| tracker.outcome = error.code)?;
     let permit = state.body_queues.acquire_permit(caller.get_queue_key(), body_bytes).await;
     let permit = permit.inspect_err(|error| tracker.outcome = error.code)?;

@@ -21,6 +21,8 @@ use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::generation::{Completion, Encoder, Request, build_response};
 use crate::intake::{RequestSize, receive_request};
+use crate::listener::Connection;
+use crate::open_requests::OutputCharge;
 use crate::server::ApiState;
 use axum::body::Body;
 use axum::extract::{Extension, State};
@@ -61,9 +63,16 @@ pub fn build_model_router() -> Router<Arc<ApiState>> {
 }
 
 fn serve_protocol<P: Protocol>(protocol: P) -> MethodRouter<Arc<ApiState>> {
-    post(move |State(state): State<Arc<ApiState>>, Extension(caller): Extension<Caller>, body: Body| async move {
-        generate_response(protocol, &state, &caller, body).await.unwrap_or_else(build_error_response::<P>)
-    })
+    post(
+        move |State(state): State<Arc<ApiState>>,
+              Extension(caller): Extension<Caller>,
+              Extension(connection): Extension<Arc<Connection>>,
+              body: Body| async move {
+            generate_response(protocol, &state, &caller, &connection, body)
+                .await
+                .unwrap_or_else(build_error_response::<P>)
+        },
+    )
 }
 
 fn build_error_response<P: Protocol>(error: ApiError) -> Response {
@@ -74,28 +83,32 @@ async fn generate_response(
     protocol: impl Protocol,
     state: &ApiState,
     caller: &Caller,
+    connection: &Connection,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let ((request, encoder), mut tracker) = receive_request(state, caller, body, move |bytes, model, caller| {
-        let (request, encoder) = protocol.parse_request(body::parse_body(bytes)?, &model, caller)?;
-        let request = request.validate_request(model, caller)?;
-        let parser_bytes = request.output_parser.as_ref().map_or(0, OutputParser::count_retained_bytes);
-        let size = RequestSize::new(&request.generation, parser_bytes + encoder.count_retained_bytes())?;
-        Ok(((request, encoder), size))
-    })
-    .await?;
+    let ((request, encoder), mut tracker) =
+        receive_request(state, caller, connection, body, move |bytes, model, caller| {
+            let (request, encoder) = protocol.parse_request(body::parse_body(bytes)?, &model, caller)?;
+            let request = request.validate_request(model, caller)?;
+            let parser_bytes = request.output_parser.as_ref().map_or(0, OutputParser::count_retained_bytes);
+            let size = RequestSize::new(&request.generation, parser_bytes + encoder.count_retained_bytes())?;
+            Ok(((request, encoder), size))
+        })
+        .await?;
     state.grammar_queue.check_grammar(&request).await.inspect_err(|error| tracker.outcome = error.code)?;
     let events = state.backend.start_generation(request.model.hash, request.generation.clone());
-    build_response(Completion::new(request, events, tracker), encoder).await
+    let charge = OutputCharge::new(state.open_requests.clone(), tracker.request.clone(), state.capacity.prompt_bytes);
+    build_response(Completion::new(request, events, tracker, charge), encoder).await
 }
 
 /// Also answers for a prompt that exceeds the context.
 async fn count_message_tokens(
     State(state): State<Arc<ApiState>>,
     Extension(caller): Extension<Caller>,
+    Extension(connection): Extension<Arc<Connection>>,
     body: Body,
 ) -> Response {
-    let result = receive_request(&state, &caller, body, |bytes, model, caller| {
+    let result = receive_request(&state, &caller, &connection, body, |bytes, model, caller| {
         let (request, _) = messages::Messages.parse_request(body::parse_body(bytes)?, &model, caller)?;
         Ok((request.count_prompt_tokens(&model)?, RequestSize::default()))
     });

@@ -2,6 +2,7 @@
 
 mod access;
 mod chat_format;
+mod connections;
 mod parameters;
 mod protocols;
 mod streams;

@@ -18,7 +18,7 @@ fn join_field(events: &[Value], pointer: &str) -> String {
 }
 
 /// Advances the clock of timers. Real sockets work only while it runs, since a paused clock skips any wait.
-async fn advance_clock(duration: Duration) {
+pub async fn advance_clock(duration: Duration) {
     tokio::time::sleep(Duration::from_millis(50)).await;
     tokio::time::pause();
     tokio::time::advance(duration).await;

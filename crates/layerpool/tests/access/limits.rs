@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 /// Returns the status code, and leaves the connection open.
-async fn send_bytes(endpoint: &Endpoint, request: &str) -> Result<(String, TcpStream)> {
+pub async fn send_bytes(endpoint: &Endpoint, request: &str) -> Result<(String, TcpStream)> {
     let exchange = async {
         let (mut stream, mut status_line) = (endpoint.open_connection().await?, [0; 12]);
         stream.write_all(request.as_bytes()).await?;

@@ -4,6 +4,7 @@
 mod durability;
 mod keys;
 mod limits;
+mod occupancy;
 mod schemas;
 mod sharing;
 

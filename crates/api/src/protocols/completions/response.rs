@@ -1,12 +1,27 @@
 //! The JSON of whole responses and of stream chunks.
 
 use super::Endpoint;
+use crate::ServedModel;
 use crate::error::ApiError;
-use crate::generation::{Completion, Encoder, Output, StopReason, ToolCall};
-use serde_json::{Map, Value, json};
+use crate::generation::{Completion, ElementBuilder, Encoder, Fragment, Output, StopReason, ToolCall};
+use layerpool_types::SampledToken;
+use serde_json::{Value, json};
+use std::sync::LazyLock;
 
 /// JSON has no negative infinity; this is OpenAI's stand-in for it.
 const MIN_LOGPROB: f32 = -9999.0;
+
+/// The arrays of `logprobs`: that of a chat completion, then the four of a raw one.
+const LOGPROB_ARRAYS: [(Endpoint, &str, ElementBuilder); 5] = [
+    (Endpoint::Chat, "content", |model, token, _| build_chat_entry(model, token)),
+    (Endpoint::Text, "tokens", |model, token, _| format_token(model.tokenizer.get_token_bytes(token.id)).into()),
+    (Endpoint::Text, "token_logprobs", |_, token, _| token.logprob.map(|logprob| logprob.max(MIN_LOGPROB)).into()),
+    (Endpoint::Text, "top_logprobs", |model, token, _| build_text_alternatives(model, token)),
+    (Endpoint::Text, "text_offset", |_, _, text_offset| text_offset.into()),
+];
+
+static FRAGMENTS: LazyLock<[Fragment; 5]> =
+    LazyLock::new(|| LOGPROB_ARRAYS.map(|(_, _, build_element)| Fragment::TokenArray(build_element)));
 
 pub struct CompletionEncoder {
     pub endpoint: Endpoint,
@@ -54,6 +69,10 @@ impl Encoder for CompletionEncoder {
             add_reasoning_and_calls(completion, output, &mut choice["message"]);
         }
         self.build_envelope(completion, vec![choice], Some(build_usage(completion)))
+    }
+
+    fn get_fragments(&self) -> &[Fragment] {
+        &*FRAGMENTS
     }
 }
 
@@ -107,10 +126,7 @@ impl CompletionEncoder {
         }
         if request.generation.sampling.top_logprob_count.is_some() && !(request.is_streamed && output.tokens.is_empty())
         {
-            choice["logprobs"] = match self.endpoint {
-                Endpoint::Chat => build_chat_logprobs(completion, output),
-                Endpoint::Text => build_text_logprobs(completion, output),
-            };
+            choice["logprobs"] = build_logprobs(self.endpoint, completion, output);
         }
         choice
     }
@@ -150,31 +166,34 @@ fn build_usage(completion: &Completion) -> Value {
     })
 }
 
-fn build_chat_logprobs(completion: &Completion, output: &Output) -> Value {
-    let build_entry = |id, logprob: f32| {
-        let bytes = completion.request.model.tokenizer.get_token_bytes(id);
-        json!({"token": format_token(bytes), "logprob": logprob.max(MIN_LOGPROB), "bytes": bytes})
-    };
-    let entries = output.tokens.iter().map(|(token, _)| {
-        let mut entry = build_entry(token.id, token.logprob.unwrap_or(MIN_LOGPROB));
-        entry["top_logprobs"] = token.top_logprobs.iter().map(|&(id, logprob)| build_entry(id, logprob)).collect();
-        entry
-    });
-    json!({"content": entries.collect::<Value>(), "refusal": null})
+fn build_logprobs(endpoint: Endpoint, completion: &Completion, output: &Output) -> Value {
+    let (request, mut logprobs) = (&completion.request, json!({}));
+    for (index, (_, name, build_element)) in LOGPROB_ARRAYS.iter().enumerate().filter(|(_, array)| array.0 == endpoint)
+    {
+        logprobs[name] = match request.is_streamed {
+            true => output.tokens.iter().map(|(token, offset)| build_element(&request.model, token, *offset)).collect(),
+            false => completion.build_placeholder(index),
+        };
+    }
+    if endpoint == Endpoint::Chat {
+        logprobs["refusal"] = Value::Null;
+    }
+    logprobs
 }
 
-fn build_text_logprobs(completion: &Completion, output: &Output) -> Value {
-    let get_text = |id| format_token(completion.request.model.tokenizer.get_token_bytes(id));
-    let build_alternatives = |alternatives: &[(u32, f32)]| -> Map<String, Value> {
-        alternatives.iter().map(|&(id, logprob)| (get_text(id), logprob.max(MIN_LOGPROB).into())).collect()
+fn build_chat_entry(model: &ServedModel, token: &SampledToken) -> Value {
+    let build_entry = |id, logprob: f32| {
+        let bytes = model.tokenizer.get_token_bytes(id);
+        json!({"token": format_token(bytes), "logprob": logprob.max(MIN_LOGPROB), "bytes": bytes})
     };
-    let tokens = || output.tokens.iter().map(|(token, _)| token);
-    json!({
-        "tokens": tokens().map(|token| get_text(token.id)).collect::<Value>(),
-        "token_logprobs": tokens().map(|token| token.logprob.map(|logprob| logprob.max(MIN_LOGPROB))).collect::<Value>(),
-        "top_logprobs": tokens().map(|token| build_alternatives(&token.top_logprobs)).collect::<Value>(),
-        "text_offset": output.tokens.iter().map(|&(_, offset)| offset).collect::<Value>(),
-    })
+    let mut entry = build_entry(token.id, token.logprob.unwrap_or(MIN_LOGPROB));
+    entry["top_logprobs"] = token.top_logprobs.iter().map(|&(id, logprob)| build_entry(id, logprob)).collect();
+    entry
+}
+
+fn build_text_alternatives(model: &ServedModel, token: &SampledToken) -> Value {
+    let get_text = |id| format_token(model.tokenizer.get_token_bytes(id));
+    token.top_logprobs.iter().map(|&(id, logprob)| (get_text(id), logprob.max(MIN_LOGPROB))).collect()
 }
 
 /// Parts of characters are escaped, so that different tokens keep different names.

@@ -4,7 +4,7 @@
 
 use super::item_cache::ItemCache;
 use crate::error::ApiError;
-use crate::generation::{Completion, Encoder, Output, StopReason};
+use crate::generation::{Completion, Encoder, Fragment, Output, StopReason};
 use crate::protocols::blocks::{Block, BlockEvent, BlockKind, append_output, encode_named_event};
 use crate::protocols::fields::Fields;
 use layerpool_types::CacheScope;
@@ -16,8 +16,10 @@ pub const REASONING_ID_PREFIX: &str = "rs";
 type Event = (&'static str, Value);
 
 pub struct ResponseEncoder {
-    /// The parameters that a response repeats, as JSON text, which takes a fraction of the memory of a tree.
-    echoed_parameters: String,
+    /// The parameters that a response repeats.
+    echoed_names: Vec<String>,
+    /// Their values as JSON text, which takes a fraction of the memory of a tree.
+    echoed_values: Vec<Fragment>,
     item_cache: Option<(ItemCache, CacheScope)>,
     blocks: Vec<Block>,
     status: &'static str,
@@ -57,30 +59,24 @@ impl Encoder for ResponseEncoder {
         self.build_response(completion)
     }
 
-    fn count_retained_bytes(&self) -> usize {
-        self.echoed_parameters.len()
+    fn get_fragments(&self) -> &[Fragment] {
+        &self.echoed_values
     }
 }
 
 impl ResponseEncoder {
     pub fn new(request: &Fields, item_cache: Option<(ItemCache, CacheScope)>) -> Self {
-        let mut parameters = json!({
+        let defaults = json!({
             "instructions": null, "max_output_tokens": null, "metadata": {}, "parallel_tool_calls": true,
             "reasoning": null, "temperature": null, "text": {"format": {"type": "text"}}, "tool_choice": "auto",
             "tools": [], "top_p": null,
         });
-        for (name, value) in parameters.as_object_mut().into_iter().flatten() {
-            if !request.get_value(name).is_null() {
-                value.clone_from(request.get_value(name));
-            }
-        }
-        Self {
-            echoed_parameters: parameters.to_string(),
-            item_cache,
-            blocks: Vec::new(),
-            status: "in_progress",
-            sequence_number: 0,
-        }
+        let parameters = defaults.as_object().into_iter().flatten().map(|(name, default)| {
+            let value = Some(request.get_value(name)).filter(|value| !value.is_null()).unwrap_or(default);
+            (name.clone(), Fragment::Text(value.to_string().into_bytes().into_boxed_slice().into()))
+        });
+        let (echoed_names, echoed_values) = parameters.unzip();
+        Self { echoed_names, echoed_values, item_cache, blocks: Vec::new(), status: "in_progress", sequence_number: 0 }
     }
 
     fn encode_event(&mut self, name: &str, mut data: Value) -> String {
@@ -151,8 +147,9 @@ impl ResponseEncoder {
             "system_fingerprint": completion.get_fingerprint(),
             "seed": completion.request.seed,
         });
-        let parameters: serde_json::Map<_, _> = serde_json::from_str(&self.echoed_parameters).unwrap_or_default();
-        parameters.into_iter().for_each(|(name, value)| response[name] = value);
+        for (index, name) in self.echoed_names.iter().enumerate() {
+            response[name] = completion.build_placeholder(index);
+        }
         response
     }
 }

@@ -1,0 +1,93 @@
+//! The parts of a response that are too large for a JSON tree. An encoder puts a placeholder in the tree, which is
+//! replaced as the response is written.
+
+use super::completion::Completion;
+use crate::ServedModel;
+use axum::body::Bytes;
+use futures::{Stream, StreamExt, stream};
+use layerpool_types::SampledToken;
+use serde_json::Value;
+use std::sync::Arc;
+
+/// A chunk has about 20 kB with 20 alternatives for each token.
+const TOKENS_PER_CHUNK: usize = 16;
+
+/// Builds an array's element from a token and its text offset.
+pub type ElementBuilder = fn(&ServedModel, &SampledToken, usize) -> Value;
+
+#[derive(Clone)]
+pub enum Fragment {
+    /// Shared by all events that contain it.
+    Text(Bytes),
+    /// A JSON array with an element for each token of a whole response.
+    TokenArray(ElementBuilder),
+}
+
+impl Completion {
+    /// Stands for the encoder's fragment `index`. Neither the request nor the model's output can contain the random id.
+    pub fn build_placeholder(&self, index: usize) -> Value {
+        format!("{}:{index}", self.id).into()
+    }
+}
+
+/// Text, with its placeholders replaced.
+#[derive(Clone)]
+pub struct FragmentList {
+    fragments: Vec<Fragment>,
+    model: Arc<ServedModel>,
+    tokens: Arc<Vec<(SampledToken, usize)>>,
+}
+
+impl FragmentList {
+    pub fn new(
+        completion: &Completion,
+        text: String,
+        replacements: &[Fragment],
+        tokens: Vec<(SampledToken, usize)>,
+    ) -> Self {
+        let (prefix, mut fragments) = (format!("\"{}:", completion.id), Vec::new());
+        let mut remainder = &text[..];
+        while let Some((before, after)) = remainder.split_once(&prefix)
+            && let Some((index, after)) = after.split_once('"')
+            && let Some(replacement) = index.parse().ok().and_then(|index: usize| replacements.get(index))
+        {
+            fragments.extend([Fragment::Text(before.to_owned().into()), replacement.clone()]);
+            remainder = after;
+        }
+        fragments.push(Fragment::Text(remainder.to_owned().into()));
+        Self { fragments, model: completion.request.model.clone(), tokens: Arc::new(tokens) }
+    }
+
+    /// Encodes every array once, and keeps none of it.
+    pub async fn count_bytes(&self) -> usize {
+        self.clone().encode_chunks().fold(0, async |byte_count, chunk| byte_count + chunk.len()).await
+    }
+
+    pub fn encode_chunks(self) -> impl Stream<Item = Bytes> {
+        let Self { fragments, model, tokens } = self;
+        stream::iter(fragments).flat_map(move |fragment| match fragment {
+            Fragment::Text(text) => stream::iter([text]).left_stream(),
+            Fragment::TokenArray(builder) => encode_array(model.clone(), tokens.clone(), builder).right_stream(),
+        })
+    }
+}
+
+fn encode_array(
+    model: Arc<ServedModel>,
+    tokens: Arc<Vec<(SampledToken, usize)>>,
+    build_element: ElementBuilder,
+) -> impl Stream<Item = Bytes> {
+    let chunks = stream::iter((0..tokens.len()).step_by(TOKENS_PER_CHUNK)).then(move |start_index| {
+        let entries = tokens.iter().enumerate().skip(start_index).take(TOKENS_PER_CHUNK);
+        let elements = entries.map(|(index, (token, text_offset))| {
+            format!("{}{}", if index == 0 { "" } else { "," }, build_element(&model, token, *text_offset))
+        });
+        let chunk = Bytes::from(elements.collect::<String>());
+        // A long array takes seconds, and this thread also serves the cluster.
+        async {
+            tokio::task::yield_now().await;
+            chunk
+        }
+    });
+    stream::iter([Bytes::from("[")]).chain(chunks).chain(stream::iter([Bytes::from("]")]))
+}

@@ -1,0 +1,101 @@
+//! A client's socket: its write timeout, and a reset in place of a regular end for a response that is incomplete.
+
+use super::table::Connection;
+use socket2::SockRef;
+use std::io::{self, ErrorKind, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
+
+/// How long the socket may accept no byte. It exceeds the relay's `STALL_TIMEOUT`, so that a client which resumes
+/// reading in between finds `client_stalled`.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(75);
+const DISCONNECT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Borrows the stream, so that the listener can watch it and set its options while hyper uses it.
+pub struct ClientSocket<'a> {
+    stream: &'a TcpStream,
+    connection: Arc<Connection>,
+    /// Present while a write is blocked.
+    write_deadline: Option<Pin<Box<Sleep>>>,
+}
+
+impl<'a> ClientSocket<'a> {
+    pub fn new(stream: &'a TcpStream, connection: Arc<Connection>) -> Self {
+        Self { stream, connection, write_deadline: None }
+    }
+}
+
+/// Until the socket is shut down, closing it sends a reset, also if the process is killed.
+pub fn enable_reset_on_close(stream: &TcpStream) -> io::Result<()> {
+    SockRef::from(stream).set_linger(Some(Duration::ZERO))
+}
+
+/// Returns shortly after the client has closed its side, even if bytes that it sent before are unread.
+pub async fn wait_for_disconnect(stream: &TcpStream) {
+    loop {
+        let is_closed = stream.ready(Interest::READABLE).await.map_or(true, |state| state.is_read_closed());
+        sleep(DISCONNECT_POLL_INTERVAL).await;
+        if is_closed {
+            return;
+        }
+    }
+}
+
+impl AsyncRead for ClientSocket<'_> {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.stream.poll_read_ready(context))?;
+            match self.stream.try_read_buf(buffer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result.map(drop)),
+            }
+        }
+    }
+}
+
+impl AsyncWrite for ClientSocket<'_> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        while self.stream.poll_write_ready(context)?.is_ready() {
+            match self.stream.try_write_vectored(slices) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                result => {
+                    self.write_deadline = None;
+                    return Poll::Ready(result);
+                }
+            }
+        }
+        ready!(self.write_deadline.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT))).as_mut().poll(context));
+        enable_reset_on_close(self.stream)?;
+        Poll::Ready(Err(ErrorKind::TimedOut.into()))
+    }
+
+    /// hyper then queues a body's chunks instead of copying them.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    /// hyper calls this when it has written all that it has buffered.
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.connection.record_flush();
+        Poll::Ready(Ok(()))
+    }
+
+    /// hyper calls this only after a complete response, whose unsent bytes a reset would discard.
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        let socket = SockRef::from(self.stream);
+        Poll::Ready(socket.set_linger(None).and_then(|()| socket.shutdown(std::net::Shutdown::Write)))
+    }
+}

@@ -1,0 +1,118 @@
+//! How connections end: HTTP/1.0, disconnects, write timeouts and closed listeners.
+
+use crate::streams::advance_clock;
+use crate::support::Job;
+use crate::{CHAT_PATH, Fixture, build_chat};
+use serde_json::{Value, json};
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+const TIMEOUT: Duration = Duration::from_secs(9);
+
+impl Fixture {
+    async fn start_raw_job(&mut self, version: &str, fields: Value, trailing_text: &str) -> (Job, TcpStream) {
+        let body = build_chat(fields).to_string();
+        let header = format!("POST {CHAT_PATH} {version}\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
+        let mut stream = TcpStream::connect(self.server.get_address()).await.unwrap();
+        stream.write_all((header + &body + trailing_text).as_bytes()).await.unwrap();
+        (self.jobs.recv().await.unwrap(), stream)
+    }
+
+    /// Returns a connection on which a whole response, far larger than the socket buffers, has begun to arrive.
+    async fn start_large_response(&mut self) -> TcpStream {
+        let (job, stream) = self.start_raw_job("HTTP/1.1", json!({"logprobs": true, "top_logprobs": 20}), "").await;
+        job.send_events(job.build_answer(&"x".repeat(2000))).await;
+        stream.peek(&mut [0]).await.unwrap();
+        stream
+    }
+}
+
+async fn read_text(mut stream: TcpStream) -> io::Result<String> {
+    let mut text = String::new();
+    timeout(TIMEOUT, stream.read_to_string(&mut text)).await.unwrap().map(|_| text)
+}
+
+#[tokio::test]
+async fn http_1_0_stream_is_reset_if_the_server_stops() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let mut fixture = runtime.spawn(Fixture::start_server(None)).await.unwrap();
+    let (job, stream) = fixture.start_raw_job("HTTP/1.0", json!({"stream": true}), "").await;
+    job.send_events(job.build_answer("abc").into_iter().take(2)).await;
+    stream.peek(&mut [0]).await.unwrap();
+    runtime.shutdown_background();
+    assert_eq!(read_text(stream).await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn late_http_1_0_response_is_reset_if_it_fails() {
+    let mut fixture = Fixture::start_server(None).await;
+    let (job, stream) = fixture.start_raw_job("HTTP/1.0", json!({}), "").await;
+    advance_clock(Duration::from_secs(240)).await;
+    stream.peek(&mut [0]).await.unwrap();
+    drop(job);
+    assert_eq!(read_text(stream).await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn complete_http_1_0_stream_ends_without_a_reset() {
+    let mut fixture = Fixture::start_server(None).await;
+    let (job, stream) = fixture.start_raw_job("HTTP/1.0", json!({"stream": true}), "\r\n").await;
+    job.send_events(job.build_answer(&"x".repeat(2000))).await;
+    assert!(read_text(stream).await.unwrap().ends_with("data: [DONE]\n\n"));
+}
+
+#[tokio::test]
+async fn disconnecting_cancels_a_request_that_is_followed_by_other_bytes() {
+    let mut fixture = Fixture::start_server(None).await;
+    for trailing_text in ["\r\n", "GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n"] {
+        let (job, stream) = fixture.start_raw_job("HTTP/1.1", json!({}), trailing_text).await;
+        drop(stream);
+        timeout(TIMEOUT, job.events.closed()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn closing_the_listener_does_not_truncate_a_whole_response() {
+    let mut fixture = Fixture::start_server(None).await;
+    let stream = fixture.start_large_response().await;
+    drop(fixture);
+    for _ in 0..3 {
+        advance_clock(Duration::from_secs(1)).await;
+    }
+    let text = read_text(stream).await.unwrap();
+    let response: Value = serde_json::from_str(text.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert_eq!(response["choices"][0]["logprobs"]["content"].as_array().unwrap().len(), 2000);
+}
+
+#[tokio::test]
+async fn unread_response_is_an_open_request_until_the_write_timeout() {
+    let mut fixture = Fixture::start_server(None).await;
+    let stream = fixture.start_large_response().await;
+    advance_clock(Duration::from_secs(30)).await;
+    assert_eq!(fixture.server.count_open_requests(), 1);
+    for _ in 0..20 {
+        advance_clock(Duration::from_secs(10)).await;
+    }
+    assert_eq!(fixture.server.count_open_requests(), 0);
+    assert_eq!(read_text(stream).await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn incomplete_body_times_out_on_every_route() {
+    let fixture = Fixture::start_server(None).await;
+    for path in ["/chat/markdown", "/admin/command", "/admin/keys", "/admin/share"] {
+        let mut stream = TcpStream::connect(fixture.server.get_address()).await.unwrap();
+        let request = format!(
+            "POST {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\nExpect: 100-continue\r\n\
+             Content-Type: application/json\r\nContent-Length: 9\r\n\r\n",
+            fixture.server.get_admin_key()
+        );
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.peek(&mut [0]).await.unwrap();
+        advance_clock(Duration::from_secs(30)).await;
+        assert!(read_text(stream).await.unwrap().contains("body_timeout"), "{path}");
+    }
+}

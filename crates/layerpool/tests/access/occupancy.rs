@@ -1,0 +1,135 @@
+//! One client that occupies connections or memory with incomplete requests and large responses.
+
+use crate::limits::send_bytes;
+use crate::*;
+use layerpool_platform::FIXED_OVERHEAD_BYTES;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+/// More than a node with the budget of `start_small_cluster` accepts.
+const CONNECTION_COUNT: usize = 480;
+/// Shorter than the timeouts for a body and for an idle connection, after which the connections would close anyway.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+
+async fn start_small_cluster() -> Result<Cluster> {
+    layerpool_platform::raise_descriptor_limit()?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=2", 1, 8192);
+    let testbed = Testbed::create_uniform(1, "20 MB", Isolation::Loopback)?;
+    start_nodes(Cluster::prepare_nodes(&testbed, &options, [0])?).await
+}
+
+fn format_header(path: &str, key: &str, body_bytes: usize) -> String {
+    format!(
+        "POST {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {key}\r\nContent-Type: application/json\r\n\
+         Connection: close\r\nContent-Length: {body_bytes}\r\n\r\n"
+    )
+}
+
+fn format_request(path: &str, body: &Value) -> String {
+    let body = body.to_string();
+    format_header(path, "none", body.len()) + &body
+}
+
+fn check_peak_memory(node: &Node, peak_bytes: u64) -> Result<()> {
+    ensure!(peak_bytes < node.budget_bytes + FIXED_OVERHEAD_BYTES, "the node has used {peak_bytes} bytes");
+    Ok(())
+}
+
+/// Returns the result of `work`, and the node's peak anonymous memory meanwhile.
+async fn measure_peak_memory<T>(node: &mut Node, work: impl Future<Output = Result<T>>) -> Result<(T, u64)> {
+    let (mut work, mut samples) = (std::pin::pin!(work), tokio::time::interval(Duration::from_millis(5)));
+    let mut peak_bytes = 0;
+    loop {
+        tokio::select! {
+            result = &mut work => return Ok((result?, peak_bytes)),
+            _ = samples.tick() => peak_bytes = peak_bytes.max(node.measure_resources()?.anonymous_bytes),
+        }
+    }
+}
+
+async fn check_other_clients(node: &Node, person: &Endpoint) -> Result<()> {
+    tokio::time::timeout(PROBE_TIMEOUT, node.endpoint.check_health()).await.context("the owner is locked out")??;
+    tokio::time::timeout(PROBE_TIMEOUT, request_answer(person)).await.context("another person is locked out")??;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn incomplete_bodies_of_one_caller_stop_nobody() -> Result<()> {
+    let cluster = start_small_cluster().await?;
+    let node = &cluster.nodes[0];
+    let (person, key) = (share_on_loopback(node)?, create_key(node, "script")?);
+    for path in ["/chat/markdown", "/v1/chat/completions"] {
+        let mut streams = Vec::new();
+        for _ in 0..CONNECTION_COUNT {
+            streams.push(person.open_connection().await?);
+            streams.last_mut().unwrap().write_all(format_header(path, &key, 1000).as_bytes()).await?;
+        }
+        let send_slowly = async {
+            loop {
+                for stream in &streams {
+                    _ = stream.try_write(b" ");
+                }
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            result = check_other_clients(node, &person) => result.context(path)?,
+            _ = send_slowly => {}
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn frequently_reused_connections_without_a_key_stop_nobody() -> Result<()> {
+    let cluster = start_small_cluster().await?;
+    let (person, mut clients) = (share_on_loopback(&cluster.nodes[0])?, JoinSet::<Result<()>>::new());
+    for _ in 0..CONNECTION_COUNT {
+        let mut stream = person.open_connection().await?;
+        clients.spawn(async move {
+            loop {
+                stream.write_all(b"GET /health HTTP/1.1\r\nHost: a\r\n\r\n").await?;
+                ensure!(stream.read(&mut [0; 1024]).await? > 0);
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    check_other_clients(&cluster.nodes[0], &person).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whole_response_with_log_probabilities_fits_the_fixed_overhead() -> Result<()> {
+    let mut cluster = start_small_cluster().await?;
+    let node = &mut cluster.nodes[0];
+    let mut stream = node.endpoint.open_connection().await?;
+    let body = json!({
+        "messages": [{"role": "user", "content": "a"}],
+        "max_tokens": 5000, "ignore_eos": true, "logprobs": true, "top_logprobs": 20,
+    });
+    let exchange = async {
+        let mut text = String::new();
+        stream.write_all(format_request("/v1/chat/completions", &body).as_bytes()).await?;
+        stream.read_to_string(&mut text).await?;
+        Ok(text)
+    };
+    let (text, peak_bytes) = measure_peak_memory(node, exchange).await?;
+    let response: Value = serde_json::from_str(text.split_once("\r\n\r\n").context("no header")?.1)?;
+    assert_eq!(response["choices"][0]["logprobs"]["content"].as_array().map(Vec::len), Some(5000));
+    check_peak_memory(node, peak_bytes)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unread_responses_stay_charged_to_their_caller() -> Result<()> {
+    let mut cluster = start_small_cluster().await?;
+    let node = &mut cluster.nodes[0];
+    let body = json!({"input": "a", "max_output_tokens": 1, "metadata": {"note": "a".repeat(2_000_000)}});
+    let (request, mut responses) = (format_request("/v1/responses", &body), Vec::new());
+    for _ in 0..50 {
+        responses.push(send_bytes(&node.endpoint, &request).await?);
+    }
+    let peak_bytes = node.measure_resources()?.anonymous_bytes;
+    check_peak_memory(node, peak_bytes)?;
+    assert_eq!([&responses[0].0, &responses[49].0], ["200", "429"]);
+    request_answer(&attach_key(&node.endpoint, &create_key(node, "Ana")?)).await?;
+    Ok(())
+}
