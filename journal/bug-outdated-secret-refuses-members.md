@@ -21,4 +21,5 @@ could stop it.
 **Cost.** 16 bytes of state for each removal. Wire version 6 and storage format 3.
 
 **Tests.** `node_that_missed_a_rotation_accepts_a_newer_member`, `node_that_missed_its_removal_learns_of_it_from_a_newer_member`,
-`join_code_overrides_the_stored_secret_unless_it_is_known_to_be_replaced`, `disk_from_before_a_removal_rejoins_the_newer_members`.
+`join_code_overrides_the_stored_secret_unless_it_is_known_to_be_replaced`, `node_that_missed_a_rotation_contacts_a_newer_member_that_pings_it`,
+`disk_from_before_a_removal_rejoins_the_newer_members`.

@@ -372,3 +372,16 @@ async fn second_cluster_is_created_only_if_the_user_agrees_on_a_terminal() -> Re
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_removal_notice_does_not_fail_leave() -> Result<()> {
+    if skip_unless_root("lost_removal_notice_does_not_fail_leave") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(2, "100 MB", Isolation::Namespaces)?;
+    let mut cluster = start_cluster(&testbed, 0..2).await?;
+    // The notice has a payload of one byte. The other messages of `leave` are longer.
+    add_input_rules(&testbed, 1, "udp length <= 90 drop")?;
+    cluster.nodes[1].run_cli(&["leave"])?;
+    cluster.nodes[1].wait_for_clean_exit(TIMEOUT).await
+}

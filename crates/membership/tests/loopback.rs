@@ -2,7 +2,7 @@
 
 use layerpool_membership::*;
 use layerpool_transport::testing::{bind_loopback, bind_loopback_as};
-use layerpool_transport::{Admission, ClusterCredentials, Identity, Transport};
+use layerpool_transport::{Admission, ClusterCredentials, Identity, Service, Transport};
 use layerpool_types::NodeFacts;
 use std::time::Duration;
 
@@ -145,4 +145,18 @@ async fn peer_without_the_address_of_a_node_does_not_report_it_as_blocked() {
     local.set_addresses(remote.get_node_id(), vec![remote.get_local_address()]);
     let result = nodes[0].test_reachability(remote.get_node_id()).await;
     assert!(result.is_err() && remote.has_accepted_connection(), "{result:?}");
+}
+
+#[tokio::test]
+async fn node_that_missed_a_rotation_contacts_a_newer_member_that_pings_it() {
+    let credentials = ClusterCredentials::generate_random();
+    let (outdated, newer) = (bind_loopback(credentials).await, bind_loopback(credentials).await);
+    newer.set_admission(Admission {
+        admitted: [outdated.get_node_id()].into(),
+        replaced_secrets: vec![credentials.secret],
+        ..Admission::from_secret(ClusterCredentials::generate_random().secret)
+    });
+    let nodes = [&outdated, &newer].map(|transport| start_membership(transport, MembershipConfig::default()));
+    newer.send_datagram_to(outdated.get_node_id(), outdated.get_local_address(), Service::Gossip, &[]);
+    wait_for_members(&nodes[0], |members| members.len() == 2).await;
 }
