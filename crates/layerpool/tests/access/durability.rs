@@ -90,6 +90,8 @@ async fn stop_ends_an_uncommitted_link_of_a_machine_that_is_off() -> Result<()> 
         wait_until("sharing is stopped", TIMEOUT, async || leader.run_cli(&["share", "--stop"])).await?;
         member.start_process()?;
         wait_for_error_code(&old_link, Some("sharing_ended")).await?;
+        // The member refuses the link before it has confirmed its state, and accepts no key until it has.
+        wait_until("the member is healthy", TIMEOUT, async || member.endpoint.check_health().await).await?;
     }
     let new_link = share_on_loopback(member)?;
     member.kill_process();
