@@ -26,6 +26,13 @@ fn revoke_key(world: &mut World, index: usize, name: &str) {
     world.run_request(index, Request::ChangeAccess(AccessChange::RevokeKeys(vec![KeyId::hash_key(name)]))).unwrap();
 }
 
+fn exceed_revoked_key_limit(world: &mut World, index: usize) {
+    for batch in 0..5 {
+        let ids = (0..250).map(|key_index| KeyId::hash_key(&format!("{batch}-{key_index}")));
+        world.run_request(index, Request::ChangeAccess(AccessChange::RevokeKeys(ids.collect()))).unwrap();
+    }
+}
+
 fn accepts_key(view: &ControlView, name: &str) -> bool {
     view.access.keys.get(&KeyId::hash_key(name)).is_some_and(|record| !record.is_revoked)
 }
@@ -188,11 +195,7 @@ fn node_that_only_lags_merges_nothing() {
     change_model(&mut world, present, 1);
     // The state forgets the revocation of the first key.
     revoke_key(&mut world, present, "alice");
-    for batch in 0..5 {
-        let records = (0..250).map(|index| format!("{batch}-{index}"));
-        let ids: Vec<KeyId> = records.map(|name| KeyId::hash_key(&name)).collect();
-        world.run_request(present, Request::ChangeAccess(AccessChange::RevokeKeys(ids))).unwrap();
-    }
+    exceed_revoked_key_limit(&mut world, present);
     assert!(world.checker.newest.keys.get_row(&KeyId::hash_key("alice")).is_none());
     world.start_process(absent);
     world.run_seconds(10);
@@ -216,4 +219,37 @@ fn sole_voter_that_cannot_write_hands_over_to_a_member() {
         change_model(&mut world, voter, 1);
         assert!(world.list_views().all(|view| accepts_key(view, "alice") && view.discarded_histories.is_empty()));
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug merge-beyond-revoked-key-limit")]
+fn merge_keeps_a_new_key_after_a_thousand_revocations() {
+    let mut world = start_cluster(2, 4);
+    let recovered = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
+    let voter = (recovered + 1) % 4;
+    exceed_revoked_key_limit(&mut world, voter);
+    world.run_seconds(2);
+    isolate_machines(&mut world, &[recovered]);
+    recover_quorum(&mut world, recovered);
+    create_key(&mut world, voter, "bob");
+    world.blocked_pairs.clear();
+    world.wait_until(60, World::has_converged);
+    world.run_seconds(5);
+    assert!(accepts_key(get_view(&world, voter), "bob"), "known bug merge-beyond-revoked-key-limit");
+}
+
+#[test]
+#[should_panic(expected = "known bug single-machine-copy-repeats-epoch")]
+fn old_disk_of_a_single_machine_repeats_no_epoch() {
+    let mut world = start_cluster(1, 1);
+    let disk_count = world.machines[0].disks.len();
+    change_model(&mut world, 0, 1);
+    let used_epoch = world.get_epoch();
+    world.machines[0].disks.truncate(disk_count);
+    world.start_process(0);
+    world.checker.expects_fork = true;
+    world.wait_until(10, |world| get_view(world, 0).leader.is_some());
+    world.run_seconds(1);
+    let next_epoch = world.machines[0].disks.last().unwrap().committed.header.epoch + 1;
+    assert!(next_epoch > used_epoch, "known bug single-machine-copy-repeats-epoch");
 }
