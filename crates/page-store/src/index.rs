@@ -3,7 +3,7 @@
 use crate::{file::FileId, key::PageName};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 #[derive(Clone, Copy)]
@@ -54,6 +54,14 @@ impl Index {
             self.insert_entry(id, FileEntry { used_at, ..entry });
         }
         true
+    }
+
+    /// Gives the files whose last use is after `now` consecutive times that end at `end_time`, in their order.
+    pub fn backdate_future_files(&mut self, now: SystemTime, end_time: SystemTime) {
+        let files = Vec::from_iter(self.list_by_use().rev().take_while(|(_, entry)| entry.used_at > now));
+        for (rank, (id, entry)) in (0..).zip(files) {
+            self.insert_entry(id, FileEntry { used_at: end_time - Duration::from_micros(rank), ..entry });
+        }
     }
 
     pub fn remove_file(&mut self, id: FileId) {

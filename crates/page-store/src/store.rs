@@ -10,6 +10,7 @@ use crate::{
 use layerpool_types::CacheStatus;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io,
     ops::Range,
@@ -21,6 +22,9 @@ use std::{
 /// A page that no request has used for this long is deleted.
 pub const EXPIRY_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// The age that pages from the future get after the clock has been set back. Writes that are queued have a lower one.
+const BACKDATED_AGE: Duration = Duration::from_secs(60);
+
 /// Bounds the index, which takes about 200 bytes of memory for each file.
 const MAX_FILE_COUNT: usize = 100_000;
 
@@ -31,6 +35,8 @@ pub struct PageStore {
     writer: Mutex<WriterState>,
     /// Never held during I/O, so that a slow disk delays no lookup.
     index: Mutex<Index>,
+    /// The files that could not be deleted, and their sizes. Locked last.
+    undeleted_files: Mutex<BTreeMap<PathBuf, u64>>,
     generation: AtomicU64,
     budget_bytes: AtomicU64,
     capacity_bytes: AtomicU64,
@@ -59,6 +65,7 @@ impl PageStore {
             directory: directory.into(),
             writer: Mutex::default(),
             index: Mutex::default(),
+            undeleted_files: Mutex::default(),
             generation: generations.max().unwrap_or(0).into(),
             budget_bytes: 0.into(),
             capacity_bytes: u64::MAX.into(),
@@ -85,7 +92,7 @@ impl PageStore {
     /// The fields that concern the disk.
     pub fn get_status(&self) -> CacheStatus {
         CacheStatus {
-            stored_bytes: self.used_bytes.load(Relaxed),
+            stored_bytes: self.used_bytes.load(Relaxed) + self.undeleted_files.lock().values().sum::<u64>(),
             written_bytes: self.written_bytes.load(Relaxed),
             damaged_file_count: self.damaged_file_count.load(Relaxed),
             generation: self.get_generation(),
@@ -170,9 +177,13 @@ impl PageStore {
         keys.iter().for_each(|key| self.delete_file(&writer, FileId::new(key.derive_name(), layers.clone())));
     }
 
-    /// Deletes the pages that have expired at `now`, and those for which other programs have left no room.
+    /// Deletes the pages that have expired at `now`, those for which other programs have left no room, and those
+    /// whose deletion has failed.
     pub fn delete_expired(&self, now: SystemTime) {
         let writer = self.writer.lock();
+        let undeleted_paths = Vec::from_iter(self.undeleted_files.lock().keys().cloned());
+        // After one failure the disk most likely still refuses the others.
+        _ = undeleted_paths.into_iter().try_for_each(|path| self.delete_path(path));
         let limit_bytes = self.measure_space_limit();
         self.evict_while(&writer, |index, used_at| {
             used_at + EXPIRY_DURATION < now || index.get_used_bytes() > limit_bytes
@@ -188,7 +199,9 @@ impl PageStore {
     }
 
     pub(crate) fn lock_index(&self) -> MutexGuard<'_, Index> {
-        self.index.lock()
+        let (mut index, now) = (self.index.lock(), SystemTime::now());
+        index.backdate_future_files(now, now - BACKDATED_AGE);
+        index
     }
 
     /// Returns those of `layers` that are not stored.
@@ -254,10 +267,8 @@ impl PageStore {
         let is_replaced = |other: &FileId| id.first_layer <= other.first_layer && other.end_layer <= id.end_layer;
         let replaced_files: Vec<_> = self.lock_index().list_page_files(id.name).filter(is_replaced).collect();
         replaced_files.into_iter().for_each(|other| self.delete_file(&writer, other));
-        // After the clock has been set back, files from the future must not block every write.
-        let now = SystemTime::now();
         self.evict_while(&writer, |index, used_at| {
-            !fits_limit(index, byte_count, limit_bytes) && (used_at < stamp.used_at || used_at > now)
+            !fits_limit(index, byte_count, limit_bytes) && used_at < stamp.used_at
         });
         if !fits_limit(&self.lock_index(), byte_count, limit_bytes) {
             return false;
@@ -270,6 +281,7 @@ impl PageStore {
             self.delete_file(&writer, id);
             return false;
         }
+        self.undeleted_files.lock().remove(&self.get_file_path(id));
         self.update_index(|index| index.insert_file(id, byte_count, stamp.used_at));
         self.written_bytes.fetch_add(byte_count, Relaxed);
         writer.unsynced_files.push(id);
@@ -304,12 +316,22 @@ impl PageStore {
 
     fn delete_file(&self, _writer: &WriterState, id: FileId) {
         self.update_index(|index| index.remove_file(id));
-        _ = fs::remove_file(self.get_file_path(id));
+        _ = self.delete_path(self.get_file_path(id));
+    }
+
+    /// Leaves a file that it cannot delete to `delete_expired`.
+    fn delete_path(&self, path: PathBuf) -> io::Result<()> {
+        let result = fs::remove_file(&path);
+        match path.metadata() {
+            Ok(metadata) if result.is_err() => drop(self.undeleted_files.lock().insert(path, metadata.len())),
+            _ => drop(self.undeleted_files.lock().remove(&path)),
+        }
+        result
     }
 
     fn delete_other_generations(&self) {
         for (_, path) in list_generations(&self.directory).filter(|&(other, _)| other != self.get_generation()) {
-            let errors = list_page_entries(&path).filter_map(|(_, entry)| fs::remove_file(entry.path()).err());
+            let errors = list_page_entries(&path).filter_map(|(_, entry)| self.delete_path(entry.path()).err());
             if let Some(error) = errors.last() {
                 tracing::warn!("cannot delete the cleared KV pages in {}: {error}", path.display());
             }

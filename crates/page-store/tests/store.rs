@@ -264,3 +264,34 @@ async fn page_that_a_copied_source_has_just_stored_is_found() {
         assert_eq!(token_count, 64, "known bug follow-up-after-drain-uncached");
     }
 }
+
+#[test]
+fn pages_from_before_a_clock_step_make_room_for_new_ones() {
+    let disk = Disk::create_empty();
+    disk.store.set_budget(3 * FILE_BYTES);
+    for token in 0..3 {
+        let used_at = SystemTime::now() + Duration::from_secs(3600 + u64::from(token));
+        disk.store.write_page(
+            &derive_key(token),
+            0..4,
+            &mut build_plaintext(0..4),
+            WriteStamp { generation: 0, used_at },
+        );
+    }
+    assert!(disk.store.has_room(FILE_BYTES, SystemTime::now()));
+    (3..5).for_each(|token| disk.write_page(&derive_key(token), 0..4, 0));
+    assert_eq!([0, 1, 2, 3, 4].map(|token| disk.has_page(token)), [false, false, true, true, true]);
+}
+
+#[test]
+fn page_that_a_clearing_cannot_delete_is_deleted_later() {
+    let disk = Disk::create_empty();
+    disk.write_page(&derive_key(0), 0..4, 0);
+    // Unlike a file's permissions, a directory in its place also stops the superuser.
+    let path = disk.list_files().remove(0);
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    disk.store.set_generation(1);
+    fs::remove_dir(&path).and_then(|()| fs::write(&path, "page")).unwrap();
+    disk.store.delete_expired(SystemTime::now());
+    assert_eq!((path.exists(), disk.store.get_status().stored_bytes), (false, 0));
+}
