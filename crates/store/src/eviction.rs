@@ -15,6 +15,26 @@ use std::{collections::BTreeSet, sync::Arc};
 const MAX_CONFIRMATION_COUNT: usize = 3;
 
 impl ShardExchange {
+    /// Evicts until the shards fit the configured budget. Returns false, and removes nothing, while the current models
+    /// or their manifests are unknown.
+    pub async fn enforce_budget(&self) -> Result<bool, StoreError> {
+        let (requested, mut connections) = (Arc::from([]), ConnectionCache::default());
+        loop {
+            let (excess_bytes, knows_models) = {
+                let index = self.store.lock_index();
+                let knows_models =
+                    !index.pins.is_empty() && index.pins.keys().all(|hash| index.models.contains_key(hash));
+                (index.sum_used_bytes().saturating_sub(index.budget.configured_bytes), knows_models)
+            };
+            if excess_bytes == 0 || !knows_models {
+                let store = self.store.clone();
+                crate::protocol::run_blocking(move || store.update_cache_budget()).await?;
+                return Ok(excess_bytes == 0);
+            }
+            self.evict_shard(&requested, &mut connections, excess_bytes).await?;
+        }
+    }
+
     /// Removes one file that is neither pinned nor `requested`: of a former model if there is one, else a backup.
     pub(crate) async fn evict_shard(
         &self,

@@ -84,3 +84,18 @@ async fn corrupt_copy_does_not_justify_a_removal() -> Result<()> {
     assert!(fs::read(&path)? == intact_bytes);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lowered_disk_budget_evicts_backup_shards() -> Result<()> {
+    let mut cluster = start_cluster_with_two_copies().await?;
+    cluster.nodes[1].kill_process();
+    cluster.nodes[1].extra_arguments.push("--disk=1MB".to_owned());
+    cluster.nodes[1].start_process()?;
+    let check_size = async || {
+        let entries = fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))?.flatten();
+        let byte_count: u64 = entries.filter_map(|entry| Some(entry.metadata().ok()?.len())).sum();
+        ensure!(byte_count <= 1_000_000, "the shards have {byte_count} bytes");
+        Ok(())
+    };
+    wait_until("the shards fit the budget", TIMEOUT, check_size).await
+}

@@ -97,3 +97,22 @@ async fn a_source_supplies_every_model_that_has_its_weights() {
     assert_eq!(nodes[1].store.get_received_bytes(), 0);
     assert_eq!(nodes[1].read_layer(&edited, 1).unwrap(), model.shards[&ShardKey::Layer(1)]);
 }
+
+#[tokio::test]
+async fn a_lowered_budget_evicts_all_but_pins_and_last_copies() {
+    let (former, model) = (TestModel::generate_random(26, 1), TestModel::generate_random(27, 2));
+    let nodes = start_nodes(2, &model).await;
+    nodes[0].add_source(&former);
+    nodes[1].fetch_layers(&former, &[0]).await.unwrap();
+    nodes[1].fetch_layers(&model, &[0, 1]).await.unwrap();
+    nodes[1].store.set_disk_budget(LAYER_BYTES);
+    assert!(!nodes[1].exchange.enforce_budget().await.unwrap());
+    assert_eq!(nodes[1].store.get_used_bytes(), 3 * LAYER_BYTES);
+    nodes[1].store.set_pins(vec![(model.get_hash(), to_keys(&[0]))]);
+    nodes[0].announced.lock().clear();
+    assert!(nodes[1].exchange.enforce_budget().await.is_err());
+    assert_eq!(nodes[1].store.get_used_bytes(), 2 * LAYER_BYTES);
+    nodes[0].announce_shards();
+    assert!(nodes[1].exchange.enforce_budget().await.unwrap());
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), to_keys(&[0]));
+}

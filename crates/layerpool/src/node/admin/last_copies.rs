@@ -10,12 +10,13 @@ use layerpool_types::{NodeId, ShardKey};
 use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
 
-/// Says how many shards of the model depend on node `id`, if any, by what the members announce.
+/// Says how many shards of a current model depend on node `id`, if any, by what the members announce.
 pub fn describe_shard_loss(context: &NodeContext, id: NodeId) -> Option<String> {
     let view = context.get_view();
-    let workload = view.workload.as_ref()?;
-    let holders = list_other_holders(context, &view, workload, id);
-    format_loss(workload, holders.values().filter(|holders| holders.is_empty()).count())
+    list_workloads(&view).find_map(|workload| {
+        let holders = list_other_holders(context, &view, workload, id);
+        format_loss(workload, holders.values().filter(|holders| holders.is_empty()).count())
+    })
 }
 
 /// Like `describe_shard_loss`, but a copy counts only after its holder has read and verified it.
@@ -25,7 +26,28 @@ pub async fn verify_shard_loss(
     view: &ControlView,
     id: NodeId,
 ) -> Option<String> {
-    let workload = view.workload.as_ref()?;
+    for workload in list_workloads(view) {
+        if let Some(loss) = verify_model_loss(context, exchange, view, workload, id).await {
+            return Some(loss);
+        }
+    }
+    None
+}
+
+/// The served workload, and a requested one with another model.
+fn list_workloads(view: &ControlView) -> impl Iterator<Item = &Workload> {
+    let served_model = view.workload.as_ref().map(|workload| workload.model);
+    let requested = view.requested_workload.iter().filter(move |workload| Some(workload.model) != served_model);
+    requested.chain(&view.workload).map(|workload| &**workload)
+}
+
+async fn verify_model_loss(
+    context: &NodeContext,
+    exchange: &ShardExchange,
+    view: &ControlView,
+    workload: &Workload,
+    id: NodeId,
+) -> Option<String> {
     let mut unconfirmed = list_other_holders(context, view, workload, id);
     while !unconfirmed.is_empty() {
         let lost_count = unconfirmed.values().filter(|holders| holders.is_empty()).count();
