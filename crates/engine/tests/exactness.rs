@@ -296,3 +296,20 @@ fn invalid_arguments_are_errors() {
         assert!(matches!(load_shard(header, key, Isa::Scalar, &mut reader), Err(EngineError::ShardRead { .. })));
     }
 }
+
+/// A large epsilon shrinks the layer's input, and the latent norms must restore its size.
+#[test]
+fn latent_norms_ignore_the_configured_epsilon() {
+    let fixture = Fixture::new(&SyntheticSpec::build_small("deepseek2"));
+    let [usual_change, change] = [1e-6, 100.0].map(|norm_epsilon| {
+        let mut header = fixture.model.get_header().clone();
+        header.config.norm_epsilon = norm_epsilon;
+        let mut stage = StageModel::new(&header, 0..1, fixture.shards.clone(), 1).unwrap();
+        let input = embed_tokens(&stage, &[7]);
+        let mut output = input.clone();
+        let segment = Segment { activations: &mut output, start_position: 0, page_table: &[0] };
+        stage.run_layers(&mut create_pool(), 0..1, &mut [segment]).unwrap();
+        input.iter().zip(output).map(|(input, output)| (output - input).abs()).sum::<f32>()
+    });
+    assert!(change > 0.3 * usual_change, "{change} against {usual_change}");
+}
