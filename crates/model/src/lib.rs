@@ -12,6 +12,7 @@ mod config;
 mod error;
 mod expert_groups;
 mod file_set;
+mod former_defaults;
 mod fused_tensors;
 mod gguf;
 mod grammar;

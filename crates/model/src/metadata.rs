@@ -4,6 +4,7 @@
 //! cannot change, followed by a JSON [`Extension`] unless that is empty. Every new field goes into the extension.
 
 use crate::expert_groups::{infer_expert_groups, restore_expert_groups};
+use crate::former_defaults::{correct_former_defaults, has_former_defaults};
 use crate::{ModelError, ModelHeader, Result, SamplingDefaults, Vocabulary};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -35,6 +36,9 @@ struct Extension {
     /// Distinguishes a single group that the model's file states from one that an earlier release assumed.
     #[serde(skip_serializing_if = "is_default")]
     declares_single_expert_group: bool,
+    /// The same for the values in `former_defaults`.
+    #[serde(skip_serializing_if = "is_default")]
+    declares_former_defaults: bool,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -49,6 +53,7 @@ impl ModelMetadata {
             sampling: self.sampling,
             unrotated_layers: self.header.config.unrotated_layers.clone(),
             declares_single_expert_group: infer_expert_groups(&self.header.config, &self.vocabulary).is_some(),
+            declares_former_defaults: has_former_defaults(&self.header),
         };
         if !is_default(&extension) {
             serde_json::to_writer(&mut bytes, &extension).expect("plain data always serializes");
@@ -59,11 +64,20 @@ impl ModelMetadata {
     pub fn decode_bytes(bytes: &[u8]) -> Result<Self> {
         let describe_error = |error: &dyn std::error::Error| ModelError::Invalid(format!("metadata shard: {error}"));
         let (mut metadata, json) = postcard::take_from_bytes::<Self>(bytes).map_err(|error| describe_error(&error))?;
-        let Extension { named_chat_templates, sampling, unrotated_layers, declares_single_expert_group } = match json {
+        let Extension {
+            named_chat_templates,
+            sampling,
+            unrotated_layers,
+            declares_single_expert_group,
+            declares_former_defaults,
+        } = match json {
             [] => Extension::default(),
             _ => serde_json::from_slice(json).map_err(|error| describe_error(&error))?,
         };
         metadata.header.config.unrotated_layers = unrotated_layers;
+        if !declares_former_defaults {
+            correct_former_defaults(&mut metadata.header);
+        }
         if !declares_single_expert_group {
             restore_expert_groups(&mut metadata.header.config, &metadata.vocabulary);
         }

@@ -5,7 +5,7 @@ use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
 use crate::properties::Properties;
 
-const KIMI_K2_EXPERT_COUNT: usize = 384;
+pub const KIMI_K2_EXPERT_COUNT: usize = 384;
 
 /// DeepSeek's expert groups are restored later, from the whole configuration.
 pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, properties: &mut Properties) -> Result<()> {

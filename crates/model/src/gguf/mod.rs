@@ -6,6 +6,7 @@ mod tensors;
 mod vocabulary;
 mod writer;
 
+pub use defaults::KIMI_K2_EXPERT_COUNT;
 pub use writer::build_file;
 
 use crate::architecture::find_architecture;

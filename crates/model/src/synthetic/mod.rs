@@ -100,17 +100,19 @@ impl SyntheticSpec {
         let counter = ProgressCounter::new(Activity::Synthesizing, content.get_length(), progress);
         let attach_path = ModelError::attach_path(path);
         let (file, temporary_path) = create_partial_file(path, content.get_length()).map_err(&attach_path)?;
-        let file = positioned_io::RandomAccessFile::try_new(file).map_err(&attach_path)?;
+        let writer = file.try_clone().and_then(positioned_io::RandomAccessFile::try_new).map_err(&attach_path)?;
         let offsets: Vec<u64> = (0..content.get_length()).step_by(WRITE_CHUNK_BYTES).collect();
         map_in_parallel(&offsets, |&offset| {
             let end = content.get_length().min(offset + WRITE_CHUNK_BYTES as u64);
-            let mut cursor = positioned_io::Cursor::new_pos(&file, offset);
+            let mut cursor = positioned_io::Cursor::new_pos(&writer, offset);
             content.visit_range(offset..end, &mut |piece| cursor.write_all(piece)).map_err(&attach_path)?;
             counter.add_bytes(end - offset);
             Ok(())
         })?;
-        drop(file);
-        temporary_path.persist(path).map_err(|error| attach_path(error.error))
+        file.sync_all().map_err(&attach_path)?;
+        drop((file, writer));
+        temporary_path.persist(path).map_err(|error| attach_path(error.error))?;
+        layerpool_platform::sync_parent_directory(path).map_err(attach_path)
     }
 
     /// The same model without a file: bytes are generated when they are read.

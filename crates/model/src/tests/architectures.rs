@@ -61,6 +61,47 @@ fn omitted_keys_of_kimi_k2_and_of_sigmoid_routers_have_the_published_values() {
 }
 
 #[test]
+fn stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declared_them() {
+    let open_kimi = |declared: &[(&str, Property)]| {
+        let spec = SyntheticSpec {
+            expert_count: 384,
+            layer_count: 2,
+            head_size: 128,
+            ..SyntheticSpec::build_small("deepseek2")
+        };
+        let (mut keys, tensors) = spec.build_content().unwrap();
+        keys.0.remove("deepseek2.expert_gating_func");
+        keys.set_value("deepseek2.rope.freq_base", 50_000.0);
+        keys.set_value("deepseek2.rope.scaling.factor", 32.0);
+        keys.set_value("deepseek2.rope.scaling.original_context_length", 4096);
+        keys.0.extend(declared.iter().map(|(key, value)| (format!("deepseek2.{key}"), value.clone())));
+        open_files(&[("m.gguf".to_owned(), write_gguf(&keys, &tensors))].into()).unwrap().get_metadata().clone()
+    };
+    let expected = open_kimi(&[]).header.config;
+    for setting in
+        [("expert_gating_func", Property::Integer(1)), ("rope.scaling.yarn_beta_fast", Property::Float(32.0))]
+    {
+        let metadata = open_kimi(&[setting]);
+        assert_ne!(metadata.header.config, expected);
+        assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
+        // The first release stored this record alone for a file without the key.
+        let stored = ModelMetadata::decode_bytes(&postcard::to_stdvec(&metadata).unwrap()).unwrap();
+        assert_eq!(stored.header.config, expected);
+    }
+}
+
+/// The first release stored the same bytes for an omitted `norm_topk_prob` as for Qwen's published `true`.
+#[test]
+#[should_panic(expected = "known bug former-defaults")]
+fn stored_metadata_gets_the_default_of_an_omitted_config_key() {
+    let expected = open_files(&super::safetensors::build_directory()).unwrap().get_metadata().clone();
+    let mut stored = expected.clone();
+    stored.header.config.experts.as_mut().unwrap().normalizes_weights = true;
+    let decoded = ModelMetadata::decode_bytes(&postcard::to_stdvec(&stored).unwrap()).unwrap();
+    assert!(decoded.header.config == expected.header.config, "known bug former-defaults");
+}
+
+#[test]
 fn extension_fields_survive_the_metadata_shard() {
     let edit = |keys: &mut Properties, _: &mut NamedTensors| {
         keys.set_value("general.sampling.temp", 0.6);

@@ -214,3 +214,18 @@ fn splits_that_lack_an_optional_tensor_are_refused() {
     ];
     assert_error(open_files(&files.into()), "split.tensors.count");
 }
+
+#[test]
+fn corruption_that_a_reader_reports_is_repaired_at_the_next_use() {
+    let fixture = Fixture::start_with_splits();
+    let (model, path) = (fixture.open_model("hf:owner/model").unwrap(), fixture.get_cached_path(FIRST_SPLIT));
+    let old_version = crate::bytes::open_file(&path).unwrap().1;
+    fs::write(&path, &damage_weights(&fixture.files)[FIRST_SPLIT]).unwrap();
+    // A disk damages a file without changing its times.
+    let version = crate::bytes::open_file(&path).unwrap().1;
+    let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
+    let record = fs::read_to_string(&record_path).unwrap().replace(&old_version.text, &version.text);
+    fs::write(record_path, record.replace(&old_version.change_time, &version.change_time)).unwrap();
+    layerpool_types::ShardSource::report_corruption(&model);
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
