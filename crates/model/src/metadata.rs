@@ -39,6 +39,8 @@ struct Extension {
     /// The same for the values in `former_defaults`.
     #[serde(skip_serializing_if = "is_default")]
     declares_former_defaults: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    implies_composition: bool,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -54,6 +56,7 @@ impl ModelMetadata {
             unrotated_layers: self.header.config.unrotated_layers.clone(),
             declares_single_expert_group: infer_expert_groups(&self.header.config, &self.vocabulary).is_some(),
             declares_former_defaults: has_former_defaults(&self.header),
+            implies_composition: self.vocabulary.get_implied_composition(),
         };
         if !is_default(&extension) {
             serde_json::to_writer(&mut bytes, &extension).expect("plain data always serializes");
@@ -70,11 +73,13 @@ impl ModelMetadata {
             unrotated_layers,
             declares_single_expert_group,
             declares_former_defaults,
+            implies_composition,
         } = match json {
             [] => Extension::default(),
             _ => serde_json::from_slice(json).map_err(|error| describe_error(&error))?,
         };
         metadata.header.config.unrotated_layers = unrotated_layers;
+        metadata.vocabulary.set_implied_composition(implies_composition);
         if !declares_former_defaults {
             correct_former_defaults(&mut metadata.header);
         }

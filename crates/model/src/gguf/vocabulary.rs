@@ -64,7 +64,10 @@ fn configure_pre_tokenizer(name: &str, options: &mut TokenizerOptions) -> Result
     let patterns: &[&str] = match name {
         "gpt-2" => &[GPT2_PATTERN],
         "smollm" | "refact" | "starcoder" => &[r"\p{N}", GPT2_PATTERN],
-        "qwen2" | "deepseek-r1-qwen" => &[QWEN2_PATTERN],
+        "qwen2" | "deepseek-r1-qwen" => {
+            options.implies_composition = true;
+            &[QWEN2_PATTERN]
+        }
         "deepseek-v3" => &DEEPSEEK_V3_PATTERNS,
         "dbrx" | "smaug-bpe" => &[LLAMA3_PATTERN],
         "llama-bpe" | "llama3" | "llama-v3" => {

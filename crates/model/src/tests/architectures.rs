@@ -144,6 +144,14 @@ fn smollm3_uses_a_word_that_no_merge_produces() {
 }
 
 #[test]
+fn qwen_gguf_composes_characters_as_its_published_tokenizer_does() {
+    let edit = |keys: &mut Properties, _: &mut NamedTensors| keys.set_value("tokenizer.ggml.pre", "qwen2".to_owned());
+    let bytes = open_edited("qwen3", edit).unwrap().get_metadata().encode_bytes();
+    let tokenizer = Tokenizer::new(&ModelMetadata::decode_bytes(&bytes).unwrap().vocabulary).unwrap();
+    assert_eq!(tokenizer.encode_text("e\u{301}"), tokenizer.encode_text("\u{e9}"));
+}
+
+#[test]
 fn fused_tensors_are_split() {
     assert_same_model("glm4moe", |_, tensors| {
         for (fused_name, part_names) in [

@@ -135,7 +135,8 @@ impl Tokenizer {
     }
 
     fn normalize_text<'a>(&self, text: &'a str, is_input_start: bool) -> Cow<'a, str> {
-        let needs_composing = self.options.composes_characters && !unicode_normalization::is_nfc(text);
+        let needs_composing = (self.options.composes_characters || self.options.implies_composition)
+            && !unicode_normalization::is_nfc(text);
         let text = if needs_composing { Cow::Owned(text.nfc().collect()) } else { Cow::Borrowed(text) };
         let Alphabet::Characters(prefix) = self.options.alphabet else { return text };
         let text = text.replace(SPACE_MARKER, " ");

@@ -54,6 +54,9 @@ pub struct TokenizerOptions {
     pub split_patterns: Vec<String>,
     /// Whether text is converted to Unicode normalization form C.
     pub composes_characters: bool,
+    /// The same, for a format that the first releases read without it. The metadata shard stores it in its extension.
+    #[serde(skip)]
+    pub implies_composition: bool,
     /// Whether a word that is a token is used without merging.
     pub prefers_whole_words: bool,
     pub adds_bos: bool,
@@ -189,6 +192,14 @@ impl Vocabulary {
             }
         };
         Ok(Self { tokens: table, merges, options })
+    }
+
+    pub(crate) fn get_implied_composition(&self) -> bool {
+        self.options.implies_composition
+    }
+
+    pub(crate) fn set_implied_composition(&mut self, implies_composition: bool) {
+        self.options.implies_composition = implies_composition;
     }
 
     pub(crate) fn get_split_patterns(&self) -> &[String] {
