@@ -3,6 +3,8 @@
 //! The reply is a tree, never HTML, so markup in an answer stays text. An image becomes a link: fetching it would let a
 //! prompt injection send the conversation to another host.
 
+mod literal;
+mod size;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -13,13 +15,16 @@ use axum::Json;
 use axum::extract::DefaultBodyLimit;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
-use tokio::sync::Semaphore;
+use futures::{executor::ThreadPool, task::SpawnExt};
+use tokio::sync::{OnceCell, Semaphore};
 
 /// About 64,000 tokens. The page shows a longer answer as plain text.
 const MAX_BODY_BYTES: usize = 256 << 10;
 
 /// One tree exists at a time, since a tree can be many times the size of its text.
 static PARSER_PERMITS: Semaphore = Semaphore::const_new(1);
+/// Not tokio's blocking threads, since the allocator keeps the peak memory of each thread that has built a tree.
+static PARSER_THREAD: OnceCell<ThreadPool> = OnceCell::const_new();
 
 #[derive(serde::Deserialize)]
 struct MarkdownRequest {
@@ -31,10 +36,13 @@ pub fn build_route<S: Clone + Send + Sync + 'static>() -> MethodRouter<S> {
 }
 
 async fn parse_answer(Json(request): Json<MarkdownRequest>) -> Result<Response, ApiError> {
+    let start_thread = async || ThreadPool::builder().pool_size(1).name_prefix("markdown-").create();
+    let thread = PARSER_THREAD.get_or_try_init(start_thread).await.map_err(convert_failure)?;
     let permit = PARSER_PERMITS.acquire().await.map_err(convert_failure)?;
-    let task = tokio::task::spawn_blocking(move || {
+    let job = async move {
         let _permit = permit;
-        Json(tree::parse_markdown(&request.text)).into_response()
-    });
-    task.await.map_err(convert_failure)
+        size::check_markup_count(&request.text)?;
+        Ok(Json(tree::parse_markdown(&request.text)).into_response())
+    };
+    thread.spawn_with_handle(job).map_err(convert_failure)?.await
 }

@@ -1,3 +1,4 @@
+use super::size::check_markup_count;
 use super::tree::{Node, parse_markdown};
 use proptest::prelude::*;
 
@@ -52,7 +53,7 @@ fn markdown_becomes_elements() {
     );
     check_conversion("**2*3*4** and **A**rtificial", "strong{2*3*4} and strong{A}rtificial");
     check_conversion("这是**重点**内容", "这是strong{重点}内容");
-    check_conversion(r"\*plain\*", "*plain*");
+    check_conversion(r"\*plain\*", r"\*plain\*");
     check_conversion("> a\r\n> b\r\n\r\n---", "blockquote{a\nb}hr{}");
     check_conversion("```html\n&lt; <b> \\*\n", "pre=html{&lt; <b> \\*\n}");
     check_conversion("- a\n  * b", "ul{li{aul{li{b}}}}");
@@ -64,6 +65,78 @@ fn list_markers_and_surplus_cells_are_kept() {
     check_conversion("1984. a\n2001. b", "ol{li=1984.{a}li=2001.{b}}");
     check_conversion("12\n+ 34", "12ul{li=+{34}}");
     check_conversion("|A|B|\n|-|-|\n|1|2|3|", "table{tr{th{A}th{B}}tr{td{1}td{2}|3|}}");
+}
+
+#[test]
+fn operators_wildcards_and_markers_without_content_are_unchanged() {
+    let sources = [
+        "COUNT(*) counts rows, so use COUNT(*).",
+        r#"Type "*" or "*", '**' or '**', [*] or [*], (_) or (_), "~~" or "~~"."#,
+        "char *p = (char*) q; f(*a) + g(b*)",
+        "**/build/** and *-test or tmp-* and *, or ,*",
+        r"del C:\temp\*.* and C:\Users\_admin\#1\~x\$y and grep a\|b",
+        ">= 18 is adult",
+        "> 18 is adult",
+        ">>> print(1)",
+        "> a\n>= b",
+        "* * * * * /bin/job",
+        "* 5 * * 1 /bin/job",
+        "* * * * *",
+        "_____",
+        "299792458.",
+        "42)",
+        "-",
+        "x\n=",
+        "# of items: 5",
+        "[*]: <>",
+    ];
+    for source in sources {
+        check_conversion(source, source);
+    }
+    check_conversion("## Press #", "h3{Press #}");
+    check_conversion("12\n- 34", "12ul{li=-{34}}");
+    check_conversion("- old\n+ new", "ul{li=-{old}}ul{li=+{new}}");
+    check_conversion("|A|\n|-|\n|a\\|b|-|", "table{tr{th{A}}tr{td{a|b}|-|}}");
+}
+
+#[test]
+fn emphasis_may_start_and_end_with_punctuation() {
+    check_conversion(
+        r#"*"Hi!"* (*see (a)*) **Note:** **--all** ***both***"#,
+        r#"em{"Hi!"} (em{see (a)}) strong{Note:} strong{--all} em{strong{both}}"#,
+    );
+    check_conversion(
+        "**1) First** and **`code`**, *`code`*",
+        "strong{1) First} and strong{code{code}}, em{code{code}}",
+    );
+}
+
+#[test]
+fn padded_cells_and_dense_markup_are_refused() {
+    for (prefix, line_end) in [("", "\n"), ("", "\r\n"), ("", "\r"), ("> ", "\n")] {
+        let header = format!("{prefix}{}|{line_end}{prefix}{}|{line_end}", "|a".repeat(100), "|-".repeat(100));
+        let table = header + &format!("{prefix}a{line_end}").repeat(100) + line_end;
+        assert!(check_markup_count(&table).is_ok());
+        assert_eq!(check_markup_count(&table.repeat(10)).unwrap_err().code, "body_too_large", "{line_end:?}");
+    }
+    for unit in ["> ", "*a*", "- a\n", "a\n\n"] {
+        assert!(check_markup_count(&unit.repeat(80_000)).is_err(), "{unit:?}");
+    }
+}
+
+#[test]
+fn long_ordinary_answers_are_accepted() {
+    let table = format!(
+        "{}|\n{}|\n{}",
+        "| name ".repeat(10),
+        "|---".repeat(10),
+        format!("{}|\n", "| 12.5 ".repeat(10)).repeat(1000)
+    );
+    let code = format!("```rust\n{}```", "    let value = compute(&input[index], 2)?;\n".repeat(5000));
+    let prose = "A sentence with **bold** text, and some more of the usual words after it.\n\n".repeat(3300);
+    for source in [table, code, prose] {
+        assert!(check_markup_count(&source).is_ok());
+    }
 }
 
 #[test]
@@ -89,5 +162,11 @@ proptest! {
     fn every_letter_is_output_once(source in r"(é|é| |  |\t|\n|\n|\r\n|\*|\*\*|_|`|```|~|~~|> |- |1\. |# |\||-|\[|\]|\]: |\(|\)|\\|<|&){0,40}") {
         let output = format_nodes(&parse_markdown(&source));
         prop_assert_eq!(output.matches('é').count(), source.matches('é').count(), "{}", output);
+    }
+
+    #[test]
+    fn every_symbol_without_a_meaning_in_markdown_is_output_once(source in r"(%|%|a| |\n|\n|\*|_|`|```|> |- |1\. |# |\||-|\[|\]|\]: |\(|\)|\\){0,40}") {
+        let output = format_nodes(&parse_markdown(&source));
+        prop_assert_eq!(output.matches('%').count(), source.matches('%').count(), "{}", output);
     }
 }

@@ -1,8 +1,10 @@
 //! Converts the events of `pulldown-cmark` to a tree of elements.
 //!
 //! CommonMark drops characters that a reader of an answer needs: the operators of `2*3*4`, the backslashes of `\\host`,
-//! list numbers, surplus table cells and link definitions. The conversion restores them from the source.
+//! list numbers, surplus table cells and link definitions. The conversion restores them from the source, and shows as
+//! text whatever only resembles markup.
 
+use super::literal::{get_list_marker, is_literal_block, is_literal_span};
 use pulldown_cmark::{CodeBlockKind, Event, LinkType, Options, Parser, Tag, TagEnd};
 use serde::Serialize;
 use std::ops::Range;
@@ -10,10 +12,8 @@ use std::ops::Range;
 /// Deeper nesting is shown as text.
 const MAX_DEPTH: usize = 32;
 const LINK_SCHEMES: [&str; 3] = ["http://", "https://", "mailto:"];
-/// A backslash before any other character belongs to a path, a pattern or a formula.
-const ESCAPABLE_CHARACTERS: [char; 7] = ['*', '_', '`', '|', '#', '~', '$'];
-/// Scripts from Thai on may have no spaces between words, so bold text starts directly after a letter there.
-const FIRST_UNSPACED_CHARACTER: char = '\u{e00}';
+/// Source that no event covers is syntax if it has only these characters and white space.
+const SYNTAX_CHARACTERS: &str = ">-+*_#|:=~`![<\\";
 
 #[derive(Debug, Serialize)]
 #[serde(untagged)]
@@ -42,6 +42,8 @@ enum Conversion {
     },
     /// The source of the whole element is text.
     Literal,
+    /// As `Literal`, in a paragraph of its own.
+    LiteralBlock,
 }
 
 struct TreeBuilder<'a> {
@@ -50,12 +52,16 @@ struct TreeBuilder<'a> {
     offset: usize,
     /// The end of the latest text event.
     text_end_offset: usize,
+    /// A line starts with `+ `, so the `-` of a list item may be that of a diff.
+    has_plus_marker: bool,
     /// The root and the open elements, each with the length of its literal closing delimiter.
     stack: Vec<(Element, usize)>,
 }
 
 pub fn parse_markdown(source: &str) -> Vec<Node> {
-    let mut builder = TreeBuilder { source, offset: 0, text_end_offset: 0, stack: vec![(Element::default(), 0)] };
+    let has_plus_marker = source.lines().any(|line| line.trim_start().starts_with("+ "));
+    let stack = vec![(Element::default(), 0)];
+    let mut builder = TreeBuilder { source, offset: 0, text_end_offset: 0, has_plus_marker, stack };
     let mut events = Parser::new_ext(source, Options::ENABLE_TABLES | Options::ENABLE_STRIKETHROUGH).into_offset_iter();
     while let Some((event, range)) = events.next() {
         builder.restore_omitted_text(range.start);
@@ -66,15 +72,24 @@ pub fn parse_markdown(source: &str) -> Vec<Node> {
                     builder.stack.push((Element { tag: "span", ..Element::default() }, delimiter_length));
                     builder.append_source(range.start..range.start + delimiter_length);
                 }
-                Conversion::Literal => {
-                    builder.append_source(range.clone());
+                conversion @ (Conversion::Literal | Conversion::LiteralBlock) => {
+                    match conversion {
+                        Conversion::LiteralBlock => builder.append_literal_block(range.clone()),
+                        _ => builder.append_source(range.clone()),
+                    }
                     events.find(|(event, end_range)| *event == Event::End(tag.to_end()) && *end_range == range);
                 }
             },
             Event::End(tag) => builder.close_element(tag, range.end),
             Event::Text(text) => builder.append_parsed_text(&text, range),
             Event::Code(text) => builder.append_leaf("code", vec![Node::Text(text.into_string())], range.end),
-            Event::Rule => builder.append_leaf("hr", Vec::new(), range.end),
+            // Other rules may be a schedule, `* * * * *`, or a blank to fill in.
+            Event::Rule => match source[range.clone()].trim() {
+                rule if matches!(rule, "***" | "* * *") || rule.trim_matches('-').is_empty() => {
+                    builder.append_leaf("hr", Vec::new(), range.end);
+                }
+                _ => builder.append_literal_block(range),
+            },
             Event::SoftBreak => builder.append_text("\n", range.end),
             _ => builder.append_source(range),
         }
@@ -87,6 +102,7 @@ impl TreeBuilder<'_> {
     fn select_conversion(&self, tag: &Tag, range: &Range<usize>) -> Conversion {
         let (tag, attribute) = match tag {
             _ if self.stack.len() > MAX_DEPTH => return Conversion::Literal,
+            _ if is_literal_block(tag, &self.source[range.clone()]) => return Conversion::LiteralBlock,
             Tag::Emphasis => return self.select_span_conversion("em", 1, range),
             Tag::Strong => return self.select_span_conversion("strong", 2, range),
             Tag::Strikethrough => {
@@ -105,7 +121,7 @@ impl TreeBuilder<'_> {
             Tag::CodeBlock(CodeBlockKind::Fenced(language)) => ("pre", &**language),
             Tag::CodeBlock(CodeBlockKind::Indented) => ("pre", ""),
             Tag::List(first_number) => (if first_number.is_some() { "ol" } else { "ul" }, ""),
-            Tag::Item => ("li", get_list_marker(&self.source[range.clone()])),
+            Tag::Item => ("li", get_list_marker(&self.source[range.clone()], self.has_plus_marker)),
             Tag::Table(_) => ("table", ""),
             Tag::TableHead | Tag::TableRow => ("tr", ""),
             Tag::TableCell => (if self.stack[self.stack.len() - 2].0.children.is_empty() { "th" } else { "td" }, ""),
@@ -114,18 +130,8 @@ impl TreeBuilder<'_> {
         Conversion::Element { tag, attribute: attribute.to_owned() }
     }
 
-    /// Delimiters are text where they are operators (`2*3*4`, `a**2+b**2`), wildcards (`src/**/*`), ranges (`1~2`) or
-    /// part of a name (`__init__`).
     fn select_span_conversion(&self, tag: &'static str, delimiter_length: usize, range: &Range<usize>) -> Conversion {
-        let is_word_character = |character: char| {
-            character.is_alphanumeric() && (delimiter_length == 1 || character < FIRST_UNSPACED_CHARACTER)
-        };
-        let (before, after) = (&self.source[..range.start], &self.source[range.end..]);
-        let (delimiter, content) = self.source[range.clone()].split_at(delimiter_length);
-        let is_literal = matches!(delimiter, "__" | "~")
-            || before.ends_with(|character| is_word_character(character) || ")]}%/.!^°".contains(character))
-            || (delimiter_length == 1 && (after.starts_with(is_word_character) || content.starts_with(['.', '/'])));
-        match is_literal {
+        match is_literal_span(self.source, range, delimiter_length) {
             true => Conversion::LiteralDelimiters { delimiter_length },
             false => Conversion::Element { tag, attribute: String::new() },
         }
@@ -143,24 +149,35 @@ impl TreeBuilder<'_> {
     }
 
     fn close_element(&mut self, tag: TagEnd, end_offset: usize) {
-        if !matches!(tag, TagEnd::Link | TagEnd::Image) {
-            self.restore_omitted_text(end_offset);
+        let omitted_text = self.source.get(self.offset..end_offset).unwrap_or_default();
+        match tag {
+            TagEnd::Link | TagEnd::Image => {}
+            TagEnd::Heading(_) if omitted_text.contains('#') => self.append_text(omitted_text.trim_end(), end_offset),
+            TagEnd::TableRow if omitted_text.split('|').any(|cell| !cell.trim().is_empty()) => {
+                self.append_text(omitted_text, end_offset);
+            }
+            _ => self.restore_omitted_text(end_offset),
         }
         let delimiter_length = self.stack[self.stack.len() - 1].1;
         self.append_source(end_offset - delimiter_length..end_offset);
-        let (element, _) = self.stack.pop().expect("every end event has a start event");
+        let (mut element, _) = self.stack.pop().expect("every end event has a start event");
+        element.children.shrink_to_fit();
         self.get_children().push(Node::Element(Box::new(element)));
     }
 
-    /// Outputs the source up to `end_offset` that no event covered, unless it is only punctuation and so is syntax.
+    /// Outputs the source up to `end_offset` that no event covered, unless it is syntax.
     fn restore_omitted_text(&mut self, end_offset: usize) {
         let omitted_text = self.source.get(self.offset..end_offset).unwrap_or_default();
-        self.append_text(if omitted_text.contains(char::is_alphanumeric) { omitted_text } else { "" }, end_offset);
+        let is_syntax =
+            omitted_text.chars().all(|character| character.is_whitespace() || SYNTAX_CHARACTERS.contains(character));
+        self.append_text(if is_syntax { "" } else { omitted_text }, end_offset);
     }
 
     fn append_parsed_text(&mut self, text: &str, range: Range<usize>) {
         let is_escaped = self.source[self.text_end_offset.min(range.start)..range.start].ends_with('\\');
-        if is_escaped && !text.starts_with(ESCAPABLE_CHARACTERS) {
+        // A backslash may belong to a path, a pattern or a formula. Only a table needs one, for a `|` in a cell.
+        let is_in_table = || self.stack.iter().any(|(element, _)| element.tag == "table");
+        if is_escaped && !(text.starts_with('|') && is_in_table()) {
             self.append_text("\\", range.start);
         }
         // A character reference such as `&lt;` is markup, so it is not decoded.
@@ -173,6 +190,10 @@ impl TreeBuilder<'_> {
 
     fn append_source(&mut self, range: Range<usize>) {
         self.append_text(&self.source[range.clone()], range.end);
+    }
+
+    fn append_literal_block(&mut self, range: Range<usize>) {
+        self.append_leaf("p", vec![Node::Text(self.source[range.clone()].trim_end().to_owned())], range.end);
     }
 
     fn append_text(&mut self, text: &str, end_offset: usize) {
@@ -192,10 +213,4 @@ impl TreeBuilder<'_> {
     fn get_children(&mut self) -> &mut Vec<Node> {
         &mut self.stack.last_mut().expect("the root is never closed").0.children
     }
-}
-
-/// The number or the plus sign that `item` starts with. Empty for a bullet.
-fn get_list_marker(item: &str) -> &str {
-    let marker = item.trim_start_matches(|character: char| character.is_whitespace() || character == '>');
-    marker.split_whitespace().next().filter(|marker| !matches!(*marker, "-" | "*")).unwrap_or_default()
 }

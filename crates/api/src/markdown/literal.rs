@@ -1,0 +1,88 @@
+//! Recognizes text that CommonMark takes for markup. In doubt the delimiters are shown, which hides nothing.
+
+use pulldown_cmark::Tag;
+use std::ops::Range;
+
+/// Scripts from Thai on may have no spaces between words, so bold text starts directly after a letter there.
+const FIRST_UNSPACED_CHARACTER: char = '\u{e00}';
+/// The only ASCII punctuation with which the content of a single delimiter may start, and end.
+const OPENING_PUNCTUATION: &str = "\"'([`*_~$";
+const CLOSING_PUNCTUATION: &str = "\"')]`*_~.,:;!?%";
+const BRACKET_PAIRS: [(char, char); 3] = [('(', ')'), ('[', ']'), ('{', '}')];
+
+/// Delimiters are text where they are operators (`2*3*4`, `a**2+b**2`, `COUNT(*)`), wildcards (`src/**/*`), ranges
+/// (`1~2`), part of a name (`__init__`) or quoted (`"*"`).
+pub fn is_literal_span(source: &str, range: &Range<usize>, delimiter_length: usize) -> bool {
+    let is_word_character = |character: char| {
+        character.is_alphanumeric() && (delimiter_length == 1 || character < FIRST_UNSPACED_CHARACTER)
+    };
+    let (before, after) = (&source[..range.start], &source[range.end..]);
+    let delimiter = &source[range.start..range.start + delimiter_length];
+    let content = &source[range.start + delimiter_length..range.end - delimiter_length];
+    let is_quoted = [("\"", "\""), ("'", "'"), ("“", "”"), ("‘", "’"), ("«", "»"), ("「", "」"), ("（", "）")]
+        .iter()
+        .any(|(opening, closing)| {
+            (before.ends_with(opening) && content.starts_with(closing))
+                || (content.ends_with(opening) && after.starts_with(closing))
+        });
+    let is_other_punctuation =
+        |allowed: &'static str| move |character: char| character.is_ascii_punctuation() && !allowed.contains(character);
+    // One delimiter is inside brackets, and the other is not. The `1)` of a bold title has no opening bracket.
+    let crosses_brackets = BRACKET_PAIRS
+        .iter()
+        .any(|&(opening, closing)| content.rfind(opening) > content.rfind(closing) || content.starts_with(closing));
+    matches!(delimiter, "__" | "~")
+        || is_quoted
+        || crosses_brackets
+        || before.ends_with(|character| is_word_character(character) || ")]}%/\\.!^°".contains(character))
+        || (content.starts_with('/') && content.ends_with('/'))
+        || (delimiter_length == 1
+            && (after.starts_with(is_word_character)
+                || content.starts_with(is_other_punctuation(OPENING_PUNCTUATION))
+                || content.ends_with(is_other_punctuation(CLOSING_PUNCTUATION))))
+}
+
+/// `text` is the source of the block that `tag` starts.
+pub fn is_literal_block(tag: &Tag, text: &str) -> bool {
+    match tag {
+        Tag::BlockQuote(_) => text.lines().any(has_comparison_prefix),
+        Tag::List(_) => !text.trim_end().contains('\n') && is_literal_item(text),
+        Tag::Item => is_literal_item(text),
+        Tag::Heading { .. } => match text.trim_end().rsplit_once('\n') {
+            Some((_, underline)) => underline.trim_start_matches([' ', '\t', '>']).len() < "---".len(),
+            None => text.starts_with("# of "),
+        },
+        _ => false,
+    }
+}
+
+/// Whether a leading `>` is an operator or a prompt, as in `>= 18`, `> 18` and `>>> print(1)`.
+fn has_comparison_prefix(line: &str) -> bool {
+    let mut words = line.split_whitespace().peekable();
+    let is_quoted = words.peek() == Some(&">");
+    words.find(|word| *word != ">").is_some_and(|word| {
+        word.starts_with('>')
+            || (is_quoted
+                && word.trim_start_matches(['-', '$', '€', '£']).starts_with(|first: char| first.is_ascii_digit()))
+    })
+}
+
+/// An item without content, such as the answer `42.`, or a schedule such as `* 5 * * 1`.
+fn is_literal_item(item: &str) -> bool {
+    let item = strip_container_prefix(item);
+    let mut words = item.lines().next().unwrap_or_default().split_whitespace();
+    item.split_whitespace().nth(1).is_none() || (words.next() == Some("*") && words.any(|word| word == "*"))
+}
+
+/// The number or the sign that `item` starts with. Empty for a bullet, which before a lone number may be an operator.
+pub fn get_list_marker(item: &str, keeps_minus: bool) -> &str {
+    let line = strip_container_prefix(item).lines().next().unwrap_or_default();
+    let marker = line.split_whitespace().next().unwrap_or_default();
+    let is_operator = line.contains(char::is_numeric) && !line.contains(char::is_alphabetic);
+    let is_bullet = !is_operator && (marker == "*" || (marker == "-" && !keeps_minus));
+    if is_bullet { "" } else { marker }
+}
+
+fn strip_container_prefix(item: &str) -> &str {
+    item.trim_start_matches(|character: char| character.is_whitespace() || character == '>')
+}
