@@ -53,7 +53,8 @@ pub async fn list_requests(
         queue_position: summary.queue_position,
         elapsed_seconds: summary.elapsed_seconds,
         output_tokens: summary.output_tokens,
-        tokens_per_second: summary.tokens_per_second,
+        // The rate of a request that waits is that of its earlier tokens.
+        tokens_per_second: summary.tokens_per_second.filter(|_| summary.state == RequestState::Generating),
         is_own: summary.queue_key == caller.get_queue_key(),
         user: is_administrator.then_some(summary.user),
         node: is_administrator.then(|| node.clone()),

@@ -112,6 +112,42 @@ testPage("requests through other nodes are listed, and end when cancelled or rev
   await page.getByText("0 running · 0 waiting").waitFor();
 });
 
+testPage("a link on a specific address is shown, and can be stopped", async (page) => {
+  await nodes[1].runCli("share", "--listen=127.0.0.1:0");
+  await page.goto(nodes[0].dashboardLink);
+  await page.getByText("Shared through the link of node-1.").waitFor();
+  await clickButton(page, "Stop sharing");
+  await page.getByText("Sharing is off.").waitFor();
+});
+
+testPage("requests without a key name their machine, and keep their rows while their reported ages swap", async (page) => {
+  let replyCount = 0;
+  const buildRequest = (node) => ({ id: node, node, user: "owner", state: "generating", elapsed_seconds: 1, tokens_per_second: 1 });
+  await page.route("**/cluster/requests", (route) => {
+    const requests = (++replyCount === 1 ? ["a", "b"] : ["b", "a"]).map((node) => ({ ...buildRequest(node), output_tokens: replyCount }));
+    return route.fulfill({ json: { running_count: 2, waiting_count: 0, tokens_per_second: 2, is_complete: true, requests } });
+  });
+  await page.goto(nodes[0].dashboardLink);
+  await page.locator("#requests tr:first-child td:nth-child(4)", { hasText: /[2-9]/ }).waitFor();
+  assert.deepEqual(await page.locator("#requests td:first-child").allTextContents(), ["owner of a", "owner of b"]);
+});
+
+testPage("a pause names waiting answers, a possible outage during a change of plan, and the reply's warning", async (page) => {
+  const node = await findLastStageNode();
+  const status = { ...(await node.fetchState()), indispensable_nodes: [] };
+  status.members.find(({ name }) => name === node.name).budget_bytes = 1;
+  const requests = [{ id: "1", user: "Cy", state: "waiting", elapsed_seconds: 1, output_tokens: 5, tokens_per_second: null }];
+  const list = { running_count: 0, waiting_count: 1, tokens_per_second: 0, is_complete: true, requests };
+  await page.route("**/cluster/status", (route) => route.fulfill({ json: status }));
+  await page.route("**/cluster/requests", (route) => route.fulfill({ json: list }));
+  await page.route("**/admin/command", (route) => route.fulfill({ json: { message: "Paused.\nWarning: a restart undoes this." } }));
+  await page.goto(node.dashboardLink);
+  await clickButton(page, "Pause");
+  assert.match(await page.locator("dialog").innerText(), /1 answer, for Cy.*nobody gets an answer/s);
+  await clickButton(page, "Pause now");
+  await page.locator("#command-result").getByText("Warning: a restart undoes this.").waitFor();
+});
+
 testPage("a pause names whom it interrupts, and is shown as a pause", async (page) => {
   const node = await findLastStageNode();
   await page.goto(node.dashboardLink);

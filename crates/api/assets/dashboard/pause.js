@@ -3,6 +3,7 @@
 import { fetchJson } from "../api.js";
 import { createButton, createElement, openDialog } from "../dom.js";
 import { formatCount } from "../format.js";
+import { describeState } from "./status.js";
 
 /** @import {RequestList, Status} from "./status.js" */
 
@@ -13,7 +14,7 @@ export async function confirmPause() {
   const { name } = status.local;
   if (!status.members.some((member) => member.name === name && member.assigned_bytes)) return { handover: false };
 
-  const requests = requestList.requests.filter(({ state }) => state !== "waiting");
+  const { requests } = requestList;
   const isInEveryChain = status.chains.every((chain) => chain.stages.some((stage) => stage.node === name));
   const verb = isInEveryChain ? "interrupts" : "may interrupt";
   const users = new Intl.ListFormat("en").format(new Set(requests.map(({ user }) => user ?? "someone")));
@@ -23,6 +24,7 @@ export async function confirmPause() {
   const advice = canHandOver
     ? "A handover moves its part of the model to other machines first, which can take minutes. Then it pauses."
     : "The other machines cannot hold the model without this one, so nobody gets an answer until it resumes.";
+  const uncertainty = "Whether the other machines can hold the model is not known right now. If not, nobody gets an answer until this one resumes.";
 
   return new Promise((resolve) => {
     /** @type {(className: string, label: string, choice: ?{handover: boolean}) => HTMLElement} */
@@ -34,6 +36,7 @@ export async function confirmPause() {
     const dialog = openDialog(
       createElement("h2", "", `Pause ${name}?`),
       createElement("p", requests.length ? "notice" : "", interruption),
+      canHandOver && !isPlanStable(status) && createElement("p", "notice", uncertainty),
       createElement("p", "", advice),
       createElement("footer", "", [
         createChoice("quiet", "Cancel", null),
@@ -43,4 +46,15 @@ export async function confirmPause() {
     );
     dialog.addEventListener("close", () => resolve(null));
   });
+}
+
+/**
+ * @param {Status} status
+ * @returns {boolean} Otherwise `indispensable_nodes` is empty because the leader has not assessed them.
+ */
+function isPlanStable({ state, chains, pending_chains, members }) {
+  const hasDepartingStage = members.some(
+    (member) => member.assigned_bytes && (member.assigned_bytes > member.budget_bytes || describeState(member) !== "available"),
+  );
+  return state === "serving" && !pending_chains.length && chains.every((chain) => chain.state === "serving") && !hasDepartingStage;
 }

@@ -31,9 +31,15 @@ export function setUpPeople() {
  */
 export function showPeople(keys, sharing) {
   const url = getSharedUrl(sharing);
-  getElement("sharing-state").textContent = url ? `Shared at ${url} by ${formatCount(sharing.urls.length, "machine")}.` : "Sharing is off.";
-  getElement("start-sharing").hidden = Boolean(url);
-  getElement("stop-sharing").hidden = !url;
+  // A link on a specific address has no gateways, and so no URL in `sharing`.
+  const linkNames = keys.filter((key) => key.kind === "link").map(({ name }) => name);
+  let state = "Sharing is off.";
+  if (linkNames.length) state = `Shared through the ${new Intl.ListFormat("en").format(linkNames)}.`;
+  if (url) state = `Shared at ${url} by ${formatCount(sharing.urls.length, "machine")}.`;
+  const isShared = Boolean(url) || linkNames.length > 0;
+  getElement("sharing-state").textContent = state;
+  getElement("start-sharing").hidden = isShared;
+  getElement("stop-sharing").hidden = !isShared;
   const personalKeys = keys.filter((key) => key.kind === "personal");
   updateChildren("keys", personalKeys.sort((a, b) => a.name.localeCompare(b.name)).map(createRow));
 }

@@ -9,6 +9,11 @@ import { createBadge } from "./status.js";
 
 const MAX_ROW_COUNT = 100;
 const STATE_LABELS = { waiting: "waiting", prefilling: "reading", generating: "writing" };
+/** The user of every request that has no personal key or link. */
+const OWNER_NAME = "owner";
+
+/** @type {Map<string, Request>} By id, in order of appearance. The ages that other nodes report lag, so their order varies. */
+const shownRequests = new Map();
 
 /**
  * @param {RequestList} list
@@ -25,7 +30,12 @@ export function showRequests(list, isAdministrator) {
   ];
   getElement("request-totals").textContent = totals.filter(Boolean).join(" · ");
   getElement("request-table").hidden = list.requests.length === 0;
-  const requests = list.requests.toSorted((a, b) => Number(a.state === "waiting") - Number(b.state === "waiting"));
+  const ids = new Set(list.requests.map(({ id }) => id));
+  for (const id of shownRequests.keys()) {
+    if (!ids.has(id)) shownRequests.delete(id);
+  }
+  for (const request of list.requests) shownRequests.set(request.id, request);
+  const requests = [...shownRequests.values()].sort((a, b) => Number(a.state === "waiting") - Number(b.state === "waiting"));
   updateChildren("requests", requests.slice(0, MAX_ROW_COUNT).map((request) => createRow(request, isAdministrator)));
 }
 
@@ -35,9 +45,12 @@ export function showRequests(list, isAdministrator) {
  * @returns {HTMLElement}
  */
 function createRow(request, isAdministrator) {
-  const user = request.user ?? (request.is_own ? "You" : "Someone else");
+  const user = request.user === OWNER_NAME ? `${OWNER_NAME} of ${request.node}` : (request.user ?? (request.is_own ? "You" : "Someone else"));
   const cancelButton = createButton("quiet", "Cancel", () => {
-    if (confirm(`Cancel the request of ${user}?`)) showResult("request-result", sendCommand({ command: "cancel_request", id: request.id }));
+    // An unchanged button outlasts a refresh.
+    const { id, node, elapsed_seconds, output_tokens } = shownRequests.get(request.id) ?? request;
+    const details = `It came through ${node} ${formatRoundedDuration(elapsed_seconds)} ago, and has ${formatCount(output_tokens, "token")}.`;
+    if (confirm(`Cancel the request of ${user}? ${details}`)) showResult("request-result", sendCommand({ command: "cancel_request", id }));
   });
   const cells = [
     user,

@@ -44,6 +44,7 @@ import { formatQuantity } from "../format.js";
  * @property {string} id
  * @property {"waiting" | "prefilling" | "generating"} state
  * @property {?string} user
+ * @property {?string} node
  * @property {boolean} is_own
  * @property {number} elapsed_seconds
  * @property {number} output_tokens

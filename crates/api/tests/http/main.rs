@@ -5,6 +5,7 @@ mod chat_format;
 mod connections;
 mod parameters;
 mod protocols;
+mod request_list;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;
