@@ -7,6 +7,8 @@ import { KEY_ERRORS, getKey, getRevocation, reportKeyError } from "./key.js";
 /** @typedef {{message: string, code: string, retryable: boolean, prompt_tokens?: number, context_tokens?: number}} ErrorBody */
 
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
+/** `fetch` reports no upload progress, so a timeout allows for the upload at this rate, 40 kbit/s. */
+const MIN_UPLOAD_BYTES_PER_MILLISECOND = 5;
 
 export class ApiError extends Error {
   /** @param {ErrorBody} body */
@@ -17,13 +19,21 @@ export class ApiError extends Error {
 }
 
 /**
+ * @param {object} [body]
+ * @returns {number} How long the upload of `body` may take.
+ */
+export function getUploadMilliseconds(body) {
+  return Math.ceil(new TextEncoder().encode(JSON.stringify(body)).length / MIN_UPLOAD_BYTES_PER_MILLISECOND);
+}
+
+/**
  * After a network error, the next request goes to a machine that replies.
  * @param {string} path
  * @param {object} [body] Makes the request a POST.
  * @param {?AbortSignal} signal Replaces the default timeout.
  * @returns {Promise<Response>} A successful response.
  */
-export async function sendRequest(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS)) {
+export async function sendRequest(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS + getUploadMilliseconds(body))) {
   const headers = { "Content-Type": "application/json", Authorization: `Bearer ${getKey()}` };
   const request = fetch(getServerUrl() + path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
   const response = await request.catch((networkError) => {
@@ -32,9 +42,22 @@ export async function sendRequest(path, body, signal = AbortSignal.timeout(REQUE
     throw revocation ? new ApiError(revocation) : networkError;
   });
   if (response.ok) return response;
-  const { error } = await response.json();
+  const error = await readError(response);
   reportKeyError(error);
   throw new ApiError(error);
+}
+
+/**
+ * @param {Response} response An unsuccessful one, from a node or from a reverse proxy, whose body has another format.
+ * @returns {Promise<ErrorBody>} Rejects like a network error if a proxy's status is temporary.
+ */
+async function readError(response) {
+  const error = (await response.json().catch(() => null))?.error;
+  if (error?.message) return error;
+  const { status } = response;
+  const message = `the request was refused with HTTP status ${status}`;
+  if (status >= 500 || status === 408 || status === 429) throw new Error(message);
+  return { message, code: status === 413 ? "body_too_large" : "proxy_refusal", retryable: false };
 }
 
 /**

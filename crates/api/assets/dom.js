@@ -90,6 +90,15 @@ export function openDialog(...children) {
 }
 
 /**
+ * @param {...Child} children
+ * @returns {HTMLDialogElement} A dialog that leaves the focus where it is, and removes itself when it closes.
+ */
+export function openModelessDialog(...children) {
+  const dialog = document.body.appendChild(createElement("dialog", "modeless", children));
+  return Object.assign(dialog, { open: true, role: "alertdialog", onclose: () => dialog.remove() });
+}
+
+/**
  * @param {string} className
  * @param {string} label
  * @param {(button: HTMLElement) => string} getText

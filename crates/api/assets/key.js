@@ -1,6 +1,6 @@
 // The API key, which a link or the user supplies.
 
-import { createButton, createElement, openDialog } from "./dom.js";
+import { createButton, createElement, openDialog, openModelessDialog } from "./dom.js";
 
 /** @import {ErrorBody} from "./api.js" */
 
@@ -11,13 +11,26 @@ export const KEY_ERRORS = new Map([
   ["sharing_ended", "Sharing has ended, so your link no longer works. Ask whoever gave it to you for a new one."],
 ]);
 
+/** In `sessionStorage`: a key from a link or the dialog, until a node has accepted or refused it. */
+const CANDIDATE_ITEM = "candidateKey";
+
 let isDialogDismissed = false;
+/** @type {?string} This page uses it even after a refusal, and the next page load uses the stored key again. */
+let candidateKey = null;
 /** @type {?ErrorBody} */
 let revocation = null;
 
-/** @returns {?string} */
+/** @returns {?string} No key has a character outside ASCII, and `fetch` throws if a header has one beyond Latin-1. */
 export function getKey() {
-  return localStorage.getItem("key");
+  return (candidateKey ?? localStorage.getItem("key"))?.replace(/[^ -~]/g, "?") ?? null;
+}
+
+/**
+ * Lets the next refusal of the key open the dialog again.
+ * @returns {void}
+ */
+export function resetKeyDialog() {
+  isDialogDismissed = false;
 }
 
 /** @returns {?ErrorBody} The error that ended the key for good. It explains why a shared address then closes. */
@@ -33,7 +46,7 @@ export function reportKeyError(error) {
   const reason = KEY_ERRORS.get(error.code);
   if (!reason) return;
   if (error.code !== "invalid_api_key") revocation = error;
-  askForKey(reason);
+  askForKey(candidateKey ? `${reason} Reload the page to use the key that it had before.` : reason);
 }
 
 /**
@@ -50,11 +63,43 @@ function askForKey(reason) {
   form.onsubmit = (event) => {
     event.preventDefault();
     // People also paste the whole link.
-    localStorage.setItem("key", field.value.replace(/^.*#key=/, "").trim());
+    offerKey(field.value.replace(/^.*#key=/, "").trim());
     location.reload();
   };
-  const dialog = openDialog(form);
+  // A modal dialog would take the focus, and with it the rest of a message that is being typed.
+  const { activeElement } = document;
+  const isTyping = activeElement instanceof HTMLTextAreaElement && (activeElement.value !== "" || navigator.userActivation.hasBeenActive);
+  const dialog = isTyping ? openModelessDialog(form) : openDialog(form);
   dialog.addEventListener("close", () => (isDialogDismissed = true));
+}
+
+/**
+ * A key replaces a stored one only once a node has accepted it.
+ * @param {string} key
+ * @returns {void}
+ */
+function offerKey(key) {
+  const storedKey = localStorage.getItem("key");
+  if (storedKey === null) localStorage.setItem("key", key);
+  if (storedKey === null || storedKey === key) sessionStorage.removeItem(CANDIDATE_ITEM);
+  else sessionStorage.setItem(CANDIDATE_ITEM, key);
+}
+
+/**
+ * @param {string} key The candidate.
+ * @returns {Promise<void>} After a network error or a temporary status, the next page load checks the candidate again.
+ */
+async function checkCandidateKey(key) {
+  const headers = { Authorization: `Bearer ${getKey()}` };
+  const [response, keylessResponse] = await Promise.all([fetch("/cluster/sharing", { headers }), fetch("/cluster/sharing")]);
+  if (response.status >= 500) return;
+  // Loopback accepts any key for chat, so there a valid key is one that has a name or may administer.
+  const isValid = response.ok && (!keylessResponse.ok || (await response.json()).key_name || (await fetch("/admin/access", { headers })).ok);
+  if (isValid) {
+    localStorage.setItem("key", key);
+    candidateKey = null;
+  }
+  sessionStorage.removeItem(CANDIDATE_ITEM);
 }
 
 /**
@@ -64,11 +109,13 @@ function askForKey(reason) {
 function storeLinkKey() {
   const key = new URLSearchParams(location.hash.slice(1)).get("key");
   if (key) {
-    localStorage.setItem("key", key);
+    offerKey(key);
     history.replaceState(null, "", location.pathname);
   }
   return Boolean(key);
 }
 
 storeLinkKey();
+candidateKey = sessionStorage.getItem(CANDIDATE_ITEM);
+if (candidateKey) checkCandidateKey(candidateKey).catch(() => {});
 addEventListener("hashchange", () => storeLinkKey() && location.reload());

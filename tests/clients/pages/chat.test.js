@@ -135,3 +135,104 @@ testPage("an answer that the context cut off stays marked", async (page) => {
   await completeTurn(page, "[[3]]", "refused");
   await page.getByText("This answer is incomplete").waitFor();
 });
+
+testPage("a long list number is inside the window on a phone", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, "[[299792458. That is in m/s.]]");
+  await readMessages(page);
+  const getMarkerStart = (item) => item.getBoundingClientRect().left - parseFloat(getComputedStyle(item, "::marker").width);
+  assert.ok((await page.locator(".answer li").evaluate(getMarkerStart)) >= 0);
+}, DEVICES[1][1]);
+
+testPage("after a failed parse an answer is plain text, and is then parsed again", async (page) => {
+  const answer = "```sh\nls -l\n```\nDo **not** delete it.";
+  let isFailing = true;
+  await page.route("**/chat/markdown", (route) => (isFailing && route.request().postData().includes("Do") ? route.abort() : route.continue()));
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, `[gap 60] [[${answer}]]`);
+  assert.deepEqual(await readMessages(page, ".assistant"), [answer]);
+  isFailing = false;
+  await page.locator(".assistant strong").waitFor();
+});
+
+testPage("an answer beyond the limits of the Markdown route is shown as plain text", async (page) => {
+  const answer = `${"|a".repeat(300)}|\n${"|-".repeat(300)}|\n${"a\n".repeat(300)}`.trim();
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, `[[${answer}]]`);
+  assert.deepEqual(await readMessages(page, ".assistant"), [answer]);
+});
+
+testPage("a partial answer whose retry was refused is left out with its question", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  const requests = recordRequests(page);
+  await completeTurn(page, "[[One]]");
+  await completeTurn(page, "[fail] [[Partial]]", "failed");
+  const json = { error: { message: "too long", code: "context_length_exceeded", retryable: false } };
+  await page.route("**/chat/completions", (route) => route.fulfill({ status: 400, json }), { times: 1 });
+  await clickButton(page, "Retry");
+  await waitForState(page, "refused");
+  await completeTurn(page, "[[Three]]");
+  const sentTexts = requests.at(-1).messages.map(({ content }) => content);
+  assert.deepEqual(sentTexts, ["[[One]]", "One", "[[Three]]"]);
+  assert.deepEqual(await readMessages(page, "article:not(.omitted) .message"), [...sentTexts, "Three"]);
+});
+
+for (const [status, expectedState] of [[413, "refused"], [403, "failed"]]) {
+  testPage(`a reverse proxy's status ${status} ends the answer`, async (page) => {
+    await page.route(/chat\/completions|count_tokens/, (route) => route.fulfill({ status, body: "<html></html>" }));
+    await page.goto(SCRIPTED_CHAT_URL);
+    await completeTurn(page, "[[One]]", expectedState);
+  });
+}
+
+testPage("the timeouts of a long message allow for a slow upload", async (page) => {
+  await page.clock.install();
+  // The clock does not control native timeouts.
+  await page.addInitScript(() => {
+    AbortSignal.timeout = (milliseconds) => {
+      const controller = new AbortController();
+      setTimeout(() => controller.abort(), milliseconds);
+      return controller.signal;
+    };
+  });
+  await page.route(/chat\/completions|count_tokens/, async (route) => {
+    await page.clock.runFor(30_000);
+    await route.continue();
+  });
+  await page.goto(SCRIPTED_CHAT_URL);
+  const requests = recordRequests(page);
+  await completeTurn(page, "word ".repeat(50_000), "refused");
+  assert.equal(requests.length, 1);
+});
+
+testPage("a double click on Send does not stop the answer", async (page) => {
+  await page.clock.install();
+  await page.goto(SCRIPTED_CHAT_URL);
+  await getComposer(page).fill("[gap 500] [[ab]]");
+  await page.clock.pauseAt(Date.now() + 60_000);
+  await clickButton(page, "Send");
+  await clickButton(page, "Stop");
+  await page.locator(".answer:not([data-state=active])").waitFor();
+  assert.equal(await page.locator(".answer").getAttribute("data-state"), "complete");
+});
+
+testPage("Previous shows the version that a retry with other text has inserted", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, "[fail once] [[Try-{attempt}-and-more-text]]");
+  await clickButton(page, "Regenerate");
+  await page.locator(".answer[data-state=complete]").getByText("4 / 4").waitFor();
+  await clickButton(page, "Previous version");
+  await page.getByText(/[123] \/ 4/).waitFor();
+  assert.deepEqual(await readMessages(page, ".versions"), ["‹3 / 4›"]);
+});
+
+testPage("a file with a replacement character is attached, and Copy includes it", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  const files = { "valid.log": Buffer.from("a \ufffd"), "latin1.log": Buffer.from("café", "latin1") };
+  await page.locator("input[type=file]").setInputFiles(Object.entries(files).map(([name, buffer]) => ({ name, buffer, mimeType: "text/plain" })));
+  await page.getByText("latin1.log” is not plain text").waitFor();
+  await completeTurn(page, "[[Read]]");
+  await page.locator(".question").getByRole("button", { name: "Copy" }).click();
+  await getComposer(page).press("Control+V");
+  assert.equal(await getComposer(page).inputValue(), '<file name="valid.log">\na \ufffd\n</file>\n\n[[Read]]');
+});

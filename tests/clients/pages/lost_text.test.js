@@ -92,7 +92,9 @@ testPage("a new message keeps earlier ones that were refused, stopped or cut off
   ]);
   const partialAnswer = (await readMessages(page, ".assistant"))[2];
   const sentTexts = requests.at(-1).messages.map((message) => message.content);
-  assert.deepEqual(sentTexts, [`${questions[1]}\n\n${questions[2]}`, partialAnswer, questions[3]]);
+  assert.deepEqual(sentTexts, [questions[2], partialAnswer, questions[3]]);
+  assert.deepEqual(await readMessages(page, "article:not(.omitted) .message"), [...sentTexts, "Done"]);
+  assert.equal(await page.getByText("Later messages are sent without this turn.").count(), 2);
 });
 
 testPage("answers continue while other conversations are open, beyond the browser's six connections", async (page) => {

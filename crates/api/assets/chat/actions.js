@@ -1,5 +1,6 @@
 // What a user can do to a conversation. Each action is one transaction.
 
+import { resetKeyDialog } from "../key.js";
 import { addAnswer, addQuestion, createConversation, findActiveAnswer, generateId, listAnswers } from "./conversation.js";
 import { isThinkingEnabled } from "./model.js";
 import { openConversation } from "./navigation.js";
@@ -54,6 +55,7 @@ export function regenerateAnswer(conversationId, answer, firstSentIndex = answer
  * @returns {Promise<boolean>}
  */
 export function retryAnswer(conversationId, answer, firstSentIndex = answer.firstSentIndex) {
+  resetKeyDialog();
   return updateIdleConversation(conversationId, (conversation) => {
     const storedAnswer = listAnswers(conversation).find(({ id }) => id === answer.id);
     if (storedAnswer) activateAnswer(Object.assign(storedAnswer, { firstSentIndex }));

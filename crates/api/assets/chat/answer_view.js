@@ -2,6 +2,7 @@
 
 import { createButton, createCopyButton, createElement, updateChildren } from "../dom.js";
 import { regenerateAnswer, retryAnswer, startConversation } from "./actions.js";
+import { isTurnOmitted } from "./conversation.js";
 import { MarkdownView } from "./markdown.js";
 import { createVersionSwitch } from "./versions.js";
 
@@ -46,7 +47,8 @@ export class AnswerView {
     updateChildren(this.#summary, [state === "active" && !content ? "Thinking…" : "Reasoning"]);
     updateChildren(this.#reasoning, [reasoning]);
     this.#markdown.showText(content);
-    updateChildren(this.#notice, [state === "active" ? createProgress(answer) : state !== "complete" && this.#createNotice(context)]);
+    const hasNotice = state !== "complete" || !content;
+    updateChildren(this.#notice, [state === "active" ? createProgress(answer) : hasNotice && this.#createNotice(context)]);
     const canRegenerate = !context.isBusy && Boolean(content || reasoning || state === "complete");
     updateChildren(this.#actions, [
       createVersionSwitch(answer.id, context),
@@ -63,7 +65,8 @@ export class AnswerView {
     const { state, content, reasoning, notice } = this.#answer;
     let title = content || reasoning ? "This answer is incomplete." : "This message has no answer.";
     if (state === "refused") title = "Too long: the model has not seen this message.";
-    const text = createElement("span", "", createElement("strong", "", title), " ", notice);
+    const omission = isTurnOmitted([this.#answer], 0) && " Later messages are sent without this turn.";
+    const text = createElement("span", "", createElement("strong", "", title), " ", notice, omission);
     return createElement("div", `notice ${state}`, text, isLast && !isBusy && this.#createRemedies(conversationId));
   }
 

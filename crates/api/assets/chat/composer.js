@@ -14,7 +14,11 @@ const thinkingLabel = createElement("label", "thinking", thinkingSwitch, "Thinki
 thinkingLabel.title = "The model reasons before it answers. That helps with hard questions, and takes longer.";
 thinkingSwitch.onchange = () => setThinkingEnabled(thinkingSwitch.checked);
 
+/** Stop replaces Send at the same coordinates, so it ignores a click this soon after one on Send. */
+const DOUBLE_CLICK_MILLISECONDS = 500;
+
 let shownId = "";
+let sendClickTime = -Infinity;
 
 /**
  * @param {Conversation} conversation
@@ -29,13 +33,14 @@ export function renderComposer(conversation) {
 }
 
 /**
- * If another tab deletes the conversation, the draft stays in the editor, and starts a new one.
  * @param {string} conversationId
  * @returns {void}
  */
 function replaceEditor(conversationId) {
   const sendButton = Object.assign(createElement("button", "primary", "Send"), { id: "send" });
-  const stopButton = Object.assign(createButton("", "Stop", () => stopAnswer(conversationId)), { id: "stop" });
+  sendButton.onclick = () => (sendClickTime = performance.now());
+  const handleStop = () => performance.now() - sendClickTime > DOUBLE_CLICK_MILLISECONDS && stopAnswer(conversationId);
+  const stopButton = Object.assign(createButton("", "Stop", handleStop), { id: "stop" });
   const editor = new Editor(conversationId, "Message", [thinkingLabel, sendButton, stopButton], (draft) =>
     getConversation(conversationId) ? sendQuestion(conversationId, draft) : startConversation(draft),
   );

@@ -25,6 +25,7 @@
  * @typedef {{seed: number, template_unix_seconds: number, enable_thinking?: boolean}} RequestOptions
  * @typedef {{firstSentIndex: number}} Remedies The question fits alone, and with the messages from this index on.
  * @typedef {Question | Answer} Message
+ * @typedef {{content: string, reasoning: string}} AnswerText
  *
  * @typedef {object} Conversation
  * @property {string} id Sorts by creation time.
@@ -106,7 +107,7 @@ export function listAnswers(conversation) {
 
 /**
  * @param {Conversation} conversation
- * @returns {Answer | undefined} There is at most one.
+ * @returns {Answer | undefined} There is at most one, except after a merge, whose active answers run in turn.
  */
 export function findActiveAnswer(conversation) {
   return listAnswers(conversation).find((answer) => answer.state === "active");
@@ -140,29 +141,40 @@ export function selectVersion(conversation, messageId) {
 }
 
 /**
- * A question that was refused for its length is left out, or it would block every later one. One that has no answer
- * joins the next, since many chat templates need alternating roles.
+ * @param {AnswerText} text
+ * @param {AnswerText} prefix
+ * @returns {boolean} True also if they are equal.
+ */
+export function extendsText(text, prefix) {
+  return text.reasoning.startsWith(prefix.reasoning) && text.content.startsWith(prefix.content);
+}
+
+/**
+ * A turn is sent whole or not at all. A question that was refused for its length would block every later one, and one
+ * without answer text would break the alternation of roles that many chat templates need.
+ * @param {Message[]} path
+ * @param {number} index Of a question or an answer.
+ * @returns {boolean} Whether a request for a later question leaves the message out.
+ */
+export function isTurnOmitted(path, index) {
+  const answer = path[path[index].role === "user" ? index + 1 : index];
+  return answer?.role === "assistant" && (answer.state === "refused" || !answer.content);
+}
+
+/**
  * @param {Message[]} path Ends with a question.
  * @returns {{role: string, content: string}[]}
  */
 export function buildRequestMessages(path) {
-  /** @type {{role: string, content: string}[]} */
-  const messages = [];
-  path.forEach((message, index) => {
-    const [nextMessage, previousMessage] = [path[index + 1], messages.at(-1)];
-    const content = message.role === "user" ? formatQuestion(message) : message.content;
-    if (!content || (nextMessage?.role === "assistant" && nextMessage.state === "refused")) return;
-    if (previousMessage?.role === message.role) previousMessage.content += `\n\n${content}`;
-    else messages.push({ role: message.role, content });
-  });
-  return messages;
+  const messages = path.filter((_, index) => !isTurnOmitted(path, index));
+  return messages.map((message) => ({ role: message.role, content: message.role === "user" ? formatQuestion(message) : message.content }));
 }
 
 /**
  * @param {Question} question
  * @returns {string}
  */
-function formatQuestion({ content, attachments }) {
+export function formatQuestion({ content, attachments }) {
   const files = attachments.map(({ name, text }) => `<file name=${JSON.stringify(name)}>\n${text}\n</file>`);
   return [...files, content].filter(Boolean).join("\n\n");
 }

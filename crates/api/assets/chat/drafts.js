@@ -1,51 +1,174 @@
 // Unsent text, by the id of the conversation that it continues or of the question that it edits.
 //
-// `sessionStorage` keeps two tabs' drafts for one conversation apart, and `localStorage` outlasts a closed tab.
+// Each change writes a record with a new key, `draft:ID:VERSION`, and deletes only the record that the editor showed. So
+// an id has a record for each tab that has typed. An editor opens with its tab's own record, or else with the newest.
 
-/** @import {Draft} from "./conversation.js" */
+import { generateId } from "./conversation.js";
+import { KEY_PREFIX, deleteRecord, listRecordKeys, loadLargeRecords, readRecord, writeRecord } from "./draft_records.js";
+import { NEW_CHAT_ID } from "./navigation.js";
+import { listConversations } from "./storage.js";
 
-const KEY_PREFIX = "draft:";
+/**
+ * @import {Draft} from "./conversation.js"
+ *
+ * @typedef {object} OpenDraft
+ * @property {Draft} draft
+ * @property {string} key Of the record of `draft`.
+ * @property {?string} storedKey The latest of this draft's keys whose record was stored.
+ * @property {boolean} hasFailed The latest write that ended has failed.
+ */
 
-/** @type {Map<string, string>} Drafts that are only in this tab, because storage is full. */
-const unsavedDrafts = new Map();
+/** With an id, the `sessionStorage` key of the record key that this tab last wrote. */
+const OWN_KEY_PREFIX = "ownDraftKey:";
+
+/** @type {Map<string, OpenDraft>} By id. */
+const openDrafts = new Map();
+const channel = new BroadcastChannel("deleted-drafts");
+
+/** @returns {Promise<void>} */
+export async function loadDrafts() {
+  await loadLargeRecords();
+  // An earlier release kept a tab's draft under `draft:ID` in `sessionStorage`, and the latest of all tabs in `localStorage`.
+  for (const key of Object.keys(sessionStorage).filter((key) => key.startsWith(KEY_PREFIX))) {
+    const [id, json] = [key.slice(KEY_PREFIX.length), sessionStorage[key]];
+    sessionStorage.removeItem(key);
+    if (localStorage.getItem(key) === json) sessionStorage.setItem(OWN_KEY_PREFIX + id, key);
+    else await saveDraft(id, JSON.parse(json));
+  }
+  // This tab still shows its own draft after another tab has discarded it, so it stores it again.
+  channel.onmessage = ({ data: { key: deletedKey, isTextKept } }) => {
+    deleteRecord(deletedKey);
+    if (isTextKept) return;
+    for (const [id, { key, draft }] of openDrafts) {
+      if (key === deletedKey && key === getOwnKey(id)) saveDraft(id, draft);
+    }
+  };
+}
 
 /**
  * @param {string} id
- * @returns {?Draft}
+ * @returns {?Draft} The draft that `saveDraft` and `deleteDraft` then replace.
  */
 export function loadDraft(id) {
-  const key = KEY_PREFIX + id;
-  return JSON.parse(unsavedDrafts.get(id) ?? sessionStorage.getItem(key) ?? localStorage.getItem(key) ?? "null");
+  const [openDraft, ownKey] = [openDrafts.get(id), getOwnKey(id)];
+  if (openDraft?.key === ownKey) return openDraft.draft;
+  const keys = listDraftKeys(id);
+  const key = keys.find((key) => key === ownKey) ?? keys.at(-1);
+  const draft = key ? readRecord(key) : null;
+  if (key && draft) openDrafts.set(id, { draft, key, storedKey: key, hasFailed: false });
+  else openDrafts.delete(id);
+  return draft;
 }
 
 /**
  * @param {string} id
  * @param {Draft} draft
+ * @returns {Promise<void>}
+ */
+export async function saveDraft(id, draft) {
+  const key = `${KEY_PREFIX}${id}:${generateId()}`;
+  const previous = openDrafts.get(id)?.draft;
+  const isTextKept = previous && draft.content.includes(previous.content) && draft.attachments.length >= previous.attachments.length;
+  const openDraft = Object.assign(openDrafts.get(id) ?? { storedKey: null, hasFailed: false }, { draft, key });
+  openDrafts.set(id, openDraft);
+  sessionStorage.setItem(OWN_KEY_PREFIX + id, key);
+  const isSuperseded = () => openDraft.key !== key;
+  const write = writeRecord(key, draft, isSuperseded);
+  dispatchEvent(new Event("draftchange"));
+  const isStored = await write;
+  if (isStored && isSuperseded() && openDraft.storedKey === openDraft.key) {
+    deleteSharedRecord(key);
+  } else if (isStored) {
+    if (openDraft.storedKey) deleteSharedRecord(openDraft.storedKey, isTextKept);
+    openDraft.storedKey = key;
+  }
+  if (!isSuperseded()) openDraft.hasFailed = !isStored;
+  dispatchEvent(new Event("draftchange"));
+}
+
+/**
+ * Other tabs' drafts for `id` are kept.
+ * @param {string} id
+ * @param {boolean} isSent
  * @returns {void}
  */
-export function saveDraft(id, draft) {
-  const json = JSON.stringify(draft);
-  try {
-    for (const storage of [sessionStorage, localStorage]) storage.setItem(KEY_PREFIX + id, json);
-    unsavedDrafts.delete(id);
-  } catch {
-    unsavedDrafts.set(id, json);
+export function deleteDraft(id, isSent = false) {
+  const openDraft = openDrafts.get(id);
+  if (!openDraft) return;
+  if (openDraft.storedKey) deleteSharedRecord(openDraft.storedKey, isSent);
+  // A write that is under way then deletes its record.
+  openDraft.key = openDraft.storedKey = "";
+  openDrafts.delete(id);
+  sessionStorage.removeItem(OWN_KEY_PREFIX + id);
+  dispatchEvent(new Event("draftchange"));
+}
+
+/**
+ * @param {string} id Of a conversation or a question that the user deletes.
+ * @returns {void}
+ */
+export function deleteAllDrafts(id) {
+  deleteDraft(id);
+  listDraftKeys(id).forEach((key) => deleteSharedRecord(key));
+}
+
+/**
+ * Makes this tab's draft for a deleted conversation its draft for a new chat.
+ * @param {string} conversationId
+ * @returns {void}
+ */
+export function moveDraftToNewChat(conversationId) {
+  const openDraft = openDrafts.get(conversationId);
+  if (!openDraft) return;
+  openDrafts.delete(conversationId);
+  openDrafts.set(NEW_CHAT_ID, openDraft);
+  saveDraft(NEW_CHAT_ID, openDraft.draft);
+}
+
+/** @returns {void} */
+export function retryFailedDrafts() {
+  for (const [id, { draft, hasFailed }] of openDrafts) {
+    if (hasFailed) saveDraft(id, draft);
   }
+}
+
+/** @returns {boolean} Whether a write has failed. */
+export function hasUnsavedDraft() {
+  return [...openDrafts.values()].some(({ hasFailed }) => hasFailed);
+}
+
+/** @returns {boolean} Whether a write has failed or is under way. */
+export function hasPendingDraft() {
+  return [...openDrafts.values()].some(({ key, storedKey }) => key !== storedKey);
 }
 
 /**
  * @param {string} id
- * @param {Draft} [ownDraft] If given, a different draft that another tab has stored is kept.
- * @returns {void}
+ * @returns {?string}
  */
-export function deleteDraft(id, ownDraft) {
-  const key = KEY_PREFIX + id;
-  unsavedDrafts.delete(id);
-  sessionStorage.removeItem(key);
-  if (!ownDraft || localStorage.getItem(key) === JSON.stringify(ownDraft)) localStorage.removeItem(key);
+function getOwnKey(id) {
+  return sessionStorage.getItem(OWN_KEY_PREFIX + id);
 }
 
-/** @returns {boolean} */
-export function hasUnsavedDraft() {
-  return unsavedDrafts.size > 0;
+/**
+ * @param {string} id A new chat also gets the records whose conversation no longer exists.
+ * @returns {string[]} Oldest first.
+ */
+function listDraftKeys(id) {
+  const existingIds = id === NEW_CHAT_ID && new Set(listConversations().flatMap((value) => [value, ...value.messages].map(({ id }) => id)));
+  const fieldLists = listRecordKeys().map((key) => key.split(":"));
+  return fieldLists
+    .filter(([, recordId]) => (existingIds ? !existingIds.has(recordId) : recordId === id))
+    .sort((a, b) => ((a[2] ?? "") < (b[2] ?? "") ? -1 : 1))
+    .map((fields) => fields.join(":"));
+}
+
+/**
+ * @param {string} key
+ * @param {boolean} isTextKept Its text was sent, or is part of a newer record.
+ * @returns {void}
+ */
+function deleteSharedRecord(key, isTextKept = false) {
+  deleteRecord(key);
+  channel.postMessage({ key, isTextKept });
 }

@@ -67,6 +67,7 @@ export class Editor {
     if (this.field.readOnly || this.isEmpty()) return;
     this.field.readOnly = true;
     if (await this.#handleSubmit(this.#draft)) {
+      deleteDraft(this.#draftId, true);
       this.field.value = this.#problem.textContent = "";
       this.#changeDraft({ content: "", attachments: [] });
     }
@@ -78,12 +79,10 @@ export class Editor {
    * @returns {void}
    */
   #changeDraft(change) {
-    const previousDraft = this.#draft;
-    this.#draft = { ...previousDraft, ...change };
-    if (this.isEmpty()) deleteDraft(this.#draftId, previousDraft);
+    this.#draft = { ...this.#draft, ...change };
+    if (this.isEmpty()) deleteDraft(this.#draftId);
     else saveDraft(this.#draftId, this.#draft);
     if (change.attachments) this.#renderAttachments();
-    dispatchEvent(new Event("draftchange"));
   }
 
   /** @returns {void} */

@@ -4,22 +4,18 @@
 
 import { ApiError, describeError, waitMilliseconds } from "../api.js";
 import { selectServer } from "../failover.js";
-import { buildRequestMessages, findActiveAnswer, generateId, listPath } from "./conversation.js";
+import { buildRequestMessages, extendsText, findActiveAnswer, generateId, listPath } from "./conversation.js";
 import { explainOverflow } from "./overflow.js";
 import { ProgressTracker } from "./progress.js";
 import { updateConversation } from "./storage.js";
 import { streamChat } from "./stream.js";
 
-/**
- * @import {Answer, Conversation} from "./conversation.js"
- * @typedef {{content: string, reasoning: string}} AnswerText
- */
+/** @import {Answer, AnswerText, Conversation} from "./conversation.js" */
 
 const FIRST_RETRY_DELAY_MILLISECONDS = 500;
 const MAX_RETRY_DELAY_MILLISECONDS = 8000;
 /** After this many attempts in a row that fail within the stored text, a further one would only waste the cluster's time. */
 const MAX_REPEATED_FAILURE_COUNT = 4;
-const TEXT_FIELDS = /** @type {const} */ (["reasoning", "content"]);
 
 export class Generation {
   #controller = new AbortController();
@@ -110,12 +106,12 @@ export class Generation {
     return this.#updateAnswer((answer, conversation) => {
       Object.assign(answer, fields);
       const [receivedLength, storedLength] = [text, answer].map(({ content, reasoning }) => content.length + reasoning.length);
-      if (!isFinal && TEXT_FIELDS.every((field) => answer[field].startsWith(text[field]))) {
+      if (!isFinal && extendsText(answer, text)) {
         const isReplaying = !answer.notice && receivedLength < storedLength;
         if (isReplaying) Object.assign(answer, { notice: "Resuming the answer…", progress: receivedLength / storedLength });
         return;
       }
-      if (!TEXT_FIELDS.every((field) => text[field].startsWith(answer[field]))) {
+      if (!extendsText(text, answer)) {
         const notice = "The model has changed, and its answer is the next version.";
         const earlierVersion = { ...answer, id: generateId(), state: /** @type {const} */ ("failed"), notice, progress: null };
         conversation.messages.splice(conversation.messages.indexOf(answer), 0, earlierVersion);

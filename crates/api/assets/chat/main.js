@@ -5,19 +5,32 @@ import { getElement, setUpThemeButton } from "../dom.js";
 import { formatCount } from "../format.js";
 import { renderComposer } from "./composer.js";
 import { createConversation, listPath } from "./conversation.js";
-import { hasUnsavedDraft, loadDraft } from "./drafts.js";
+import { hasPendingDraft, hasUnsavedDraft, loadDraft, loadDrafts, moveDraftToNewChat, retryFailedDrafts } from "./drafts.js";
 import { fetchModel, getModel } from "./model.js";
 import { NEW_CHAT_ID, getOpenId, openConversation } from "./navigation.js";
 import { renderSidebar } from "./sidebar.js";
-import { getConversation, hasUnsavedConversation, listConversations, loadConversations, watchConversations } from "./storage.js";
+import {
+  getConversation,
+  hasUnsavedConversation,
+  listConversations,
+  loadConversations,
+  retryFailedConversations,
+  watchConversations,
+} from "./storage.js";
 import { superviseAnswers } from "./supervisor.js";
 import { renderTranscript, setUpScrolling } from "./transcript.js";
 
 const MODEL_REFRESH_INTERVAL_MILLISECONDS = 10_000;
+const WRITE_RETRY_INTERVAL_MILLISECONDS = 10_000;
 
 /** @returns {void} */
 function renderPage() {
   const id = getOpenId() ?? NEW_CHAT_ID;
+  if (id !== NEW_CHAT_ID && !getConversation(id)) {
+    // Another tab has deleted the conversation.
+    moveDraftToNewChat(id);
+    return openConversation(NEW_CHAT_ID);
+  }
   const conversation = getConversation(id) ?? createConversation(id);
   renderSidebar();
   renderTranscript(conversation);
@@ -38,7 +51,13 @@ function renderPage() {
 function renderStorageWarning() {
   const hasUnsavedText = hasUnsavedConversation() || hasUnsavedDraft();
   getElement("storage-warning").hidden = !hasUnsavedText;
-  window.onbeforeunload = hasUnsavedText ? (event) => event.preventDefault() : null;
+  window.onbeforeunload = hasUnsavedText || hasPendingDraft() ? (event) => event.preventDefault() : null;
+}
+
+/** @returns {void} */
+function retryFailedWrites() {
+  retryFailedConversations();
+  retryFailedDrafts();
 }
 
 /** @returns {Promise<void>} */
@@ -53,10 +72,13 @@ async function refreshModel() {
 
 setUpThemeButton();
 setUpScrolling();
-await loadConversations();
+await Promise.all([loadConversations(), loadDrafts()]);
 watchConversations(renderPage);
 addEventListener("conversationopen", renderPage);
 addEventListener("draftchange", renderStorageWarning);
+addEventListener("conversationdelete", retryFailedWrites);
+// A browser frees the space of a deleted conversation with a delay.
+setInterval(retryFailedWrites, WRITE_RETRY_INTERVAL_MILLISECONDS);
 // A page from the back-forward cache has missed the other tabs' changes.
 addEventListener("pageshow", (event) => event.persisted && location.reload());
 getElement("new-chat").onclick = () => openConversation(NEW_CHAT_ID);

@@ -1,6 +1,6 @@
 // Shows an answer, which the server parses. Text that is not parsed yet, or cannot be, is shown as it stands.
 
-import { fetchJson, waitMilliseconds } from "../api.js";
+import { ApiError, fetchJson, waitMilliseconds } from "../api.js";
 import { createCopyButton, createElement, updateChildren } from "../dom.js";
 
 /** @typedef {string | {tag: keyof HTMLElementTagNameMap, attribute?: string, children: MarkdownNode[]}} MarkdownNode */
@@ -8,6 +8,7 @@ import { createCopyButton, createElement, updateChildren } from "../dom.js";
 /** The time between two requests for a growing text. It grows with the text, which bounds the traffic to 50 kB/s. */
 const MIN_INTERVAL_MILLISECONDS = 100;
 const INTERVAL_MILLISECONDS_PER_CHARACTER = 0.02;
+const RETRY_DELAY_MILLISECONDS = 3000;
 /** Text that is not parsed yet is appended to the last of these elements, where it most likely belongs. */
 const BLOCK_TAGS = /^(p|pre|blockquote|[ou]l|li|table|t[rhd]|h\d)$/;
 
@@ -16,6 +17,9 @@ export class MarkdownView {
   #text = "";
   /** @type {{text: string, nodes: MarkdownNode[]}} */
   #parsed = { text: "", nodes: [] };
+  /** @type {?string} Exceeds the server's limits, as does every text that starts with it. */
+  #refusedText = null;
+  #retryTimer = 0;
 
   /**
    * @param {string} text
@@ -24,20 +28,27 @@ export class MarkdownView {
   showText(text) {
     this.#text = text;
     this.#renderText();
-    if (this.element.ariaBusy !== "true") this.#parseText();
+    const isRefused = this.#refusedText !== null && text.startsWith(this.#refusedText);
+    if (this.element.ariaBusy !== "true" && !isRefused) this.#parseText();
   }
 
   /** @returns {Promise<void>} */
   async #parseText() {
     this.element.ariaBusy = "true";
+    clearTimeout(this.#retryTimer);
+    let text = this.#text;
     try {
-      for (let text = this.#text; text !== this.#parsed.text; text = this.#text) {
+      for (; text !== this.#parsed.text; text = this.#text) {
         this.#parsed = { text, nodes: await fetchJson("/chat/markdown", { text }) };
         this.#renderText();
         await waitMilliseconds(MIN_INTERVAL_MILLISECONDS + INTERVAL_MILLISECONDS_PER_CHARACTER * text.length);
       }
-    } catch {
-      // The text stays plain until the next call of `showText`.
+    } catch (error) {
+      // The tree of a prefix would keep all later text in its last block, so the whole text becomes plain.
+      this.#parsed = { text: "", nodes: [] };
+      this.#renderText();
+      if (error instanceof ApiError && error.body.code === "body_too_large") this.#refusedText = text;
+      this.#retryTimer = setTimeout(() => this.element.isConnected && this.showText(this.#text), RETRY_DELAY_MILLISECONDS);
     }
     this.element.ariaBusy = "false";
   }
@@ -76,6 +87,11 @@ function createNode(node) {
     return Object.assign(element, { href: attribute, title: attribute, target: "_blank", rel: "noopener noreferrer" });
   }
   if (tag === "li" && attribute) element.style.listStyleType = JSON.stringify(`${attribute} `);
+  if (tag === "ol") {
+    // A marker lies in the padding, and is clipped where that is too narrow.
+    const markerLength = children.reduce((length, item) => Math.max(length, (typeof item !== "string" && item.attribute?.length) || 0), 0);
+    element.style.paddingInlineStart = `max(40px, ${markerLength + 1}ch)`;
+  }
   if (tag !== "pre") return element;
   const copyButton = createCopyButton("quiet", "Copy code", (button) => button.closest("figure")?.lastChild?.textContent ?? "");
   const caption = createElement("figcaption", "", createElement("span", "", attribute), copyButton);

@@ -22,7 +22,8 @@ const SUGGESTED_QUESTION_FRACTION = 0.8;
 export async function explainOverflow(path, firstSentIndex) {
   const questionIndex = path.length - 1;
   const countFromIndex = (/** @type {number} */ index) => countTokens(path.slice(index));
-  const [promptCount, questionCount] = [await countFromIndex(firstSentIndex), await countFromIndex(questionIndex)];
+  const promptCount = await countFromIndex(firstSentIndex);
+  const questionCount = firstSentIndex === questionIndex ? promptCount : await countFromIndex(questionIndex);
   const contextCount = (await fetchModel())?.context_length ?? 0;
   const limit = `the model holds ${formatCount(contextCount, "token")}, including its answer`;
   if (questionCount === promptCount || questionCount > MAX_QUESTION_FRACTION * contextCount) {

@@ -3,6 +3,7 @@
 import { createButton, createCopyButton, createElement, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
 import { sendQuestion, stopAnswer } from "./actions.js";
+import { formatQuestion } from "./conversation.js";
 import { deleteDraft, loadDraft, saveDraft } from "./drafts.js";
 import { Editor } from "./editor.js";
 import { createVersionSwitch } from "./versions.js";
@@ -39,7 +40,8 @@ export class QuestionView {
       saveDraft(id, { content, attachments });
       this.#showEditor();
     });
-    updateChildren(this.#actions, [createVersionSwitch(id, context), createCopyButton("quiet", "Copy", () => content), editButton]);
+    const copyButton = createCopyButton("quiet", "Copy", () => formatQuestion(this.#question));
+    updateChildren(this.#actions, [createVersionSwitch(id, context), copyButton, editButton]);
   }
 
   /** @returns {void} */

@@ -2,7 +2,7 @@
 
 import { createButton, createElement, updateChildren } from "../dom.js";
 import { findActiveAnswer } from "./conversation.js";
-import { deleteDraft } from "./drafts.js";
+import { deleteAllDrafts } from "./drafts.js";
 import { NEW_CHAT_ID, getOpenId, openConversation } from "./navigation.js";
 import { deleteConversation, getConversation, listConversations } from "./storage.js";
 
@@ -47,7 +47,7 @@ function createRow({ id, title, isOpen, isBusy }) {
  */
 async function deleteWithDrafts(conversationId) {
   if (conversationId === getOpenId()) openConversation(NEW_CHAT_ID);
-  deleteDraft(conversationId);
-  getConversation(conversationId)?.messages.forEach(({ id }) => deleteDraft(id));
+  deleteAllDrafts(conversationId);
+  getConversation(conversationId)?.messages.forEach(({ id }) => deleteAllDrafts(id));
   await deleteConversation(conversationId);
 }

@@ -1,21 +1,24 @@
 // Conversations in IndexedDB. Every change is a transaction on the stored value, so a tab can neither overwrite another
 // tab's turns nor restore a deleted conversation. The page shows only what is stored, so a reload loses nothing.
 
-import { readLegacyConversations } from "./migration.js";
+import { Database } from "./database.js";
+import { mergeConversations } from "./merge.js";
+import { readLegacyConversations, repairFirstSentIndices } from "./migration.js";
 
 /** @import {Conversation} from "./conversation.js" */
 
-const STORE_NAME = "conversations";
+const database = new Database("layerpool", "conversations");
 
 /** @type {Map<string, Conversation>} */
 const conversations = new Map();
-/** @type {Set<string>} Conversations whose newest value is only in this tab, because a write failed. */
-const unsavedIds = new Set();
+/**
+ * The conversations whose newest value is only in this tab, because a write failed, each with its last known stored value.
+ * @type {Map<string, Conversation | undefined>}
+ */
+const unsavedBases = new Map();
 /** @type {(() => void)[]} */
 const listeners = [];
 const channel = new BroadcastChannel("conversation-changes");
-/** @type {?Promise<IDBDatabase>} */
-let connection = null;
 /** @type {Promise<unknown>} */
 let lastOperation = Promise.resolve();
 
@@ -24,12 +27,15 @@ export async function loadConversations() {
   channel.onmessage = ({ data: id }) => enqueueOperation(() => reloadConversation(id));
   for (const { key, conversation } of readLegacyConversations()) {
     await updateConversation(conversation.id, () => {}, conversation);
-    if (!unsavedIds.has(conversation.id)) localStorage.removeItem(key);
+    if (!unsavedBases.has(conversation.id)) localStorage.removeItem(key);
   }
   await enqueueOperation(async () => {
-    const storedValues = await runTransaction("readonly", (store) => store.getAll());
+    const storedValues = await database.runTransaction("readonly", (store) => store.getAll());
     for (const conversation of storedValues) conversations.set(conversation.id, conversation);
   });
+  for (const conversation of listConversations()) {
+    if (repairFirstSentIndices(conversation)) await updateConversation(conversation.id, repairFirstSentIndices);
+  }
 }
 
 /** @returns {Conversation[]} Newest first. */
@@ -47,7 +53,7 @@ export function getConversation(id) {
 
 /** @returns {boolean} */
 export function hasUnsavedConversation() {
-  return unsavedIds.size > 0;
+  return unsavedBases.size > 0;
 }
 
 /**
@@ -72,20 +78,21 @@ export function updateConversation(id, applyChange, initialValue) {
       const value = storedValue ?? structuredClone(initialValue);
       return (newValue = value && applyChange(value) !== false ? value : undefined);
     };
-    const copyCachedValue = () => structuredClone(conversations.get(id));
     try {
-      await runTransaction("readwrite", (store) => {
+      await database.runTransaction("readwrite", (store) => {
         const request = store.get(id);
-        request.onsuccess = () => computeValue(unsavedIds.has(id) ? copyCachedValue() : request.result) && store.put(newValue);
+        request.onsuccess = () => computeValue(mergeUnsavedValue(id, request.result)) && store.put(newValue);
         return request;
       });
-      if (newValue) unsavedIds.delete(id);
+      if (newValue) unsavedBases.delete(id);
     } catch {
-      if (computeValue(copyCachedValue())) unsavedIds.add(id);
+      const cachedValue = conversations.get(id);
+      if (computeValue(structuredClone(cachedValue)) && !unsavedBases.has(id)) unsavedBases.set(id, cachedValue);
     }
     if (!newValue) return false;
     cacheConversation(id, newValue);
-    channel.postMessage(id);
+    // Other tabs take an announced id that is not stored for a deletion.
+    if (!unsavedBases.has(id)) channel.postMessage(id);
     return true;
   });
 }
@@ -96,11 +103,30 @@ export function updateConversation(id, applyChange, initialValue) {
  */
 export async function deleteConversation(id) {
   await enqueueOperation(async () => {
-    await runTransaction("readwrite", (store) => store.delete(id));
+    await database.runTransaction("readwrite", (store) => store.delete(id));
+    for (const { key, conversation } of readLegacyConversations()) {
+      if (conversation.id === id) localStorage.removeItem(key);
+    }
     await reloadConversation(id);
     channel.postMessage(id);
   });
-  for (const unsavedId of [...unsavedIds]) await updateConversation(unsavedId, () => {});
+}
+
+/** @returns {Promise<void>} */
+export async function retryFailedConversations() {
+  for (const id of [...unsavedBases.keys()]) await updateConversation(id, () => {});
+}
+
+/**
+ * @param {string} id
+ * @param {Conversation | undefined} storedValue
+ * @returns {Conversation | undefined} `storedValue`, or a copy with this tab's unsaved changes.
+ */
+function mergeUnsavedValue(id, storedValue) {
+  const [baseValue, unsavedValue] = [unsavedBases.get(id), conversations.get(id)];
+  const isDeleted = baseValue && !storedValue;
+  if (!unsavedBases.has(id) || !unsavedValue || isDeleted) return storedValue;
+  return structuredClone(storedValue ? mergeConversations(baseValue, unsavedValue, storedValue) : unsavedValue);
 }
 
 /**
@@ -108,9 +134,12 @@ export async function deleteConversation(id) {
  * @returns {Promise<void>}
  */
 async function reloadConversation(id) {
-  const storedValue = await runTransaction("readonly", (store) => store.get(id));
-  if (!storedValue) unsavedIds.delete(id);
-  if (!unsavedIds.has(id)) cacheConversation(id, storedValue);
+  const storedValue = await database.runTransaction("readonly", (store) => store.get(id));
+  if (!storedValue) unsavedBases.delete(id);
+  const value = mergeUnsavedValue(id, storedValue);
+  if (unsavedBases.has(id)) unsavedBases.set(id, storedValue);
+  cacheConversation(id, value);
+  if (!storedValue) dispatchEvent(new Event("conversationdelete"));
 }
 
 /**
@@ -134,35 +163,4 @@ function enqueueOperation(operation) {
   const result = lastOperation.then(operation, operation);
   lastOperation = result;
   return result;
-}
-
-/**
- * @template T
- * @param {IDBTransactionMode} mode
- * @param {(store: IDBObjectStore) => IDBRequest<T>} startRequest
- * @returns {Promise<T>} The request's result, once the transaction has committed.
- */
-async function runTransaction(mode, startRequest) {
-  try {
-    const transaction = (await (connection ??= openDatabase())).transaction(STORE_NAME, mode);
-    const request = startRequest(transaction.objectStore(STORE_NAME));
-    return await new Promise((resolve, reject) => {
-      transaction.oncomplete = () => resolve(request.result);
-      transaction.onabort = () => reject(transaction.error);
-    });
-  } catch (error) {
-    // A browser may close the connection of a suspended tab.
-    connection = null;
-    throw error;
-  }
-}
-
-/** @returns {Promise<IDBDatabase>} */
-function openDatabase() {
-  return new Promise((resolve, reject) => {
-    const request = indexedDB.open("layerpool", 1);
-    request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME, { keyPath: "id" });
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
 }

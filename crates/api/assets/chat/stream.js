@@ -1,6 +1,6 @@
 // Reads the server-sent events of a chat completion.
 
-import { ApiError, sendRequest } from "../api.js";
+import { ApiError, getUploadMilliseconds, sendRequest } from "../api.js";
 import { getServerUrl, selectServer } from "../failover.js";
 import { reportKeyError } from "../key.js";
 
@@ -23,16 +23,18 @@ export async function* streamChat(body, signal) {
   // Timers stop while a laptop sleeps, so silence is measured by the wall clock.
   let lastReadTime = Date.now();
   const serverUrl = getServerUrl();
+  let uploadMilliseconds = getUploadMilliseconds(body);
   const checkSilence = async () => {
     if (Date.now() - lastReadTime < PROBE_DELAY_MILLISECONDS) return;
     await selectServer();
-    const timeout = getServerUrl() === serverUrl ? SILENCE_TIMEOUT_MILLISECONDS : PROBE_DELAY_MILLISECONDS;
+    const timeout = getServerUrl() === serverUrl ? SILENCE_TIMEOUT_MILLISECONDS + uploadMilliseconds : PROBE_DELAY_MILLISECONDS;
     if (Date.now() - lastReadTime > timeout) controller.abort();
   };
   const timer = setInterval(checkSilence, SILENCE_CHECK_INTERVAL_MILLISECONDS);
   try {
     const streamBody = { ...body, stream: true, stream_options: { include_usage: true } };
     const response = await sendRequest("/v1/chat/completions", streamBody, AbortSignal.any([signal, controller.signal]));
+    [lastReadTime, uploadMilliseconds] = [Date.now(), 0];
     const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
     let partialLine = "";
     for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {

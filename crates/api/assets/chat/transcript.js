@@ -2,7 +2,7 @@
 
 import { getElement } from "../dom.js";
 import { AnswerView } from "./answer_view.js";
-import { findActiveAnswer, listPath } from "./conversation.js";
+import { findActiveAnswer, isTurnOmitted, listPath } from "./conversation.js";
 import { QuestionView } from "./question_view.js";
 
 /** @import {Answer, Conversation, Question} from "./conversation.js" */
@@ -35,7 +35,8 @@ export function renderTranscript(conversation) {
       getElement("messages").append(view.element);
     }
     const { view, renderedJson } = entries[index];
-    view.element.classList.toggle("omitted", index < /** @type {Answer} */ (path.at(-1)).firstSentIndex);
+    const isOmitted = index < path.length - 2 && isTurnOmitted(path, index);
+    view.element.classList.toggle("omitted", isOmitted || index < /** @type {Answer} */ (path.at(-1)).firstSentIndex);
     const versionIds = (versions.get(message.parentId) ?? []).map(({ id }) => id);
     const context = { conversationId: conversation.id, versionIds, isBusy, isLast: index === path.length - 1 };
     entries[index].renderedJson = JSON.stringify([context, message.role === "assistant" && message]);

@@ -22,7 +22,8 @@ export function createVersionSwitch(messageId, { conversationId, versionIds }) {
   /** @type {(symbol: string, ariaLabel: string, versionId: string) => HTMLElement} */
   const createArrow = (symbol, ariaLabel, versionId) => {
     const showVersion = () => updateConversation(conversationId, (conversation) => selectVersion(conversation, versionId));
-    return Object.assign(createButton("quiet", symbol, showVersion), { ariaLabel, disabled: !versionId });
+    // `updateChildren` keeps the handler of an equal button, so `value` names the target.
+    return Object.assign(createButton("quiet", symbol, showVersion), { ariaLabel, disabled: !versionId, value: versionId ?? "" });
   };
   const arrows = [createArrow("‹", "Previous version", versionIds[index - 1]), createArrow("›", "Next version", versionIds[index + 1])];
   return versionIds.length > 1 && createElement("span", "versions", arrows[0], `${index + 1} / ${versionIds.length}`, arrows[1]);

@@ -1,0 +1,22 @@
+# The chat page showed other text than the answer
+
+Id: F45. Status: fixed.
+
+Found by a model-run test of the chat page. `299792458.` read `92458.` on a phone. `COUNT(*)`, `C:\temp\*.*`, `>= 18`
+and `* * * * *` lost characters. After a failed parse, prose stayed in a code block.
+
+**Cause.** CommonMark takes these for list markers, emphasis, escapes, quotes and rules, and a long marker overflowed
+the list's fixed padding. The page appended unparsed text to the last parsed block, and did not repeat a failed request.
+
+**Fix.** `markdown/literal.rs` shows as text: delimiters that are quoted, cross a bracket or adjoin an operator; quotes
+that are comparisons or prompts; items without content; schedules; short underlines. Backslashes stay, except before `|`
+in a table. Source that no event covers is restored unless it has only syntax characters. A list's padding fits its
+longest marker. After a failed parse the whole answer is plain text, and the request is repeated every 3 s.
+
+**Cost.** An escape that the model meant as one, such as `\*`, shows its backslash, and a quote that starts with a digit
+shows its `>`. Text that is also well-formed markup, such as `ls *foo*` or a line `# comment` outside a code block, is
+still formatted; Copy gives the source.
+
+**Tests.** `operators_wildcards_and_markers_without_content_are_unchanged` and the property tests in
+`crates/api/src/markdown/tests.rs`; the tests of a long list number and of a failed parse in
+`tests/clients/pages/chat.test.js`.
