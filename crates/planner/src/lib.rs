@@ -47,6 +47,6 @@ pub use inputs::*;
 pub use memory::*;
 pub use objective::compute_wait_seconds;
 pub use penalty::PolicyState;
-pub use policy::Planner;
+pub use policy::{Planner, estimate_transfer_seconds};
 pub use repair::{FailureOutcome, assess_failure};
 pub use traffic::Traffic;

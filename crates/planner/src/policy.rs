@@ -221,6 +221,11 @@ impl Proposal {
     }
 }
 
+/// The time in which the nodes of `layouts` fetch the shards that they lack.
+pub fn estimate_transfer_seconds(state: &PolicyState, now_ms: u64, inputs: Inputs, layouts: &[ChainLayout]) -> f64 {
+    Context::new(state, now_ms, inputs).estimate_transfer_seconds(layouts)
+}
+
 fn build_fingerprint(node: &PoolNode) -> NodeFingerprint {
     let link_magnitude = node.uplink.and_then(|link| link.bits_per_second.checked_ilog(8));
     let read_magnitude = node.speed.and_then(|speed| speed.read_bytes_per_second.checked_ilog2());

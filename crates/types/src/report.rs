@@ -1,6 +1,6 @@
 //! What a worker tells the leader about the chains that it is part of.
 
-use crate::{ChainId, NodeId};
+use crate::{ChainId, ChainPhase, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -31,6 +31,18 @@ pub enum ChainReport {
     Refused {
         reason: String,
     },
+}
+
+impl ChainPhase {
+    /// Whether a chain in this phase must hold no memory on a node on which a chain in `other_phase` has
+    /// `other_report`. Active chains have the highest priority for memory, and pending ones the lowest.
+    pub fn is_preempted_by(self, other_phase: Self, other_report: Option<&ChainReport>) -> bool {
+        let has_lower_priority = matches!(
+            (self, other_phase),
+            (Self::Pending, Self::Draining | Self::Active) | (Self::Draining, Self::Active)
+        );
+        has_lower_priority && other_report == Some(&ChainReport::WaitingForMemory)
+    }
 }
 
 /// A path below this rate counts as failed. TCP on Wi-Fi with 2% loss and a round trip of 80 ms reaches twice as much.

@@ -11,7 +11,7 @@ const MIN_COSTLY_GRACE: Duration = Duration::from_secs(10);
 const MIN_ANSWER_GRACE: Duration = Duration::from_secs(35);
 /// No restarted process answers sooner.
 const MIN_RESTART_DURATION: Duration = Duration::from_secs(5);
-const MAX_GRACE: Duration = Duration::from_secs(60);
+pub(super) const MAX_GRACE: Duration = Duration::from_secs(60);
 /// A hop that fails between two responsive nodes is rarely transient, so no cost justifies a longer wait.
 const MAX_HOP_GRACE: Duration = Duration::from_secs(10);
 

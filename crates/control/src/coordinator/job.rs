@@ -1,6 +1,7 @@
 //! Calls of the planner. They can take a second, so they run outside the loop that sends heartbeats.
 
 mod continuity;
+mod served_repair;
 
 use super::lifecycle::is_chain_for;
 use crate::{
@@ -28,6 +29,8 @@ pub(super) struct Preconditions {
     pub workloads: Vec<Arc<Workload>>,
     /// The target chains, and whether each is faulty.
     pub chains: BTreeMap<ChainId, bool>,
+    /// The same without planned changes. It is empty unless one of those chains needs a repair or is one.
+    pub served_chains: BTreeMap<ChainId, bool>,
 }
 
 /// The planners of the requested workload, and of the served one while the requested one does not fit.
@@ -41,6 +44,8 @@ pub struct PlanJob {
     pub(super) state: State,
     pub(super) members: Arc<Members>,
     pub(super) present_nodes: BTreeSet<NodeId>,
+    /// Those of `present_nodes` that do not answer or are excluded, and are present only as stages of a working chain.
+    pub(super) unusable_nodes: BTreeSet<NodeId>,
     /// Why each of these running nodes is not among `present_nodes`.
     pub(super) exclusions: BTreeMap<NodeId, String>,
     pub(super) hops: BTreeMap<Hop, HopMeasurement>,
@@ -64,6 +69,10 @@ pub(super) struct Proposal {
     /// The workload that `decision` is for.
     pub workload: Arc<Workload>,
     pub decision: Decision,
+    /// The chains to which the indexes in `decision` refer.
+    pub chain_ids: Vec<ChainId>,
+    /// Pending chains that must be aborted before a change of `decision` can commit.
+    pub conflicting_chains: Vec<ChainId>,
     /// Why the requested workload is not fully placed, and the memory that it lacks.
     pub problem: String,
     pub shortfall_bytes: u64,
@@ -81,15 +90,7 @@ pub(super) struct PoolReport {
 impl PlanJob {
     pub fn run_planner(mut self) -> PlanOutcome {
         let policy = self.state.policy.get_row(&()).cloned().unwrap_or_default();
-        let serving =
-            self.state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active && !status.is_broken);
-        let successors: BTreeSet<&ChainId> = serving.flat_map(|(_, _, status)| &status.successors).collect();
-        let chains = self.state.list_chains().filter_map(|(id, chain, status)| {
-            let is_broken = *self.preconditions.chains.get(&id)?;
-            let has_serving_predecessor = successors.contains(&id);
-            Some(CurrentChain { chain: Chain::clone(chain), phase: status.phase, is_broken, has_serving_predecessor })
-        });
-        let chains: Vec<CurrentChain> = chains.collect();
+        let chains = self.list_current_chains(&self.preconditions.chains);
         let result = match self.planners.take() {
             Some(mut planners) => {
                 let proposal = self.build_proposal(&mut planners, &policy, &chains);
@@ -98,6 +99,19 @@ impl PlanJob {
             None => PlanResult::PoolReport(self.build_pool_report(&policy, &chains)),
         };
         PlanOutcome { term: self.term, result }
+    }
+
+    /// `faults` says for each chain whether it is faulty.
+    fn list_current_chains(&self, faults: &BTreeMap<ChainId, bool>) -> Vec<CurrentChain> {
+        let serving =
+            self.state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active && !status.is_broken);
+        let successors: BTreeSet<&ChainId> = serving.flat_map(|(_, _, status)| &status.successors).collect();
+        let chains = self.state.list_chains().filter_map(|(id, chain, status)| {
+            let is_broken = *faults.get(&id)?;
+            let has_serving_predecessor = successors.contains(&id);
+            Some(CurrentChain { chain: Chain::clone(chain), phase: status.phase, is_broken, has_serving_predecessor })
+        });
+        chains.collect()
     }
 
     /// The served workload while `chains` still belong to it, and otherwise the requested one.
@@ -113,6 +127,9 @@ impl PlanJob {
         };
         let mut workload = &self.preconditions.workloads[0];
         let mut decision = decide(&mut planners[0], workload);
+        if let Some(proposal) = self.plan_served_repair(&mut planners[1], policy, &decision) {
+            return proposal;
+        }
         let (mut problem, shortfall_bytes) =
             decision.error.as_ref().map(|error| self.describe_error(error)).unwrap_or_default();
         let current_workload = self.get_current_workload(chains);
@@ -131,6 +148,8 @@ impl PlanJob {
             preconditions: self.preconditions.clone(),
             workload: workload.clone(),
             decision,
+            chain_ids: self.preconditions.chains.keys().copied().collect(),
+            conflicting_chains: Vec::new(),
             problem,
             shortfall_bytes,
         }
@@ -176,6 +195,11 @@ impl PlanJob {
     }
 
     fn build_pool(&self, workload: &Workload) -> Pool {
+        self.build_pool_for_state(&self.state, workload)
+    }
+
+    /// The chains of `state` determine which shards of other models the disks must keep.
+    fn build_pool_for_state(&self, state: &State, workload: &Workload) -> Pool {
         // A node announces its shards for a model only once it has that model's manifest.
         let groups = self.members.values().flat_map(|member| &member.facts.equivalent_models);
         let models = groups.filter(|models| models.contains(&workload.model)).flatten().copied();
@@ -200,18 +224,17 @@ impl PlanJob {
         pool.exclusions.clone_from(&self.exclusions);
         pool.equivalent_models = equivalent_models;
         for other in self.preconditions.workloads.iter().filter(|other| other.model != workload.model) {
-            self.charge_pinned_shards(&mut pool, other);
+            self.charge_pinned_shards(state, &mut pool, other);
         }
         pool
     }
 
     /// Counts the shards that the chains of `other` keep on each node's disk.
-    fn charge_pinned_shards(&self, pool: &mut Pool, other: &Workload) {
+    fn charge_pinned_shards(&self, state: &State, pool: &mut Pool, other: &Workload) {
         let mut pinned = BTreeMap::<NodeId, ShardSet>::new();
         // The planner itself counts the weights that both models have.
         let has_other_weights = !pool.equivalent_models.contains(&other.model);
-        for (_, chain) in
-            self.state.chains.iter_rows().filter(|(_, chain)| has_other_weights && chain.model == other.model)
+        for (_, chain) in state.chains.iter_rows().filter(|(_, chain)| has_other_weights && chain.model == other.model)
         {
             for stage in &chain.stages {
                 pinned.entry(stage.node).or_default().extend(stage.list_shards(chain.get_layer_count()));

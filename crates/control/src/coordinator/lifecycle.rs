@@ -3,7 +3,7 @@
 use super::{
     Step,
     diagnosis::{Diagnoses, Diagnosis},
-    grace::{RepairCost, compute_repair_time},
+    grace::{MAX_GRACE, RepairCost, compute_repair_time},
     hops::Hops,
 };
 use crate::{
@@ -40,6 +40,18 @@ pub(super) fn is_chain_for(chain: &Chain, workload: &Workload) -> bool {
 
 pub(super) fn list_target_chains(state: &State) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {
     state.list_chains().filter(|(_, _, status)| status.is_target())
+}
+
+/// Returns `state` without the pending chains that are no repair of the served workload, and the ids of those chains.
+pub(super) fn abort_planned_changes(state: &State) -> (State, Vec<ChainId>) {
+    let served = state.workloads.get_row(&WorkloadRole::Served);
+    let changes = state.list_chains().filter(|(_, chain, status)| {
+        let is_served_repair = status.is_repair && served.is_some_and(|served| is_chain_for(chain, served));
+        status.phase == ChainPhase::Pending && !is_served_repair
+    });
+    let (mut remainder, ids) = (state.clone(), Vec::from_iter(changes.map(|(id, _, _)| id)));
+    ids.iter().for_each(|id| remove_pending_chain(&mut remainder, *id, &[]));
+    (remainder, ids)
 }
 
 /// Adds the next numbered plan to the draft, with its chains pending. `replacements` is not empty.
@@ -114,10 +126,13 @@ fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
 }
 
 /// Whether a draining chain has no request left that could still complete.
+/// One that cannot start to reload, for lack of shards or memory, is awaited no longer than an absent stage.
 fn is_drain_complete(now: Duration, diagnosis: &Diagnosis) -> bool {
+    let is_reloading = diagnosis.is_fetched && diagnosis.waiting_nodes.is_empty();
+    let is_overdue = !is_reloading && diagnosis.interruption_time.is_some_and(|time| now >= time + MAX_GRACE);
     let is_awaited = match diagnosis.is_faulty() {
         true => compute_repair_time(diagnosis, RepairCost::default()).is_some_and(|deadline| now < deadline),
-        false => diagnosis.answer_age.is_some(),
+        false => diagnosis.answer_age.is_some() && !is_overdue,
     };
     !diagnosis.has_requests || diagnosis.is_interrupted && !is_awaited
 }
@@ -198,7 +213,7 @@ fn find_abort_reason(state: &State, id: ChainId, chain: &Chain, diagnosis: &Diag
 }
 
 /// Removes the chain `id`, and gives its predecessors `successors` in its place.
-fn remove_pending_chain(state: &mut State, id: ChainId, successors: &[ChainId]) {
+pub(super) fn remove_pending_chain(state: &mut State, id: ChainId, successors: &[ChainId]) {
     state.remove_chain(&id);
     for (predecessor, _) in state.statuses.clone().iter_rows().filter(|(_, status)| status.successors.contains(&id)) {
         state.statuses.update_row(predecessor, |status| {

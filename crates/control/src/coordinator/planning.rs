@@ -8,7 +8,7 @@ use super::{
     health::Health,
     hops::Hops,
     job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Preconditions, Proposal},
-    lifecycle::{Replacement, list_target_chains, mark_unloadable_chains},
+    lifecycle::{Replacement, abort_planned_changes, list_target_chains, mark_unloadable_chains, remove_pending_chain},
     paths::Paths,
 };
 use crate::{members::is_reachable, node::Effects, state::State};
@@ -46,6 +46,7 @@ struct PlanningInputs {
     preconditions: Preconditions,
     is_loading: bool,
     present_nodes: BTreeMap<NodeId, Declaration>,
+    unusable_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Default, PartialEq)]
@@ -197,8 +198,12 @@ impl Planning {
             inputs.is_loading |= status.phase == ChainPhase::Pending;
             working_nodes.extend(chain.stages.iter().map(|stage| stage.node).filter(|_| !is_faulty));
         }
+        inputs.preconditions.served_chains = list_served_chains(state, diagnoses);
         let is_usable =
             |id: &NodeId| is_reachable(step.members, id) && !health.is_silent(step.now, id) && !health.is_excluded(id);
+        if !inputs.preconditions.served_chains.is_empty() {
+            inputs.unusable_nodes.extend(working_nodes.iter().filter(|id| !is_usable(id)));
+        }
         for (id, _) in state
             .nodes
             .iter_rows()
@@ -236,6 +241,7 @@ impl Planning {
             state: step.draft.clone(),
             members: step.members.clone(),
             present_nodes: self.inputs.present_nodes.keys().copied().collect(),
+            unusable_nodes: self.inputs.unusable_nodes.clone(),
             exclusions: health.list_exclusions(),
             hops: self.hops.collect_measurements(step, &self.paths),
             clock_ms: step.clock_ms,
@@ -255,8 +261,8 @@ impl Planning {
 
     /// Starts the budget check of the changes that need not wait any longer.
     fn review_proposal(&mut self, step: &mut Step, health: &Health, diagnoses: &Diagnoses, proposal: Proposal) {
-        let Proposal { preconditions, workload, decision, mut problem, shortfall_bytes } = proposal;
-        let chain_ids: Vec<ChainId> = preconditions.chains.keys().copied().collect();
+        let Proposal { preconditions, workload, decision, chain_ids, conflicting_chains, mut problem, shortfall_bytes } =
+            proposal;
         mark_unloadable_chains(&mut step.draft, diagnoses, decision.error.as_ref());
         let is_optional = |change: &Change| change.kind != ChangeKind::Repair;
         let is_settled = self.check_settled(step.now, decision.changes.iter().any(is_optional));
@@ -280,6 +286,13 @@ impl Planning {
             if change.kind == ChangeKind::Restoration && statuses.any(|status| status.phase == ChainPhase::Pending) {
                 continue;
             }
+            // A commit would end the answers that wait for a returned stage to reload.
+            let is_resuming = |chain: &Diagnosis| {
+                chain.is_interrupted && chain.is_fetched && !chain.is_faulty() && chain.answer_age.is_some()
+            };
+            if is_optional(&change) && replaced_diagnoses.clone().any(is_resuming) {
+                continue;
+            }
             let nodes = Vec::from_iter(change.added.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node));
             if grace_end.is_some_and(|end_time| step.now < end_time) {
                 self.decision_due = grace_end.into_iter().fold(self.decision_due, Duration::min);
@@ -299,7 +312,13 @@ impl Planning {
             (summary.problem, summary.shortfall_bytes) = (problem, shortfall_bytes);
             summary.awaited_nodes = awaited_nodes.into_iter().copied().collect();
         });
-        if !replacements.is_empty() {
+        if !replacements.is_empty() && !conflicting_chains.is_empty() {
+            // The next decision proposes the repair again, and a later one the aborted change.
+            for id in conflicting_chains {
+                tracing::info!("aborting a chain of plan {}: a broken chain is repaired first", id.epoch);
+                remove_pending_chain(&mut step.draft, id, &[]);
+            }
+        } else if !replacements.is_empty() {
             self.budget_check_count += 1;
             self.budget_check = Some((
                 BudgetCheck::new(step, self.term << 32 | self.budget_check_count, workload, replacements),
@@ -332,6 +351,15 @@ impl Planning {
         let cold_period = if is_costly { COLD_GRACE_PERIOD } else { COLD_TAKEOVER_PERIOD };
         grace_end.max(is_cold.then_some(self.start_time + cold_period))
     }
+}
+
+/// Returns `Preconditions::served_chains`.
+fn list_served_chains(state: &State, diagnoses: &Diagnoses) -> BTreeMap<ChainId, bool> {
+    let is_faulty = |id: &ChainId| diagnoses.get_diagnosis(id).is_some_and(Diagnosis::is_faulty);
+    let (state, _) = abort_planned_changes(state);
+    let has_outage = list_target_chains(&state)
+        .any(|(id, _, status)| status.phase == ChainPhase::Pending || status.is_broken && is_faulty(&id));
+    list_target_chains(&state).filter(|_| has_outage).map(|(id, _, _)| (id, is_faulty(&id))).collect()
 }
 
 fn describe_backoff(step: &Step, health: &Health, node: &NodeId) -> Option<String> {

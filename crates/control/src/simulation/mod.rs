@@ -11,6 +11,8 @@ mod faults;
 #[cfg(test)]
 mod forks;
 #[cfg(test)]
+mod interrupted_changes;
+#[cfg(test)]
 mod lasting_faults;
 mod machine;
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! A model of a node's worker: it fetches, reserves memory for, loads and links each chain of its confirmed view.
 
-use super::world::World;
+use super::{build_workload, world::World};
 use crate::{ChainView, coordinator::list_hops};
 use layerpool_planner::{compute_node_bytes, get_usable_bytes};
 use layerpool_types::{
@@ -50,11 +50,10 @@ impl World {
         let is_own = |chain: &&ChainView| view.is_confirmed && chain.chain.stages.iter().any(|stage| stage.node == id);
         let own_chains: Vec<&ChainView> = view.chains.iter().filter(is_own).collect();
         self.get_process(index).worker.tasks.retain(|id, _| own_chains.iter().any(|chain| chain.id == *id));
-        for chain in own_chains {
-            let Some(workload) = view.find_workload(chain.chain.model) else {
-                report.extend(self.advance_link(index, chain).map(|state| (chain.id, state)));
-                continue;
-            };
+        // The workers of a node's chains race for its memory. Here the newest wins, which is the worst order.
+        for chain in own_chains.into_iter().rev() {
+            let built_workload = build_workload(chain.chain.model.0[0]);
+            let workload = view.find_workload(chain.chain.model).map_or(&built_workload, |workload| workload);
             let fits = |world: &World, chains: &[&Chain]| {
                 compute_node_bytes(&workload.profile, chains, id)
                     <= get_usable_bytes(world.machines[index].budget_bytes)
@@ -63,6 +62,12 @@ impl World {
             let task =
                 Task { chain: chain.chain.clone(), activity: Activity::Fetching, linked_time, hop_time, idle_time };
             let mut activity = self.get_process(index).worker.tasks.entry(chain.id).or_insert(task).activity;
+            let last_report = &self.get_process(index).worker.report;
+            let is_preempted =
+                view.chains.iter().any(|other| chain.phase.is_preempted_by(other.phase, last_report.get(&other.id)));
+            if is_preempted {
+                activity = Activity::Fetching;
+            }
             let is_paused = self.machines[index].availability == Availability::Paused;
             let state = match activity {
                 _ if is_paused || activity == Activity::Fetching && !fits(self, &[&chain.chain]) => {
@@ -72,7 +77,7 @@ impl World {
                 Activity::Fetching => self.fetch_stage_shards(index, &chain.chain).unwrap_or_else(|| {
                     let tasks = self.machines[index].process.iter().flat_map(|process| process.worker.tasks.values());
                     let resident = tasks.filter(|task| task.activity != Activity::Fetching).map(|task| &*task.chain);
-                    if !fits(self, &resident.chain([&*chain.chain]).collect::<Vec<_>>()) {
+                    if is_preempted || !fits(self, &resident.chain([&*chain.chain]).collect::<Vec<_>>()) {
                         return ChainReport::WaitingForMemory;
                     }
                     activity = Activity::Loading { end_time: self.now + LOAD_TIME };

@@ -9,8 +9,8 @@ use super::{
 use anyhow::Context;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::select_all};
 use layerpool_control::ChainView;
-use layerpool_engine::{EngineError, LoadedShard, StageModel, load_shard};
-use layerpool_model::{ModelHeader, ModelMetadata};
+use layerpool_engine::{EngineError, LoadedShard, StageModel, build_profile, load_shard};
+use layerpool_model::{ModelHeader, ModelMetadata, Vocabulary};
 use layerpool_pipeline::{RunningStage, StageResources};
 use layerpool_planner::{compute_node_bytes, get_shard_disk_bytes, get_usable_bytes};
 use layerpool_store::Priority;
@@ -38,7 +38,8 @@ pub struct ChainWorker {
     worker: Arc<Worker>,
     id: ChainId,
     chain: Arc<Chain>,
-    profile: Arc<ModelProfile>,
+    /// The committed profile, which a draining chain of a replaced model may lack.
+    profile: Option<Arc<ModelProfile>>,
     phases: watch::Receiver<ChainPhase>,
     keys: ShardSet,
     /// Shards of an older chain, kept resident until this chain has its own reservation.
@@ -51,7 +52,7 @@ impl ChainWorker {
     pub fn new(
         worker: Arc<Worker>,
         view: &ChainView,
-        profile: Arc<ModelProfile>,
+        profile: Option<Arc<ModelProfile>>,
         phases: watch::Receiver<ChainPhase>,
     ) -> Self {
         let keys = worker.context.list_own_shards(&view.chain);
@@ -80,7 +81,10 @@ impl ChainWorker {
                 continue;
             }
             let error = tokio::select! {
-                Err(error) = self.load_and_serve() => error,
+                result = self.load_and_serve() => match result {
+                    Ok(()) => continue,
+                    Err(error) => error,
+                },
                 _ = limits.wait_for(|limits| describe_withdrawal(limits.availability).is_some()) => continue,
             };
             tracing::warn!(epoch = self.chain.epoch, "cannot load this node's layers: {error:#}");
@@ -105,20 +109,38 @@ impl ChainWorker {
             .list_own_chains(&view)
             .filter(|other| is_active && other.phase == ChainPhase::Active && other.id != self.id);
         let chains: Vec<&Chain> = others.map(|other| &*other.chain).chain([&*self.chain]).collect();
-        let assigned_bytes = compute_node_bytes(&self.profile, &chains, self.worker.context.get_id());
+        let assigned_bytes = compute_node_bytes(self.profile.as_ref()?, &chains, self.worker.context.get_id());
         (assigned_bytes > get_usable_bytes(limits.budget_bytes)).then(|| {
             let (assigned, budget) = (format_size(assigned_bytes), format_size(limits.budget_bytes));
             format!("its assignment of {assigned} does not fit its budget of {budget}")
         })
     }
 
-    async fn load_and_serve(&mut self) -> anyhow::Result<Infallible> {
+    /// Returns `Ok` after freeing its memory for a chain with a higher priority.
+    async fn load_and_serve(&mut self) -> anyhow::Result<()> {
         let metadata = self.fetch_shards().await?;
         let (header, vocabulary) = (Arc::new(metadata.header), Arc::new(metadata.vocabulary));
-        let reservation = Arc::new(self.reserve_memory().await?);
+        let profile = match &self.profile {
+            Some(profile) => profile.clone(),
+            None => self.profile.insert(Arc::new(build_profile(&header)?)).clone(),
+        };
+        let reservation = Arc::new(self.reserve_memory(&profile).await?);
         self.inherited_shards.clear();
-        let shards = self.load_shards(&header, &reservation).await?;
+        let (worker, id) = (self.worker.clone(), self.id);
+        tokio::select! {
+            Err(error) = self.run_stages(&profile, header, vocabulary, reservation) => Err(error),
+            result = worker.wait_for_preemption(id) => Ok(result?),
+        }
+    }
 
+    async fn run_stages(
+        &mut self,
+        profile: &ModelProfile,
+        header: Arc<ModelHeader>,
+        vocabulary: Arc<Vocabulary>,
+        reservation: Arc<Reservation>,
+    ) -> anyhow::Result<Infallible> {
+        let shards = self.load_shards(profile, &header, &reservation).await?;
         let mut stages = Vec::new();
         for (stage_index, stage) in self.worker.context.list_own_stages(&self.chain) {
             let (header, shards, reservation) = (header.clone(), shards.clone(), reservation.clone());
@@ -128,7 +150,7 @@ impl ChainWorker {
                 let model = StageModel::new(&header, layers, shards, page_count)?.with_vocabulary(&vocabulary)?;
                 Ok(StageResources { model, reservation })
             });
-            let stage = self.worker.host.start_stage(self.chain.clone(), stage_index, resources.await?, &self.profile);
+            let stage = self.worker.host.start_stage(self.chain.clone(), stage_index, resources.await?, profile);
             stages.push((stage_index, stage));
         }
         drop((shards, reservation, vocabulary));
@@ -178,17 +200,20 @@ impl ChainWorker {
         }
     }
 
-    async fn reserve_memory(&self) -> anyhow::Result<Reservation> {
+    async fn reserve_memory(&mut self, profile: &ModelProfile) -> anyhow::Result<Reservation> {
         let own_stages = self.worker.context.list_own_stages(&self.chain);
         let stage_bytes = own_stages.map(|(_, stage)| stage.memory.cache_bytes + stage.memory.scratch_bytes).sum();
         let (mut charged_bytes, mut limits) = (self.worker.ledger.watch_charged_bytes(), self.worker.limits.clone());
+        let (mut views, mut reports) = (self.worker.context.control.watch_view(), self.worker.reports.subscribe());
         loop {
             let limits_now = *limits.borrow_and_update();
             if let Some(reason) = self.find_refusal(&limits_now) {
                 anyhow::bail!(reason);
             }
-            let model = (self.chain.model, &*self.profile);
-            if let Some(reservation) =
+            let model = (self.chain.model, profile);
+            if self.worker.is_preempted(self.id) {
+                self.inherited_shards.clear();
+            } else if let Some(reservation) =
                 self.worker.ledger.try_reserve(limits_now.budget_bytes, model, &self.keys, stage_bytes).await
             {
                 return Ok(reservation);
@@ -197,16 +222,19 @@ impl ChainWorker {
             tokio::select! {
                 result = charged_bytes.changed() => result?,
                 result = limits.changed() => result?,
+                result = views.changed() => result?,
+                result = reports.changed() => result?,
             }
         }
     }
 
     async fn load_shards(
         &self,
+        profile: &ModelProfile,
         header: &Arc<ModelHeader>,
         reservation: &Reservation,
     ) -> anyhow::Result<Vec<Arc<LoadedShard>>> {
-        let total_bytes = self.keys.iter().map(|&key| get_shard_disk_bytes(&self.profile, key)).sum();
+        let total_bytes = self.keys.iter().map(|&key| get_shard_disk_bytes(profile, key)).sum();
         let mut done_bytes = 0;
         self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
         let load_resident = |shard: Arc<ResidentShard>| {
@@ -224,7 +252,7 @@ impl ChainWorker {
             .map(load_resident)
             .buffer_unordered(self.worker.load_thread_count)
             .inspect_ok(|shard| {
-                done_bytes += get_shard_disk_bytes(&self.profile, shard.get_key());
+                done_bytes += get_shard_disk_bytes(profile, shard.get_key());
                 self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
             })
             .try_collect()

@@ -17,7 +17,7 @@ pub async fn publish_routes(
         table.send_if_modified(|table| std::mem::replace(table, build_table(&view, &member_map, table)) != *table);
         tokio::select! {
             result = views.changed() => result?,
-            result = members.changed(), if view.chains.iter().any(|chain| chain.is_broken) => result?,
+            result = members.changed(), if view.leader.is_none() || view.chains.iter().any(|chain| chain.is_broken) => result?,
         }
     }
 }
@@ -42,7 +42,8 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
             chain: *id,
             first_node: chain.stages[0].node,
             broken_since: is_broken.then(|| earlier_time().unwrap_or_else(Instant::now)),
-            has_absent_node: *is_broken && chain.stages.iter().any(is_absent),
+            // Without a leader, nobody marks the chain of a paused stage as broken.
+            has_absent_node: (*is_broken || view.leader.is_none()) && chain.stages.iter().any(is_absent),
         }
     };
     let is_resumable = |chain: &&ChainView| chain.phase != ChainPhase::Pending && !chain.is_replaced;
@@ -55,5 +56,29 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
             .map(|chain| chain.chain.model)
             .collect(),
         explanation: view.explanation.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_membership::{AccessLink, Member};
+    use layerpool_types::{Chain, ContentHash, NodeFacts, NodeId, StageMemory};
+
+    #[test]
+    fn paused_stage_is_absent_without_a_leader() {
+        let node = NodeId([1; 32]);
+        let stages = vec![Stage { node, first_layer: 0, layer_count: 1, memory: StageMemory::default() }];
+        let chain = Chain { epoch: 1, model: ContentHash([0; 32]), slot_count: 1, context_tokens: 64, stages };
+        let (id, chain, phase) = (chain.compute_id(), chain.into(), ChainPhase::Active);
+        let chains = vec![ChainView { id, chain, phase, is_broken: false, is_replaced: false, hops: Vec::new() }];
+        let view = ControlView { chains, ..ControlView::default() };
+        let has_absent_node = |availability| {
+            let facts = NodeFacts { availability, ..NodeFacts::default() };
+            let (facts, addresses, link) = (facts.into(), [].into(), AccessLink::default());
+            let member = Member { state: MemberState::Alive, start_id: 0, facts, addresses, link };
+            build_table(&view, &[(node, member)].into(), &RoutingTable::default()).resumable_chains[0].has_absent_node
+        };
+        assert_eq!([Availability::Available, Availability::Paused].map(has_absent_node), [false, true]);
     }
 }

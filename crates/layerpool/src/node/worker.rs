@@ -39,18 +39,16 @@ impl Worker {
                 let mut previous = std::mem::take(&mut running);
                 for chain in self.context.list_own_chains(&view) {
                     // New chains start before old ones stop, so that they can take over resident shards.
-                    let entry = previous.remove(&chain.id).or_else(|| {
-                        let profile = view.find_workload(chain.chain.model)?.profile.clone();
+                    let entry = previous.remove(&chain.id).unwrap_or_else(|| {
+                        let profile = view.find_workload(chain.chain.model).map(|workload| workload.profile.clone());
                         let report = ChainReport::Fetching { done_bytes: 0, total_bytes: 0 };
                         self.reports.send_modify(|reports| _ = reports.insert(chain.id, report));
                         let (phase, phases) = watch::channel(chain.phase);
                         let worker = ChainWorker::new(self.clone(), chain, profile, phases);
-                        Some(RunningChain { phase, _task: AbortOnDropHandle::new(tokio::spawn(worker.run_chain())) })
+                        RunningChain { phase, _task: AbortOnDropHandle::new(tokio::spawn(worker.run_chain())) }
                     });
-                    if let Some(entry) = entry {
-                        entry.phase.send_if_modified(|phase| std::mem::replace(phase, chain.phase) != chain.phase);
-                        running.insert(chain.id, entry);
-                    }
+                    entry.phase.send_if_modified(|phase| std::mem::replace(phase, chain.phase) != chain.phase);
+                    running.insert(chain.id, entry);
                 }
                 previous.keys().for_each(|id| self.context.control.set_answer_start_time(*id, None));
                 if !previous.is_empty() {
@@ -61,6 +59,24 @@ impl Worker {
                 return;
             }
         }
+    }
+
+    /// Whether a chain with a higher priority than the chain `id` waits for this node's memory.
+    pub fn is_preempted(&self, id: ChainId) -> bool {
+        let (view, reports) = (self.context.get_view(), self.reports.borrow());
+        let Some(chain) = view.chains.iter().find(|chain| chain.id == id) else { return false };
+        view.chains.iter().any(|other| chain.phase.is_preempted_by(other.phase, reports.get(&other.id)))
+    }
+
+    pub async fn wait_for_preemption(&self, id: ChainId) -> Result<(), watch::error::RecvError> {
+        let (mut views, mut reports) = (self.context.control.watch_view(), self.reports.subscribe());
+        while !self.is_preempted(id) {
+            tokio::select! {
+                result = views.changed() => result?,
+                result = reports.changed() => result?,
+            }
+        }
+        Ok(())
     }
 
     /// Keeps `NodeFacts::has_unloaded_stage` current.
@@ -89,7 +105,8 @@ impl Worker {
         let mut pins: BTreeMap<_, _> =
             workloads.map(|workload| (workload.model, ShardSet::from([ShardKey::Metadata]))).collect();
         for chain in self.context.list_own_chains(view) {
-            pins.entry(chain.chain.model).or_default().extend(self.context.list_own_shards(&chain.chain));
+            let keys = self.context.list_own_shards(&chain.chain).into_iter().chain([ShardKey::Metadata]);
+            pins.entry(chain.chain.model).or_default().extend(keys);
         }
         pins.into_iter().collect()
     }

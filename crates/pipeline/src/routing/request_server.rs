@@ -26,6 +26,11 @@ use tokio::{
 /// A silent router only holds a slot, so it gets longer than a silent stage. This also covers a long prompt's upload.
 const ROUTER_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(2);
 
+/// A draining chain awaits a router for this long after `ROUTER_TIMEOUT`, which covers a freeze of 30 s.
+const SILENT_ROUTER_PERIOD: Duration = Duration::from_secs(30);
+/// It awaits one that has closed its connection for this long. A router closes it to cancel, and also after an outage.
+const RECONNECTION_PERIOD: Duration = Duration::from_secs(2);
+
 /// From the router to the first stage.
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a message exists only while it is encoded or decoded")]
@@ -87,7 +92,9 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 // The router closes first: closing over unread heartbeats would reset the connection and discard
                 // events that are still in the socket's buffer.
                 let result = tokio::try_join!(write_events(&mut writer, events, output), read_heartbeats(&mut reader));
-                send_command(chain, CoordinatorCommand::Cancel(id));
+                let is_silent = result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
+                let resumption_period = if is_silent { SILENT_ROUTER_PERIOD } else { RECONNECTION_PERIOD };
+                send_command(chain, CoordinatorCommand::Cancel { id, resumption_period });
                 return result.map(drop);
             }
         }

@@ -144,7 +144,8 @@ impl Router {
             if table.has_replaced_model(model) {
                 return Err(GenerationError::ModelChanged);
             }
-            if table.loading_models.contains(&model) {
+            // Without an active chain, a loading one of another model may be waiting for the memory of a draining one.
+            if table.loading_models.contains(&model) || table.routes.is_empty() && !table.loading_models.is_empty() {
                 loading_seen_at = Instant::now();
                 if !std::mem::replace(&mut has_reported_wait, true) {
                     _ = relay.client.send(GenerationEvent::Queued { position: 0 }).await;

@@ -27,7 +27,11 @@ pub enum CoordinatorCommand {
         reply: oneshot::Sender<ChainEstimate>,
     },
     Submit(RequestId, Box<(GenerationRequest, EarlierOutput)>, Client),
-    Cancel(RequestId),
+    /// The request's connection has ended. If it was unfinished, a drain lasts for `resumption_period` or until it returns.
+    Cancel {
+        id: RequestId,
+        resumption_period: Duration,
+    },
     ClearCache,
 }
 
@@ -44,6 +48,8 @@ pub struct Coordinator {
     /// The start of this stage, until it has seen the chain active.
     inactive_since: Option<Instant>,
     clients: HashMap<RequestId, Client>,
+    /// By `Client::stream_id`, until when a drain awaits each disconnected stream.
+    resumption_deadlines: HashMap<u64, Instant>,
     /// The work that the latest audit did not find.
     missing_work: Option<(Instant, Audit)>,
 }
@@ -56,6 +62,7 @@ impl Coordinator {
             phase: ChainPhase::Pending,
             inactive_since: Some(Instant::now()),
             clients: HashMap::new(),
+            resumption_deadlines: HashMap::new(),
             missing_work: None,
         }
     }
@@ -63,6 +70,7 @@ impl Coordinator {
     pub fn is_drained(&self) -> bool {
         self.phase == ChainPhase::Draining
             && self.clients.is_empty()
+            && self.resumption_deadlines.values().all(|deadline| Instant::now() >= *deadline)
             && self.inactive_since.is_none_or(|time| time.elapsed() > RESUMPTION_PERIOD)
     }
 
@@ -94,6 +102,7 @@ impl Coordinator {
             CoordinatorCommand::EstimateRequest { .. } => {}
             CoordinatorCommand::Submit(id, submission, client) => {
                 let (request, earlier) = *submission;
+                self.resumption_deadlines.remove(&client.stream_id);
                 // The router has given up its earlier connection, which may not have timed out here yet.
                 if let Some((&earlier_id, _)) =
                     self.clients.iter().find(|(_, other)| other.stream_id == client.stream_id)
@@ -108,7 +117,13 @@ impl Coordinator {
                     _ = client.events.send(GenerationEvent::Failed(GenerationError::Unavailable(reason)));
                 }
             }
-            CoordinatorCommand::Cancel(id) => self.cancel_request(id),
+            CoordinatorCommand::Cancel { id, resumption_period } => {
+                let now = Instant::now();
+                self.resumption_deadlines.retain(|_, deadline| now < *deadline);
+                self.resumption_deadlines
+                    .extend(self.clients.get(&id).map(|client| (client.stream_id, now + resumption_period)));
+                self.cancel_request(id);
+            }
             CoordinatorCommand::ClearCache => self.scheduler.clear_cache(),
         }
     }
@@ -141,6 +156,24 @@ impl Coordinator {
 mod tests {
     use super::*;
     use crate::scheduler::tests::CONFIG;
+
+    #[test]
+    fn drain_awaits_a_disconnected_stream_for_its_resumption_period() {
+        let mut coordinator = Coordinator::new(CONFIG);
+        coordinator.scheduler.handle_linked(1, Instant::now());
+        for (id, period_seconds, is_drained) in [(0, 3600, false), (1, 0, true)] {
+            let submission = Box::new((GenerationRequest::new(vec![1; 5], 1), EarlierOutput::default()));
+            let client = Client { stream_id: 7, events: mpsc::unbounded_channel().0 };
+            coordinator.handle_command(CoordinatorCommand::SetPhase(ChainPhase::Active));
+            coordinator.handle_command(CoordinatorCommand::Submit(id, submission, client));
+            coordinator.handle_command(CoordinatorCommand::SetPhase(ChainPhase::Draining));
+            coordinator.handle_command(CoordinatorCommand::Cancel {
+                id,
+                resumption_period: Duration::from_secs(period_seconds),
+            });
+            assert_eq!(coordinator.is_drained(), is_drained);
+        }
+    }
 
     #[test]
     fn work_is_lost_once_two_consecutive_audits_miss_it() {

@@ -327,6 +327,16 @@ async fn waiting_request_fails_when_another_model_activates() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_queues_while_only_a_chain_of_another_model_loads() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let cluster = Cluster::start_nodes("llama", &mut random).await;
+    cluster.table.send_modify(|table| table.loading_models.push(ContentHash([2; 32])));
+    let mut events = cluster.submit_request(0, &make_request(&mut random, &[], 10, 5));
+    assert_eq!(events.recv().await, Some(GenerationEvent::Queued { position: 0 }));
+    assert_eq!(events.recv().await, Some(GenerationEvent::Waiting(WaitReason::ModelLoading)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn slow_grammar_delays_no_other_session() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut cluster = Cluster::start_nodes("llama", &mut random).await;

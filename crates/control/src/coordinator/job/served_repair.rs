@@ -1,0 +1,76 @@
+//! Puts the repair of a broken chain before a planned change, whose transfer may take hours.
+
+use super::{PlanJob, Proposal, is_chain_for};
+use crate::{coordinator::lifecycle::abort_planned_changes, state::WorkloadRole};
+use layerpool_planner::{
+    ChainLayout, ChangeKind, Decision, Inputs, PlacementError, Planner, PolicyState, Workload,
+    estimate_transfer_seconds,
+};
+use layerpool_types::ChainPhase;
+use std::{collections::BTreeSet, sync::Arc};
+
+/// A repair with a transfer of at most this duration precedes any transfer of another model, whose estimate may rest
+/// on an outdated link measurement.
+const SHORT_TRANSFER_SECONDS: f64 = 30.0;
+
+impl PlanJob {
+    /// Returns the repairs of the served workload if they restore service sooner than the planned change, which is
+    /// pending or in `requested_decision`. While they load, the proposal is empty, so that the change waits.
+    pub(super) fn plan_served_repair(
+        &self,
+        planner: &mut Planner,
+        policy: &PolicyState,
+        requested_decision: &Decision,
+    ) -> Option<Proposal> {
+        let faults = Some(&self.preconditions.served_chains).filter(|faults| !faults.is_empty())?;
+        let (state, conflicting_chains) = abort_planned_changes(&self.state);
+        let formation = requested_decision.changes.iter().find(|change| change.kind == ChangeKind::Formation);
+        let requested = &self.preconditions.workloads[0];
+        let change_seconds = match formation {
+            Some(formation) => formation.transfer_seconds,
+            None if conflicting_chains.is_empty() => return None,
+            None if conflicting_chains.iter().any(|id| self.preconditions.chains.get(id) == Some(&true)) => f64::MAX,
+            None => {
+                let chains = conflicting_chains.iter().filter_map(|id| self.state.chains.get_row(id));
+                let layouts = Vec::from_iter(chains.map(|chain| ChainLayout::from(&**chain)));
+                let inputs = Inputs { workload: requested, pool: &self.build_pool(requested), chains: &[] };
+                estimate_transfer_seconds(policy, self.clock_ms, inputs, &layouts)
+            }
+        };
+
+        let (served, chains) = (state.workloads.get_row(&WorkloadRole::Served)?, self.list_current_chains(faults));
+        if change_seconds == 0.0 || !chains.iter().all(|current| is_chain_for(&current.chain, served)) {
+            return None;
+        }
+        // A lower session count becomes the served one before its chains are active.
+        let session_count = served.session_count.max(chains.iter().map(|current| current.chain.slot_count).sum());
+        let workload = Arc::new(Workload { session_count, ..Workload::clone(served) });
+        let mut pool = self.build_pool_for_state(&state, &workload);
+        let working_stages =
+            chains.iter().filter(|current| !current.is_broken).flat_map(|current| &current.chain.stages);
+        let working_nodes = BTreeSet::from_iter(working_stages.map(|stage| stage.node));
+        for id in self.unusable_nodes.difference(&working_nodes) {
+            pool.nodes.entry(*id).and_modify(|node| node.is_present = false);
+        }
+        let inputs = Inputs { workload: &workload, pool: &pool, chains: &chains };
+        let Decision { mut changes, error, .. } = planner.decide_changes(policy, self.clock_ms, inputs);
+        changes.retain(|change| change.kind == ChangeKind::Repair);
+
+        let loading = chains.iter().filter(|current| current.phase == ChainPhase::Pending && !current.is_broken);
+        let added = changes.iter().flat_map(|change| change.added.clone());
+        let layouts = Vec::from_iter(loading.map(|current| ChainLayout::from(&current.chain)).chain(added));
+        let repair_seconds = estimate_transfer_seconds(policy, self.clock_ms, inputs, &layouts);
+        let is_sooner = repair_seconds < change_seconds
+            || served.model != requested.model && repair_seconds <= SHORT_TRANSFER_SECONDS;
+        let is_possible = !layouts.is_empty() && !matches!(error, Some(PlacementError::NoSource { .. }));
+        (is_possible && is_sooner).then(|| Proposal {
+            preconditions: self.preconditions.clone(),
+            workload,
+            decision: Decision { changes, ..Decision::default() },
+            chain_ids: faults.keys().copied().collect(),
+            conflicting_chains,
+            problem: String::new(),
+            shortfall_bytes: 0,
+        })
+    }
+}

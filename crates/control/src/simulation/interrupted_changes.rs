@@ -1,0 +1,151 @@
+//! Faults while a change of plan fetches or drains, with tight memory and slow transfers.
+
+use super::{
+    WIRED_LINK, World, build_workload,
+    machine::{SESSION_COUNT, get_machine_index},
+    seeds::assert_seeds_pass,
+};
+use crate::{Workload, commands::Request};
+use layerpool_types::{Availability, ChainPhase, ChainReport};
+use std::time::Duration;
+
+impl World {
+    /// Machine 0 has the model files and no memory. The others have every layer of model 0, and three can serve it.
+    fn start_with_copies(seed: u64, host_count: usize) -> Self {
+        let fleet = Vec::from_iter([(0, WIRED_LINK)].into_iter().chain(vec![(4, WIRED_LINK); host_count]));
+        let mut world = World::start_serving(seed, &fleet, false);
+        let model = build_workload(0).model;
+        for index in 1..fleet.len() {
+            let shards = world.machines[0].shards[&model].clone();
+            world.machines[index].shards.insert(model, shards);
+            world.publish_facts(index);
+        }
+        world.run_seconds(2);
+        world
+    }
+
+    fn list_phase_machines(&self, phase: ChainPhase) -> Vec<usize> {
+        let chains = self.checker.newest.list_chains().filter(|(_, _, status)| status.phase == phase);
+        chains.flat_map(|(_, chain, _)| &chain.stages).map(|stage| get_machine_index(stage.node)).collect()
+    }
+
+    fn has_phase(&self, phase: ChainPhase) -> bool {
+        !self.list_phase_machines(phase).is_empty()
+    }
+
+    /// Requests `workload`, and returns once its chains are pending. No transfer makes progress.
+    fn start_slow_change(&mut self, workload: Workload) {
+        self.ticks_per_shard = u32::MAX;
+        let replaced = self.get_process(0).view.get_request();
+        self.run_request(0, Request::SetWorkload(workload.into(), replaced)).unwrap();
+        self.wait_until(30, |world| world.has_phase(ChainPhase::Pending));
+        self.run_seconds(2);
+    }
+
+    /// Returns once an answer of 25 minutes runs on a draining chain, for whose memory the pending one waits.
+    fn start_blocking_drain(&mut self) {
+        (self.request_time, self.answer_start_time) = (Duration::from_secs(1500), Some(self.now));
+        self.run_seconds(12);
+        self.start_slow_change(Workload { session_count: SESSION_COUNT - 1, ..build_workload(0) });
+        self.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
+    }
+
+    fn is_first_chain_linked(&self) -> bool {
+        self.checker.newest.list_chains().any(|(id, chain, _)| {
+            let report = self.find_process(chain.stages[0].node).and_then(|process| process.worker.report.get(&id));
+            id.epoch == 1 && matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
+        })
+    }
+
+    fn complete_change(&mut self) {
+        (self.ticks_per_shard, self.request_time) = (1, Duration::from_secs(1));
+        self.wait_until(90, World::has_all_slots);
+    }
+}
+
+/// Another model with the sessions and context of model 0.
+fn build_other_workload() -> Workload {
+    Workload { model: build_workload(1).model, ..build_workload(0) }
+}
+
+#[test]
+fn draining_chain_relinks_after_a_restart() {
+    assert_seeds_pass(6, |seed| {
+        let mut world = World::start_with_copies(seed, 3);
+        world.start_blocking_drain();
+        world.start_process(world.list_phase_machines(ChainPhase::Draining)[seed as usize % 3]);
+        world.run_seconds(1);
+        world.wait_until(10, World::is_first_chain_linked);
+        world.assert_throughout(70, World::is_first_chain_linked);
+        Ok(())
+    });
+}
+
+#[test]
+fn draining_chain_that_cannot_reload_ends_within_ninety_seconds() {
+    let mut world = World::start_with_copies(1, 3);
+    world.start_blocking_drain();
+    let target = world.list_phase_machines(ChainPhase::Draining)[1];
+    world.machines[target].shards.clear();
+    world.start_process(target);
+    world.wait_until(70, |world| !world.has_phase(ChainPhase::Draining));
+    world.complete_change();
+}
+
+#[test]
+fn served_chain_returns_after_a_restart_during_a_fetch() {
+    assert_seeds_pass(9, |seed| {
+        let mut world = World::start_with_copies(seed, 3);
+        let target = world.list_stage_machines()[seed as usize % 3];
+        world.install_model_files(target);
+        world.answer_start_time = Some(world.now);
+        world.run_seconds(12);
+        world.start_slow_change(build_other_workload());
+        world.kill_processes([target]);
+        world.run_seconds([0, 2, 20][seed as usize / 3 % 3]);
+        world.start_process(target);
+        world.run_seconds(1);
+        let is_replaced =
+            |world: &World| world.list_views().flat_map(|view| &view.chains).any(|chain| chain.is_replaced);
+        world.wait_until(10, |world| world.is_fully_serving() || is_replaced(world));
+        world.assert_throughout(30, |world| world.is_first_chain_linked() && !is_replaced(world));
+        world.complete_change();
+        Ok(())
+    });
+}
+
+#[test]
+fn spare_replaces_a_lost_stage_during_a_fetch_and_the_change_completes_afterwards() {
+    assert_seeds_pass(24, |seed| {
+        let mut world = World::start_with_copies(seed, [4, 8][seed as usize / 3 % 2]);
+        let target = world.list_stage_machines()[seed as usize % 3];
+        world.start_slow_change(if seed / 6 % 2 == 0 { build_other_workload() } else { build_workload(1) });
+        match seed / 12 % 2 {
+            0 => world.kill_processes([target]),
+            _ => world.set_availability(target, Availability::Paused),
+        }
+        world.wait_until(1, |world| !world.is_fully_serving());
+        world.wait_until(3, World::is_fully_serving);
+        world.assert_throughout(30, World::is_fully_serving);
+        assert!(world.has_phase(ChainPhase::Pending), "seed {seed}: the change was not planned again");
+        world.complete_change();
+        Ok(())
+    });
+}
+
+#[test]
+fn change_without_a_transfer_does_not_wait_for_a_slow_repair() {
+    let mut world = World::start_serving(1, &[(4, WIRED_LINK); 4], false);
+    let target = world.find_target();
+    world.ticks_per_shard = u32::MAX;
+    world.kill_processes([target]);
+    world.wait_until(30, |world| world.has_phase(ChainPhase::Pending));
+    let workload = build_other_workload();
+    for index in 1..world.machines.len() {
+        let shards = world.machines[0].shards[&workload.model].clone();
+        world.machines[index].shards.insert(workload.model, shards);
+        world.publish_facts(index);
+    }
+    world.start_slow_change(workload);
+    world.wait_until(30, World::has_all_slots);
+}

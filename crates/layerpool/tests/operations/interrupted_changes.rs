@@ -1,0 +1,83 @@
+//! A long answer runs on a draining chain, and a stage restarts or freezes.
+
+use super::{BUDGET, TIMEOUT, find_chain_member};
+use anyhow::{Result, ensure};
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Testbed,
+    load::{ChatClient, RequestRecord, create_single_turn_request},
+    status::ClusterStatus,
+    wait_until,
+};
+use std::{process::Stdio, time::Duration};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Shorter than every timeout after which the leader ends a drain.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(45);
+
+struct DrainingCluster {
+    cluster: Cluster,
+    /// A stage of the draining chain other than the client's node.
+    stage_index: usize,
+    chunk_counts: watch::Receiver<usize>,
+    answer: AbortOnDropHandle<RequestRecord>,
+}
+
+impl DrainingCluster {
+    /// The model's chain fills all three nodes. `change` is the argument list of `model set`.
+    async fn start_draining(change: &[&str]) -> Result<Self> {
+        let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse,layers=12", 2, 32768);
+        let testbed = Testbed::create_uniform(3, BUDGET, Isolation::Loopback)?;
+        let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+        let status = cluster.wait_until_serving(TIMEOUT).await?;
+        let stage_index = find_chain_member(&cluster, &status)?;
+        let (client, (sender, mut chunk_counts)) =
+            (ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT), watch::channel(0));
+        let mut request = create_single_turn_request(20, 30_000, 1);
+        request["ignore_eos"] = true.into();
+        let answer = AbortOnDropHandle::new(tokio::spawn(async move {
+            client.observe_request(request, |record| _ = sender.send(record.chunk_times.len())).await
+        }));
+        chunk_counts.changed().await?;
+        let mut command = cluster.nodes[0].create_cli_command(&[&["model", "set"], change].concat());
+        let mut process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        std::thread::spawn(move || process.wait());
+        let is_draining = |status: &ClusterStatus| status.chains.iter().any(|chain| chain.state == "draining");
+        cluster.wait_for_status("the chain drains", TIMEOUT, is_draining).await?;
+        Ok(Self { cluster, stage_index, chunk_counts, answer })
+    }
+
+    /// Waits for more chunks than the buffers between the stages and the client can have held.
+    async fn wait_for_resumption(&self) -> Result<()> {
+        let expected_count = *self.chunk_counts.borrow() + 100;
+        let has_resumed = async || {
+            ensure!(*self.chunk_counts.borrow() >= expected_count, "it has ended: {}", self.answer.is_finished());
+            Ok(())
+        };
+        wait_until("the answer continues", RESUMPTION_TIMEOUT, has_resumed).await
+    }
+
+    async fn restart_stage(&mut self) -> Result<()> {
+        self.cluster.nodes[self.stage_index].kill_process();
+        self.cluster.nodes[self.stage_index].start_process()?;
+        self.wait_for_resumption().await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pending_chain_yields_its_memory_to_the_draining_one() -> Result<()> {
+    let mut draining = DrainingCluster::start_draining(&["--sessions=1"]).await?;
+    // The two chains race for the memory after each restart.
+    for _ in 0..5 {
+        draining.restart_stage().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_stage_reloads_the_chain_of_a_replaced_model() -> Result<()> {
+    let mut draining =
+        DrainingCluster::start_draining(&["synthetic:micro,layers=4", "--context=512", "--sessions=1"]).await?;
+    draining.cluster.wait_for_status("plan 2 is active", TIMEOUT, |status| status.count_serving_slots() == 1).await?;
+    draining.restart_stage().await
+}

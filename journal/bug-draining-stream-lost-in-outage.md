@@ -1,0 +1,20 @@
+# A stream on a draining chain did not survive a short outage
+
+Id: F75. Status: fixed.
+
+**Found by** model-run tests of short outages.
+
+**How it showed.** After a change of model, a stage's restart left a running answer waiting for 120 s, and then failed it.
+During any drain, a freeze of the client's node for 15 s failed its stream.
+
+**Cause.** A restarted node knew only the profiles of the served and the requested model, and started no worker for a chain
+of an earlier one. In the second case, the first stage dropped the silent router after 9 s, and reported the chain as drained.
+
+**Fix.** A worker builds a missing profile from its chain's metadata, which stays pinned. The first stage keeps a drain open
+for 30 s after it drops a silent router, and for 2 s after an unfinished stream's connection closes, unless the stream returns.
+
+**Cost.** A drain whose last request is cancelled ends up to 4 s later, and up to 32 s later if the client's node lost power.
+The replaced model's source does not reopen its file after a restart, so its stage needs the other nodes' copies.
+
+**Tests.** `restarted_stage_reloads_the_chain_of_a_replaced_model` in crates/layerpool/tests/operations/interrupted_changes.rs,
+and `drain_awaits_a_disconnected_stream_for_its_resumption_period` in crates/pipeline/src/stage/coordinator.rs.
