@@ -149,11 +149,11 @@ impl Reporter {
         }
     }
 
-    /// Asks the stages of one live active chain, preferably this node's own, whether they know a newer state. The
+    /// Asks the stages of one live active or draining chain, preferably this node's own, whether they know a newer state. The
     /// voters can commit without this node unless it is the only one, so it is no sufficient witness for itself.
     fn confirm_with_stages(&mut self, state: &State, members: &Members, outbox: &mut Outbox) {
-        let active_chains = state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active);
-        let stage_sets = active_chains.map(|(_, chain, _)| chain.stages.iter().map(|stage| stage.node).collect());
+        let loaded_chains = state.list_chains().filter(|(_, _, status)| status.phase != ChainPhase::Pending);
+        let stage_sets = loaded_chains.map(|(_, chain, _)| chain.stages.iter().map(|stage| stage.node).collect());
         let live_sets = stage_sets.filter(|nodes: &BTreeSet<NodeId>| nodes.iter().all(|node| is_alive(members, node)));
         let Some(mut nodes) = live_sets.max_by_key(|nodes| nodes.contains(&self.id)) else { return };
         let has_other_witness = state.header.voters.is_only_voter(self.id)

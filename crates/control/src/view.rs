@@ -93,6 +93,7 @@ impl WorkloadRequest {
 pub struct ChainView {
     pub id: ChainId,
     pub chain: Arc<Chain>,
+    /// The committed phase, except that a draining chain is active while there is no leader and no other can serve.
     pub phase: ChainPhase,
     /// The leader has seen a stage or a hop fail. The stages keep running, since the chain may relink.
     /// A pending chain is broken while it cannot load, such as when a shard has no source.
@@ -165,6 +166,10 @@ pub(crate) enum Exclusion {
     Removed,
 }
 
+pub(crate) fn is_chain_for(chain: &Chain, workload: &Workload) -> bool {
+    chain.model == workload.model && chain.context_tokens == workload.context_tokens
+}
+
 pub(crate) fn build_view(
     id: NodeId,
     state: &State,
@@ -175,13 +180,20 @@ pub(crate) fn build_view(
         nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
     };
     let is_removed = exclusion == Some(Exclusion::Removed);
+    let has_absent_stage = |chain: &Chain| !list_absent(&mut chain.stages.iter().map(|stage| stage.node)).is_empty();
+    // Without a leader no pending chain can activate, so draining chains serve unless an active one can.
+    let suspends_drains = leader.is_none()
+        && state.list_chains().all(|(_, chain, status)| status.phase != ChainPhase::Active || has_absent_stage(chain));
+    let resumed_workload = state.workloads.get_row(&WorkloadRole::Served).filter(|_| suspends_drains);
     // Without a leader the committed flags are stale, and gossip is the only evidence.
     let chains = state.list_chains().filter(|_| !is_removed).map(|(id, chain, status)| {
-        let has_absent_stage = !list_absent(&mut chain.stages.iter().map(|stage| stage.node)).is_empty();
-        let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage };
+        let is_resumed =
+            status.phase == ChainPhase::Draining && resumed_workload.is_some_and(|served| is_chain_for(chain, served));
+        let phase = if is_resumed { ChainPhase::Active } else { status.phase };
+        let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage(chain) };
         let is_replaced = status.is_broken
             && status.successors.iter().any(|id| state.statuses.get_row(id).is_some_and(|other| other.is_repair));
-        ChainView { id, chain: chain.clone(), phase: status.phase, is_broken, is_replaced, hops: status.hops.clone() }
+        ChainView { id, chain: chain.clone(), phase, is_broken, is_replaced, hops: status.hops.clone() }
     });
     let requested_workload = state.workloads.get_row(&WorkloadRole::Requested).cloned();
     let summary = state.summary.get_row(&()).cloned().unwrap_or_default();

@@ -3,10 +3,10 @@
 mod continuity;
 mod served_repair;
 
-use super::lifecycle::is_chain_for;
 use crate::{
     members::{Members, is_alive},
     state::{State, WorkloadRole},
+    view::is_chain_for,
 };
 use layerpool_planner::{
     CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode,

@@ -9,6 +9,7 @@ use super::{
 use crate::{
     PlanRecord,
     state::{ChainStatus, State, WorkloadRole},
+    view::is_chain_for,
 };
 use layerpool_planner::{ChainLayout, PlacementError, Workload};
 use layerpool_types::{Chain, ChainId, ChainPhase, NodeId};
@@ -32,10 +33,6 @@ pub(super) struct Replacement {
     pub added: Vec<ChainLayout>,
     pub required_disk_bytes: Arc<BTreeMap<NodeId, u64>>,
     pub reason: String,
-}
-
-pub(super) fn is_chain_for(chain: &Chain, workload: &Workload) -> bool {
-    chain.model == workload.model && chain.context_tokens == workload.context_tokens
 }
 
 pub(super) fn list_target_chains(state: &State) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {

@@ -149,3 +149,26 @@ fn change_without_a_transfer_does_not_wait_for_a_slow_repair() {
     world.start_slow_change(workload);
     world.wait_until(30, World::has_all_slots);
 }
+
+#[test]
+fn draining_chain_takes_requests_while_the_voters_have_no_quorum() {
+    for is_restarted in [false, true] {
+        // The voters are the three machines without memory, since the stage's is on battery.
+        let mut world =
+            World::start_serving(1, &[(0, WIRED_LINK), (0, WIRED_LINK), (0, WIRED_LINK), (12, WIRED_LINK)], false);
+        world.set_availability(3, Availability::OnBattery);
+        world.wait_until(60, |world| world.list_voter_machines() == [0, 1, 2].into());
+        world.start_blocking_drain();
+        world.run_seconds(1);
+        world.kill_processes([1, 2]);
+        if is_restarted {
+            world.start_process(3);
+        }
+        world.wait_until(15, World::is_fully_serving);
+        assert!(world.has_phase(ChainPhase::Draining));
+
+        [1, 2].into_iter().for_each(|index| world.start_process(index));
+        world.wait_until(15, |world| world.count_serving_slots() == 0);
+        world.wait_until(1600, World::has_all_slots);
+    }
+}

@@ -103,6 +103,18 @@ fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
 }
 
 #[test]
+#[should_panic(expected = "known bug young-answer-fails-at-restart")]
+fn young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare() {
+    let mut world = World::start_answering(1, 2);
+    let target = world.find_target();
+    world.kill_processes([target]);
+    world.run_seconds(2);
+    world.start_process(target);
+    world.wait_until(30, World::has_recovered);
+    assert_eq!(world.get_epoch(), 1, "known bug young-answer-fails-at-restart");
+}
+
+#[test]
 fn short_silence_during_a_long_reload_keeps_the_plan() {
     let mut world = World::start_answering(1, 90);
     let stages = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));

@@ -1,0 +1,19 @@
+# After a quorum loss during a drain, an intact chain took no request
+
+Id: F63. Status: fixed.
+
+**Found by** a model-run test of leads from reading the code.
+
+**How it showed.** `model set --context` needed the old chain's memory while a stream ran, and two voters without layers
+went off. The stream ended, and the loaded, idle chain refused every request until the quorum returned.
+
+**Cause.** The old chain drains before its successor can load, and only a commit removes it or activates the successor.
+
+**Fix.** While a node has no leader, and no active chain has all its stages, its view shows the draining chains of the served
+workload as active. They take requests, and drain again when a leader answers. A restarted node also confirms its state with
+the stages of a draining chain.
+
+**Cost.** Requests that start meanwhile prolong the drain. If the quorum is lost after the old chain's removal and before the
+new one's activation, no chain is active, and service still waits for the quorum.
+
+**Test.** `draining_chain_takes_requests_while_the_voters_have_no_quorum` in the simulator.
