@@ -221,8 +221,11 @@ impl Proposal {
     }
 }
 
-/// The time in which the nodes of `layouts` fetch the shards that they lack.
+/// The time in which the nodes of `layouts` fetch the shards that they lack. It is infinite if one has left the pool.
 pub fn estimate_transfer_seconds(state: &PolicyState, now_ms: u64, inputs: Inputs, layouts: &[ChainLayout]) -> f64 {
+    if list_nodes(layouts).any(|id| !inputs.pool.nodes.contains_key(&id)) {
+        return f64::INFINITY;
+    }
     Context::new(state, now_ms, inputs).estimate_transfer_seconds(layouts)
 }
 

@@ -2,11 +2,12 @@
 
 use super::{
     WIRED_LINK, World, build_workload,
-    machine::{SESSION_COUNT, get_machine_index},
+    machine::{SESSION_COUNT, compute_budget_bytes, get_machine_index},
     seeds::assert_seeds_pass,
 };
 use crate::{Workload, commands::Request};
 use layerpool_types::{Availability, ChainPhase, ChainReport};
+use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
 impl World {
@@ -171,4 +172,38 @@ fn draining_chain_takes_requests_while_the_voters_have_no_quorum() {
         world.wait_until(15, |world| world.count_serving_slots() == 0);
         world.wait_until(1600, World::has_all_slots);
     }
+}
+
+/// Each seed draws a change and one fault of a stage. The transfer of a new model makes no progress until service is back.
+#[test]
+fn service_returns_within_ninety_seconds_of_a_fault_during_any_change() {
+    assert_seeds_pass(48, |seed| {
+        let mut world = World::start_with_copies(seed, 5 + seed as usize % 3);
+        let stages = world.list_stage_machines();
+        let [changed, target] = [(); 2].map(|()| *stages.choose(&mut world.random).unwrap());
+        world.answer_start_time = world.random.random_bool(0.5).then_some(world.now);
+        world.run_seconds(12);
+        match world.random.random_range(0..4) {
+            0 => world.start_slow_change(build_other_workload()),
+            1 => world.start_slow_change(build_workload(1)),
+            2 => world.set_availability(changed, Availability::Draining),
+            _ => {
+                world.machines[changed].budget_bytes = compute_budget_bytes(2);
+                world.publish_facts(changed);
+            }
+        }
+        let delay = Duration::from_millis(world.random.random_range(0..4000));
+        world.run_for(delay)?;
+        match world.random.random_range(0..4) {
+            0 => world.kill_processes([target]),
+            1 => world.start_process(target),
+            2 => world.get_process(target).held_inputs = Some(Vec::new()),
+            _ => world.set_availability(target, Availability::Paused),
+        }
+        world.run_seconds(1);
+        world.run_until(Duration::from_secs(89), |world| world.count_serving_slots() > 0)?.ok_or("no service")?;
+        world.ticks_per_shard = 1;
+        world.run_until(Duration::from_secs(90), World::has_all_slots)?.ok_or("the change is incomplete")?;
+        Ok(())
+    });
 }

@@ -6,7 +6,7 @@ use layerpool_planner::{
     ChainLayout, ChangeKind, Decision, Inputs, PlacementError, Planner, PolicyState, Workload,
     estimate_transfer_seconds,
 };
-use layerpool_types::ChainPhase;
+use layerpool_types::{ChainId, ChainPhase};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// A repair with a transfer of at most this duration precedes any transfer of another model, whose estimate may rest
@@ -29,13 +29,10 @@ impl PlanJob {
         let change_seconds = match formation {
             Some(formation) => formation.transfer_seconds,
             None if conflicting_chains.is_empty() => return None,
-            None if conflicting_chains.iter().any(|id| self.preconditions.chains.get(id) == Some(&true)) => f64::MAX,
-            None => {
-                let chains = conflicting_chains.iter().filter_map(|id| self.state.chains.get_row(id));
-                let layouts = Vec::from_iter(chains.map(|chain| ChainLayout::from(&**chain)));
-                let inputs = Inputs { workload: requested, pool: &self.build_pool(requested), chains: &[] };
-                estimate_transfer_seconds(policy, self.clock_ms, inputs, &layouts)
+            None if conflicting_chains.iter().any(|id| self.preconditions.chains.get(id) == Some(&true)) => {
+                f64::INFINITY
             }
+            None => self.estimate_fetch_seconds(policy, &conflicting_chains),
         };
 
         let (served, chains) = (state.workloads.get_row(&WorkloadRole::Served)?, self.list_current_chains(faults));
@@ -72,5 +69,17 @@ impl PlanJob {
             problem: String::new(),
             shortfall_bytes: 0,
         })
+    }
+
+    /// The remaining transfer time of the pending chains `ids`, each of which may be for either workload.
+    fn estimate_fetch_seconds(&self, policy: &PolicyState, ids: &[ChainId]) -> f64 {
+        let estimate_seconds = |workload: &Arc<Workload>| {
+            let chains =
+                ids.iter().filter_map(|id| self.state.chains.get_row(id)).filter(|chain| is_chain_for(chain, workload));
+            let layouts = Vec::from_iter(chains.map(|chain| ChainLayout::from(&**chain)));
+            let inputs = Inputs { workload, pool: &self.build_pool(workload), chains: &[] };
+            estimate_transfer_seconds(policy, self.clock_ms, inputs, &layouts)
+        };
+        self.preconditions.workloads.iter().map(estimate_seconds).fold(0.0, f64::max)
     }
 }
