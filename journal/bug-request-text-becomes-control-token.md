@@ -14,6 +14,9 @@ request can contain. A token without a mark is genuine only if it also appears w
 placeholders for all of its texts, which covers `'<|' + message.role + '|>'`. If the real prompt has more of such a
 token, the request is refused.
 
+The node marks the delimiters of calls that it writes itself. Leaving those to the placeholders, as the first version
+did, made them text when only the real history was flattened.
+
 **Rejected.** Trusting marked tokens alone, which breaks Phi's and Zephyr's templates. Escaping every `<`, which breaks
 templates that look for `</think>` and misses the added brackets.
 

@@ -1,7 +1,7 @@
 //! Decides which control tokens of a prompt are genuine although the template's source does not spell them.
 //!
-//! A template may assemble them (`'<|' + message.role + '|>'`), and the node writes those of calls that a template
-//! omits. Both also appear for a conversation of the same structure that has none of the request's text.
+//! A template may assemble them: `'<|' + message.role + '|>'`. They then also appear for a conversation of the same
+//! structure that has none of the request's text.
 
 use super::{ChatError, escape};
 use crate::Tokenizer;

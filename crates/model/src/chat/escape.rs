@@ -18,7 +18,7 @@ use std::sync::LazyLock;
 /// A Unicode noncharacter. It is followed by a code point in `DIGIT_COUNT` hexadecimal digits.
 const ESCAPE: char = '\u{fdd0}';
 const DIGIT_COUNT: usize = 6;
-/// Precedes a control token that the template wrote.
+/// Precedes a control token that the template or the node wrote.
 const TOKEN_MARK: char = '\u{fdd1}';
 /// Encloses a number that passes through the template as a string, to keep its digits.
 const NUMBER_MARK: char = '\u{fdd2}';
@@ -97,6 +97,11 @@ pub fn mark_control_tokens(tokenizer: &Tokenizer, mut text: &str) -> String {
         text = &text[range.end..];
     }
     marked + text
+}
+
+/// Marks each bracket of a delimiter that the node writes, since a control token may start there.
+pub fn mark_delimiter(delimiter: &str) -> String {
+    delimiter.replace('<', &format!("{TOKEN_MARK}<")).replace('[', &format!("{TOKEN_MARK}["))
 }
 
 /// Removes the marks from a rendered text. Escapes each control token without one, unless `is_genuine` holds for its id.

@@ -1,5 +1,6 @@
 //! How the model families write tool calls. The writer, the parser and the grammar all read this one table.
 
+use super::escape::mark_delimiter;
 use super::json::format_json;
 use serde_json::Value;
 
@@ -141,21 +142,23 @@ impl ToolFormat {
         markers.chain(self.argument_delimiters.into_iter().flatten()).any(|marker| marker.contains(text))
     }
 
-    /// Writes calls in OpenAI's form as the model would. Arguments that are a string are written verbatim.
+    /// Writes calls in OpenAI's form as the model would, for a prompt. Arguments that are a string are written verbatim.
     pub fn write_calls(&self, calls: &[Value]) -> String {
         let calls: Vec<String> = calls.iter().enumerate().map(|(index, call)| self.write_call(call, index)).collect();
         let blocks = match self.call_separator {
-            Some(separator) => vec![calls.join(separator)],
+            Some(separator) => vec![calls.join(&mark_delimiter(separator))],
             None => calls,
         };
-        let ([list_start, list_end], end_marker) = (self.list_delimiters, self.end_marker.unwrap_or_default());
-        let write_block = |block| format!("{}{list_start}{block}{list_end}{end_marker}", self.start_marker);
+        let [list_start, list_end] = self.list_delimiters;
+        let [start_marker, end_marker] = [self.start_marker, self.end_marker.unwrap_or_default()].map(mark_delimiter);
+        let write_block = |block| format!("{start_marker}{list_start}{block}{list_end}{end_marker}");
         blocks.iter().map(write_block).collect::<Vec<_>>().join("\n")
     }
 
     fn write_call(&self, call: &Value, index: usize) -> String {
         let write_value = |value: &Value| value.as_str().map_or_else(|| format_json(value), str::to_owned);
-        let arguments = match (&call["function"]["arguments"], self.argument_delimiters) {
+        let argument_delimiters = self.argument_delimiters.map(|delimiters| delimiters.map(mark_delimiter));
+        let arguments = match (&call["function"]["arguments"], argument_delimiters) {
             (Value::Object(arguments), Some([start, middle, end])) => arguments
                 .iter()
                 .map(|(name, value)| format!("{start}{name}{middle}{}{end}", write_value(value)))
@@ -163,7 +166,7 @@ impl ToolFormat {
             (arguments, _) => write_value(arguments),
         };
         let name_suffix = if *self == KIMI { format!(":{index}") } else { String::new() };
-        let [start, middle, end] = self.call_delimiters;
+        let [start, middle, end] = self.call_delimiters.map(mark_delimiter);
         format!("{start}{}{name_suffix}{middle}{arguments}{end}", write_value(&call["function"]["name"]))
     }
 

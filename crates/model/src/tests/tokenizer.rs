@@ -98,3 +98,19 @@ fn sentencepiece_prefix_is_not_part_of_a_new_answer() {
     assert_eq!(parse_answer(SpacePrefix::Always, true), build_events(" a"));
     assert_eq!(parse_answer(SpacePrefix::Never, false), build_events(" a"));
 }
+
+#[test]
+fn marker_of_a_call_in_a_flattened_history_is_a_control_token() {
+    let merges = MergeSource::Pairs(Box::new(std::iter::empty()));
+    let vocabulary = Vocabulary::new(&[("[TOOL_CALLS]", TokenKind::Control)], merges, Default::default()).unwrap();
+    // Only the request's own text makes this template refuse the history.
+    let source = "{# [TOOL_CALLS] #}{% for m in messages %}{{ raise_exception('') if m.content == 'refused' }}\
+        {{ m.content }}{{ m.tool_calls }}{% endfor %}";
+    let messages = vec![
+        json!({"role": "assistant", "content": "", "tool_calls": [{"function": {"name": "f"}}]}),
+        json!({"role": "tool", "content": "refused"}),
+    ];
+    let input = ChatInput { messages, ..Default::default() };
+    let prompt = ChatTemplate::new(source, None).unwrap().encode_chat(&Tokenizer::new(&vocabulary).unwrap(), &input);
+    assert_eq!(prompt.unwrap().tokens, [0]);
+}
