@@ -294,7 +294,7 @@ impl Scheduler {
         self.cache.extend_table(&mut session.table, end_position);
         let session_setup = (session.announced_page_count == 0).then(|| {
             Box::new(SessionSetup {
-                sampling: session.request.sampling.clone(),
+                sampling: session.restore_sampling(),
                 generated_tokens: session.request.prompt[session.stream.output_start..].to_vec(),
                 page_copy: session.table.page_copy,
             })

@@ -20,3 +20,20 @@ pub fn fix_mmap_threshold() {
         unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES) };
     }
 }
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use super::*;
+    use std::hint::black_box;
+
+    #[test]
+    fn large_buffer_is_mapped_after_a_larger_one_was_freed() {
+        fix_mmap_threshold();
+        drop(black_box(vec![1_u8; 24 << 20]));
+        let mut buffer = black_box(vec![1_u8; 16 << 20]);
+        // SAFETY: the pointer is that of a live allocation of the system allocator.
+        let usable_bytes = unsafe { libc::malloc_usable_size(buffer.as_mut_ptr().cast()) };
+        // Only a mapping of its own is rounded up to whole pages.
+        assert!(usable_bytes > buffer.len() + 2048, "{usable_bytes}");
+    }
+}

@@ -20,8 +20,9 @@ const MAX_DISCARDED_BYTES: usize = 256 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause after which a refused upload no longer keeps its connection.
 const DISCARD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A parsed JSON value takes about 100 bytes, however short its text is.
-const LIMIT_BYTES_PER_VALUE: usize = 16;
+/// A parsed JSON value takes up to 400 bytes, however short its text is. A body with more values than this is parsed by
+/// the thread of large bodies, so that only one large tree exists at a time.
+const MAX_SMALL_VALUE_COUNT: usize = 2048;
 
 /// Large bodies have a queue of their own, so that they never delay small ones.
 pub struct BodyQueues {
@@ -39,6 +40,7 @@ struct BodyQueue {
 /// Allows one body to be in memory.
 pub struct BodyPermit<'a> {
     queue: &'a BodyQueue,
+    large_queue: &'a BodyQueue,
     permits: [OwnedSemaphorePermit; 2],
 }
 
@@ -57,7 +59,7 @@ impl BodyQueues {
         let is_small = byte_count.is_some_and(|byte_count| byte_count <= MAX_SMALL_BODY_BYTES as u64);
         let queue = if is_small { &self.small } else { &self.large };
         let permits = timeout(BODY_TIMEOUT, queue.semaphore.acquire_permits(queue_key)).await;
-        Ok(BodyPermit { queue, permits: permits.map_err(|_| GenerationError::QueueFull)? })
+        Ok(BodyPermit { queue, large_queue: &self.large, permits: permits.map_err(|_| GenerationError::QueueFull)? })
     }
 }
 
@@ -65,16 +67,18 @@ impl BodyPermit<'_> {
     pub async fn run_parser<T: Send + 'static>(
         self,
         body: Vec<u8>,
-        limit_bytes: usize,
+        max_value_count: usize,
         parse_body: impl FnOnce(&[u8]) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let Self { queue, permits } = self;
+        let Self { queue, large_queue, permits } = self;
+        let is_large = body.len() > MAX_SMALL_BODY_BYTES || count_values(&body) > MAX_SMALL_VALUE_COUNT;
+        let queue = if is_large { large_queue } else { queue };
         let start_threads =
             async || ThreadPool::builder().pool_size(queue.thread_count).name_prefix("parser-").create();
         let threads = queue.threads.get_or_try_init(start_threads).await.map_err(convert_failure)?;
         let job = async move {
-            let result = check_value_count(&body, limit_bytes / LIMIT_BYTES_PER_VALUE).and_then(|()| parse_body(&body));
-            if body.len() > MAX_SMALL_BODY_BYTES {
+            let result = check_value_count(&body, max_value_count).and_then(|()| parse_body(&body));
+            if is_large {
                 drop(body);
                 layerpool_platform::release_free_heap();
             }

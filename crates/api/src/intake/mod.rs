@@ -25,6 +25,9 @@ use std::time::Duration;
 /// A body may have this many bytes for each token of the context, and at least `MIN_BODY_LIMIT_BYTES`.
 const BODY_BYTES_PER_TOKEN: usize = 64;
 const MIN_BODY_LIMIT_BYTES: usize = 2 << 20;
+/// A body may have this many JSON values, or a prompt of token ids that fills the context beside `PARAMETER_VALUE_COUNT`.
+const MIN_VALUE_LIMIT: usize = 131_072;
+const PARAMETER_VALUE_COUNT: usize = 4096;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// The API, the router and the first stage each keep a request.
 const REQUEST_COPY_COUNT: usize = 3;
@@ -67,8 +70,9 @@ pub async fn receive_request<T: Send + 'static>(
         // The body is read even without a model, since a client that is still sending would miss the 503.
         let body = read_body(body, limit_bytes).await?;
         let (model, caller) = (model.map_err(GenerationError::Unavailable)?, caller.clone());
+        let max_value_count = MIN_VALUE_LIMIT.max(context_tokens + PARAMETER_VALUE_COUNT);
         let (request, size) =
-            permit.run_parser(body, limit_bytes, move |body| parse_body(body, model, &caller)).await?;
+            permit.run_parser(body, max_value_count, move |body| parse_body(body, model, &caller)).await?;
         let max_bytes = state.capacity.prompt_bytes;
         state.open_requests.charge_request(&tracker.request, size.prompt_tokens, size.byte_count, max_bytes)?;
         Ok::<_, ApiError>(request)

@@ -9,24 +9,27 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 /// How long the socket may accept no byte. It exceeds the relay's `STALL_TIMEOUT`, so that a client which resumes
 /// reading in between finds `client_stalled`.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(75);
+/// The system reports a full socket as writable only when a third of its buffer is free, but accepts bytes earlier.
+/// Trying at this interval tells a slow client from a stalled one.
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const DISCONNECT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Borrows the stream, so that the listener can watch it and set its options while hyper uses it.
 pub struct ClientSocket<'a> {
     stream: &'a TcpStream,
     connection: Arc<Connection>,
-    /// Present while a write is blocked.
-    write_deadline: Option<Pin<Box<Sleep>>>,
+    /// While a write is blocked: the time of its timeout, and the timer of its next attempt.
+    blocked_write: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
 impl<'a> ClientSocket<'a> {
     pub fn new(stream: &'a TcpStream, connection: Arc<Connection>) -> Self {
-        Self { stream, connection, write_deadline: None }
+        Self { stream, connection, blocked_write: None }
     }
 }
 
@@ -68,18 +71,26 @@ impl AsyncWrite for ClientSocket<'_> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        while self.stream.poll_write_ready(context)?.is_ready() {
-            match self.stream.try_write_vectored(slices) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                result => {
-                    self.write_deadline = None;
-                    return Poll::Ready(result);
-                }
+        let stream = self.stream;
+        loop {
+            let result = if stream.poll_write_ready(context)?.is_ready() {
+                stream.try_write_vectored(slices)
+            } else {
+                let start_timers = || (Instant::now() + WRITE_TIMEOUT, Box::pin(sleep(WRITE_RETRY_INTERVAL)));
+                let (_, retry_timer) = self.blocked_write.get_or_insert_with(start_timers);
+                ready!(retry_timer.as_mut().poll(context));
+                retry_timer.set(sleep(WRITE_RETRY_INTERVAL));
+                SockRef::from(stream).send_vectored(slices)
+            };
+            if !result.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+                self.blocked_write = None;
+                return Poll::Ready(result);
+            }
+            if self.blocked_write.as_ref().is_some_and(|(deadline, _)| Instant::now() >= *deadline) {
+                enable_reset_on_close(stream)?;
+                return Poll::Ready(Err(ErrorKind::TimedOut.into()));
             }
         }
-        ready!(self.write_deadline.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT))).as_mut().poll(context));
-        enable_reset_on_close(self.stream)?;
-        Poll::Ready(Err(ErrorKind::TimedOut.into()))
     }
 
     /// hyper then queues a body's chunks instead of copying them.

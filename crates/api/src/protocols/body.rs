@@ -3,9 +3,19 @@
 use super::exact_arguments::restore_exact_arguments;
 use super::fields::Fields;
 use crate::error::ApiError;
+use crate::generation::build_schema_error;
 use axum::http::StatusCode;
 use regex::bytes::{Captures, Regex};
+use serde_json::Value;
 use std::sync::LazyLock;
+
+/// For tools, schemas and template variables, of which rendering makes several copies. They take over 100,000 tokens.
+const MAX_DEFINITION_VALUE_COUNT: usize = 32_768;
+/// Of these fields, only texts and call arguments reach the template.
+const CONTENT_FIELD_NAMES: [&str; 5] = ["messages", "input", "system", "prompt", "metadata"];
+/// The fields that hold a response's schema, each with the parameter that its errors name.
+const SCHEMA_FIELDS: [(&str, &str); 3] =
+    [("response_format", "response_format"), ("text", "text.format"), ("output_config", "output_config.format")];
 
 /// Group 1 is an escaped backslash or a surrogate pair. Any other match is half of a pair.
 static ESCAPE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
@@ -23,5 +33,31 @@ pub fn parse_body(bytes: &[u8]) -> Result<Fields, ApiError> {
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", format!("the request body is not valid JSON: {error}"))
     })?;
     restore_exact_arguments(&mut body, &String::from_utf8_lossy(&json));
+    check_definition_size(&body)?;
     Fields::new(String::new(), body)
+}
+
+fn check_definition_size(body: &Value) -> Result<(), ApiError> {
+    let fields =
+        body.as_object().into_iter().flatten().filter(|(name, _)| !CONTENT_FIELD_NAMES.contains(&name.as_str()));
+    let value_count: usize = fields.map(|(_, value)| count_nested_values(value)).sum();
+    if value_count > MAX_DEFINITION_VALUE_COUNT {
+        let message = format!(
+            "tools, schemas and other parameters have {value_count} JSON values, and the limit is {MAX_DEFINITION_VALUE_COUNT}"
+        );
+        let schema_field =
+            SCHEMA_FIELDS.iter().find(|(name, _)| count_nested_values(&body[name]) > MAX_DEFINITION_VALUE_COUNT);
+        return Err(match schema_field {
+            Some((_, parameter_name)) => build_schema_error(parameter_name, message),
+            None => ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message),
+        });
+    }
+    Ok(())
+}
+
+/// The members of all arrays and objects in `value`.
+pub fn count_nested_values(value: &Value) -> usize {
+    let members =
+        value.as_array().into_iter().flatten().chain(value.as_object().into_iter().flat_map(|map| map.values()));
+    members.map(|member| 1 + count_nested_values(member)).sum()
 }

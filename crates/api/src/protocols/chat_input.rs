@@ -1,5 +1,6 @@
 //! The parts of a conversation that all chat protocols share, converted to the input of a chat template.
 
+use super::body::count_nested_values;
 use super::fields::Fields;
 use super::result_parts::convert_result_array;
 use crate::ServedModel;
@@ -170,14 +171,18 @@ fn convert_text_part(mut fields: Fields) -> Result<String, ApiError> {
 pub fn take_tool_call(fields: &mut Fields, id: Option<String>, arguments_name: &str) -> Result<Value, ApiError> {
     let name: String = fields.take_required("name")?;
     let arguments: Option<Value> = fields.take_optional(arguments_name)?;
-    Ok(json!({"id": id.unwrap_or_default(), "type": "function", "function": {"name": name, "arguments": arguments}}))
+    let mut call = json!({"id": id.unwrap_or_default(), "type": "function", "function": {"name": name}});
+    // `json!` would copy the arguments, whose size is not yet checked.
+    call["function"]["arguments"] = arguments.unwrap_or_default();
+    Ok(call)
 }
 
-/// Arguments in JSON text become a tree for the template, and the body's limit on values has not counted them.
+/// Rendering makes several trees of the arguments, and the body's limit on values has not counted those in JSON text.
 pub fn check_argument_size(messages: &[Value], messages_name: &str, model: &ServedModel) -> Result<(), ApiError> {
     let calls = messages.iter().filter_map(|message| message["tool_calls"].as_array()).flatten();
-    let texts = calls.filter_map(|call| call["function"]["arguments"].as_str());
-    let value_count: usize = texts.map(|text| count_values(text.as_bytes())).sum();
+    let count_arguments =
+        |value: &Value| value.as_str().map_or_else(|| count_nested_values(value), |text| count_values(text.as_bytes()));
+    let value_count: usize = calls.map(|call| count_arguments(&call["function"]["arguments"])).sum();
     let max_value_count = MIN_ARGUMENT_VALUE_LIMIT.max(model.context_tokens as usize);
     if value_count > max_value_count {
         let message = format!(

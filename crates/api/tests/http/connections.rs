@@ -7,16 +7,26 @@ use serde_json::{Value, json};
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(9);
 
 impl Fixture {
     async fn start_raw_job(&mut self, version: &str, fields: Value, trailing_text: &str) -> (Job, TcpStream) {
+        self.start_job_on_socket(TcpSocket::new_v4().unwrap(), version, fields, trailing_text).await
+    }
+
+    async fn start_job_on_socket(
+        &mut self,
+        socket: TcpSocket,
+        version: &str,
+        fields: Value,
+        trailing_text: &str,
+    ) -> (Job, TcpStream) {
         let body = build_chat(fields).to_string();
         let header = format!("POST {CHAT_PATH} {version}\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
-        let mut stream = TcpStream::connect(self.server.get_address()).await.unwrap();
+        let mut stream = socket.connect(self.server.get_address()).await.unwrap();
         stream.write_all((header + &body + trailing_text).as_bytes()).await.unwrap();
         (self.jobs.recv().await.unwrap(), stream)
     }
@@ -115,4 +125,33 @@ async fn incomplete_body_times_out_on_every_route() {
         advance_clock(Duration::from_secs(30)).await;
         assert!(read_text(stream).await.unwrap().contains("body_timeout"), "{path}");
     }
+}
+
+/// Reads `byte_count` bytes of a stream every 8 s for two minutes. Returns whether the request is still running.
+async fn read_slowly(byte_count: usize) -> bool {
+    let mut fixture = Fixture::start_server(None).await;
+    // A small receive buffer makes the client's system announce free space early.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let (job, mut stream) = fixture.start_job_on_socket(socket, "HTTP/1.1", json!({"stream": true}), "").await;
+    job.send_events(job.build_answer(&"x".repeat(5000)).into_iter().take(4000)).await;
+    for _ in 0..15 {
+        stream.read_exact(&mut vec![0; byte_count]).await.unwrap();
+        advance_clock(Duration::from_secs(8)).await;
+        if job.events.is_closed() {
+            return false;
+        }
+    }
+    true
+}
+
+#[tokio::test]
+async fn client_that_reads_a_kilobyte_a_second_is_not_stalled() {
+    assert!(read_slowly(8000).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug slow-reader-cancelled")]
+async fn client_that_reads_too_little_to_open_its_window_is_not_stalled() {
+    assert!(read_slowly(10).await, "known bug slow-reader-cancelled");
 }

@@ -133,3 +133,27 @@ async fn unread_responses_stay_charged_to_their_caller() -> Result<()> {
     request_answer(&attach_key(&node.endpoint, &create_key(node, "Ana")?)).await?;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deeply_nested_json_fits_the_fixed_overhead() -> Result<()> {
+    let mut cluster = start_small_cluster().await?;
+    let node = &mut cluster.nodes[0];
+    let (endpoint, nested_value) = (node.endpoint.clone(), (1..100).fold(json!(0), |value, _| json!({"": value})));
+    for (repeat_count, expected_status) in [(320, "400"), (1290, "413")] {
+        let value = vec![nested_value.clone(); repeat_count];
+        let function = json!({"name": "f", "parameters": {"default": value}});
+        let call = json!({"id": "a", "type": "function", "function": {"name": "f", "arguments": {"a": value}}});
+        let question = json!({"role": "user", "content": "a"});
+        for body in [
+            json!({"messages": [question], "tools": [{"type": "function", "function": function}]}),
+            json!({"messages": [question, {"role": "assistant", "tool_calls": [call]}, question]}),
+        ] {
+            let request = format_request("/v1/chat/completions", &body);
+            let uploads = futures::future::try_join_all([(); 4].map(|()| send_bytes(&endpoint, &request)));
+            let (responses, peak_bytes) = measure_peak_memory(node, uploads).await?;
+            check_peak_memory(node, peak_bytes)?;
+            assert!(responses.iter().all(|(status, _)| status == expected_status), "{responses:?}");
+        }
+    }
+    Ok(())
+}

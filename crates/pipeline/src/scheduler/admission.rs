@@ -9,8 +9,11 @@ use super::{
     speculation::Drafter,
 };
 use crate::ring::frame::PageMessage;
-use layerpool_types::{GenerationError, GenerationEvent, GenerationRequest, WaitReason, count_pages};
+use layerpool_types::{CacheScope, GenerationError, GenerationEvent, GenerationRequest, WaitReason, count_pages};
 use std::{cmp::Reverse, time::Instant};
+
+/// Part of the process's fixed overhead. It holds `QUEUE_CAPACITY` prompts of 40,000 tokens.
+const QUEUE_CAPACITY_BYTES: usize = 20 << 20;
 
 impl Scheduler {
     pub fn handle_request(
@@ -35,14 +38,23 @@ impl Scheduler {
         } else {
             let owner = get_owner(&waiting.request);
             self.queue.push_item(owner, waiting);
-            if self.queue.count_items() > QUEUE_CAPACITY
-                && let Some(evicted) = self.queue.evict_item(owner)
-            {
+            while let Some(evicted) = self.evict_excess_request(owner) {
                 self.emit_event(evicted.stream.id, GenerationEvent::Failed(GenerationError::QueueFull));
             }
         }
         self.admit_requests(now);
         self.advance_sessions(now);
+    }
+
+    /// Removes a request of the user who has the most of what the queue has too much of.
+    fn evict_excess_request(&mut self, newest_owner: (u64, CacheScope)) -> Option<WaitingRequest> {
+        if self.queue.count_items() > QUEUE_CAPACITY {
+            self.queue.evict_item(newest_owner, |_| 1)
+        } else if self.queue.sum_weights(WaitingRequest::count_bytes) > QUEUE_CAPACITY_BYTES {
+            self.queue.evict_item(newest_owner, WaitingRequest::count_bytes)
+        } else {
+            None
+        }
     }
 
     pub fn handle_cancellation(&mut self, id: RequestId, now: Instant) {

@@ -19,7 +19,7 @@ impl<T> Default for FairQueue<T> {
 
 impl<T> FairQueue<T> {
     pub fn count_items(&self) -> usize {
-        self.users.iter().map(|(_, scopes)| count_values(scopes)).sum()
+        self.users.iter().flat_map(|(_, scopes)| scopes).map(|(_, items)| items.len()).sum()
     }
 
     pub fn push_item(&mut self, (user_key, scope): (u64, CacheScope), item: T) {
@@ -41,11 +41,17 @@ impl<T> FairQueue<T> {
         self.pop_item()
     }
 
-    /// Removes the newest item of the user and scope that have the most. `newest_owner` loses a tie.
-    pub fn evict_item(&mut self, newest_owner: (u64, CacheScope)) -> Option<T> {
+    pub fn sum_weights(&self, get_weight: fn(&T) -> usize) -> usize {
+        self.users.iter().map(|(_, scopes)| sum_values(scopes, get_weight)).sum()
+    }
+
+    /// Removes the newest item of the user and scope with the largest sum of `get_weight`. `newest_owner` loses a tie.
+    pub fn evict_item(&mut self, newest_owner: (u64, CacheScope), get_weight: fn(&T) -> usize) -> Option<T> {
         let (_, scopes) =
-            self.users.iter_mut().max_by_key(|(key, each)| (count_values(each), *key == newest_owner.0))?;
-        let (_, items) = scopes.iter_mut().max_by_key(|(scope, each)| (each.len(), *scope == newest_owner.1))?;
+            self.users.iter_mut().max_by_key(|(key, each)| (sum_values(each, get_weight), *key == newest_owner.0))?;
+        let (_, items) = scopes
+            .iter_mut()
+            .max_by_key(|(scope, each)| (each.iter().map(get_weight).sum::<usize>(), *scope == newest_owner.1))?;
         let item = items.pop_back();
         self.remove_empty_queues();
         item
@@ -73,8 +79,8 @@ impl<T> FairQueue<T> {
     }
 }
 
-fn count_values<K, V>(entries: &RoundRobin<K, V>) -> usize {
-    entries.iter().map(|(_, values)| values.len()).sum()
+fn sum_values<K, V>(entries: &RoundRobin<K, V>, get_weight: fn(&V) -> usize) -> usize {
+    entries.iter().flat_map(|(_, values)| values).map(get_weight).sum()
 }
 
 fn get_or_insert_queue<K: PartialEq, V>(entries: &mut RoundRobin<K, V>, key: K) -> &mut VecDeque<V> {
@@ -127,7 +133,7 @@ mod tests {
     #[test]
     fn eviction_takes_from_the_longest_queue_and_then_from_the_newcomer() {
         let mut queue = build_queue(&["bx1", "ax1", "ax2", "ay1", "cx1"]);
-        let evicted: Vec<_> = (0..3).filter_map(|_| queue.evict_item(get_owner("bx1"))).collect();
+        let evicted: Vec<_> = (0..3).filter_map(|_| queue.evict_item(get_owner("bx1"), |_| 1)).collect();
         assert_eq!(evicted, ["ax2", "ax1", "bx1"]);
         assert_eq!(queue.list_items().copied().collect::<Vec<_>>(), ["ay1", "cx1"]);
     }

@@ -3,7 +3,9 @@
 use super::{Output, RequestId, SchedulerConfig, speculation::Drafter, storage::StoredPrefix};
 use crate::scheduler::prefix_cache::PageTable;
 use layerpool_page_store::PageKey;
-use layerpool_types::{CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, count_pages};
+use layerpool_types::{
+    CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, count_pages,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, time::Instant};
 
@@ -21,6 +23,8 @@ pub(super) struct Stream {
     pub id: RequestId,
     /// The end of the client's prompt. Later tokens are output.
     pub output_start: usize,
+    /// How many tokens before `output_start` belong in the repetition penalty, which keeps no copy of them meanwhile.
+    penalized_token_count: usize,
     /// The expected next tokens.
     pub draft_tokens: VecDeque<u32>,
     pub start_time: Instant,
@@ -39,10 +43,31 @@ impl WaitingRequest {
         let (output_start, delivered_count) = (request.prompt.len(), earlier.delivered_tokens.len());
         // The last token needs no row of its own.
         let draft_tokens = earlier.draft_tokens.into_iter().take(request.max_tokens.saturating_sub(1) as usize);
+        let penalty = request.sampling.repetition_penalty.as_mut();
+        let penalized_token_count = (penalty.filter(|penalty| request.prompt.ends_with(&penalty.prompt_tokens)))
+            .map_or(0, |penalty| std::mem::take(&mut penalty.prompt_tokens).len());
         request.prompt.extend(earlier.delivered_tokens);
         request.max_tokens = request.max_tokens.saturating_sub(delivered_count as u32);
         let draft_tokens = draft_tokens.skip(delivered_count).collect();
-        Self { stream: Stream { id, output_start, draft_tokens, start_time: now, segments: Vec::new() }, request }
+        Self {
+            stream: Stream {
+                id,
+                output_start,
+                penalized_token_count,
+                draft_tokens,
+                start_time: now,
+                segments: Vec::new(),
+            },
+            request,
+        }
+    }
+
+    /// The memory whose size the client controls.
+    pub fn count_bytes(&self) -> usize {
+        let GenerationRequest { prompt, sampling, .. } = &self.request;
+        (prompt.len() + self.stream.draft_tokens.len()) * size_of::<u32>()
+            + sampling.grammar.as_ref().map_or(0, String::len)
+            + size_of_val(&sampling.logit_bias[..])
     }
 
     pub fn has_output(&self) -> bool {
@@ -141,6 +166,17 @@ impl Session {
             running_since: now,
             progress_reported_at: now,
         }
+    }
+
+    /// The sampling parameters as the request had them.
+    pub fn restore_sampling(&self) -> SamplingParameters {
+        let (mut sampling, end_index) = (self.request.sampling.clone(), self.stream.output_start);
+        if let Some(penalty) = &mut sampling.repetition_penalty {
+            penalty
+                .prompt_tokens
+                .extend(&self.request.prompt[end_index - self.stream.penalized_token_count..end_index]);
+        }
+        sampling
     }
 
     pub fn can_issue(&self) -> bool {

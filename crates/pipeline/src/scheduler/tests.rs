@@ -446,3 +446,27 @@ fn invalid_and_excess_requests_are_refused() {
     assert_eq!(chain.events[&(last_id - 1)][0], GenerationEvent::Queued { position: QUEUE_CAPACITY as u32 });
     assert_eq!(chain.events[&last_id], [GenerationEvent::Failed(GenerationError::QueueFull)]);
 }
+
+#[test]
+fn queue_is_limited_in_bytes_at_the_expense_of_the_user_with_the_most() {
+    let mut chain = MockChain::new(CONFIG);
+    (0..100).for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0], 1)));
+    let mut large_request = GenerationRequest { user_key: 1, ..GenerationRequest::new(vec![0], 1) };
+    large_request.sampling.grammar = Some("a".repeat(1 << 20));
+    (100..128).for_each(|id| chain.submit_request(id, large_request.clone()));
+    chain.collect_outputs();
+    let refusal = GenerationEvent::Failed(GenerationError::QueueFull);
+    let is_refused = |id| chain.events.get(&id).is_some_and(|events| events.contains(&refusal));
+    assert!(!(0..119).any(is_refused) && is_refused(127));
+}
+
+#[test]
+fn waiting_request_keeps_no_second_copy_of_its_prompt() {
+    let mut request = GenerationRequest::new(vec![0, 1, 2, 3], 9);
+    request.sampling.repetition_penalty =
+        Some(layerpool_types::RepetitionPenalty { factor: 2.0, window_tokens: 3, prompt_tokens: vec![1, 2, 3] });
+    let (earlier, now) = (EarlierOutput { delivered_tokens: vec![0], ..Default::default() }, Instant::now());
+    let waiting = WaitingRequest::new(0, request.clone(), earlier, now);
+    assert_eq!(waiting.request.sampling.repetition_penalty.as_ref().unwrap().prompt_tokens.capacity(), 0);
+    assert_eq!(Session::new(waiting, &CONFIG, None, now).restore_sampling(), request.sampling);
+}

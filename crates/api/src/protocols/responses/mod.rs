@@ -133,8 +133,12 @@ fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiErr
             let call = chat_input::take_tool_call(&mut item, id, "arguments")?;
             match previous_answer.map(|message| &mut message["tool_calls"]) {
                 Some(Value::Array(calls)) => calls.push(call),
-                Some(calls) => *calls = json!([call]),
-                None => messages.push(json!({"role": "assistant", "content": "", "tool_calls": [call]})),
+                Some(calls) => *calls = vec![call].into(),
+                None => {
+                    let mut message = json!({"role": "assistant", "content": ""});
+                    message["tool_calls"] = vec![call].into();
+                    messages.push(message);
+                }
             }
         }
         _ => {
