@@ -1,6 +1,6 @@
 # Calls were lost in reasoning and prose, and invented from examples
 
-Id: F32. Status: fixed.
+Id: F32. Status: partly fixed.
 
 Found by a model-run check of failures that users of other servers have reported. A call without a preceding `</think>`
 stayed in the reasoning. A start marker named in prose turned the next valid call into text. An example in a code fence
@@ -21,3 +21,7 @@ output ends. Under a grammar, the model must still close its reasoning before a 
 
 **Test.** `call_that_ends_the_output_also_ends_the_reasoning`, `marker_in_prose_does_not_hide_a_later_call`,
 `example_in_markdown_code_is_text` and `call_syntax_in_a_json_answer_is_text` in crates/model/tests/chat/calls.rs.
+
+**Open.** A grammar leaves reasoning free, so a call there is unchecked, and the model cannot end with it. Forcing a call
+after each marker in reasoning would turn every mention into one. The expected failure is
+`constrained_call_can_end_the_reasoning`.

@@ -1,6 +1,6 @@
 # A closing tag inside an argument cut its value
 
-Id: F30. Status: fixed, but for an ambiguity of the formats.
+Id: F30. Status: partly fixed.
 
 Found by a model-run check of failures that users of other servers have reported. A strict Qwen3-Coder call that wrote
 an XML file with `</parameter>` inside a line delivered the file up to that tag.
@@ -22,3 +22,6 @@ took about as long as before (1.7 and 1.6 s, one run).
 **Test.** `closing_tag_within_a_value_is_part_of_it` in crates/model/tests/chat/calls.rs. The random sampler of
 `every_text_that_a_grammar_allows_parses_to_what_was_requested` got the whole delimiters as fragments, without which it
 hardly ever ends a value.
+
+**Open.** Under a grammar, a whole delimiter that closes nothing still ends the value. The expected failure is
+`constrained_value_can_have_an_unmatched_delimiter`.

@@ -142,3 +142,15 @@ async fn descriptions_of_formats_and_tools_reach_the_model() {
     let body = json!({"input": "a", "reasoning": {"enabled": false}});
     assert!(fixture.start_job("/v1/responses", body).await.0.get_prompt_text().ends_with("</think>"));
 }
+
+#[tokio::test]
+async fn texts_around_a_call_are_sent_back_as_one_turn() {
+    let mut fixture = Fixture::start_server(None).await;
+    let build_answer = |text| json!({"role": "assistant", "content": text});
+    let call = json!({"type": "function_call", "call_id": "1", "name": "f", "arguments": "{}"});
+    let result = json!({"type": "function_call_output", "call_id": "1", "output": "R"});
+    let streamed_items = json!({"input": [build_answer("A"), call, build_answer("\nB"), result]});
+    let whole_items = json!({"input": [build_answer("A\nB"), call, result]});
+    let expected = fixture.start_job("/v1/responses", whole_items).await.0.get_prompt_text();
+    assert_eq!(fixture.start_job("/v1/responses", streamed_items).await.0.get_prompt_text(), expected);
+}

@@ -26,13 +26,18 @@ fn write_tagged_call(family: &str, arguments: &[(&str, &str)]) -> String {
     call.replace('@', &arguments.iter().map(write_argument).collect::<String>())
 }
 
-/// As `parse_output`, for an output that the grammar must allow if there is one.
-fn parse_allowed_output(source: &str, input: &ChatInput, output: &str) -> Vec<OutputEvent> {
-    if let Some(grammar) = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().grammar {
+fn is_output_allowed(source: &str, input: &ChatInput, output: &str) -> bool {
+    let grammar = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().grammar;
+    grammar.is_none_or(|grammar| {
         let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(&grammar).unwrap();
         let mut tokens = TOKENIZER.encode_text(output).into_iter().chain([TOKENIZER.get_stop_tokens()[0]]);
-        assert!(tokens.all(|id| matcher.accept_token(id).is_ok()), "the grammar refuses {output:?}");
-    }
+        tokens.all(|id| matcher.accept_token(id).is_ok())
+    })
+}
+
+/// As `parse_output`, for an output that the grammar must allow if there is one.
+fn parse_allowed_output(source: &str, input: &ChatInput, output: &str) -> Vec<OutputEvent> {
+    assert!(is_output_allowed(source, input, output), "the grammar refuses {output:?}");
     parse_output(source, input, output)
 }
 
@@ -84,6 +89,22 @@ fn closing_tag_within_a_value_is_part_of_it() {
         let output = write_tagged_call(QWEN_CODER, &[("code", value)]);
         assert_eq!(parse_output(QWEN_CODER, &build_input(), &output), [build_call(json!({"code": value}))]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug closing-tag-in-argument")]
+fn constrained_value_can_have_an_unmatched_delimiter() {
+    let input = build_find_input(json!({"code": {"type": "string"}}), true);
+    let output = write_tagged_call(QWEN_CODER, &[("code", "a\n</parameter>\nb")]);
+    assert!(is_output_allowed(QWEN_CODER, &input, &output), "known bug closing-tag-in-argument");
+}
+
+#[test]
+#[should_panic(expected = "known bug calls-lost-or-invented")]
+fn constrained_call_can_end_the_reasoning() {
+    let input = build_find_input(json!({"days": {"type": "integer"}}), true);
+    let input = ChatInput { enable_thinking: None, tool_choice: ToolChoice::Required, ..input };
+    assert!(is_output_allowed(HERMES, &input, &format!("<think>a\n{JSON_CALL}")), "known bug calls-lost-or-invented");
 }
 
 #[test]
@@ -215,10 +236,7 @@ fn grammar_allows_no_constant_that_another_keyword_excludes() {
         json!({"enum": ["a", "bb"], "const": "a"}),
     ] {
         let input = build_find_input(json!({"a": schema}), true);
-        let grammar = ChatTemplate::new(GLM, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().grammar.unwrap();
-        let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(&grammar).unwrap();
-        let tokens = TOKENIZER.encode_text(&write_tagged_call(GLM, &[("a", "bb")]));
-        assert!(tokens.into_iter().any(|id| matcher.accept_token(id).is_err()), "{schema}");
+        assert!(!is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", "bb")])), "{schema}");
     }
 }
 

@@ -117,8 +117,12 @@ fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiErr
         "message" => {
             let role = chat_input::take_role(&mut item, &["system", "developer", "user", "assistant"])?;
             let content = chat_input::take_text(&mut item, "content")?.unwrap_or_default();
-            match previous_answer.filter(|message| role == "assistant" && message["content"] == "") {
-                Some(message) => message["content"] = content.into(),
+            // A stream has the text after a call as an item of its own.
+            let is_same_turn = |message: &&mut Value| message["content"] == "" || message["tool_calls"].is_array();
+            match previous_answer.filter(|message| role == "assistant" && is_same_turn(message)) {
+                Some(message) => {
+                    message["content"] = [message["content"].as_str().unwrap_or_default(), &content].concat().into();
+                }
                 None => messages.push(json!({"role": role, "content": content})),
             }
         }
