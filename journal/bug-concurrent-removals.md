@@ -14,8 +14,6 @@ that number stands. Otherwise the node checks again. Each shard of the machine n
 its copy. For an hour, that holder evicts nothing on the strength of the departing machine's copies, which closes the same
 race with eviction.
 
-The check covers a requested model too: a later model-run test removed the only holder of one whose plan was loading.
-
 A holder can still fail right after the check. `leave` and `--force` only warn, as documented.
 
 **Cost.** `remove` takes as long as the other machines need to read the removed machine's shards, in parallel. The command

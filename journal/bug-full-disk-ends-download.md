@@ -1,6 +1,6 @@
 # A disk that was briefly full ended a download and its node
 
-Id: F56. Status: fixed.
+Id: F56. Status: partly fixed.
 
 **Found by** model-run tests of model sources and of the operator's commands.
 

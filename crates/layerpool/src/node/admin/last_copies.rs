@@ -94,3 +94,26 @@ fn format_loss(workload: &Workload, shard_count: usize) -> Option<String> {
     let name = &workload.profile.name;
     (shard_count > 0).then(|| format!("no other running machine has {shard_count} of the shards of {name}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_types::ContentHash;
+    use std::sync::Arc;
+
+    #[test]
+    fn requested_model_is_checked_beside_the_served_one() {
+        let build_workload = |byte| {
+            let (model, profile) = (ContentHash([byte; 32]), Arc::default());
+            Some(Arc::new(Workload { model, profile, session_count: 1, context_tokens: 64, forced_placement: None }))
+        };
+        for (requested, expected) in [(1, &[1][..]), (2, &[2, 1])] {
+            let view = ControlView {
+                workload: build_workload(1),
+                requested_workload: build_workload(requested),
+                ..ControlView::default()
+            };
+            assert_eq!(Vec::from_iter(list_workloads(&view).map(|workload| workload.model.0[0])), expected);
+        }
+    }
+}
