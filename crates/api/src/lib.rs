@@ -33,7 +33,7 @@ pub use backend::*;
 pub use cluster::*;
 pub use files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, WRITE_TIMEOUT, trim_value};
 pub use keys::{CreateKeyReply, CreateKeyRequest};
-pub use open_requests::{OpenRequests, RequestState, RequestSummary};
+pub use open_requests::{AdmissionBlock, OpenRequests, RequestState, RequestSummary};
 pub use request_list::{RequestList, RequestStatus};
 pub use server::{ApiServer, start_api, start_cluster_api};
 pub use status::*;

@@ -3,9 +3,10 @@
 use crate::caller::Caller;
 use crate::error::ApiError;
 use axum::http::StatusCode;
-use layerpool_types::GenerationEvent;
+use layerpool_types::{GenerationError, GenerationEvent};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{Notify, SetOnce};
@@ -25,6 +26,17 @@ pub struct OpenRequests {
     /// Oldest first.
     requests: Mutex<Vec<Weak<OpenRequest>>>,
     arrivals: Notify,
+    /// The number of `AdmissionBlock`s.
+    block_count: AtomicUsize,
+}
+
+/// The node refuses new requests until this is dropped.
+pub struct AdmissionBlock(Arc<OpenRequests>);
+
+impl Drop for AdmissionBlock {
+    fn drop(&mut self) {
+        self.0.block_count.fetch_sub(1, Ordering::SeqCst);
+    }
 }
 
 /// A request is open until the last reference to this is dropped.
@@ -40,6 +52,8 @@ pub(crate) struct OpenRequest {
 struct RequestProgress {
     /// `None` before the request is validated, and after its generation has ended.
     state: Option<RequestState>,
+    /// This node has ended the generation with an error.
+    is_aborted: bool,
     queue_position: Option<u32>,
     prompt_tokens: u32,
     output_tokens: u32,
@@ -78,6 +92,21 @@ impl OpenRequests {
         self.list_requests().iter().filter_map(|request| request.build_summary()).collect()
     }
 
+    pub fn block_admission(self: &Arc<Self>) -> AdmissionBlock {
+        self.block_count.fetch_add(1, Ordering::SeqCst);
+        AdmissionBlock(self.clone())
+    }
+
+    pub fn is_admission_blocked(&self) -> bool {
+        self.block_count.load(Ordering::SeqCst) > 0
+    }
+
+    /// The requests whose response is not yet written to its socket in full, without those that were cancelled or have
+    /// a stalled client.
+    pub fn count_unaborted_requests(&self) -> usize {
+        self.list_requests().iter().filter(|request| !request.progress.lock().is_aborted).count()
+    }
+
     pub(crate) fn count_requests(&self) -> usize {
         self.list_requests().len()
     }
@@ -105,6 +134,9 @@ impl OpenRequests {
 
     pub(crate) fn open_request(&self, caller: &Caller, max_count: usize) -> Result<Arc<OpenRequest>, ApiError> {
         let mut requests = self.requests.lock();
+        if self.is_admission_blocked() {
+            return Err(GenerationError::Unavailable("this node is shutting down".into()).into());
+        }
         requests.retain(|request| request.strong_count() > 0);
         check_share(&requests, caller, |_| 1, 1, max_count as u64, "open requests")?;
         let request = Arc::new(OpenRequest {
@@ -264,8 +296,9 @@ impl OpenRequest {
     }
 
     /// The request no longer waits or runs, although its client may not have read the whole response.
-    pub fn record_end(&self) {
-        self.progress.lock().state = None;
+    pub fn record_end(&self, is_aborted: bool) {
+        let progress = &mut *self.progress.lock();
+        (progress.state, progress.is_aborted) = (None, is_aborted);
     }
 
     pub async fn wait_for_cancellation(&self) -> ApiError {

@@ -107,6 +107,12 @@ impl ApiServer {
     pub fn count_open_requests(&self) -> usize {
         self.state.open_requests.count_requests()
     }
+
+    /// Stops accepting, and returns once every connection has written its current response and is closed.
+    pub async fn close_connections(&self) {
+        self.state.shutdown.cancel();
+        self.state.connections.wait_until_empty().await;
+    }
 }
 
 impl Drop for ApiServer {

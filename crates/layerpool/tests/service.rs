@@ -30,6 +30,31 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
 }
 
 #[test]
+fn service_starts_no_node_after_a_departure_or_without_a_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let (home, data_directory) = (directory.path(), directory.path().join("data"));
+    let start_service = || {
+        let mut command = create_command(home, &["service", "run", "--data-dir=data"]);
+        Process(command.stderr(fs::File::create(home.join("output")).unwrap()).spawn().unwrap())
+    };
+    let read_first_line = || {
+        let read_output = || fs::read_to_string(home.join("output")).unwrap();
+        wait_until(|| read_output().contains('\n'));
+        read_output().lines().next().unwrap().to_owned()
+    };
+    fs::create_dir(&data_directory).unwrap();
+    layerpool_transport::ClusterCredentials::generate_random().save_to_directory(&data_directory).unwrap();
+    fs::write(data_directory.join("settings.json"), r#"{"format_version": 1, "has_left": true}"#).unwrap();
+    let mut service = start_service();
+    assert_eq!(read_first_line(), "This machine has left its cluster, and the service ends.");
+    assert!(service.0.wait().unwrap().success());
+
+    fs::remove_dir_all(&data_directory).unwrap();
+    let _service = start_service();
+    assert!(read_first_line().contains("belongs to no cluster") && !data_directory.exists());
+}
+
+#[test]
 fn service_keeps_its_environment_logs_and_restarts_a_killed_node() {
     let directory = tempfile::tempdir().unwrap();
     let home = directory.path();

@@ -59,7 +59,7 @@ pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>, charge: OutputC
         };
         charge.release_bytes(backlog.iter().map(count_event_bytes).sum());
         drop((source, backlog));
-        request.record_end();
+        request.record_end(error.is_some());
         if let Some(error) = error {
             // This fails only if the client has disconnected meanwhile.
             let _ = sender.send(Err(error)).await;
@@ -78,6 +78,22 @@ fn count_event_bytes(event: &GenerationEvent) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{OpenRequests, caller::Caller};
+    use std::sync::Arc;
+
+    #[tokio::test(start_paused = true)]
+    async fn request_of_a_stalled_client_does_not_delay_an_exit() {
+        let (table, (sender, source)) = (Arc::new(OpenRequests::default()), mpsc::channel(1));
+        let request = table.open_request(&Caller::from_personal_key("key"), 1).unwrap();
+        let _events = relay_events(source, OutputCharge::new(table.clone(), request, u64::MAX));
+        for position in 0..3 {
+            sender.send(GenerationEvent::Queued { position }).await.unwrap();
+        }
+        tokio::time::sleep(STALL_TIMEOUT / 2).await;
+        assert_eq!(table.count_unaborted_requests(), 1);
+        tokio::time::sleep(STALL_TIMEOUT).await;
+        assert_eq!((table.count_requests(), table.count_unaborted_requests()), (1, 0));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn slow_client_gets_every_event_and_never_blocks_the_source() {

@@ -129,6 +129,10 @@ impl ConnectionTable {
         }
     }
 
+    pub async fn wait_until_empty(&self) {
+        _ = self.permits.acquire_many(self.max_connection_count as u32).await;
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.permits.available_permits() == 0
     }

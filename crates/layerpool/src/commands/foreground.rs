@@ -3,41 +3,54 @@
 use super::progress::{ProgressDisplay, get_poll_interval};
 use super::share::format_dashboard_link;
 use super::terminal::sanitize_line;
-use layerpool_api::{AdminCommand, ApiServer, Backend, ClusterState};
+use crate::node::Node;
+use layerpool_api::{ApiServer, Backend, ClusterState};
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::signal::ctrl_c;
 
-const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// For the responses that remain once the generation requests have ended, such as the reply to `leave`.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Added to the status poll interval while the cluster serves and loads nothing.
 const IDLE_POLL_DELAY: Duration = Duration::from_secs(2);
 
-/// Shows what the node does, and returns when the process should exit: once the drain that the first Ctrl-C starts
-/// has ended, or at the second Ctrl-C.
-pub async fn run_foreground(backend: &dyn Backend, server: &ApiServer) -> anyhow::Result<()> {
+/// Shows what the node does, and returns when the process should exit: after Ctrl-C, `leave` or an error of
+/// `source_task`, once the open requests have ended, or at once at the second Ctrl-C.
+pub async fn run_foreground(
+    node: &Node,
+    server: &ApiServer,
+    source_task: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
     let display = RefCell::new(ProgressDisplay::default());
+    let print_line = |line: &str| display.borrow().print_line(&sanitize_line(line));
     let handle_interrupts = async {
-        ctrl_c().await?;
-        display.borrow().print_line("Draining, so that no stream fails. Press Ctrl-C again to exit at once.");
-        tokio::select! {
-            result = ctrl_c() => result?,
-            () = drain_node(backend, server, &display) => {}
+        loop {
+            ctrl_c().await?;
+            print_line("Draining, so that no stream fails. Press Ctrl-C again to exit at once.");
+            tokio::select! {
+                result = ctrl_c() => return Ok(result?),
+                Err(error) = node.plan_commands.stop_node(print_line) => print_line(&format!("{error}. The node keeps running.")),
+            }
         }
-        Ok(())
+    };
+    let wait_for_exit = async {
+        let handle_source_error = async {
+            let Err(error) = source_task.await else { return std::future::pending().await };
+            (node.plan_commands.finish_requests().await, error)
+        };
+        let result = tokio::select! {
+            () = node.plan_commands.wait_for_departure() => Ok(()),
+            (_, error) = handle_source_error => Err(error),
+        };
+        _ = tokio::time::timeout(CLOSE_TIMEOUT, server.close_connections()).await;
+        result
     };
     tokio::select! {
         biased;
         result = handle_interrupts => result,
-        never = show_progress(backend, server, &display) => match never {},
-    }
-}
-
-async fn drain_node(backend: &dyn Backend, server: &ApiServer, display: &RefCell<ProgressDisplay>) {
-    let message = backend.run_command(AdminCommand::Drain).await.unwrap_or_else(|error| error.to_string());
-    display.borrow().print_line(&sanitize_line(&message));
-    while server.count_open_requests() > 0 {
-        tokio::time::sleep(REQUEST_POLL_INTERVAL).await;
+        result = wait_for_exit => result,
+        never = show_progress(node, server, &display) => match never {},
     }
 }
 

@@ -207,9 +207,7 @@ async fn run_node(
         write_output(&format!("On each other machine, run:\n\n  layerpool up --join {code}\n\n"));
     }
     tokio::select! {
-        result = run_foreground(&*node, &server) => result,
-        Err(error) = node.shards.clone().resume_source(request) => Err(error),
-        () = node.plan_commands.wait_for_departure() => Ok(()),
+        result = run_foreground(&node, &server, node.shards.clone().resume_source(request)) => result,
         error = node.context.membership.wait_for_duplicate() => Err(error.into()),
     }
 }

@@ -21,6 +21,9 @@ impl Backend for Node {
     }
 
     fn is_serving(&self) -> bool {
+        if self.requests.open_requests.is_admission_blocked() {
+            return false;
+        }
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let is_usable = |chain: &ChainView| {
             // The committed state lags behind this node's own stages, most of all after a restart.

@@ -155,18 +155,26 @@ impl Node {
         if let Some(speed_monitor) = speed_monitor {
             tokio::spawn(speed_monitor.repeat_measurements(worker.clone()));
         }
+        let requests = RequestDirectory::start_service(context.clone(), host.clone());
         Ok(Arc::new(Self {
             access: AccessManager::start_service(context.clone())?,
-            requests: RequestDirectory::start_service(context.clone()),
             served_model: metadata::follow_served_model(context.clone(), shards.clone()),
             status: StatusBuilder {
                 context: context.clone(),
                 shards: shards.clone(),
                 page_cache: page_cache.clone(),
                 progress,
-                host,
+                host: host.clone(),
             },
-            plan_commands: PlanCommands::new(context.clone(), owner.clone(), shards.clone(), page_cache.clone()),
+            plan_commands: PlanCommands::new(
+                context.clone(),
+                owner.clone(),
+                shards.clone(),
+                page_cache.clone(),
+                requests.clone(),
+                host,
+            ),
+            requests,
             context,
             shards,
             owner,

@@ -29,7 +29,7 @@ struct Conditions {
     handover_id: Option<u64>,
     handover_count: u64,
     resume_count: u64,
-    /// The node's removal is being committed, which no resume can undo.
+    /// The node's removal is being committed, or its process is exiting, which no resume can undo.
     is_leaving: bool,
     is_on_battery: bool,
     has_memory_pressure: bool,
@@ -79,7 +79,7 @@ impl OwnerControls {
     }
 
     /// Runs `commit_removal` if this node still drains, and refuses resumes meanwhile.
-    pub async fn run_departure(&self, commit_removal: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    pub async fn run_departure<T>(&self, commit_removal: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
         self.update_conditions(|conditions| {
             ensure!(conditions.is_draining, "`layerpool resume` cancelled the drain");
             conditions.is_leaving = true;
@@ -182,8 +182,11 @@ impl OwnerControls {
 
     /// Whether a chain names this node, and its owner lets it run.
     pub fn has_own_layers(&self) -> bool {
-        self.limits.borrow().availability != Availability::Paused
-            && self.context.list_own_chains(&self.context.get_view()).next().is_some()
+        !self.is_paused() && self.context.list_own_chains(&self.context.get_view()).next().is_some()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.limits.borrow().availability == Availability::Paused
     }
 
     /// The pause outlasts a restart, and its time runs on while the machine sleeps.
@@ -215,7 +218,7 @@ impl OwnerControls {
 
     pub async fn resume_node(&self) -> anyhow::Result<String> {
         self.update_conditions(|conditions| {
-            ensure!(!conditions.is_leaving, "it is too late to resume: this machine is leaving the cluster");
+            ensure!(!conditions.is_leaving, "it is too late to resume: this machine is leaving the cluster or exiting");
             (conditions.is_draining, conditions.handover_id) = (false, None);
             conditions.resume_count += 1;
             self.context.data_directory.apply_settings(|settings| settings.pause_end_unix_seconds = None);

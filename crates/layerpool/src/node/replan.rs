@@ -1,23 +1,23 @@
 //! Commands that take effect through a new plan: drain, leave and a change of model.
 
+mod departure;
 mod model_change;
 
 use super::{
-    admin::{describe_shard_loss, format_loss_warning},
-    context::NodeContext,
-    owner::OwnerControls,
-    page_cache::PageCache,
+    context::NodeContext, owner::OwnerControls, page_cache::PageCache, request_directory::RequestDirectory,
     source::ShardSupply,
 };
 use anyhow::{Context, bail, ensure};
+use layerpool_api::AdmissionBlock;
 use layerpool_control::ControlView;
-use layerpool_types::{ChainPhase, KeyKind, KeyRecord};
+use layerpool_pipeline::StageHost;
+use layerpool_types::ChainPhase;
 use model_change::RunningChanges;
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, SetOnce};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A shortfall or a missing quorum is final once it has lasted this long: longer than a new plan or an election takes.
@@ -28,15 +28,18 @@ const PROBLEM_TIMEOUT: Duration = Duration::from_secs(10);
 const PLAN_TIMEOUT: Duration = Duration::from_secs(40);
 /// How long a drained node waits for its successors to copy its KV pages, of which the most recent move first.
 const PAGE_COPY_TIMEOUT: Duration = Duration::from_secs(120);
-/// Lets the reply to `leave` reach its caller before the process exits.
-const EXIT_DELAY: Duration = Duration::from_millis(500);
 
 pub struct PlanCommands {
     context: NodeContext,
     owner: Arc<OwnerControls>,
     shards: Arc<ShardSupply>,
     page_cache: Arc<PageCache>,
-    departure: Notify,
+    requests: Arc<RequestDirectory>,
+    host: Arc<StageHost>,
+    /// Set when the process should exit.
+    departure: SetOnce<AdmissionBlock>,
+    /// Held during `leave`, so that Ctrl-C does not end the process before its outcome is stored.
+    leave_lock: Mutex<()>,
     model_changes: RunningChanges,
 }
 
@@ -46,8 +49,20 @@ impl PlanCommands {
         owner: Arc<OwnerControls>,
         shards: Arc<ShardSupply>,
         page_cache: Arc<PageCache>,
+        requests: Arc<RequestDirectory>,
+        host: Arc<StageHost>,
     ) -> Self {
-        Self { context, owner, shards, page_cache, departure: Notify::new(), model_changes: RunningChanges::default() }
+        Self {
+            context,
+            owner,
+            shards,
+            page_cache,
+            requests,
+            host,
+            departure: SetOnce::new(),
+            leave_lock: Mutex::default(),
+            model_changes: RunningChanges::default(),
+        }
     }
 
     /// A drain that is not possible yet stays in force, and takes place when a machine with room arrives.
@@ -68,14 +83,9 @@ impl PlanCommands {
         self.wait_for_plan(|_| is_cancelled() || !self.owner.has_own_layers())
             .await
             .context("the other machines cannot take this one's layers now, so service needs it")?;
-        let wait_for_cancellation = async {
-            while !is_cancelled() {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        };
         tokio::select! {
             _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()) => {}
-            () = wait_for_cancellation => {}
+            () = wait_for_cancellation(&is_cancelled) => {}
         }
         Ok(())
     }
@@ -88,33 +98,6 @@ impl PlanCommands {
             return Err(error.context("this machine was not paused"));
         }
         self.owner.finish_handover(id, duration_seconds).await
-    }
-
-    pub(super) async fn leave_cluster(&self) -> anyhow::Result<String> {
-        self.drain_node().await.context("cannot leave without stopping service (to leave regardless, pause first)")?;
-        let id = self.context.get_id();
-        let is_own_link = |record: &KeyRecord| matches!(record.kind, KeyKind::Link { node, .. } if node == id);
-        let has_link =
-            self.context.get_view().access.keys.values().any(|record| !record.is_revoked && is_own_link(record));
-        let loss = describe_shard_loss(&self.context, id);
-        self.owner.run_departure(async { Ok(self.context.control.remove_node(id).await?) }).await?;
-        // Another holder may have been removed meanwhile.
-        let mut warning = format_loss_warning(loss.or_else(|| describe_shard_loss(&self.context, id)));
-        if has_link {
-            warning += "\nWarning: this machine's share link takes no new requests. Run `layerpool share` on another.";
-        }
-        self.context.data_directory.update_settings(|settings| settings.has_left = true)?;
-        self.departure.notify_one();
-        let path = self.context.data_directory.get_path().display();
-        Ok(format!(
-            "This machine has left the cluster. Delete {path} to free its disk space, or to join again.{warning}"
-        ))
-    }
-
-    /// Returns once this node has left the cluster.
-    pub async fn wait_for_departure(&self) {
-        self.departure.notified().await;
-        tokio::time::sleep(EXIT_DELAY).await;
     }
 
     /// Waits until `is_done` for as long as chains are loading or draining. Otherwise fails with the cluster's
@@ -146,5 +129,11 @@ impl PlanCommands {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+async fn wait_for_cancellation(is_cancelled: impl Fn() -> bool) {
+    while !is_cancelled() {
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

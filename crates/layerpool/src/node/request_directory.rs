@@ -7,8 +7,9 @@ use super::context::NodeContext;
 use anyhow::{Context, ensure};
 use layerpool_api::{OpenRequests, RequestSummary};
 use layerpool_membership::MemberState;
+use layerpool_pipeline::StageHost;
 use layerpool_transport::{Connection, Service, read_message, write_message};
-use layerpool_types::NodeId;
+use layerpool_types::{ChainId, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
@@ -42,6 +43,8 @@ enum Query {
     List,
     /// To the request's node, which answers whether it was open.
     Cancel(u64),
+    /// To the chain's first node, which answers with the number of its requests.
+    SuspendAdmission(ChainId),
 }
 
 /// The latest reports, by sender and part index.
@@ -51,15 +54,16 @@ struct CollectedReports(BTreeMap<NodeId, BTreeMap<usize, (Instant, Report)>>);
 pub struct RequestDirectory {
     pub open_requests: Arc<OpenRequests>,
     context: NodeContext,
+    host: Arc<StageHost>,
     collected: Mutex<CollectedReports>,
     /// Locked during a fetch, so that concurrent viewers share it.
     cached_list: tokio::sync::Mutex<Option<(Instant, Option<RequestsByNode>)>>,
 }
 
 impl RequestDirectory {
-    pub fn start_service(context: NodeContext) -> Arc<Self> {
+    pub fn start_service(context: NodeContext, host: Arc<StageHost>) -> Arc<Self> {
         let (open_requests, collected, cached_list) = Default::default();
-        let directory = Arc::new(Self { open_requests, context, collected, cached_list });
+        let directory = Arc::new(Self { open_requests, context, host, collected, cached_list });
         tokio::spawn(directory.clone().send_reports());
         tokio::spawn(directory.clone().serve_peers());
         directory
@@ -93,6 +97,14 @@ impl RequestDirectory {
             ensure!(was_open, describe_unknown());
         }
         Ok(format!("Cancelled request {id:016x}."))
+    }
+
+    /// As `StageHost::suspend_admission` on `first_node`.
+    pub async fn suspend_admission(&self, chain: ChainId, first_node: NodeId) -> anyhow::Result<usize> {
+        match first_node == self.context.get_id() {
+            true => Ok(self.host.suspend_admission(chain).await),
+            false => self.send_query(first_node, Query::SuspendAdmission(chain)).await,
+        }
     }
 
     /// The first live voter, or else the first live member, so that nodes agree on it without a quorum.
@@ -145,6 +157,9 @@ impl RequestDirectory {
         match read_message(&mut connection, MAX_MESSAGE_BYTES).await? {
             Query::List => write_message(&mut connection, &self.list_collected_requests()).await,
             Query::Cancel(id) => write_message(&mut connection, &self.open_requests.cancel_request(id)).await,
+            Query::SuspendAdmission(chain) => {
+                write_message(&mut connection, &self.host.suspend_admission(chain).await).await
+            }
         }
     }
 

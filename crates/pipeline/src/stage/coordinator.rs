@@ -17,6 +17,9 @@ pub const AUDIT_INTERVAL: Duration = Duration::from_secs(2);
 /// A first stage that restarts while its chain drains gives the routers this long to resume their streams.
 const RESUMPTION_PERIOD: Duration = Duration::from_secs(5);
 
+/// How long one `SuspendAdmission` lasts, so that a chain recovers by itself if the sender is killed or resumed.
+const SUSPENSION_PERIOD: Duration = Duration::from_secs(3);
+
 pub enum CoordinatorCommand {
     SetPhase(ChainPhase),
     /// A chain that takes no requests drops the sender.
@@ -33,6 +36,8 @@ pub enum CoordinatorCommand {
         resumption_period: Duration,
     },
     ClearCache,
+    /// Refuses new requests for `SUSPENSION_PERIOD`. The reply is the number of running and queued requests.
+    SuspendAdmission(oneshot::Sender<usize>),
 }
 
 pub struct Client {
@@ -47,6 +52,7 @@ pub struct Coordinator {
     phase: ChainPhase,
     /// The start of this stage, until it has seen the chain active.
     inactive_since: Option<Instant>,
+    suspension_end: Option<Instant>,
     clients: HashMap<RequestId, Client>,
     /// By `Client::stream_id`, until when a drain awaits each disconnected stream.
     resumption_deadlines: HashMap<u64, Instant>,
@@ -61,6 +67,7 @@ impl Coordinator {
             epoch: config.epoch,
             phase: ChainPhase::Pending,
             inactive_since: Some(Instant::now()),
+            suspension_end: None,
             clients: HashMap::new(),
             resumption_deadlines: HashMap::new(),
             missing_work: None,
@@ -86,7 +93,8 @@ impl Coordinator {
     }
 
     pub fn handle_command(&mut self, command: CoordinatorCommand) {
-        let is_serving = self.phase == ChainPhase::Active && self.scheduler.is_linked();
+        let is_suspended = self.suspension_end.is_some_and(|end| Instant::now() < end);
+        let is_serving = self.phase == ChainPhase::Active && self.scheduler.is_linked() && !is_suspended;
         match command {
             CoordinatorCommand::SetPhase(phase) => {
                 self.phase = phase;
@@ -125,6 +133,11 @@ impl Coordinator {
                 self.cancel_request(id);
             }
             CoordinatorCommand::ClearCache => self.scheduler.clear_cache(),
+            CoordinatorCommand::SuspendAdmission(reply) => {
+                self.suspension_end = Some(Instant::now() + SUSPENSION_PERIOD);
+                let resuming_count = self.resumption_deadlines.values().filter(|end| Instant::now() < **end).count();
+                _ = reply.send(self.clients.len() + resuming_count);
+            }
         }
     }
 

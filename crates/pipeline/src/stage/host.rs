@@ -22,7 +22,7 @@ use crate::{
 };
 use layerpool_page_store::{PageFormat, PageService};
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{Chain, ChainPhase, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -33,8 +33,8 @@ use std::{
     },
     time::Instant,
 };
-use tokio::sync::{mpsc, watch};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 struct Registration {
     previous_node: NodeId,
@@ -49,6 +49,8 @@ pub struct StageHost {
     pub(crate) retry_drafts: RetryDrafts,
     statistics: Arc<Statistics>,
     stages: Mutex<HashMap<StageAddress, Registration>>,
+    /// The tasks that serve routers' connections.
+    request_tasks: TaskTracker,
     next_id: AtomicU64,
     is_speculation_enabled: bool,
 }
@@ -84,6 +86,7 @@ impl StageHost {
             retry_drafts: RetryDrafts::default(),
             statistics: Arc::default(),
             stages: Mutex::default(),
+            request_tasks: TaskTracker::new(),
             next_id: AtomicU64::new(0),
             is_speculation_enabled,
         });
@@ -99,7 +102,9 @@ impl StageHost {
                 let host = listener.clone();
                 tokio::select! {
                     Some(connection) = links.recv() => tokio::spawn(async move { host.accept_link(connection).await }),
-                    Some(connection) = requests.recv() => tokio::spawn(async move { serve_request(&host, connection).await }),
+                    Some(connection) = requests.recv() => {
+                        listener.request_tasks.spawn(async move { serve_request(&host, connection).await })
+                    }
                     else => return,
                 };
             }
@@ -117,6 +122,20 @@ impl StageHost {
         for stage in self.stages.lock().values() {
             _ = stage.commands.send(StageCommand::Coordinate(CoordinatorCommand::ClearCache));
         }
+    }
+
+    /// Makes `chain`, which begins on this node, refuse new requests for a few seconds. Returns its request count.
+    pub async fn suspend_admission(&self, chain: ChainId) -> usize {
+        let (reply, request_count) = oneshot::channel();
+        let Some(stage) = self.find_stage(StageAddress { chain, stage_index: 0 }) else { return 0 };
+        _ = stage.send(StageCommand::Coordinate(CoordinatorCommand::SuspendAdmission(reply)));
+        request_count.await.unwrap_or(0)
+    }
+
+    /// Returns once every router has read its last event and closed its connection.
+    pub async fn wait_for_routers(&self) {
+        self.request_tasks.close();
+        self.request_tasks.wait().await;
     }
 
     /// Runs stage `stage_index` of `chain`, which starts as `ChainPhase::Pending`.

@@ -4,7 +4,9 @@
 
 use super::environment::load_environment;
 use crate::commands::terminal::write_notice;
+use crate::node::data_directory::DataDirectory;
 use layerpool_platform::write_private_file;
+use layerpool_transport::ClusterCredentials;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
@@ -16,7 +18,7 @@ pub const LOG_FILE_NAME: &str = "service.log";
 const MAX_LOG_BYTES: u64 = 5_000_000;
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 
-/// Returns once the node has exited successfully, as it does after `layerpool leave`.
+/// Returns once the node has exited successfully, as it does after `layerpool leave`, and at once if it has left before.
 pub fn supervise_node(program: &Path, data_directory: &Path) {
     let log_path = data_directory.join(LOG_FILE_NAME);
     let log_line = |line: &str| {
@@ -26,6 +28,20 @@ pub fn supervise_node(program: &Path, data_directory: &Path) {
         _ = append_to_log(&log_path, &line, MAX_LOG_BYTES);
     };
     loop {
+        // The node would create the directory and wait for pairing. Its disk may not be mounted yet.
+        let has_no_cluster = || matches!(ClusterCredentials::load_from_directory(data_directory), Ok(None));
+        if has_no_cluster() {
+            write_notice(format!(
+                "{} belongs to no cluster. The node starts once it does.\n",
+                data_directory.display()
+            ));
+        }
+        while has_no_cluster() {
+            std::thread::sleep(RESTART_DELAY);
+        }
+        if DataDirectory::open_directory(data_directory.to_owned()).is_ok_and(|each| each.get_settings().has_left) {
+            return log_line("This machine has left its cluster, and the service ends.");
+        }
         let cause = match run_node_process(program, data_directory, log_line) {
             Ok(status) if status.success() => return log_line("The node has exited, and the service ends."),
             Ok(status) => status.to_string(),

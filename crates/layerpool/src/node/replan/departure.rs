@@ -1,0 +1,129 @@
+//! The order that Ctrl-C and `leave` share: drain, refuse new requests, finish the open ones, and only then exit.
+
+use super::{POLL_INTERVAL, PlanCommands};
+use crate::node::admin::{describe_shard_loss, format_loss_warning};
+use anyhow::{Context, bail, ensure};
+use futures::future::join_all;
+use layerpool_api::AdmissionBlock;
+use layerpool_control::{ChainView, ControlError};
+use layerpool_types::{KeyKind, KeyRecord};
+use std::{convert::Infallible, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long a chain's first node may fail to report its requests before they count as lost.
+const FIRST_NODE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long routers get to read the last events of their requests.
+const ROUTER_TIMEOUT: Duration = Duration::from_secs(40);
+const CANCELLATION_MESSAGE: &str = "`layerpool resume` cancelled the drain";
+
+impl PlanCommands {
+    /// Handles Ctrl-C, and ends in `wait_for_departure`. Returns only if a resume cancels it.
+    pub async fn stop_node(&self, print_line: impl Fn(&str)) -> anyhow::Result<Infallible> {
+        let is_cancelled = self.owner.start_drain();
+        if let Err(error) = self.wait_until_drained(&is_cancelled).await {
+            print_line(&format!("{error:#}"));
+        }
+        ensure!(!is_cancelled(), CANCELLATION_MESSAGE);
+        print_line("Refusing new requests, and exiting once the open ones have ended.");
+        let block = self.finish_requests_unless_cancelled(&is_cancelled).await?;
+        let _guard = self.leave_lock.lock().await;
+        self.owner.run_departure(async { Ok(()) }).await?;
+        _ = self.departure.set(block);
+        std::future::pending().await
+    }
+
+    pub(in crate::node) async fn leave_cluster(&self) -> anyhow::Result<String> {
+        let is_cancelled = self.owner.start_drain();
+        let _guard = self.leave_lock.lock().await;
+        ensure!(!self.departure.initialized(), "this machine's node is exiting");
+        let result = self.wait_until_drained(&is_cancelled).await;
+        result.context("cannot leave without stopping service (to leave regardless, pause first)")?;
+        // The removal ends this node's connections, so its requests finish first.
+        let block = self.finish_requests_unless_cancelled(&is_cancelled).await?;
+        let id = self.context.get_id();
+        let loss = describe_shard_loss(&self.context, id);
+        let is_committed = self.owner.run_departure(self.commit_removal()).await?;
+        // Another holder may have been removed meanwhile.
+        let mut warning = format_loss_warning(loss.or_else(|| describe_shard_loss(&self.context, id)));
+        let is_own_link = |record: &KeyRecord| matches!(record.kind, KeyKind::Link { node, .. } if node == id);
+        let has_link =
+            self.context.get_view().access.keys.values().any(|record| !record.is_revoked && is_own_link(record));
+        let directory = &self.context.data_directory;
+        if !is_committed {
+            warning += &format!(
+                "\nWarning: no leader confirmed the removal, so the others may still admit this machine and its share \
+                 link. Run `layerpool remove {}` on one of them.",
+                directory.get_settings().get_name()
+            );
+        } else if has_link {
+            warning += "\nWarning: this machine's share link takes no new requests. Run `layerpool share` on another.";
+        }
+        directory.apply_settings(|settings| settings.has_left = true);
+        if let Err(error) = directory.store_settings().await {
+            warning += &format!("\nWarning: the node may start again, since the departure is not stored: {error:#}");
+        }
+        _ = self.departure.set(block);
+        let path = directory.get_path().display();
+        Ok(format!(
+            "This machine has left the cluster. Delete {path} to free its disk space, or to join again.{warning}"
+        ))
+    }
+
+    /// Returns whether a leader has committed this node's removal. Only a paused node leaves without that.
+    async fn commit_removal(&self) -> anyhow::Result<bool> {
+        match self.context.control.remove_node(self.context.get_id()).await {
+            Ok(()) => Ok(true),
+            Err(ControlError::Unavailable(_)) if self.owner.is_paused() => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns once Ctrl-C or `leave` has nothing left to wait for.
+    pub async fn wait_for_departure(&self) {
+        self.departure.wait().await;
+    }
+
+    async fn finish_requests_unless_cancelled(
+        &self,
+        is_cancelled: impl Fn() -> bool,
+    ) -> anyhow::Result<AdmissionBlock> {
+        tokio::select! {
+            biased;
+            () = super::wait_for_cancellation(is_cancelled) => bail!(CANCELLATION_MESSAGE),
+            block = self.finish_requests() => Ok(block),
+        }
+    }
+
+    /// Refuses new requests, and returns once the responses of this node's API are written and its stages are idle.
+    pub async fn finish_requests(&self) -> AdmissionBlock {
+        let block = self.requests.open_requests.block_admission();
+        // The chains admit until then, since an open request may not have reached one yet.
+        while self.requests.open_requests.count_unaborted_requests() > 0 {
+            sleep(POLL_INTERVAL).await;
+        }
+        self.wait_for_idle_chains().await;
+        tokio::select! {
+            _ = timeout(ROUTER_TIMEOUT, self.host.wait_for_routers()) => {}
+            () = async { loop { self.wait_for_idle_chains().await } } => {}
+        }
+        block
+    }
+
+    /// Keeps the chains that have a stage on this node from admitting requests, until they have none.
+    async fn wait_for_idle_chains(&self) {
+        let mut activity_time = Instant::now();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let view = self.context.get_view();
+            let suspend_admission =
+                |chain: &ChainView| self.requests.suspend_admission(chain.id, chain.chain.stages[0].node);
+            let chains = self.context.list_own_chains(&view).filter(|_| !self.owner.is_paused());
+            let request_counts = join_all(Vec::from_iter(chains.map(suspend_admission))).await;
+            if request_counts.iter().flatten().any(|&count| count > 0) {
+                activity_time = Instant::now();
+            } else if request_counts.iter().all(Result::is_ok) || activity_time.elapsed() > FIRST_NODE_TIMEOUT {
+                return;
+            }
+        }
+    }
+}

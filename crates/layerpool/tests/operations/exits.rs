@@ -1,0 +1,109 @@
+//! Ctrl-C and `leave` finish the open requests and refuse new ones before the process exits.
+
+use crate::{TIMEOUT, check_answer};
+use anyhow::{Context, Result, ensure};
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Node, Testbed,
+    load::{ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request},
+    wait_until,
+};
+use std::process::Stdio;
+use tokio::{sync::watch, task::JoinHandle};
+
+const CONTEXT_TOKENS: u32 = 2048;
+
+/// The model and its cache take 230 MB.
+async fn start_pair(budgets: [u64; 2]) -> Result<Cluster> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 2, CONTEXT_TOKENS);
+    let mut cluster =
+        Cluster::prepare_nodes(&Testbed::create_uniform(2, "1 GB", Isolation::Loopback)?, &options, 0..2)?;
+    cluster.nodes.iter_mut().zip(budgets).for_each(|(node, budget_bytes)| node.budget_bytes = budget_bytes);
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    Ok(cluster)
+}
+
+/// Node 1 holds no layers.
+async fn start_with_gateway() -> Result<Cluster> {
+    start_pair([400_000_000, 5_000_000]).await
+}
+
+/// Returns once the stream, which takes many seconds, has its first text.
+async fn start_long_stream(node: &Node) -> Result<JoinHandle<RequestRecord>> {
+    let (client, (sender, mut has_text)) = (ChatClient::new(&node.endpoint, TIMEOUT), watch::channel(false));
+    let request = create_single_turn_request(20, 1900, 1);
+    let task = tokio::spawn(async move { client.observe_request(request, |_| _ = sender.send(true)).await });
+    has_text.wait_for(|has_text| *has_text).await?;
+    Ok(task)
+}
+
+async fn wait_for_refusal(node: &Node) -> Result<()> {
+    let is_refused = async || {
+        let outcome =
+            ChatClient::new(&node.endpoint, TIMEOUT).record_request(create_single_turn_request(20, 1, 2)).await.outcome;
+        let is_refused =
+            matches!(&outcome, Outcome::Refused { status: 503, message } if message.contains("shutting down"));
+        is_refused.then_some(()).with_context(|| format!("the outcome is {outcome:?}"))
+    };
+    wait_until("the node refuses new requests", TIMEOUT / 6, is_refused).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leave_finishes_the_streams_of_its_clients() -> Result<()> {
+    let mut cluster = start_with_gateway().await?;
+    let stream = start_long_stream(&cluster.nodes[1]).await?;
+    cluster.nodes[1].run_cli(&["leave"])?;
+    assert_eq!(stream.await?.outcome, Outcome::Completed);
+    cluster.nodes[1].wait_for_clean_exit(TIMEOUT).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resume_cancels_an_interrupt_or_leave_that_waits_for_a_stream() -> Result<()> {
+    let mut cluster = start_with_gateway().await?;
+    let node = &mut cluster.nodes[1];
+    let stream = start_long_stream(node).await?;
+    node.interrupt_process()?;
+    wait_for_refusal(node).await?;
+    ensure!(node.endpoint.check_health().await.is_err(), "a node that refuses requests is healthy");
+    node.run_cli(&["resume"])?;
+    wait_until("the node answers again", TIMEOUT, async || check_answer(node).await).await?;
+
+    let mut leave = node.create_cli_command(&["leave"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    wait_for_refusal(node).await?;
+    node.run_cli(&["resume"])?;
+    assert!(!leave.wait()?.success());
+    stream.abort();
+    check_answer(node).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interrupt_of_a_needed_stage_finishes_other_streams_and_exits_under_load() -> Result<()> {
+    let mut cluster = start_pair([160_000_000; 2]).await?;
+    let status = cluster.nodes[0].endpoint.fetch_status().await?;
+    let index = cluster.find_node(&status.chains[0].stages[1].node)?;
+    let gateway = &cluster.nodes[1 - index];
+    let stream = start_long_stream(gateway).await?;
+    let load_options = LoadOptions::new(2, 2 * TIMEOUT.as_secs());
+    let load = RunningLoad::start_users(std::slice::from_ref(&gateway.endpoint), &load_options, 512, 1);
+    cluster.nodes[index].interrupt_process()?;
+    cluster.nodes[index].wait_for_clean_exit(TIMEOUT).await?;
+    assert_eq!(stream.await?.outcome, Outcome::Completed);
+    // The refused requests then end without their timeout.
+    cluster.nodes[index].start_process()?;
+    for record in load.drain_requests().await.iter().filter(|record| !record.text.is_empty()) {
+        assert!(record.outcome == Outcome::Completed && record.outage_notice_time.is_none(), "{:?}", record.outcome);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_node_leaves_while_the_only_voter_is_off() -> Result<()> {
+    let mut cluster = start_with_gateway().await?;
+    assert_eq!(cluster.nodes[0].endpoint.fetch_status().await?.voters, ["node-0"]);
+    cluster.nodes[0].kill_process();
+    let node = &mut cluster.nodes[1];
+    node.run_cli(&["pause"])?;
+    assert!(node.run_cli(&["leave"])?.contains("Run `layerpool remove node-1`"));
+    node.wait_for_clean_exit(TIMEOUT).await
+}
