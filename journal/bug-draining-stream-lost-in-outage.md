@@ -13,8 +13,13 @@ of an earlier one. In the second case, the first stage dropped the silent router
 **Fix.** A worker builds a missing profile from its chain's metadata, which stays pinned. The first stage keeps a drain open
 for 30 s after it drops a silent router, and for 2 s after an unfinished stream's connection closes, unless the stream returns.
 
+A chain that was broken at the moment when a planned change became ready was removed without any wait. It now drains if it
+has answers, and so gets the same wait as outside a change. The rule that gives up young answers for a ready spare no longer
+applies to a draining chain, where it failed the new integration test whenever a restart took over half a second.
+
 **Cost.** A drain whose last request is cancelled ends up to 4 s later, and up to 32 s later if the client's node lost power.
 The replaced model's source does not reopen its file after a restart, so its stage needs the other nodes' copies.
 
 **Tests.** `restarted_stage_reloads_the_chain_of_a_replaced_model` in crates/layerpool/tests/operations/interrupted_changes.rs,
+`answers_outlast_a_freeze_during_which_the_planned_change_becomes_ready` in the simulator,
 and `drain_awaits_a_disconnected_stream_for_its_resumption_period` in crates/pipeline/src/stage/coordinator.rs.

@@ -127,8 +127,13 @@ fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
 fn is_drain_complete(now: Duration, diagnosis: &Diagnosis) -> bool {
     let is_reloading = diagnosis.is_fetched && diagnosis.waiting_nodes.is_empty();
     let is_overdue = !is_reloading && diagnosis.interruption_time.is_some_and(|time| now >= time + MAX_GRACE);
+    // No spare takes over a drain, so young answers are awaited like old ones.
+    let cost = RepairCost {
+        is_costly: diagnosis.answer_age.is_some() && diagnosis.refusals.is_empty(),
+        ..RepairCost::default()
+    };
     let is_awaited = match diagnosis.is_faulty() {
-        true => compute_repair_time(diagnosis, RepairCost::default()).is_some_and(|deadline| now < deadline),
+        true => compute_repair_time(diagnosis, cost).is_some_and(|deadline| now < deadline),
         false => diagnosis.answer_age.is_some() && !is_overdue,
     };
     !diagnosis.has_requests || diagnosis.is_interrupted && !is_awaited
@@ -174,7 +179,7 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
             }
         }
     }
-    update_served_workload(state);
+    update_served_workload(state, diagnoses);
     retire_superseded_chains(state, diagnoses);
 }
 
@@ -221,7 +226,7 @@ pub(super) fn remove_pending_chain(state: &mut State, id: ChainId, successors: &
 }
 
 /// Requests are tokenized for one model, so the first active chain of a new one retires all chains of the old one.
-fn update_served_workload(state: &mut State) {
+fn update_served_workload(state: &mut State, diagnoses: &Diagnoses) {
     let Some(requested) = state.workloads.get_row(&WorkloadRole::Requested).cloned() else { return };
     let active_chains = state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active);
     let (current, outdated): (Vec<_>, Vec<_>) = active_chains
@@ -230,7 +235,7 @@ fn update_served_workload(state: &mut State) {
     if !current.is_empty() {
         state.workloads.insert_row(WorkloadRole::Served, requested);
         for (id, _) in outdated {
-            retire_chain(state, id);
+            retire_chain(state, id, diagnoses);
         }
     }
 }
@@ -247,16 +252,22 @@ fn retire_superseded_chains(state: &mut State, diagnoses: &Diagnoses) {
             status.is_broken || diagnoses.get_diagnosis(id).is_some_and(|diagnosis| diagnosis.is_fetched)
         };
         if status.successors.iter().all(|id| !is_pending(id) || is_memory_needed && is_ready(id)) {
-            retire_chain(state, id);
+            retire_chain(state, id, diagnoses);
         }
     }
 }
 
-fn retire_chain(state: &mut State, id: ChainId) {
-    if state.statuses.get_row(&id).is_some_and(|status| status.is_broken) {
+/// A broken chain drains only if it has answers that no repair has ended, so that they get the usual wait.
+fn retire_chain(state: &mut State, id: ChainId, diagnoses: &Diagnoses) {
+    let has_answers = diagnoses.get_diagnosis(&id).is_some_and(|diagnosis| diagnosis.answer_age.is_some());
+    let is_repair = |id: &ChainId| state.statuses.get_row(id).is_some_and(|status| status.is_repair);
+    let is_lost = |status: &ChainStatus| status.is_broken && (!has_answers || status.successors.iter().any(is_repair));
+    if state.statuses.get_row(&id).is_some_and(|status| is_lost(status)) {
         state.remove_chain(&id);
     } else {
-        state.statuses.update_row(id, |status| (status.phase, status.successors) = (ChainPhase::Draining, Vec::new()));
+        state.statuses.update_row(id, |status| {
+            (status.phase, status.is_broken, status.successors) = (ChainPhase::Draining, false, Vec::new());
+        });
     }
 }
 

@@ -207,3 +207,54 @@ fn service_returns_within_ninety_seconds_of_a_fault_during_any_change() {
         Ok(())
     });
 }
+
+#[test]
+fn change_is_not_planned_again_while_answers_wait_for_a_reload() {
+    let mut world = World::start_with_copies(1, 3);
+    let target = world.find_target();
+    world.answer_start_time = Some(world.now);
+    world.run_seconds(12);
+    world.start_slow_change(build_other_workload());
+    world.kill_processes([target]);
+    world.wait_until(20, |world| !world.has_phase(ChainPhase::Pending));
+    world.load_time = Duration::from_secs(30);
+    world.start_process(target);
+    world.assert_throughout(30, |world| !world.has_phase(ChainPhase::Pending));
+    world.wait_until(10, |world| world.is_fully_serving() && world.has_phase(ChainPhase::Pending));
+}
+
+#[test]
+fn answers_outlast_a_freeze_during_which_the_planned_change_becomes_ready() {
+    let mut world = World::start_serving(1, &[(4, WIRED_LINK); 4], false);
+    let target = world.find_target();
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+    world.ticks_per_shard = u32::MAX;
+    world.set_availability(target, Availability::Draining);
+    world.wait_until(30, |world| world.has_phase(ChainPhase::Pending));
+    world.get_process(target).held_inputs = Some(Vec::new());
+    world.run_seconds(10);
+    world.ticks_per_shard = 1;
+    world.run_seconds(15);
+    world.resume_process(target);
+    world.wait_until(5, World::is_first_chain_linked);
+    assert!(world.has_phase(ChainPhase::Draining));
+}
+
+#[test]
+fn young_answers_of_a_draining_chain_outlast_repeated_restarts() {
+    assert_seeds_pass(12, |seed| {
+        let mut world = World::start_with_copies(seed, 3);
+        world.start_blocking_drain();
+        let target = world.list_phase_machines(ChainPhase::Draining)[seed as usize % 3];
+        for _ in 0..3 {
+            world.answer_start_time = Some(world.now);
+            world.run_seconds(4);
+            world.kill_processes([target]);
+            world.run_seconds(2);
+            world.start_process(target);
+            world.run_seconds(1);
+            world.wait_until(10, World::is_first_chain_linked);
+        }
+        Ok(())
+    });
+}

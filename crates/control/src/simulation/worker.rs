@@ -80,7 +80,7 @@ impl World {
                     if is_preempted || !fits(self, &resident.chain([&*chain.chain]).collect::<Vec<_>>()) {
                         return ChainReport::WaitingForMemory;
                     }
-                    activity = Activity::Loading { end_time: self.now + LOAD_TIME };
+                    activity = Activity::Loading { end_time: self.now + self.load_time };
                     ChainReport::Loading { done_bytes: 0, total_bytes: 1 }
                 }),
                 Activity::Loading { end_time } if self.now < end_time => {

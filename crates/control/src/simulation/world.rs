@@ -3,6 +3,7 @@
 use super::{
     checker::Checker,
     machine::{Input, Machine, Process, WIRED_LINK, build_workload, get_machine_index},
+    worker::LOAD_TIME,
 };
 use crate::{ChainView, ControlError, commands::Request, node::Effects};
 use layerpool_membership::{HopError, swim::Output};
@@ -56,6 +57,8 @@ pub struct World {
     pub has_backups: bool,
     /// How long one shard takes to fetch.
     pub ticks_per_shard: u32,
+    /// How long a stage takes to load from disk.
+    pub load_time: Duration,
     /// How long the requests of a draining chain continue.
     pub request_time: Duration,
     /// When the oldest answer of every serving chain started; `None` while none runs.
@@ -85,6 +88,7 @@ impl World {
             disturbance: 0.0,
             has_backups: true,
             ticks_per_shard: 1,
+            load_time: LOAD_TIME,
             request_time: Duration::from_secs(1),
             answer_start_time: None,
             unix_seconds: 0,

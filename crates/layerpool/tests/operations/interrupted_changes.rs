@@ -1,7 +1,7 @@
 //! A long answer runs on a draining chain, and a stage restarts or freezes.
 
 use super::{BUDGET, TIMEOUT, find_chain_member};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Testbed,
     load::{ChatClient, RequestRecord, create_single_turn_request},
@@ -48,13 +48,16 @@ impl DrainingCluster {
     }
 
     /// Waits for more chunks than the buffers between the stages and the client can have held.
-    async fn wait_for_resumption(&self) -> Result<()> {
+    async fn wait_for_resumption(&mut self) -> Result<()> {
         let expected_count = *self.chunk_counts.borrow() + 100;
         let has_resumed = async || {
-            ensure!(*self.chunk_counts.borrow() >= expected_count, "it has ended: {}", self.answer.is_finished());
+            ensure!(*self.chunk_counts.borrow() >= expected_count, "it has too few chunks");
             Ok(())
         };
-        wait_until("the answer continues", RESUMPTION_TIMEOUT, has_resumed).await
+        tokio::select! {
+            result = wait_until("the answer continues", RESUMPTION_TIMEOUT, has_resumed) => result,
+            record = &mut self.answer => bail!("the answer ended with {:?}:\n{}", record?.outcome, self.cluster.nodes[0].read_log()?),
+        }
     }
 
     async fn restart_stage(&mut self) -> Result<()> {
