@@ -134,7 +134,8 @@ fn is_drain_complete(now: Duration, diagnosis: &Diagnosis) -> bool {
     };
     let is_awaited = match diagnosis.is_faulty() {
         true => compute_repair_time(diagnosis, cost).is_some_and(|deadline| now < deadline),
-        false => diagnosis.answer_age.is_some() && !is_overdue,
+        // A leader that has itself restarted does not know of the answers.
+        false => !is_overdue,
     };
     !diagnosis.has_requests || diagnosis.is_interrupted && !is_awaited
 }

@@ -74,6 +74,9 @@ fn draining_chain_relinks_after_a_restart() {
     assert_seeds_pass(6, |seed| {
         let mut world = World::start_with_copies(seed, 3);
         world.start_blocking_drain();
+        // In half of the seeds, the leader has no age of an answer.
+        world.answer_start_time.take_if(|_| seed % 2 == 0);
+        world.run_seconds(1);
         world.start_process(world.list_phase_machines(ChainPhase::Draining)[seed as usize % 3]);
         world.run_seconds(1);
         world.wait_until(10, World::is_first_chain_linked);
