@@ -1,0 +1,22 @@
+# A truncated HTTP/1.0 stream looked complete
+
+Id: F28. Status: fixed.
+
+**Found by** a model-run test of real clients behind nginx.
+
+**How it showed.** With nginx's defaults, or any HTTP/1.0 client, a stream whose node was killed ended regularly. 17 of
+24 clients returned the cut text without an error. A whole response that failed after 240 s ended in the same way.
+
+**Cause.** HTTP/1.0 has no chunks, so the end of the connection is the end of the body, and the kernel closes a dead
+process's socket with a FIN.
+
+**Fix.** For an HTTP/1.0 response of unknown length, the listener sets `SO_LINGER` to 0, so that any close is a reset. It
+clears the option when hyper shuts the socket down after a complete response. nginx then omits its final chunk.
+
+**Limit.** A proxy whose own client uses HTTP/1.0 ends that connection regularly. The node cannot influence this; such a
+client must look for the final event.
+
+**Cost.** None.
+
+**Tests.** `http_1_0_stream_is_reset_if_the_server_stops`, `late_http_1_0_response_is_reset_if_it_fails` and, as the
+control, `complete_http_1_0_stream_ends_without_a_reset`, in `crates/api/tests/http/connections.rs`.

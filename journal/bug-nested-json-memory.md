@@ -1,0 +1,23 @@
+# JSON within the limits took several times the memory bound
+
+Id: F55, apart from JSON text inside `arguments`. Status: fixed.
+
+**Found by** a model-run test of limits.
+
+**How it showed.** Four bodies of at most 261 kB, with nested arrays in `tools`, took a node with a budget of 20 MB to 290 MB.
+
+**Cause.** A one-element array or object takes up to 400 bytes, not 100, and rendering copies tools and arguments several
+times. Small bodies, of which three are parsed at once, could have as many values as large ones.
+
+**Fix.** A body with more than 2,048 values is parsed by the one thread of large bodies. Tools, schemas and other
+parameters may have 32,768 values, which is over 100,000 tokens, and arguments that are objects count like those in
+text. The limit for a whole body no longer grows by four values for each token of context. The worst body that was
+found takes that node to 79 MB, where 87 MB are allowed.
+
+**Limit.** This was measured at contexts up to 32k. The limits on a body's bytes and on arguments grow with the context,
+so that a full prompt always fits, and their memory grows with them.
+
+**Cost.** 413 beyond the new limits, or `invalid_schema` for a response's schema. A request with many values can wait
+for a large body to be parsed.
+
+**Test.** `deeply_nested_json_fits_the_fixed_overhead` in `crates/layerpool/tests/access/occupancy.rs`.
