@@ -132,7 +132,7 @@ testPage("requests without a key name their machine, and keep their rows while t
   assert.deepEqual(await page.locator("#requests td:first-child").allTextContents(), ["owner of a", "owner of b"]);
 });
 
-testPage("a pause names waiting answers, a possible outage during a change of plan, and the reply's warning", async (page) => {
+testPage("a pause names waiting answers, a possible outage during a change of plan, and a failure to store it", async (page) => {
   const node = await findLastStageNode();
   const status = { ...(await node.fetchState()), indispensable_nodes: [] };
   status.members.find(({ name }) => name === node.name).budget_bytes = 1;
@@ -140,12 +140,13 @@ testPage("a pause names waiting answers, a possible outage during a change of pl
   const list = { running_count: 0, waiting_count: 1, tokens_per_second: 0, is_complete: true, requests };
   await page.route("**/cluster/status", (route) => route.fulfill({ json: status }));
   await page.route("**/cluster/requests", (route) => route.fulfill({ json: list }));
-  await page.route("**/admin/command", (route) => route.fulfill({ json: { message: "Paused.\nWarning: a restart undoes this." } }));
+  const error = { message: "a restart may undo it", code: "command_failed", retryable: false };
+  await page.route("**/admin/command", (route) => route.fulfill({ status: 400, json: { error } }));
   await page.goto(node.dashboardLink);
   await clickButton(page, "Pause");
   assert.match(await page.locator("dialog").innerText(), /1 answer, for Cy.*nobody gets an answer/s);
   await clickButton(page, "Pause now");
-  await page.locator("#command-result").getByText("Warning: a restart undoes this.").waitFor();
+  await page.locator("#command-result").getByText("A restart may undo it.").waitFor();
 });
 
 testPage("a pause names whom it interrupts, and is shown as a pause", async (page) => {

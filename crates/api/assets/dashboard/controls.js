@@ -21,7 +21,7 @@ export function setUpControls() {
   bindForm("pause-form", () => showResult(RESULT_ID, pauseMachine(), ""));
   bindForm("memory-form", () => showResult(RESULT_ID, submitField("memory-limit", (text) => ({ command: "set_memory", budget_bytes: text }))));
   bindForm("approve-form", () => showResult(RESULT_ID, submitField("pairing-code", (code) => ({ command: "approve", code }))));
-  getElement("resume").onclick = () => showResult(RESULT_ID, sendCommand({ command: "resume" }).then(extractWarning));
+  getElement("resume").onclick = () => showResult(RESULT_ID, sendCommand({ command: "resume" }).then(() => ""));
 }
 
 /**
@@ -42,17 +42,9 @@ export function showLocalState(status) {
   getField("memory-limit").placeholder = limit;
 }
 
-/** @returns {Promise<string>} */
+/** @returns {Promise<string>} No text: the machine's state shows the result, and stays true when the pause ends. */
 async function pauseMachine() {
   const choice = await confirmPause();
-  if (!choice) return "";
-  return extractWarning(await sendCommand({ command: "pause", duration_seconds: Number(getField("pause-duration").value) || null, ...choice }));
-}
-
-/**
- * @param {string} message The reply to a pause or a resume.
- * @returns {string} The rest is left out: the machine's state shows the result, and stays true when the pause ends.
- */
-function extractWarning(message) {
-  return message.match(/Warning:.*/s)?.[0] ?? "";
+  if (choice) await sendCommand({ command: "pause", duration_seconds: Number(getField("pause-duration").value) || null, ...choice });
+  return "";
 }

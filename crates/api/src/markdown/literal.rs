@@ -11,7 +11,7 @@ const CLOSING_PUNCTUATION: &str = "\"')]`*_~.,:;!?%";
 const BRACKET_PAIRS: [(char, char); 3] = [('(', ')'), ('[', ']'), ('{', '}')];
 
 /// Delimiters are text where they are operators (`2*3*4`, `a**2+b**2`, `COUNT(*)`), wildcards (`src/**/*`), ranges
-/// (`1~2`), part of a name (`__init__`) or quoted (`"*"`).
+/// (`1~2`), part of a name (`__init__`, `_id or id_`) or quoted (`"*"`).
 pub fn is_literal_span(source: &str, range: &Range<usize>, delimiter_length: usize) -> bool {
     let is_word_character = |character: char| {
         character.is_alphanumeric() && (delimiter_length == 1 || character < FIRST_UNSPACED_CHARACTER)
@@ -32,6 +32,7 @@ pub fn is_literal_span(source: &str, range: &Range<usize>, delimiter_length: usi
         .iter()
         .any(|&(opening, closing)| content.rfind(opening) > content.rfind(closing) || content.starts_with(closing));
     matches!(delimiter, "__" | "~")
+        || (delimiter == "_" && content.contains(char::is_whitespace))
         || is_quoted
         || crosses_brackets
         || before.ends_with(|character| is_word_character(character) || ")]}%/\\.!^°".contains(character))

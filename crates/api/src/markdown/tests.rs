@@ -75,6 +75,7 @@ fn operators_wildcards_and_markers_without_content_are_unchanged() {
         "char *p = (char*) q; f(*a) + g(b*)",
         "**/build/** and *-test or tmp-* and *, or ,*",
         r"del C:\temp\*.* and C:\Users\_admin\#1\~x\$y and grep a\|b",
+        "_id or id_, LIKE '_a%' or '%a_'",
         ">= 18 is adult",
         "> 18 is adult",
         ">>> print(1)",
