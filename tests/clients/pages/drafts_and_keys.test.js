@@ -60,7 +60,7 @@ testPage("a tab with an unsaved turn keeps the turn that another tab has stored"
   await completeTurn(page, "[[Later]]");
   await page.reload();
   assert.deepEqual(await readMessages(page, ".assistant"), ["One", "Unsaved", "Later"]);
-  await page.getByText("2 / 2").waitFor({ timeout: 5000 });
+  await page.getByText("2 / 2").waitFor();
   await clickButton(page, "Previous version");
   await waitForAnswerText(page, "Stored");
 });
@@ -125,7 +125,7 @@ testPage("a draft beyond the size of localStorage is stored, and does not return
     await page.getByLabel(`Remove ${name}`).waitFor();
   }
   await getComposer(page).fill("Summarise these");
-  await page.waitForFunction(() => !onbeforeunload, null, { timeout: 10_000 });
+  await page.waitForFunction(() => !onbeforeunload);
   await page.reload();
   assert.equal(await getComposer(page).inputValue(), "Summarise these");
   assert.equal(await page.locator(".attachments li").count(), 3);
@@ -197,7 +197,7 @@ for (const wrongKey of ["lp-wrong", "lp-val…"]) {
     const readStoredKey = () => page.evaluate(() => localStorage.getItem("key"));
     await page.goto(`${SCRIPTED_CHAT_URL}#key=lp-valid`);
     await page.goto(`${SCRIPTED_CHAT_URL}#key=${wrongKey}`);
-    await page.getByRole("button", { name: "Close" }).click({ timeout: 10_000 });
+    await page.getByRole("button", { name: "Close" }).click();
     assert.equal(await readStoredKey(), "lp-valid");
     await completeTurn(page, "[[One]]", "failed");
     await clickButton(page, "Retry");
