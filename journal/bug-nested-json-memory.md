@@ -14,10 +14,14 @@ parameters may have 32,768 values, which is over 100,000 tokens, and arguments t
 text. The limit for a whole body no longer grows by four values for each token of context. The worst body that was
 found takes that node to 79 MB, where 87 MB are allowed.
 
+A model that read the code found a way around all of these limits: serde_json parses a string under the key
+`$serde_json::private::RawValue` as JSON. That key is now refused with `invalid_json`, also inside `arguments`.
+
 **Limit.** This was measured at contexts up to 32k. The limits on a body's bytes and on arguments grow with the context,
 so that a full prompt always fits, and their memory grows with them.
 
 **Cost.** 413 beyond the new limits, or `invalid_schema` for a response's schema. A request with many values can wait
 for a large body to be parsed.
 
-**Test.** `deeply_nested_json_fits_the_fixed_overhead` in `crates/layerpool/tests/access/occupancy.rs`.
+**Tests.** `deeply_nested_json_fits_the_fixed_overhead` in `crates/layerpool/tests/access/occupancy.rs`, and
+`key_that_would_make_the_parser_expand_a_string_is_refused` in `crates/api/tests/http/parameters.rs`.

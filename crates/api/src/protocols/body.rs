@@ -23,12 +23,31 @@ static ESCAPE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// A JSON string, with the colon that follows a key.
+static STRING_PATTERN: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r#"(?s-u)"(?:[^"\\]|\\.)*"\s*:?"#).expect("the pattern is valid"));
+
+/// serde_json parses the string under this key as JSON, outside the limits on values and nesting.
+const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+
+/// Call this before a client's `json` becomes a `Value`.
+pub fn refuse_reserved_key(json: &[u8]) -> Result<(), ApiError> {
+    let strings = STRING_PATTERN.find_iter(json).map(|text| text.as_bytes());
+    let mut keys = strings.filter_map(|text| text.strip_suffix(b":")).filter(|key| key.len() > RESERVED_KEY.len());
+    if keys.any(|key| serde_json::from_slice::<String>(key).is_ok_and(|key| key == RESERVED_KEY)) {
+        let message = format!("the JSON key {RESERVED_KEY:?} is reserved");
+        return Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message));
+    }
+    Ok(())
+}
+
 /// Half of a surrogate pair becomes U+FFFD. JavaScript clients send one when they cut a text inside an emoji.
 pub fn parse_body(bytes: &[u8]) -> Result<Fields, ApiError> {
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     let replace_escape =
         |captures: &Captures| captures.get(1).map_or(&br"\ufffd"[..], |valid| valid.as_bytes()).to_vec();
     let json = ESCAPE_PATTERN.replace_all(bytes, replace_escape);
+    refuse_reserved_key(&json)?;
     let mut body = serde_json::from_slice(&json).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", format!("the request body is not valid JSON: {error}"))
     })?;

@@ -1,6 +1,6 @@
 //! The parts of a conversation that all chat protocols share, converted to the input of a chat template.
 
-use super::body::count_nested_values;
+use super::body::{count_nested_values, refuse_reserved_key};
 use super::fields::Fields;
 use super::result_parts::convert_result_array;
 use crate::ServedModel;
@@ -180,6 +180,8 @@ pub fn take_tool_call(fields: &mut Fields, id: Option<String>, arguments_name: &
 /// Rendering makes several trees of the arguments, and the body's limit on values has not counted those in JSON text.
 pub fn check_argument_size(messages: &[Value], messages_name: &str, model: &ServedModel) -> Result<(), ApiError> {
     let calls = messages.iter().filter_map(|message| message["tool_calls"].as_array()).flatten();
+    let mut texts = calls.clone().filter_map(|call| call["function"]["arguments"].as_str());
+    texts.try_for_each(|text| refuse_reserved_key(text.as_bytes()))?;
     let count_arguments =
         |value: &Value| value.as_str().map_or_else(|| count_nested_values(value), |text| count_values(text.as_bytes()));
     let value_count: usize = calls.map(|call| count_arguments(&call["function"]["arguments"])).sum();

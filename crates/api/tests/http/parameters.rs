@@ -302,3 +302,27 @@ async fn arbitrary_values_are_answered_or_refused() {
     }
     assert_eq!(statuses, [200, 400].into());
 }
+
+#[tokio::test]
+async fn key_that_would_make_the_parser_expand_a_string_is_refused() {
+    let mut fixture = Fixture::start_server(None).await;
+    let name = "$serde_json::private::RawValue";
+    for key in [name.to_owned(), name.replace('$', r"\u0024")] {
+        let object = format!(r#"{{"{key}" : "[[0]]"}}"#);
+        let call = json!({"id": "a", "type": "function", "function": {"name": "f", "arguments": object}});
+        let messages = json!([{"role": "user", "content": "a"}, {"role": "assistant", "tool_calls": [call]}]);
+        for body in [
+            build_chat(json!({"metadata": "OBJECT"})).to_string().replace(r#""OBJECT""#, &object),
+            json!({"messages": messages}).to_string(),
+        ] {
+            tokio::select! {
+                response = fixture.build_request(reqwest::Method::POST, CHAT_PATH).body(body.clone()).send() => {
+                    assert_eq!(crate::read_json(response.unwrap()).await["error"]["code"], "invalid_json", "{body}");
+                }
+                _ = fixture.jobs.recv() => panic!("{body} was accepted"),
+            }
+        }
+    }
+    let body = build_chat(json!({"messages": [{"role": "user", "content": name}]}));
+    assert!(fixture.start_job(CHAT_PATH, body).await.0.get_prompt_text().contains(name));
+}
