@@ -7,7 +7,7 @@ missing, and was undone by the next restart.
 
 **Cause.** The command required all slots even for an unchanged workload, and its rollback restored the earlier source.
 
-**Fix.** A workload that is served is never refused. The new source is stored before the commit, beside the earlier one, and replaces it once
+**Fix.** A workload with the served weights, sessions and context is never refused, whatever its metadata. The new source is stored before the commit, beside the earlier one, and replaces it once
 the cluster serves its model. So a node that restarts during a change also reopens both.
 
 **Cost.** The command succeeds with fewer slots, and says so.

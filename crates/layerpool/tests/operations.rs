@@ -3,6 +3,8 @@
 
 #[path = "operations/interrupted_changes.rs"]
 mod interrupted_changes;
+#[path = "operations/hub_sources.rs"]
+mod hub_sources;
 #[path = "operations/model_changes.rs"]
 mod model_changes;
 #[path = "operations/owner_commands.rs"]

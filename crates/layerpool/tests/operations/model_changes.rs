@@ -26,14 +26,14 @@ fn prepare_cluster(testbed: &std::sync::Arc<Testbed>, source: &str) -> Result<Cl
 }
 
 /// Also returns the path of the creator's model file.
-fn prepare_file_cluster(node_count: usize) -> Result<(Cluster, PathBuf)> {
+pub(super) fn prepare_file_cluster(node_count: usize) -> Result<(Cluster, PathBuf)> {
     let testbed = Testbed::create_uniform(node_count, "100 MB", Isolation::Loopback)?;
     let path = testbed.get_directory().join("model.gguf");
     write_model(&path, 1)?;
     Ok((prepare_cluster(&testbed, &path.display().to_string())?, path))
 }
 
-fn write_model(path: &Path, seed: u64) -> Result<()> {
+pub(super) fn write_model(path: &Path, seed: u64) -> Result<()> {
     let spec = SyntheticSpec { seed, layer_count: 4, ..layerpool_model::Preset::Tiny.get_spec() };
     Ok(spec.write_file(path, &|_| {})?)
 }
@@ -50,7 +50,7 @@ fn write_role(path: &Path, role: &[u8; 9]) -> Result<()> {
     Ok(fs::write(path, bytes)?)
 }
 
-async fn start_serving(cluster: &mut Cluster) -> Result<ClusterStatus> {
+pub(super) async fn start_serving(cluster: &mut Cluster) -> Result<ClusterStatus> {
     cluster.start_creator().await?;
     cluster.start_remaining_nodes()?;
     cluster.wait_until_serving(TIMEOUT).await
@@ -65,7 +65,7 @@ async fn fetch_workload(node: &Node) -> Result<(String, u64, u64)> {
 }
 
 /// Waits until the cluster answers as `reference` does on the creator's source.
-async fn wait_for_reference_answer(cluster: &Cluster) -> Result<()> {
+pub(super) async fn wait_for_reference_answer(cluster: &Cluster) -> Result<()> {
     let reference = Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?;
     let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
     let compare_answer = async || {
@@ -281,14 +281,20 @@ async fn start_with_a_missing_slot() -> Result<(Cluster, PathBuf)> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn source_that_is_supplied_while_slots_are_missing_outlasts_a_restart() -> Result<()> {
     let (mut cluster, path) = start_with_a_missing_slot().await?;
-    let moved_path = path.with_file_name("moved.gguf");
-    fs::rename(&path, &moved_path)?;
-    let node = &mut cluster.nodes[0];
-    node.run_cli(&["model", "set", &moved_path.display().to_string()])?;
-    node.kill_process();
-    fs::remove_dir_all(node.data_directory.join("shards/shards"))?;
-    node.start_process()?;
-    wait_until("the node answers", TIMEOUT, async || check_answer(node).await).await
+    // The second file has another hash, as a renamed directory has.
+    for (name, role) in [("moved.gguf", b"assistant"), ("edited.gguf", b"ASSISTANT")] {
+        let moved_path = path.with_file_name(name);
+        fs::rename(&cluster.options.model, &moved_path)?;
+        if role != b"assistant" {
+            write_role(&moved_path, role)?;
+        }
+        cluster.options.model = moved_path.display().to_string();
+        let node = &mut cluster.nodes[0];
+        node.run_cli(&["model", "set", &cluster.options.model])?;
+        restart_member(node, node.role_arguments.clone())?;
+        wait_for_reference_answer(&cluster).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

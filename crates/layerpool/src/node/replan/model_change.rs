@@ -44,7 +44,12 @@ impl PlanCommands {
         let (workload, request) = self.build_workload(&replaced, source, session_count, context_tokens).await?;
         let description = describe_workload(&workload);
         let describe_refusal = || format!("cannot serve {description}, so nothing was changed");
-        let capacity_result = self.check_capacity(&workload).await;
+        // Such a change needs no further resources, and may be what supplies the shards of a cluster that lacks slots.
+        let is_reload = self.context.get_view().workload.as_ref().is_some_and(|served| {
+            (served.session_count, served.context_tokens) == (workload.session_count, workload.context_tokens)
+                && (served.model == workload.model || self.shards.has_same_weights(served.model, workload.model))
+        });
+        let capacity_result = if is_reload { Ok(()) } else { self.check_capacity(&workload).await };
         let is_overtaken = self.context.get_view().get_request().is_later_than(&replaced);
         ensure!(!is_overtaken, "{}: another command has set the model since this one started", describe_refusal());
         capacity_result.with_context(describe_refusal)?;
@@ -70,7 +75,7 @@ impl PlanCommands {
         let is_complete = |view: &ControlView| is_served(view) && view.count_serving_slots() == workload.session_count;
         let problem = self.wait_for_plan(|view| is_replaced(view) || is_complete(view)).await.err();
         let mut view = self.context.get_view();
-        if let Some(problem) = problem.as_ref().filter(|_| !is_served(&view) && !is_replaced(&view)) {
+        if let Some(problem) = problem.as_ref().filter(|_| !is_reload && !is_served(&view) && !is_replaced(&view)) {
             // Otherwise a machine that joins later would trigger a change that was reported as refused.
             let result = self.context.control.withdraw_model(workload.clone()).await;
             result.with_context(|| format!("cannot serve {description} now ({problem}), nor withdraw the change"))?;
@@ -90,8 +95,10 @@ impl PlanCommands {
         self.shards.adopt_served_source();
         Ok(match (problem, view.count_serving_slots()) {
             (None, _) => format!("Serving {description}."),
-            (Some(problem), 0) => format!("The cluster will serve {description} as soon as it can. {problem}."),
-            (Some(problem), _) => format!("The cluster is set to {description}, and lacks slots for now. {problem}."),
+            (Some(problem), 1..) if is_served(&view) => {
+                format!("The cluster is set to {description}, and lacks slots for now. {problem}.")
+            }
+            (Some(problem), _) => format!("The cluster will serve {description} as soon as it can. {problem}."),
         })
     }
 
@@ -121,7 +128,7 @@ impl PlanCommands {
     }
 
     /// Fails if `workload` cannot fit, before it displaces another request or causes a plan. A cluster that has never
-    /// served waits for more machines instead, and the served workload is in force already.
+    /// served waits for more machines instead.
     async fn check_capacity(&self, workload: &Workload) -> anyhow::Result<()> {
         let start_time = Instant::now();
         loop {
@@ -134,9 +141,6 @@ impl PlanCommands {
                 PlacementError::Disk { .. } | PlacementError::Forced(_) => is_same_model,
                 _ => false,
             };
-            if served.is_same_request(workload) {
-                return Ok(());
-            }
             let Some(error) = self.shards.find_placement_error(workload, !is_same_model).await.filter(is_final) else {
                 return Ok(());
             };

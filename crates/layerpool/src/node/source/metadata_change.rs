@@ -99,7 +99,7 @@ impl ShardSupply {
         Ok(())
     }
 
-    fn has_same_weights(&self, first: ContentHash, second: ContentHash) -> bool {
+    pub fn has_same_weights(&self, first: ContentHash, second: ContentHash) -> bool {
         let manifests = self.store.list_manifests();
         let list_weights =
             |model| Some(manifests.get(&model)?.shards.iter().filter(|shard| shard.key != ShardKey::Metadata));
