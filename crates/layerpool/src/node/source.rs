@@ -196,8 +196,13 @@ impl ShardSupply {
     }
 
     /// Opens a source for a change of model. A hub model that the pool cannot hold is refused before its download.
-    pub async fn open_source(self: &Arc<Self>, request: ModelRequest) -> anyhow::Result<Workload> {
+    pub async fn open_source(
+        self: &Arc<Self>,
+        request: ModelRequest,
+        inherited: Option<&Workload>,
+    ) -> anyhow::Result<Workload> {
         let (workload, is_remote) = request.clone().read_workload(ModelCache::new(resolve_cache_directory()?)).await?;
+        let workload = apply_options(workload, inherited, Some(request.session_count), request.context_tokens)?;
         if is_remote && let Some(shortfall) = self.find_download_shortfall(&workload).await {
             bail!("{}", shortfall.explanation);
         }

@@ -118,7 +118,7 @@ impl PlanCommands {
                 let session_count = session_count.or(served.map(|workload| workload.session_count));
                 let session_count = check_session_count(session_count.unwrap_or(DEFAULT_SESSION_COUNT))?;
                 let request = ModelRequest { source, session_count, context_tokens, forced_placement: None };
-                let workload = self.shards.open_source(request.clone()).await;
+                let workload = self.shards.open_source(request.clone(), served).await;
                 (workload.with_context(|| format!("cannot open {}", request.source))?, Some(request))
             }
             None => (replaced.workload.as_deref().context("the cluster has no model yet; name one")?.clone(), None),

@@ -61,16 +61,17 @@ impl ShardSupply {
     /// the other machines may be starting too.
     async fn change_source(self: &Arc<Self>, request: &ModelRequest, session_count: Option<u32>) -> anyhow::Result<()> {
         let replaced = self.wait_for_confirmed_view().await?.get_request();
-        if replaced.workload.is_none() {
+        let Some(current) = replaced.workload.clone() else {
             // `layerpool up` alone, as the service runs it, then resumes an interrupted download.
             self.store_request(request, false);
             return self.supply_source(request).await;
-        }
-        let opened = self.open_at_start(request, Some(&replaced)).await;
+        };
+        let resolved =
+            ModelRequest { session_count: session_count.unwrap_or(current.session_count), ..request.clone() };
+        let opened = self.open_at_start(&resolved, Some(&replaced)).await;
         self.source_deadline.send_replace(None);
-        let inherited = replaced.workload.as_deref();
         let workload =
-            opened.and_then(|opened| apply_options(opened, inherited, session_count, request.context_tokens));
+            opened.and_then(|opened| apply_options(opened, Some(&current), session_count, request.context_tokens));
         self.request_at_start(request, workload, replaced).await?;
         self.record_source(|settings| settings.replaced_model = Some(request.clone()));
         Ok(())
@@ -104,6 +105,8 @@ impl ShardSupply {
         let open_source = async {
             let (workload, is_remote) = request.clone().read_workload(build_unattended_cache()?).await?;
             if let Some(replaced) = replaced.filter(|_| is_remote) {
+                let (inherited, session_count) = (replaced.workload.as_deref(), Some(request.session_count));
+                let workload = apply_options(workload.clone(), inherited, session_count, request.context_tokens)?;
                 self.wait_for_capacity(&workload, replaced).await?;
             }
             if !is_remote
