@@ -111,11 +111,15 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     if let Some(request) = &request {
         request.inspect_source().with_context(|| format!("cannot serve {}", request.source))?;
     }
-    directory.update_settings(|settings| {
+    let result = directory.update_settings(|settings| {
         apply_memory_option(settings, memory_bytes);
         settings.disk_bytes = disk_bytes.or(settings.disk_bytes);
         options.node.override_settings(settings);
-    })?;
+    });
+    // A member whose disk is full must still restart and serve.
+    if let Err(error) = result {
+        tracing::warn!("the options are in force, but the next start may not remember them: {error:#}");
+    }
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
     let result = runtime.block_on(async {
@@ -155,14 +159,16 @@ async fn establish_cluster(
                     credentials.cluster_id
                 );
             }
-            directory.update_settings(|settings| {
+            let result = directory.update_settings(|settings| {
                 settings.hints = hints;
                 settings.is_creator &= stored.is_some();
                 settings.has_new_secret = stored.is_some_and(|stored| stored != credentials);
-            })?;
+            });
+            // An existing member needs the hints only for this start.
             if stored == Some(credentials) {
                 return Ok(credentials);
             }
+            result?;
             credentials
         }
         (None, None) => {

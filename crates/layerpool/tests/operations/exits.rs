@@ -68,7 +68,9 @@ async fn resume_cancels_an_interrupt_or_leave_that_waits_for_a_stream() -> Resul
     ensure!(node.endpoint.check_health().await.is_err(), "a node that refuses requests is healthy");
     node.run_cli(&["resume"])?;
     wait_until("the node answers again", TIMEOUT, async || check_answer(node).await).await?;
+    stream.abort();
 
+    let stream = start_long_stream(node).await?;
     let mut leave = node.create_cli_command(&["leave"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
     wait_for_refusal(node).await?;
     node.run_cli(&["resume"])?;

@@ -98,3 +98,22 @@ async fn resume_is_not_confirmed_if_the_machine_leaves() -> Result<()> {
     assert_ne!(leave.wait_with_output()?.status.success(), is_resumed);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn member_restarts_with_changed_options_that_cannot_be_stored() -> Result<()> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
+    let mut cluster =
+        Cluster::start_on_all_hosts(&Testbed::create_uniform(2, BUDGET, Isolation::Loopback)?, &options).await?;
+    let node = &mut cluster.nodes[1];
+    node.kill_process();
+    // As on a disk that was full before the space was reserved.
+    let spare_path = node.data_directory.join(".settings.json.layerpool-spare");
+    std::fs::remove_file(&spare_path)?;
+    std::fs::create_dir(&spare_path)?;
+    node.budget_bytes = 90_000_000;
+    node.start_process()?;
+    let member = wait_until("the node is listed", TIMEOUT / 6, async || fetch_own_member(node).await).await?;
+    assert_eq!(member["budget_bytes"], 90_000_000);
+    assert!(node.read_log()?.contains("may not remember"));
+    Ok(())
+}
