@@ -26,6 +26,10 @@ pub fn lower_thread_priority() -> io::Result<()> {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+    use rustix::time::{ClockId, clock_gettime};
+    use std::time::{Duration, Instant};
+
     fn get_nice_value() -> i32 {
         // SAFETY: the call takes no pointer.
         unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) }
@@ -37,5 +41,26 @@ mod tests {
         let thread = std::thread::spawn(|| super::lower_thread_priority().map(|()| get_nice_value()));
         assert_eq!(thread.join().unwrap().unwrap(), 19);
         assert_eq!(get_nice_value(), initial_value);
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug busy-session-starves-compute")]
+    fn lowered_thread_keeps_a_share_beside_busy_threads_of_its_session() {
+        let (mut cores, end_time) = (CpuSet::new(), Instant::now() + Duration::from_secs(2));
+        cores.set(sched_getcpu());
+        let times = [true, false, false, false, false]
+            .map(|is_lowered| {
+                std::thread::spawn(move || {
+                    sched_setaffinity(None, &cores).unwrap();
+                    if is_lowered {
+                        super::lower_thread_priority().unwrap();
+                    }
+                    while Instant::now() < end_time {}
+                    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap()
+                })
+            })
+            .map(|thread| thread.join().unwrap());
+        // The throttle's floor is 6% of a core, and the scheduler gives 0.4%.
+        assert!(times[0] >= times.iter().sum::<Duration>() * 6 / 100, "known bug busy-session-starves-compute");
     }
 }

@@ -116,3 +116,15 @@ fn join_code_overrides_the_stored_secret_unless_it_is_known_to_be_replaced() {
         assert_eq!(node.build_enforced_state().build_admission(secret).secret, expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug dead-voter-and-restart-stop-planning")]
+fn two_of_three_voters_elect_a_leader_after_one_has_restarted() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
+    assert_eq!(world.list_voter_machines().len(), 3);
+    world.kill_processes(1..3);
+    world.start_process(2);
+    world.run_seconds(90);
+    let has_leader = world.list_views().all(|view| view.leader.is_some());
+    assert!(has_leader, "known bug dead-voter-and-restart-stop-planning");
+}

@@ -1,0 +1,21 @@
+# One dead voter of three and one restart stop all planning
+
+Id: F70. Status: open.
+
+**Found by** the design of the consensus (`consensus.md`), and shown by a model-run test of recorded histories.
+
+**How it shows.** Voter C is dead and voter A restarts before C is replaced. A and B elect no leader until C returns or `recover`
+is run. Intact chains keep serving.
+
+**Cause.** A restarted voter does not trust its disk, and must hear from both others (`consensus/confirmation.rs`).
+
+**Why three voters cannot do better.** Compare two histories. In the first, A's disk is current and nothing else happened. In the
+second, A and C committed an entry while B lagged, and A then restarted from a copy of its disk from before that entry. A and B have
+the same disks and receive the same messages in both. A rule that lets them elect a leader in the first does so in the second, and
+loses a committed entry. The only other way out is to let no entry commit without B, but then one dead voter stops all commits.
+So three voters tolerate an old disk or this outage, not both, unless something outside the disk proves its age.
+The project promises the former. Five voters tolerate both, since the three others intersect every quorum.
+
+**Fix.** None. `recover` is the operator's statement that the risk is acceptable.
+
+**Test.** `two_of_three_voters_elect_a_leader_after_one_has_restarted` is expected to fail.
