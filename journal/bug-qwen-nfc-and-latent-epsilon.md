@@ -10,11 +10,11 @@ model whose `rms_norm_eps` is not 1e-6 differed from Transformers. DeepSeek V3 i
 **Cause.** GGUF has no key for the normalizer. Transformers constructs the two latent norms without the configured epsilon.
 
 **Fix.** The `qwen2` and `deepseek-r1-qwen` pre-tokenizers imply NFC. The flag is in the metadata's extension, so the weights
-are not hashed again. The latent norms use 1e-6.
+are not hashed again. The latent norms use 1e-6, which is in the extension too if the configured epsilon differs.
 
 **Cost.** Each Qwen GGUF model gets another hash, and is reloaded in place once. If its file is gone, it keeps llama.cpp's
-ids. The numerics version is 5, so every model's stored pages are computed again once, although only those latent models give
-other bits.
+ids. The same holds for a latent model with another epsilon. A first version made 1e-6 a constant of the engine. That needed a new numerics
+version, which discarded every model's stored pages, and was withdrawn.
 
 **Tests.** `qwen_gguf_composes_characters_as_its_published_tokenizer_does` in crates/model/src/tests/architectures.rs, and
 `latent_norms_ignore_the_configured_epsilon` in crates/engine/tests/exactness.rs.

@@ -303,7 +303,7 @@ fn latent_norms_ignore_the_configured_epsilon() {
     let fixture = Fixture::new(&SyntheticSpec::build_small("deepseek2"));
     let [usual_change, change] = [1e-6, 100.0].map(|norm_epsilon| {
         let mut header = fixture.model.get_header().clone();
-        header.config.norm_epsilon = norm_epsilon;
+        (header.config.norm_epsilon, header.config.latent_norm_epsilon) = (norm_epsilon, Some(1e-6));
         let mut stage = StageModel::new(&header, 0..1, fixture.shards.clone(), 1).unwrap();
         let input = embed_tokens(&stage, &[7]);
         let mut output = input.clone();

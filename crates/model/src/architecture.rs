@@ -7,6 +7,9 @@ use crate::properties::Properties;
 use crate::rope::compute_rope;
 use crate::{ExpertConfig, ExpertGating, LatentAttentionConfig, ModelConfig, ModelError, Result, RopeLayout};
 
+/// Transformers and DeepSeek's own code use this for both latent norms, whatever the configured epsilon.
+const LATENT_NORM_EPSILON: f32 = 1e-6;
+
 const MAX_LAYER_COUNT: usize = 1024;
 
 pub struct Architecture {
@@ -179,6 +182,7 @@ impl Architecture {
         let read_scale = |key| if self.has_scale_factors { properties.get_factor(key) } else { Ok(None) };
         let default_scale = if self.has_scale_factors { 1.0 } else { 1.0 / (key_size as f64).sqrt() };
         let attention_scale = properties.get_factor("attention.scale")?.unwrap_or(default_scale);
+        let norm_epsilon = properties.get_required::<f64>("attention.layer_norm_rms_epsilon")? as f32;
         Ok(ModelConfig {
             architecture: self.name.to_owned(),
             layer_count,
@@ -190,7 +194,9 @@ impl Architecture {
             key_size,
             value_size,
             feed_forward_size: properties.get_size("feed_forward_length")?,
-            norm_epsilon: properties.get_required::<f64>("attention.layer_norm_rms_epsilon")? as f32,
+            norm_epsilon,
+            latent_norm_epsilon: Some(LATENT_NORM_EPSILON)
+                .filter(|&epsilon| self.has_latent_attention && epsilon != norm_epsilon),
             rope,
             unrotated_layers: self.list_unrotated_layers(properties, layer_count)?,
             attention_scale: (attention_scale * yarn_attention_factor) as f32,

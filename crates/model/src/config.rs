@@ -42,6 +42,9 @@ pub struct ModelConfig {
     /// Width of the dense feed-forward network. Unused if every layer has experts.
     pub feed_forward_size: usize,
     pub norm_epsilon: f32,
+    /// Of the two latent norms, if it is not `norm_epsilon`. Stored in the metadata's extension.
+    #[serde(skip)]
+    pub latent_norm_epsilon: Option<f32>,
     pub rope: RopeConfig,
     /// The layers that do not apply `rope`. The metadata shard stores them in its extension.
     #[serde(skip)]

@@ -41,6 +41,8 @@ struct Extension {
     declares_former_defaults: bool,
     #[serde(skip_serializing_if = "is_default")]
     implies_composition: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    latent_norm_epsilon: Option<f32>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -57,6 +59,7 @@ impl ModelMetadata {
             declares_single_expert_group: infer_expert_groups(&self.header.config, &self.vocabulary).is_some(),
             declares_former_defaults: has_former_defaults(&self.header),
             implies_composition: self.vocabulary.get_implied_composition(),
+            latent_norm_epsilon: self.header.config.latent_norm_epsilon,
         };
         if !is_default(&extension) {
             serde_json::to_writer(&mut bytes, &extension).expect("plain data always serializes");
@@ -74,11 +77,13 @@ impl ModelMetadata {
             declares_single_expert_group,
             declares_former_defaults,
             implies_composition,
+            latent_norm_epsilon,
         } = match json {
             [] => Extension::default(),
             _ => serde_json::from_slice(json).map_err(|error| describe_error(&error))?,
         };
         metadata.header.config.unrotated_layers = unrotated_layers;
+        metadata.header.config.latent_norm_epsilon = latent_norm_epsilon;
         metadata.vocabulary.set_implied_composition(implies_composition);
         if !declares_former_defaults {
             correct_former_defaults(&mut metadata.header);

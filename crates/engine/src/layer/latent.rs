@@ -11,9 +11,6 @@ use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{MatrixInput, apply_rms_norm};
 
-/// Transformers and DeepSeek's own code use this for both latent norms, whatever the model's `norm_epsilon`.
-const LATENT_NORM_EPSILON: f32 = 1e-6;
-
 pub(super) struct LatentAttention {
     /// Gives the queries, or their compressed form if there is a `query_expansion`.
     query: Matrix,
@@ -89,7 +86,8 @@ impl LatentAttention {
     pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena, input: &InputRows, output: &mut Rows<f32>) {
         let (isa, weights, rope, rows) =
             (context.pool.get_isa(), context.weights, context.rope, context.batch.get_rows());
-        let (epsilon, geometry) = (LATENT_NORM_EPSILON, context.cache.geometry);
+        let epsilon = context.config.latent_norm_epsilon.unwrap_or(context.config.norm_epsilon);
+        let geometry = context.cache.geometry;
         let (kv_rank, plain_width) = (geometry.value_width, self.key_expansion.shape.get_column_count());
         let mut buffers = self.take_buffers(&mut arena, &geometry, rows.len());
         for (index, input_row) in buffers.head_rows.as_mut_slice().iter_mut().enumerate() {

@@ -72,6 +72,7 @@ fn stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declar
         let (mut keys, tensors) = spec.build_content().unwrap();
         keys.0.remove("deepseek2.expert_gating_func");
         keys.set_value("deepseek2.rope.freq_base", 50_000.0);
+        keys.set_value("deepseek2.attention.layer_norm_rms_epsilon", 1e-6);
         keys.set_value("deepseek2.rope.scaling.factor", 32.0);
         keys.set_value("deepseek2.rope.scaling.original_context_length", 4096);
         keys.0.extend(declared.iter().map(|(key, value)| (format!("deepseek2.{key}"), value.clone())));
@@ -172,4 +173,15 @@ fn fused_tensors_are_split() {
             tensors.push((format!("blk.2.{fused_name}"), fused));
         }
     });
+}
+
+#[test]
+fn latent_epsilon_changes_the_metadata_only_if_the_configured_one_differs() {
+    for (norm_epsilon, expected) in [(1e-6, None), (1e-5, Some(1e-6))] {
+        let metadata = open_deepseek(8, |properties| {
+            properties.set_value("deepseek2.attention.layer_norm_rms_epsilon", norm_epsilon)
+        });
+        assert_eq!(metadata.header.config.latent_norm_epsilon, expected);
+        assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
+    }
 }
