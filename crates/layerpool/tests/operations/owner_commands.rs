@@ -104,11 +104,13 @@ async fn member_restarts_with_changed_options_that_cannot_be_stored() -> Result<
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
     let mut cluster =
         Cluster::start_on_all_hosts(&Testbed::create_uniform(2, BUDGET, Isolation::Loopback)?, &options).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
     let node = &mut cluster.nodes[1];
     node.kill_process();
     // As on a disk that was full before the space was reserved.
     let spare_path = node.data_directory.join(".settings.json.layerpool-spare");
-    std::fs::remove_file(&spare_path)?;
+    // The kill may have interrupted a write, which leaves no spare.
+    _ = std::fs::remove_file(&spare_path);
     std::fs::create_dir(&spare_path)?;
     node.budget_bytes = 90_000_000;
     node.start_process()?;
