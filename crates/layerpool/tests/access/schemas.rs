@@ -59,7 +59,8 @@ fn read_worker_status(process_id: u32, field: &str) -> Vec<String> {
 /// Runs `task`, and fails as soon as the node or one of its workers exceeds its memory.
 async fn limit_memory<T>(node: &mut Node, task: impl Future<Output = T>) -> Result<T> {
     let process_id = node.get_process()?.get_id();
-    let max_node_bytes = node.measure_resources()?.anonymous_bytes + 30_000_000;
+    // An idle node uses the free part of its budget to measure its speed.
+    let max_node_bytes = node.budget_bytes;
     let mut task = std::pin::pin!(task);
     loop {
         if let Ok(output) = tokio::time::timeout(Duration::from_millis(10), &mut task).await {
