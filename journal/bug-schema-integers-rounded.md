@@ -6,8 +6,8 @@ Id: F35 (schemas). Status: fixed.
 
 **Cause.** llguidance holds a schema's numbers as `f64`.
 
-**Fix.** A `const` or `enum` with a magnitude of 2^53 or more is a keyword that cannot be enforced: refused if strict, and otherwise ignored.
-A strict bound of that size moves inward to the next `f64`, so every generated value is within the original bound. A rule of our own for
+**Fix.** A `const` or `enum` with a number that is no exact `f64` below 2^63 is a keyword that cannot be enforced: refused if strict, and otherwise ignored.
+A strict bound beyond 2^53 moves inward to the next `f64`, so every generated value is within the original bound. A rule of our own for
 the exact digits cannot be attached inside llguidance's `%json`, and would have needed a second schema compiler.
 
 **Cost.** A new 400 for such constants; ids work as strings. Up to 1,536 values next to such a bound are never generated.

@@ -19,8 +19,12 @@ worker within 0.1 s of a disconnect. The last stage does not learn of a disconne
 | `RLIMIT_AS` or `RLIMIT_DATA` | Not enforced on macOS, and dependent on the C library, so a stage and the reference could disagree. Rejected |
 | A limit on wall time | A freeze or a busy machine would fail valid schemas. Rejected |
 
+**Regressions that a model-run test found.** Workers first ran at the lowest priority, so a schema waited 20 to 40 s on a busy laptop. A worker now lowers its
+priority only once a step has taken 0.2 s. Idle workers that had been killed counted as crashes of the grammar; only new ones count now. A worker that cannot
+be started still ends the request with `invalid_schema`, although a retry might succeed.
+
 **Cost.** With 150,000 tokens a worker starts in 0.1 s and has 12 MB; idle ones are reused, and exit after 30 s. Each constrained token
 takes a round trip through a pipe. `multipleOf: 86400000`, which took 315 MB, is now refused if strict. A schema close to the limit of CPU
 time can pass on one machine and fail on a slower one. The workers' memory is bounded but [not yet budgeted](bug-grammar-memory-unbudgeted.md).
 
-**Tests.** `schemas::expensive_schemas_end_with_an_error_and_free_the_only_slot`, `schemas::workers_end_with_their_node`.
+**Tests.** `schemas::expensive_schemas_end_with_an_error_and_free_the_only_slot`, `schemas::workers_have_normal_priority_and_end_with_their_node`.

@@ -33,7 +33,7 @@ pub use processor::read_processor_model;
 pub use reserved_file::{open_reserved_file, write_reserved_file};
 pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
-pub use thread_priority::lower_thread_priority;
+pub use thread_priority::{lower_process_priority, lower_thread_priority};
 pub use throttle::ComputeThrottle;
 pub use worker_process::{
     HEAP_LIMIT_EXIT_CODE, LimitedAllocator, create_worker_command, limit_heap_growth, measure_process_cpu_time,

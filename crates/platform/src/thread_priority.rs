@@ -24,6 +24,30 @@ pub fn lower_thread_priority() -> io::Result<()> {
     if is_lowered { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
+/// `lower_thread_priority` for every thread of this process.
+pub fn lower_process_priority() -> io::Result<()> {
+    // On Linux, a process id selects one thread.
+    #[cfg(unix)]
+    let ids: Vec<libc::id_t> = match cfg!(target_os = "linux") {
+        true => std::fs::read_dir("/proc/self/task")?
+            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+            .collect(),
+        false => vec![0],
+    };
+    // SAFETY: the call takes no pointer.
+    #[cfg(unix)]
+    let is_lowered = ids.into_iter().all(|id| unsafe { libc::setpriority(libc::PRIO_PROCESS, id, 19) } == 0);
+
+    #[cfg(windows)]
+    let is_lowered = {
+        use windows_sys::Win32::System::Threading::{GetCurrentProcess, IDLE_PRIORITY_CLASS, SetPriorityClass};
+        // SAFETY: `GetCurrentProcess` returns a pseudo-handle that is always valid and needs no closing.
+        unsafe { SetPriorityClass(GetCurrentProcess(), IDLE_PRIORITY_CLASS) != 0 }
+    };
+
+    if is_lowered { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};

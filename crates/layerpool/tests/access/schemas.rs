@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use layerpool_testbed::load::{ChatClient, Outcome, RequestRecord, create_single_turn_request};
 use layerpool_testbed::{Cluster, ClusterOptions, Isolation, Node, Reference, Testbed, wait_until};
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 /// A worker's heap limit, stack and program.
 const MAX_WORKER_BYTES: u64 = 120 << 20;
@@ -114,6 +114,9 @@ async fn constrained_stream_equals_the_reference_after_its_workers_are_killed() 
     let mut cluster = start_node().await?;
     let process_id = cluster.nodes[0].get_process()?.get_id();
     let request = create_request(json!({"type": "string", "pattern": "^([A-Za-z]+ ?){600,700}[.]$"}), true, 2000);
+    // Leaves idle workers on the stage, which are killed too.
+    let send_short_request = || send_schema(&cluster.nodes[0], json!({"type": "null"}), true);
+    futures::future::join_all((0..3).map(|_| send_short_request())).await;
     let mut kill_count = 0;
     let kill_workers = |record: &RequestRecord| {
         if record.chunk_times.len() == 400 {
@@ -129,12 +132,22 @@ async fn constrained_stream_equals_the_reference_after_its_workers_are_killed() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn workers_end_with_their_node() -> Result<()> {
+async fn workers_have_normal_priority_and_end_with_their_node() -> Result<()> {
     let mut cluster = start_node().await?;
     let node = &mut cluster.nodes[0];
     assert_eq!(send_schema(node, json!({"type": "null"}), true).await.text, "null");
     let worker_ids = read_worker_status(node.get_process()?.get_id(), "Pid:");
     assert!(!worker_ids.is_empty());
+    // The worker that checks a request's schema must not wait behind the owner's programs.
+    let read_nice_value = |directory: PathBuf| {
+        let line = std::fs::read_to_string(directory.join("stat")).unwrap();
+        line.rsplit(')').next().unwrap().split(' ').nth(17).unwrap().to_owned()
+    };
+    let has_own_priority = |id: &String| {
+        let mut threads = std::fs::read_dir(format!("/proc/{id}/task")).unwrap();
+        threads.all(|thread| read_nice_value(thread.unwrap().path()) == read_nice_value("/proc/thread-self".into()))
+    };
+    assert!(worker_ids.iter().any(has_own_priority));
     node.kill_process();
     // An idle worker exits by itself only after 30 s.
     wait_until("the workers have exited", Duration::from_secs(20), async || {
@@ -156,6 +169,7 @@ async fn keyword_that_cannot_be_enforced_is_refused_only_if_strict() -> Result<(
         json!({"type": "integer", "minimum": u64::MAX}),
         json!({"type": "integer", "multipleOf": 1_u64 << 40}),
         json!({"type": "string", "pattern": "^(?!-)[a-z-]+$"}),
+        json!({"type": "object", "patternProperties": {"^(?!-)a": {"type": "null"}}, "additionalProperties": false}),
         json!({"type": "string", "pattern": r"\bword\b"}),
         json!({"type": "object", "patternProperties": {"^[ab]$": {"type": "null"}}, "minProperties": 2}),
     ] {
@@ -199,4 +213,14 @@ async fn workers_of_concurrent_sessions_stay_within_the_fixed_overhead() {
         peak_bytes = peak_bytes.max(node.measure_resources().unwrap().anonymous_bytes + worker_bytes);
     }
     assert!(peak_bytes <= max_bytes, "known bug grammar-memory-unbudgeted: {peak_bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_constant_that_a_float_holds_exactly_is_generated() -> Result<()> {
+    let cluster = start_node().await?;
+    for (constant, expected) in [(json!(1e16), "10000000000000000"), (json!(1_i64 << 60), "1152921504606846976")] {
+        let record = send_schema(&cluster.nodes[0], json!({"enum": [constant]}), true).await;
+        assert_eq!(record.text.split('.').next(), Some(expected), "{:?}", record.outcome);
+    }
+    Ok(())
 }

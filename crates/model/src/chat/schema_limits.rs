@@ -27,6 +27,10 @@ pub fn adapt_keywords(schema: &mut Value, is_strict: bool) -> Result<(), String>
             return Err(format!("{keyword:?} {reason}"));
         }
         keywords.shift_remove(keyword);
+        if keyword == "patternProperties" {
+            // It would otherwise apply to the properties that the patterns matched.
+            keywords.shift_remove("additionalProperties");
+        }
     }
     for (keyword, direction) in BOUNDS {
         if let Some(bound) = keywords.get(keyword).and_then(get_inexact_number) {
@@ -50,7 +54,7 @@ fn list_unenforceable_keywords(keywords: &Map<String, Value>, is_strict: bool) -
     let get_value = |keyword: &str| keywords.get(keyword).unwrap_or(&Value::Null);
     let mut found = Vec::new();
     for keyword in ["const", "enum"].into_iter().filter(|keyword| has_inexact_number(get_value(keyword))) {
-        found.push((keyword, "has a number of magnitude 2^53 or more; use a string"));
+        found.push((keyword, "has a number that is no exact 64-bit float below 2^63; use a string"));
     }
     for (keyword, direction) in BOUNDS {
         if get_inexact_number(get_value(keyword)).is_some_and(|bound| !is_strict || bound * direction >= MAX_BOUND) {
@@ -71,6 +75,9 @@ fn list_unenforceable_keywords(keywords: &Map<String, Value>, is_strict: bool) -
     if get_value("pattern").as_str().is_some_and(|pattern| !is_supported_pattern(pattern)) {
         found.push(("pattern", "is not a regular expression without assertions"));
     }
+    if get_value("patternProperties").as_object().is_some_and(|map| !map.keys().all(|key| is_supported_pattern(key))) {
+        found.push(("patternProperties", "has a key that is not a regular expression without assertions"));
+    }
     found
 }
 
@@ -82,7 +89,9 @@ fn has_inexact_number(value: &Value) -> bool {
     match value {
         Value::Array(members) => members.iter().any(has_inexact_number),
         Value::Object(fields) => fields.values().any(has_inexact_number),
-        _ => get_inexact_number(value).is_some(),
+        _ => get_inexact_number(value).is_some_and(|number| {
+            number.abs() >= MAX_BOUND || value.as_i64().is_some_and(|integer| integer != number as i64)
+        }),
     }
 }
 

@@ -5,15 +5,21 @@ use super::protocol::{
     CPU_LIMIT_EXIT_CODE, MAX_HEAP_BYTES, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
 };
 use super::{GrammarError, convert_error};
-use layerpool_platform::{limit_heap_growth, lower_thread_priority, measure_process_cpu_time, release_free_heap};
+use layerpool_platform::{limit_heap_growth, lower_process_priority, measure_process_cpu_time, release_free_heap};
 use parking_lot::Mutex;
 use std::process::exit;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 /// The last stage is not told when a session ends. If the session does continue, a new worker replays its text.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(100);
+/// An ordinary step must not wait behind the owner's programs, and a longer one must not starve the compute threads.
+const MAX_NORMAL_PRIORITY_TIME: Duration = Duration::from_millis(200);
+
+/// The priority cannot be raised again, so such a worker is not reused.
+static IS_PRIORITY_LOWERED: AtomicBool = AtomicBool::new(false);
 
 /// The CPU time of the process at the start of the running step.
 static STEP_START_TIME: Mutex<Option<Duration>> = Mutex::new(None);
@@ -32,7 +38,6 @@ pub fn run_grammar_worker() -> Result<(), GrammarError> {
 }
 
 fn serve_requests(requests: Arc<Mutex<mpsc::Receiver<WorkerRequest>>>) -> Result<(), GrammarError> {
-    lower_thread_priority().map_err(convert_error)?;
     let receive_request = move || requests.lock().recv_timeout(IDLE_TIMEOUT).unwrap_or_else(|_| exit(0));
     let WorkerRequest::SetVocabulary(tokens) = receive_request() else {
         return Err(convert_error("the first message is not the vocabulary"));
@@ -54,6 +59,7 @@ fn serve_requests(requests: Arc<Mutex<mpsc::Receiver<WorkerRequest>>>) -> Result
                 let mask = factory.and_then(|factory| compute_mask(factory, &mut parser, grammar, &tokens));
                 send_reply(&WorkerReply::Mask(mask));
             }
+            _ if IS_PRIORITY_LOWERED.load(Relaxed) => exit(0),
             _ => {
                 parser = None;
                 release_free_heap();
@@ -87,8 +93,12 @@ fn supervise_steps() {
     loop {
         std::thread::sleep(WATCHDOG_INTERVAL);
         let Some(start_time) = *STEP_START_TIME.lock() else { continue };
-        if get_cpu_time().saturating_sub(start_time) > MAX_STEP_CPU_TIME {
+        let step_time = get_cpu_time().saturating_sub(start_time);
+        if step_time > MAX_STEP_CPU_TIME {
             exit(CPU_LIMIT_EXIT_CODE);
+        }
+        if step_time > MAX_NORMAL_PRIORITY_TIME && !IS_PRIORITY_LOWERED.swap(true, Relaxed) {
+            _ = lower_process_priority();
         }
         send_reply(&WorkerReply::Busy);
     }

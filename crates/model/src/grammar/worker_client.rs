@@ -17,7 +17,7 @@ use std::process::{Child, ChildStdin, ChildStdout, Stdio};
 use std::sync::Arc;
 
 const MAX_IDLE_WORKER_COUNT: usize = 2;
-/// Per mask. A grammar that crashes its worker cannot be told from a worker that something else has killed.
+/// Of new workers, per mask. A grammar that crashes its worker cannot be told from a worker that something else has killed.
 const MAX_CRASH_COUNT: usize = 2;
 
 /// Keeps idle workers, since building the token tries takes up to a second.
@@ -141,6 +141,7 @@ impl WorkerSession {
                 tracing::warn!(%error, "a grammar worker cannot start");
                 GrammarError(format!("a grammar worker cannot start: {error}"))
             })?;
+            let is_new = !worker.has_vocabulary;
             if let Ok(reply) = worker.request_mask(self, is_cancelled) {
                 let mask = reply.ok_or_else(|| convert_error("the request was cancelled"))?;
                 self.worker = Some(worker);
@@ -155,7 +156,7 @@ impl WorkerSession {
                 }
                 // A worker exits with 0 when it has been idle.
                 Some(HEAP_LIMIT_EXIT_CODE | 0) => {}
-                _ => crash_count += 1,
+                _ => crash_count += usize::from(is_new),
             }
         }
         Err(convert_error("it crashes the grammar compiler"))
