@@ -9,8 +9,9 @@ failed after 20 s and the node kept running.
 
 **Cause.** `leave` always required a committed removal.
 
-**Fix.** If no leader confirms the removal, a paused machine stores its departure and exits. The reply says that the others may
-still admit it, and names the `remove` command that completes the removal. A machine that is not paused still fails.
+**Fix.** If no leader confirms the removal, a paused machine stores its departure and exits. The command fails, says that the others may
+still admit it, and names the `remove` command that completes the removal. A first version exited with 0, and so confirmed a removal that
+was not committed; the tester's script expects that status. A machine that is not paused fails and keeps running.
 
 **Cost.** Until that `remove`, the cluster lists a dead member whose identity and share link remain valid. No machine can change
 that without a quorum.

@@ -49,13 +49,7 @@ impl PlanCommands {
         let has_link =
             self.context.get_view().access.keys.values().any(|record| !record.is_revoked && is_own_link(record));
         let directory = &self.context.data_directory;
-        if !is_committed {
-            warning += &format!(
-                "\nWarning: no leader confirmed the removal, so the others may still admit this machine and its share \
-                 link. Run `layerpool remove {}` on one of them.",
-                directory.get_settings().get_name()
-            );
-        } else if has_link {
+        if is_committed && has_link {
             warning += "\nWarning: this machine's share link takes no new requests. Run `layerpool share` on another.";
         }
         directory.apply_settings(|settings| settings.has_left = true);
@@ -64,6 +58,12 @@ impl PlanCommands {
         }
         _ = self.departure.set(block);
         let path = directory.get_path().display();
+        ensure!(
+            is_committed,
+            "this machine has left, but no leader confirmed its removal, so the others may still admit it and its share \
+             link. Run `layerpool remove {}` on one of them, and delete {path}{warning}",
+            directory.get_settings().get_name()
+        );
         Ok(format!(
             "This machine has left the cluster. Delete {path} to free its disk space, or to join again.{warning}"
         ))
