@@ -10,8 +10,11 @@ process that has just started refuses connections.
 
 **Fix.** A stream is exempt only if it reports an interruption before its first output. A whole response is exempt only if it overlaps a
 fault, or another request of its key, without which it cannot be preempted. The count of such a request cannot show a foreign hit, so after
-each fault a probe sends a cached prompt under a new scope and must get 0 tokens. The 3 s after an outage excuse only a refused connection.
+each fault two probes send a cached prompt, with another salt and with another key, and must get 0 tokens. The 3 s after an outage excuse only a refused connection.
 
-**Cost.** One more request for each fault.
+**Second reader.** Another model found it stricter than before, and asked for the probe with another key. A whole response that overlaps a request of its key
+is still exempt when slots were free, since the record does not show that.
+
+**Cost.** Two more requests for each fault.
 
 **Test.** `tests/promises/test_check.py`, of whose nine cases five fail with the former checker.

@@ -59,10 +59,10 @@ class FaultRun:
         is_explained = not status["lacks_slots"] or "repeatedly" in status["explanation"]
         return status if is_agreed and is_explained and not status["pending_chains"] else None
 
-    def send_probe(self, node, text, cache_salt="", **fields):
+    def send_probe(self, node, text, key=ADMIN_KEY, cache_salt="", **fields):
         body = {"messages": [{"role": "user", "content": text}], "seed": 1, "max_tokens": 2, "stream": False}
         body |= {"cache_salt": cache_salt} if cache_salt else {}
-        record = record_request(node.address, ADMIN_KEY, CHAT, body)
+        record = record_request(node.address, key, CHAT, body)
         self.recorder.write_event(record | fields)
         return record["outcome"] == "completed"
 
@@ -142,6 +142,7 @@ class FaultRun:
             self.send_probe(node, text, expected_cached_tokens=[PROBE_TOKENS, 2 * PROBE_TOKENS])
         # A request that a fault interrupts may find its own pages, so its count cannot show a hit in another scope.
         self.send_probe(node, text, cache_salt=str(event["end_time"]), expected_cached_tokens=[0, 0])
+        self.send_probe(node, text, key=self.probe_key, expected_cached_tokens=[0, 0])
         if self.generator.random() < 0.15 and node.run_command("cache", "clear"):
             time.sleep(2)
             self.send_probe(node, text, expected_cached_tokens=[0, 0])
@@ -152,6 +153,7 @@ class FaultRun:
         try:
             self.start_nodes()
             status = wait_until(self.fetch_recovered_status)
+            _, self.probe_key = self.recorder.create_key()
             self.recorder.start_load(self.options)
             deadline = time.time() + self.options.duration
             while time.time() < deadline:
