@@ -104,3 +104,7 @@ the day; `docs/` has the current ones.
 - [Checking the promises on real processes](fault-checks.md)
 - [Mutation tests of the prefix cache and of memory accounting](mutation-tests.md)
 - [The time of CI](continuous-integration.md)
+
+## Bugs
+
+Each `bug-NAME.md` says who found one bug, how it showed, its cause, the fix and its cost, and the test. Its second paragraph has the status.
