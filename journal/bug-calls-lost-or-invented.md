@@ -13,14 +13,20 @@ nothing of Markdown.
 fence or a code span is a call only if the model ends its output with it; the token limit does not count. A GLM call
 without arguments needs a known name. With a response schema, markers inside the JSON are text.
 
+**Regression.** A model-run test of this fix found that a call which text follows was lost after a stray backtick, a
+closing fence at the end of a line of code, or `~~~ Plan ~~~`. A block is now an example only if later text closes its
+span or fence, or if the token limit ends the output first. Those two lines leave no fence open.
+
 **Rejected.** Treating all fenced text as text. Models nest fences of one length, which leaves the last one open, and
 the real call after it would be lost.
 
 **Cost.** A real call in a closed fence is now text. A call after an open fence or `<think>` arrives only when the
-output ends. Under a grammar, the model must still close its reasoning before a call counts.
+output ends, and an example in a fence that the model never closes is a call. Under a grammar, the model must still
+close its reasoning before a call counts.
 
 **Test.** `call_that_ends_the_output_also_ends_the_reasoning`, `marker_in_prose_does_not_hide_a_later_call`,
-`example_in_markdown_code_is_text` and `call_syntax_in_a_json_answer_is_text` in crates/model/tests/chat/calls.rs.
+`example_in_markdown_code_is_text`, `call_after_a_delimiter_that_starts_no_code_is_a_call` and
+`call_syntax_in_a_json_answer_is_text` in crates/model/tests/chat/calls.rs.
 
 **Open.** A grammar leaves reasoning free, so a call there is unchecked, and the model cannot end with it. Forcing a call
 after each marker in reasoning would turn every mention into one. The expected failure is

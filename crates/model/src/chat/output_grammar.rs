@@ -212,7 +212,7 @@ impl GrammarBuilder<'_> {
     ) -> Result<String, ChatError> {
         let alternatives = schema::list_alternatives(property, parameters);
         if alternatives.iter().copied().any(schema::accepts_any_string) {
-            return self.add_rule("[lazy]", "TAGGED_TEXT");
+            return Ok("tagged_text".to_owned());
         }
         let (padding, end) = (quote_text(tags.value_padding[0]), tags.value_end);
         let json = match property.to_string().contains("\"$ref\"") {
@@ -231,11 +231,23 @@ impl GrammarBuilder<'_> {
     }
 }
 
-/// A string value, through the first delimiter that does not close an XML element within it.
+/// A string value, as segments that each end with a closing tag. The whole delimiter ends the value if it closes no XML
+/// element within it. Any other closing tag does so if another argument or the end of the call follows.
 fn define_tagged_text(tags: ArgumentTags) -> String {
-    let [padding, closing_tag, end] = [tags.value_padding[0], tags.closing_tag, tags.value_end].map(quote_text);
+    let [start_padding, end_padding] = tags.value_padding.map(quote_text);
+    let [closing_tag, end] = [tags.closing_tag, tags.value_end.trim_start()].map(quote_text);
+    let [name_start, call_end] = tags.list_value_successors().map(quote_text);
     let open_element = format!("/{}/ (TEXT & ~(TEXT {closing_tag} TEXT))", tags.build_element_pattern());
-    format!("TAGGED_TEXT: ({padding} TEXT) & (TEXT {end}) & ~(TEXT {open_element} {end})\n")
+    format!(
+        "FINAL_SEGMENT: ((TEXT {end_padding})? {end}) & ~((TEXT {end_padding})? {open_element} {end})\n\
+         OPEN_SEGMENT: (TEXT {end}) & ~FINAL_SEGMENT\n\
+         CONTINUATION: TEXT & ~(({name_start} | {call_end}) TEXT)\n\
+         first_final[lazy]: FINAL_SEGMENT\n\
+         first_open[lazy]: OPEN_SEGMENT\n\
+         next_final[lazy]: FINAL_SEGMENT & CONTINUATION\n\
+         next_open[lazy]: OPEN_SEGMENT & CONTINUATION\n\
+         tagged_text: {start_padding} (first_final | first_open next_open* next_final?)\n"
+    )
 }
 
 fn check_byte_count(byte_count: usize) -> Result<(), ChatError> {

@@ -4,7 +4,7 @@
 //! format and is dropped, except that it separates texts around calls; all other text is passed on unchanged.
 //!
 //! A block in reasoning or in Markdown code is a draft or an example. It is a call only if the model ends its output
-//! with it, and so has merely left the reasoning or the code open.
+//! with it, and so has merely left the reasoning or the code open, or if nothing after it closes the code.
 
 use super::code_tracker::CodeTracker;
 use super::scanner::{Mismatch, ScanResult};
@@ -211,7 +211,7 @@ impl OutputParser {
         }
         let remaining_bytes = match self.tool_parser.as_ref()?.parse_block(&self.buffer, progress != Progress::Running)
         {
-            Ok((calls, rest)) if !is_in_code => {
+            Ok((calls, rest)) if !is_in_code || !self.is_example(rest, progress)? => {
                 self.emit_calls(calls, rest.len(), events);
                 return Some(());
             }
@@ -228,6 +228,20 @@ impl OutputParser {
         let text = self.take_prefix((self.buffer.len() - remaining_bytes).max(self.count_marker_bytes(marker)));
         self.emit_text(text, events);
         Some(())
+    }
+
+    /// Whether a block in open code is an example, given the text `rest` after it. A delimiter that nothing closes has
+    /// started no code. `None` if more output is needed.
+    fn is_example(&self, mut rest: &str, progress: Progress) -> Option<bool> {
+        loop {
+            match self.tool_parser.as_ref()?.parse_block(rest, progress != Progress::Running) {
+                Ok((_, text)) => rest = text,
+                Err(Mismatch::Unfinished) if progress == Progress::Running => return None,
+                Err(_) => break,
+            }
+        }
+        let final_result = (progress != Progress::Running).then_some(progress == Progress::Truncated);
+        self.code_tracker.as_ref()?.is_code_closed_by(rest).or(final_result)
     }
 
     /// Takes the buffer if it consists of blocks with which the model has ended its output, and returns whether it

@@ -5,6 +5,7 @@ use super::json_text::compact_json;
 use super::scanner::{
     Mismatch, ScanResult, convert_to_option, split_before, strip_delimiter, strip_optional_delimiter,
 };
+use super::schema;
 use super::tool_format::ToolFormat;
 use regex::Regex;
 use serde_json::Value;
@@ -31,35 +32,72 @@ impl ArgumentTags {
     }
 
     /// Matches the start of an XML element that `closing_tag` closes. Under a grammar, the next closing tag after it
-    /// is part of the value.
+    /// ends the value only before one of `list_value_successors`.
     pub fn build_element_pattern(&self) -> String {
-        let name = self.closing_tag.trim_matches(['<', '/', '>']);
-        format!(r"{}<{name}( [^<>]*[^<>\x2f])?>", self.value_padding[1].escape_default())
+        format!(r"<{}( [^<>]*[^<>\x2f])?>", self.closing_tag.trim_matches(['<', '/', '>']))
     }
 
-    /// Takes the names and the texts of all arguments. `grammar` has the function's parameters and the compiled
-    /// `build_element_pattern`, if the output is constrained.
+    /// The start of another argument, and the end of the call.
+    pub fn list_value_successors(&self) -> [&'static str; 2] {
+        let format = self.format;
+        let call_end = format.end_marker.filter(|_| format.needs_end_marker()).unwrap_or(format.call_delimiters[2]);
+        [self.name_start, call_end]
+    }
+
+    /// Takes the names and the texts of all arguments. `element_pattern` is `build_element_pattern` after a value's
+    /// padding, if the output is constrained. Otherwise the function's `parameters` are read only if `is_final`.
     pub fn take_arguments<'a>(
         &self,
         text: &mut &'a str,
-        grammar: Option<(&Value, &Regex)>,
+        parameters: &Value,
+        element_pattern: Option<&Regex>,
+        is_final: bool,
     ) -> ScanResult<Vec<(&'a str, &'a str)>> {
-        let mut arguments: Vec<(&str, &str)> = Vec::new();
+        let (mut arguments, mut unbalanced_values): (Vec<(&str, &str)>, _) = (Vec::new(), Vec::new());
         while strip_optional_delimiter(text, self.name_start)?.is_some() {
             let (name, rest) = self.split_after_name(text)?;
-            let end_index = match grammar {
-                Some((parameters, element_pattern)) => {
-                    self.find_constrained_end(rest, &ArgumentSchema::new(parameters, name, true), element_pattern)?
+            let end_index = match element_pattern {
+                Some(pattern) => {
+                    self.find_constrained_end(rest, &ArgumentSchema::new(parameters, name, true), pattern)?
                 }
-                None => self.find_unconstrained_end(rest)?,
+                None => match self.find_unconstrained_end(rest) {
+                    // No later text can close the tags that the value has opened.
+                    Err(Mismatch::Unfinished) if is_final => {
+                        let index = rest.find(self.closing_tag).ok_or(Mismatch::Unfinished)?;
+                        if !self.can_follow_value(&rest[index + self.closing_tag.len()..])? {
+                            return Err(Mismatch::Unfinished);
+                        }
+                        unbalanced_values.push(&rest[..index]);
+                        index
+                    }
+                    result => result?,
+                },
             };
             *text = &rest[end_index + self.closing_tag.len()..];
             if arguments.iter().any(|&(other_name, _)| other_name == name) {
-                return Err(Mismatch::from_remaining_text(text));
+                return Err(if unbalanced_values.is_empty() {
+                    Mismatch::from_remaining_text(text)
+                } else {
+                    Mismatch::Unfinished
+                });
             }
             arguments.push((name, self.strip_padding(&rest[..end_index])));
         }
-        Ok(arguments)
+        let is_valid = unbalanced_values.iter().all(|value| self.is_whole_value(value, &arguments, parameters));
+        is_valid.then_some(arguments).ok_or(Mismatch::Unfinished)
+    }
+
+    /// Whether the unclosed tags in `value` are its text. They are not if they start a nested call or an argument
+    /// that `arguments` lacks, or if the value's elements continue as undeclared `arguments`.
+    fn is_whole_value(&self, value: &str, arguments: &[(&str, &str)], parameters: &Value) -> bool {
+        let properties = schema::resolve_reference(parameters, parameters)["properties"].as_object();
+        let is_declared = |name: &str| properties.is_none_or(|names| names.is_empty() || names.contains_key(name));
+        let is_missing = |name| is_declared(name) && arguments.iter().all(|&(other_name, _)| other_name != name);
+        let mut tags = value.match_indices('<').filter_map(|(index, _)| self.split_after_name(&value[index..]).ok());
+        let call_starts = [self.format.start_marker, self.format.call_delimiters[0]];
+        call_starts.iter().all(|start| start.is_empty() || !value.contains(start))
+            && !tags.any(|(name, _)| is_missing(name))
+            && arguments.iter().all(|(name, _)| is_declared(name))
     }
 
     fn split_after_name<'a>(&self, text: &'a str) -> ScanResult<(&'a str, &'a str)> {
@@ -79,12 +117,15 @@ impl ArgumentTags {
         for (index, _) in text.match_indices(self.closing_tag) {
             let (segment, value) = (&text[segment_start..index], self.strip_padding(&text[..index]));
             segment_start = index + self.closing_tag.len();
-            let is_end = segment.ends_with(self.value_padding[1])
-                && text[index..].starts_with(self.value_end.trim_start())
-                && match accepts_any_text {
-                    true => !element_pattern.is_match(segment),
-                    false => schema.is_string_constant(value) || compact_json(value).is_some(),
-                };
+            let Some(rest) = text[index..].strip_prefix(self.value_end.trim_start()) else { continue };
+            let has_padding = segment.ends_with(self.value_padding[1]);
+            let is_end = match accepts_any_text {
+                true => {
+                    (has_padding && !element_pattern.is_match(segment))
+                        || self.list_value_successors().iter().any(|successor| rest.starts_with(successor))
+                }
+                false => has_padding && (schema.is_string_constant(value) || compact_json(value).is_some()),
+            };
             if is_end {
                 return Ok(index);
             }

@@ -37,7 +37,10 @@ impl ToolParser {
         Self {
             format,
             schemas: tools.iter().filter_map(|tool| get_entry(&tool["function"])).collect(),
-            element_pattern: tags.map(|tags| Regex::new(&tags.build_element_pattern()).expect("the pattern is valid")),
+            element_pattern: tags.map(|tags| {
+                Regex::new(&format!("{}{}", tags.value_padding[1], tags.build_element_pattern()))
+                    .expect("the pattern is valid")
+            }),
         }
     }
 
@@ -106,7 +109,7 @@ impl ToolParser {
                 (json, text) = split_after_json(text)?;
                 calls = parse_json_calls(json).ok_or(Mismatch::from_remaining_text(text))?;
             } else {
-                calls.push(self.take_call(format, &mut text)?);
+                calls.push(self.take_call(format, &mut text, is_final)?);
             }
             if !format.needs_end_marker()
                 && ((is_final && text.trim_start().is_empty()) || self.strip_start_marker(text)?.is_some())
@@ -126,7 +129,12 @@ impl ToolParser {
         }
     }
 
-    fn take_call<'a>(&self, format: &'static ToolFormat, text: &mut &'a str) -> ScanResult<(String, Arguments<'a>)> {
+    fn take_call<'a>(
+        &self,
+        format: &'static ToolFormat,
+        text: &mut &'a str,
+        is_final: bool,
+    ) -> ScanResult<(String, Arguments<'a>)> {
         let [start, middle, end] = format.call_delimiters;
         let head = strip_delimiter(text, start)?;
         let (mut name, mut rest) = split_before(head.trim_start(), |character| !is_name_character(character))?;
@@ -139,9 +147,9 @@ impl ToolParser {
         rest = strip_delimiter(rest, middle)?;
         let arguments = match ArgumentTags::from_format(format) {
             Some(tags) => {
-                let grammar = self.element_pattern.as_ref().map(|pattern| (self.parse_parameters(name), pattern));
-                let grammar = grammar.as_ref().map(|(parameters, pattern)| (parameters, *pattern));
-                Arguments::Tagged(tags.take_arguments(&mut rest, grammar)?)
+                let pattern = self.element_pattern.as_ref();
+                let parameters = if pattern.is_some() || is_final { self.parse_parameters(name) } else { Value::Null };
+                Arguments::Tagged(tags.take_arguments(&mut rest, &parameters, pattern, is_final)?)
             }
             None => {
                 let json;

@@ -62,8 +62,12 @@ fn no_prefix_of_a_call_is_a_different_call() {
 
 #[test]
 fn call_within_the_argument_of_an_unfinished_call_is_text() {
-    let output = format!("<tool_call>\n<function=find>\n<parameter=code>\n{TAGGED_CALL}\n{TAGGED_CALL}\nand");
-    assert_eq!(parse_output(QWEN_CODER, &build_input(), &output), [Text(output)]);
+    for value in
+        [TAGGED_CALL, "<parameter=a>1</parameter> b", "<parameter=a>\n</parameter>\n<parameter=code>\n</parameter>"]
+    {
+        let output = format!("<tool_call>\n<function=find>\n<parameter=code>\n{value}\n{TAGGED_CALL}\nand");
+        assert_eq!(parse_output(QWEN_CODER, &build_input(), &output), [Text(output)]);
+    }
 }
 
 #[test]
@@ -89,6 +93,45 @@ fn closing_tag_within_a_value_is_part_of_it() {
         let output = write_tagged_call(QWEN_CODER, &[("code", value)]);
         assert_eq!(parse_output(QWEN_CODER, &build_input(), &output), [build_call(json!({"code": value}))]);
     }
+}
+
+#[test]
+fn unclosed_tag_within_a_value_is_part_of_it() {
+    let properties = json!({"code": {"type": "string"}, "path": {"type": "string"}});
+    let values = [
+        "<config>\n<parameter name=\"timeout\">",
+        "<parameter name=\"path\">",
+        "run <parameter> now",
+        "<parameter>",
+        "a\n<parameter=b>\nc",
+        "<arg_key>a</arg_key><arg_value>",
+    ];
+    for (family, is_strict) in TAGGED_FAMILIES.into_iter().flat_map(|family| [(family, false), (family, true)]) {
+        let input = build_find_input(properties.clone(), is_strict);
+        for (code, path) in values.into_iter().flat_map(|value| [(value, "a.xml"), ("a", value), (value, value)]) {
+            let output = write_tagged_call(family, &[("code", code), ("path", path)]);
+            let call = build_call(json!({"code": code, "path": path}));
+            let events = parse_allowed_output(family, &input, &format!("{output}\n{output}"));
+            assert_eq!(events, [call.clone(), call], "is_strict {is_strict}: {output}");
+        }
+    }
+}
+
+#[test]
+fn constrained_value_ends_at_a_closing_tag_without_a_leading_line_feed() {
+    let input = build_find_input(json!({"code": {"type": "string"}, "path": {"type": "string"}}), true);
+    let output =
+        write_tagged_call(QWEN_CODER, &[("code", "a"), ("path", "b")]).replace("\n</parameter>", "</parameter>");
+    assert_eq!(parse_allowed_output(QWEN_CODER, &input, &output), [build_call(json!({"code": "a", "path": "b"}))]);
+}
+
+#[test]
+#[should_panic(expected = "known bug closing-tag-in-argument")]
+fn constrained_value_can_have_consecutive_unindented_elements() {
+    let input = build_find_input(json!({"code": {"type": "string"}}), true);
+    let value = "<parameter name=\"a\">1</parameter>\n<parameter name=\"b\">2</parameter>";
+    let output = write_tagged_call(MINIMAX, &[("code", value)]);
+    assert!(is_output_allowed(MINIMAX, &input, &output), "known bug closing-tag-in-argument");
 }
 
 #[test]
@@ -164,6 +207,23 @@ fn example_in_markdown_code_is_text() {
         assert_eq!(events, [Text(text.into()), build_call(json!({"days": 2}))]);
         assert_eq!(parse_output(source, &build_input(), &format!("It`s\n{call} b"))[1], build_call(json!({"days": 2})));
     }
+}
+
+#[test]
+fn call_after_a_delimiter_that_starts_no_code_is_a_call() {
+    let call = || build_call(json!({"days": 2}));
+    for (before, after) in [
+        ("It`s here: ", "\nRun `ls`."),
+        ("It`s here: ", " Done."),
+        ("```py\nx=1```\n", "\n```\ny\n```"),
+        ("~~~ Plan ~~~\n", "\n~~~ End ~~~"),
+        ("Code: ```py\nx=1\n```\n", "\nDone."),
+    ] {
+        let events = parse_output(HERMES, &build_input(), &format!("{before}{JSON_CALL}\n{JSON_CALL}{after}"));
+        assert!(events.len() == 4 && events[1..3] == [call(), call()], "{before:?} gave {events:?}");
+    }
+    let text = format!("Write `{JSON_CALL}{JSON_CALL}`.").replace('\n', "");
+    assert_eq!(parse_output(HERMES, &build_input(), &text), [Text(text)]);
 }
 
 #[test]
