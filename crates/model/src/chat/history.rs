@@ -103,6 +103,25 @@ pub fn relocate_texts(messages: &mut Vec<Value>, indexes: &BTreeSet<usize>, form
     }
 }
 
+/// Leaves one assistant text in each turn, for templates that need alternating roles. The text beside the calls at each
+/// of `indexes` precedes the next text of its turn, if there is one, and its index is removed.
+pub fn merge_turn_texts(messages: &mut [Value], indexes: &mut BTreeSet<usize>) {
+    let mut previous_index = None;
+    for index in 0..messages.len() {
+        let message = &messages[index];
+        if message["role"] == "user" {
+            previous_index = None;
+        } else if message["role"] == "assistant" && (indexes.contains(&index) || !message["tool_calls"].is_array()) {
+            if let Some(source_index) = previous_index.filter(|source_index| indexes.remove(source_index)) {
+                let content = std::mem::replace(&mut messages[source_index]["content"], "".into());
+                let later_content = std::mem::replace(&mut messages[index]["content"], content);
+                append_content(&mut messages[index], "\n\n", later_content.as_str().unwrap_or_default());
+            }
+            previous_index = Some(index);
+        }
+    }
+}
+
 pub fn convert_result_to_user_message(message: &mut Value) {
     if message["role"] == "tool" {
         *message =

@@ -37,6 +37,7 @@ pub struct Capabilities {
     /// `None` if the template renders no tool calls.
     call_encoding: Option<CallEncoding>,
     renders_tool_results: bool,
+    refuses_two_texts_in_a_turn: bool,
 }
 
 impl Renderer {
@@ -72,6 +73,7 @@ impl Renderer {
         let build_message = |role, content| json!({"role": role, "content": content});
         let build_tools = |name| json!([{"type": "function", "function": {"name": name, "description": "a", "parameters": {"type": "object", "properties": {}}}}]);
         let (user, system) = (build_message("user", "a"), build_message("system", PROBE_TEXT));
+        let answer = build_message("assistant", "a");
         let question = std::slice::from_ref(&user);
         let renders_tool_turn = |encoding: CallEncoding, name, result| {
             let function = json!({"name": name, "arguments": {"a": 1}});
@@ -103,14 +105,17 @@ impl Renderer {
             is_switch_on_by_default: default_text != off_text,
             renders_system_message: render(&[system.clone(), user.clone()], &Value::Null, None).contains(PROBE_TEXT),
             renders_second_system_message: has_both_probes(render_systems_around(&[])),
-            renders_later_system_message: has_both_probes(render_systems_around(&[
-                user.clone(),
-                build_message("assistant", "a"),
-            ])),
+            renders_later_system_message: has_both_probes(render_systems_around(&[user.clone(), answer.clone()])),
             renders_tools: has_native_format && render(question, &build_tools(PROBE_TEXT), None).contains(PROBE_TEXT),
             renders_tool_results: has_native_format
                 && renders_tool_turn(call_encoding.unwrap_or_default(), "a", PROBE_TEXT),
             call_encoding,
+            refuses_two_texts_in_a_turn: render(
+                &[user.clone(), answer.clone(), answer, user.clone()],
+                &Value::Null,
+                None,
+            )
+            .is_empty(),
         }
     }
 
@@ -150,7 +155,10 @@ impl Renderer {
             }
         }
         let render_completely = |messages: &mut Vec<Value>, tools: &Value| {
-            let omitted_indexes = self.find_omitted_texts(messages, tools, variables)?;
+            let mut omitted_indexes = self.find_omitted_texts(messages, tools, variables)?;
+            if capabilities.refuses_two_texts_in_a_turn {
+                history::merge_turn_texts(messages, &mut omitted_indexes);
+            }
             history::relocate_texts(messages, &omitted_indexes, format);
             self.render_template(messages, tools, variables)
         };

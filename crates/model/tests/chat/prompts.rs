@@ -116,6 +116,26 @@ fn text_beside_a_call_is_rendered() {
 }
 
 #[test]
+fn texts_beside_calls_keep_the_results_of_a_template_that_needs_alternating_roles() {
+    // As in Mistral's templates, calls and results do not count as turns.
+    let source = "{# [TOOL_CALLS] #}{% for m in messages if m.role != 'tool' and not m.tool_calls %}\
+        {{ raise_exception('roles') if (m.role == 'user') != (loop.index0 is even) }}{% endfor %}\
+        {% for m in messages %}[{{ m.role }}]{{ m.tool_calls[0].function.name if m.tool_calls else m.content }}{% endfor %}";
+    let build_step = |id, text: &str| {
+        let mut message = build_call_message(&[id], "{}");
+        message["content"] = text.into();
+        vec![message, build_result(id)]
+    };
+    let question = vec![json!({"role": "user", "content": "?"})];
+    let answer = vec![json!({"role": "assistant", "content": "3"})];
+    let turn = [question, build_step("a", "1"), build_step("b", "2")].concat();
+    let input = ChatInput { messages: [turn.clone(), answer, turn].concat(), ..Default::default() };
+    let expected = "[user]?[assistant]a[tool]A[assistant]b[tool]B[assistant]1\n\n2\n\n3\
+        [user]?[assistant]a[tool]A[assistant]1\n\n2\n[TOOL_CALLS][{\"name\": \"b\", \"arguments\": {}}][tool]B";
+    assert_eq!(render_template(source, &input).unwrap(), expected);
+}
+
+#[test]
 fn function_without_parameters_is_rendered_by_a_template_that_needs_them() {
     let source = "{# <tool_call> #}{% for t in tools %}{{ t.function.name + t.function.description }}\
         {{ t.function.parameters.properties | length }}{% endfor %}";
