@@ -107,4 +107,4 @@ the day; `docs/` has the current ones.
 
 ## Bugs
 
-Each `bug-NAME.md` says who found one bug, how it showed, its cause, the fix and its cost, and the test. Its second paragraph has the status.
+Each `bug-NAME.md` says who found one bug, how it showed, its cause, the fix and its cost, and the test. Its second paragraph has the status. [Their cost in speed](cost-of-fixes.md) was measured together.

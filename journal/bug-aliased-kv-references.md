@@ -10,7 +10,7 @@ reborrowed the whole buffer, which invalidates the background layer's pointer. T
 **Fix.** The cache keeps one raw base pointer, and creates references to single pages only. The kernels take a `KvMemory`, which claims only the parts that
 they read. Exports and the source of a page copy use shared references.
 
-**Cost.** None in the arithmetic; the result bits are unchanged.
+**Cost.** The result bits are unchanged. Speed was measured only [together with other fixes](cost-of-fixes.md).
 
 **Test.** Only Miri could show the former behaviour, and it needs a nightly compiler, which was not available. The kernels' golden hashes and the
 engine's exactness tests cover the new code.

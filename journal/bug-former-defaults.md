@@ -22,3 +22,6 @@ YaRN keys. These need a `config.json` that omits the key, which `save_pretrained
 **Tests.** `stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declared_them` in
 crates/model/src/tests/architectures.rs. `stored_metadata_gets_the_default_of_an_omitted_config_key`, beside it, is the
 expected failure.
+
+**The latent norms' epsilon** is not corrected in stored metadata either, since other results under the same hash would mix with stored pages. The expected
+failure is `stored_metadata_gets_the_latent_epsilon`.

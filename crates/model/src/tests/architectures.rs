@@ -185,3 +185,12 @@ fn latent_epsilon_changes_the_metadata_only_if_the_configured_one_differs() {
         assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug former-defaults")]
+fn stored_metadata_gets_the_latent_epsilon() {
+    let metadata = open_deepseek(8, |keys| keys.set_value("deepseek2.attention.layer_norm_rms_epsilon", 1e-5));
+    // Earlier releases stored this record alone.
+    let stored = ModelMetadata::decode_bytes(&postcard::to_stdvec(&metadata).unwrap()).unwrap();
+    assert_eq!(stored.header.config.latent_norm_epsilon, Some(1e-6), "known bug former-defaults");
+}

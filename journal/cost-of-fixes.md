@@ -1,0 +1,13 @@
+# What the bug fixes cost in speed
+
+`testbed bench --model moe.gguf --isolation loopback --scenarios chat --rounds 1 --during-backups` on an otherwise idle 32-core AMD EPYC VM, alternating
+three times. All answers equalled the reference.
+
+| Commit | Tokens/s per session | p95 time to the first token, s | Compute per decoded token, ms |
+| --- | --- | --- | --- |
+| `c50e309` | 24.4, 22.6, 21.3 | 3.0, 4.2, 5.4 | 19.5, 20.2, 20.6 |
+| `44c3997` | 18.5, 19.0, 21.0 | 3.8, 4.8, 5.1 | 24.0, 23.1, 20.5 |
+
+The ratio of the medians is 0.84, and the pairs give 0.76, 0.84 and 0.99. The VM's memory bandwidth varied by a quarter between runs, so the size of the loss is
+uncertain. It was not traced to one fix. The changes on this path are the [fixed mmap threshold](bug-page-buffers-stay-resident.md), the
+[references to single KV pages](bug-aliased-kv-references.md) and the allocator's check for a [heap limit](bug-schema-unbounded-cost.md). Nothing was tuned.
