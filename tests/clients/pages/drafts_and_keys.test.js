@@ -106,6 +106,34 @@ testPage("a draft that another tab has replaced outlasts the tab that still show
   assert.equal(await getComposer(page).inputValue(), "unsent");
 });
 
+testPage("a draft that another tab replaces is restored when its tab returns from another page", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  await getComposer(page).fill("unsent");
+  await page.goto(new URL("/health", SCRIPTED_CHAT_URL).href);
+  const otherTab = await openTab(page, SCRIPTED_CHAT_URL);
+  await waitForDraft(otherTab, "unsent");
+  await completeTurn(otherTab, "[[One]]");
+  await page.goto(SCRIPTED_CHAT_URL);
+  assert.equal(await getComposer(page).inputValue(), "unsent");
+  await getComposer(page).fill("");
+  await page.reload();
+  assert.equal(await getComposer(page).inputValue(), "");
+});
+
+for (const [action, replacement] of [["cleared", ""], ["replaced", "other"]]) {
+  testPage(`a draft that another tab has continued and then ${action} is stored again`, async (page) => {
+    const firstTab = await openTab(page, SCRIPTED_CHAT_URL);
+    await getComposer(firstTab).fill("unsent");
+    await page.goto(SCRIPTED_CHAT_URL);
+    await waitForDraft(page, "unsent");
+    await getComposer(page).fill("unsent and more");
+    await getComposer(page).fill(replacement);
+    await page.waitForFunction(() => Object.values(localStorage).some((json) => json.includes('"unsent"')));
+    await firstTab.close();
+    await waitForDraft(await openTab(page, SCRIPTED_CHAT_URL), "unsent");
+  });
+}
+
 testPage("a draft that another tab has continued and sent does not return", async (page) => {
   const firstTab = await openTab(page, SCRIPTED_CHAT_URL);
   await getComposer(firstTab).fill("Begun");

@@ -2,6 +2,7 @@
 //
 // Each change writes a record with a new key, `draft:ID:VERSION`, and deletes only the record that the editor showed. So
 // an id has a record for each tab that has typed. An editor opens with its tab's own record, or else with the newest.
+// Another tab may delete that record, so a tab keeps a copy of its own in `sessionStorage`, and stores it again.
 
 import { generateId } from "./conversation.js";
 import { KEY_PREFIX, deleteRecord, listRecordKeys, loadLargeRecords, readRecord, writeRecord } from "./draft_records.js";
@@ -16,10 +17,13 @@ import { listConversations } from "./storage.js";
  * @property {string} key Of the record of `draft`.
  * @property {?string} storedKey The latest of this draft's keys whose record was stored.
  * @property {boolean} hasFailed The latest write that ended has failed.
+ * @property {{key: string, draft: Draft}} [origin] The record that was opened, while `draft` still contains its text.
  */
 
 /** With an id, the `sessionStorage` key of the record key that this tab last wrote. */
 const OWN_KEY_PREFIX = "ownDraftKey:";
+/** With such a record key, the `sessionStorage` key of the copy of its draft. */
+const COPY_PREFIX = "copy:";
 
 /** @type {Map<string, OpenDraft>} By id. */
 const openDrafts = new Map();
@@ -32,7 +36,7 @@ export async function loadDrafts() {
   for (const key of Object.keys(sessionStorage).filter((key) => key.startsWith(KEY_PREFIX))) {
     const [id, json] = [key.slice(KEY_PREFIX.length), sessionStorage[key]];
     sessionStorage.removeItem(key);
-    if (localStorage.getItem(key) === json) sessionStorage.setItem(OWN_KEY_PREFIX + id, key);
+    if (localStorage.getItem(key) === json) setOwnRecord(id, key, JSON.parse(json));
     else await saveDraft(id, JSON.parse(json));
   }
   // This tab still shows its own draft after another tab has discarded it, so it stores it again.
@@ -43,6 +47,19 @@ export async function loadDrafts() {
       if (key === deletedKey && key === getOwnKey(id)) saveDraft(id, draft);
     }
   };
+  await Promise.all(Object.keys(sessionStorage).filter((key) => key.startsWith(OWN_KEY_PREFIX)).map(restoreOwnDraft));
+}
+
+/**
+ * Opens this tab's own draft, and stores it again if another tab has deleted its record.
+ * @param {string} sessionKey Starts with `OWN_KEY_PREFIX`.
+ * @returns {Promise<void>}
+ */
+async function restoreOwnDraft(sessionKey) {
+  const [id, key] = [sessionKey.slice(OWN_KEY_PREFIX.length), sessionStorage[sessionKey]];
+  const [draft, copyJson] = [readRecord(key), sessionStorage.getItem(COPY_PREFIX + key)];
+  if (draft) openRecord(id, key, draft);
+  else if (copyJson) await saveDraft(id, JSON.parse(copyJson));
 }
 
 /**
@@ -55,7 +72,7 @@ export function loadDraft(id) {
   const keys = listDraftKeys(id);
   const key = keys.find((key) => key === ownKey) ?? keys.at(-1);
   const draft = key ? readRecord(key) : null;
-  if (key && draft) openDrafts.set(id, { draft, key, storedKey: key, hasFailed: false });
+  if (key && draft) openRecord(id, key, draft);
   else openDrafts.delete(id);
   return draft;
 }
@@ -68,10 +85,11 @@ export function loadDraft(id) {
 export async function saveDraft(id, draft) {
   const key = `${KEY_PREFIX}${id}:${generateId()}`;
   const previous = openDrafts.get(id)?.draft;
-  const isTextKept = previous && draft.content.includes(previous.content) && draft.attachments.length >= previous.attachments.length;
+  const isTextKept = previous && containsDraft(draft, previous);
+  /** @type {OpenDraft} */
   const openDraft = Object.assign(openDrafts.get(id) ?? { storedKey: null, hasFailed: false }, { draft, key });
   openDrafts.set(id, openDraft);
-  sessionStorage.setItem(OWN_KEY_PREFIX + id, key);
+  setOwnRecord(id, key, draft);
   const isSuperseded = () => openDraft.key !== key;
   const write = writeRecord(key, draft, isSuperseded);
   dispatchEvent(new Event("draftchange"));
@@ -81,6 +99,7 @@ export async function saveDraft(id, draft) {
   } else if (isStored) {
     if (openDraft.storedKey) deleteSharedRecord(openDraft.storedKey, isTextKept);
     openDraft.storedKey = key;
+    if (openDraft.origin && !containsDraft(draft, openDraft.origin.draft)) discardOrigin(openDraft);
   }
   if (!isSuperseded()) openDraft.hasFailed = !isStored;
   dispatchEvent(new Event("draftchange"));
@@ -96,10 +115,11 @@ export function deleteDraft(id, isSent = false) {
   const openDraft = openDrafts.get(id);
   if (!openDraft) return;
   if (openDraft.storedKey) deleteSharedRecord(openDraft.storedKey, isSent);
+  if (!isSent) discardOrigin(openDraft);
   // A write that is under way then deletes its record.
   openDraft.key = openDraft.storedKey = "";
   openDrafts.delete(id);
-  sessionStorage.removeItem(OWN_KEY_PREFIX + id);
+  clearOwnRecord(id);
   dispatchEvent(new Event("draftchange"));
 }
 
@@ -121,6 +141,7 @@ export function moveDraftToNewChat(conversationId) {
   const openDraft = openDrafts.get(conversationId);
   if (!openDraft) return;
   openDrafts.delete(conversationId);
+  clearOwnRecord(conversationId);
   openDrafts.set(NEW_CHAT_ID, openDraft);
   saveDraft(NEW_CHAT_ID, openDraft.draft);
 }
@@ -151,6 +172,60 @@ function getOwnKey(id) {
 }
 
 /**
+ * @param {string} id
+ * @param {string} key
+ * @param {Draft} draft
+ * @returns {void}
+ */
+function setOwnRecord(id, key, draft) {
+  clearOwnRecord(id);
+  try {
+    sessionStorage.setItem(OWN_KEY_PREFIX + id, key);
+    sessionStorage.setItem(COPY_PREFIX + key, JSON.stringify(draft));
+  } catch {
+    // A draft that exceeds the quota of `sessionStorage` has only its record.
+  }
+}
+
+/**
+ * @param {string} id
+ * @returns {void}
+ */
+function clearOwnRecord(id) {
+  sessionStorage.removeItem(COPY_PREFIX + getOwnKey(id));
+  sessionStorage.removeItem(OWN_KEY_PREFIX + id);
+}
+
+/**
+ * @param {string} id
+ * @param {string} key
+ * @param {Draft} draft
+ * @returns {void}
+ */
+function openRecord(id, key, draft) {
+  openDrafts.set(id, { draft, key, storedKey: key, hasFailed: false, origin: { key, draft } });
+}
+
+/**
+ * Notifies the tab that wrote the record `openDraft.origin` that no newer record has its text.
+ * @param {OpenDraft} openDraft
+ * @returns {void}
+ */
+function discardOrigin(openDraft) {
+  if (openDraft.origin) deleteSharedRecord(openDraft.origin.key);
+  delete openDraft.origin;
+}
+
+/**
+ * @param {Draft} draft
+ * @param {Draft} part
+ * @returns {boolean}
+ */
+function containsDraft(draft, part) {
+  return draft.content.includes(part.content) && draft.attachments.length >= part.attachments.length;
+}
+
+/**
  * @param {string} id A new chat also gets the records whose conversation no longer exists.
  * @returns {string[]} Oldest first.
  */
@@ -170,5 +245,6 @@ function listDraftKeys(id) {
  */
 function deleteSharedRecord(key, isTextKept = false) {
   deleteRecord(key);
+  sessionStorage.removeItem(COPY_PREFIX + key);
   channel.postMessage({ key, isTextKept });
 }
