@@ -13,10 +13,15 @@ that are comparisons or prompts; items without content; schedules; short underli
 in a table. Source that no event covers is restored unless it has only syntax characters. A list's padding fits its
 longest marker. After a failed parse the whole answer is plain text, and the request is repeated every 3 s.
 
+**Regression, fixed.** A second model-run test found whole items and quotations shown as source: a `*` item with a lone
+`*` in its first line, and a quotation with a line that starts with a digit. A schedule now needs five valid fields. A
+quotation is formatted, and keeps only the `>` before a number that is not a list marker.
+
 **Cost.** An escape that the model meant as one, such as `\*`, shows its backslash, and a quote that starts with a digit
 shows its `>`. Text that is also well-formed markup, such as `ls *foo*` or a line `# comment` outside a code block, is
 still formatted; Copy gives the source.
 
-**Tests.** `operators_wildcards_and_markers_without_content_are_unchanged` and the property tests in
+**Tests.** `operators_wildcards_and_markers_without_content_are_unchanged`,
+`items_with_an_operator_and_quotations_with_a_number_are_formatted` and the property tests in
 `crates/api/src/markdown/tests.rs`; the tests of a long list number and of a failed parse in
 `tests/clients/pages/chat.test.js`.

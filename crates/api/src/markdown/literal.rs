@@ -9,6 +9,7 @@ const FIRST_UNSPACED_CHARACTER: char = '\u{e00}';
 const OPENING_PUNCTUATION: &str = "\"'([`*_~$";
 const CLOSING_PUNCTUATION: &str = "\"')]`*_~.,:;!?%";
 const BRACKET_PAIRS: [(char, char); 3] = [('(', ')'), ('[', ']'), ('{', '}')];
+const SCHEDULE_NAMES: &str = "mon tue wed thu fri sat sun jan feb mar apr may jun jul aug sep oct nov dec";
 
 /// Delimiters are text where they are operators (`2*3*4`, `a**2+b**2`, `COUNT(*)`), wildcards (`src/**/*`), ranges
 /// (`1~2`), part of a name (`__init__`, `_id or id_`) or quoted (`"*"`).
@@ -46,7 +47,7 @@ pub fn is_literal_span(source: &str, range: &Range<usize>, delimiter_length: usi
 /// `text` is the source of the block that `tag` starts.
 pub fn is_literal_block(tag: &Tag, text: &str) -> bool {
     match tag {
-        Tag::BlockQuote(_) => text.lines().any(has_comparison_prefix),
+        Tag::BlockQuote(_) => text.lines().any(has_operator_prefix),
         Tag::List(_) => !text.trim_end().contains('\n') && is_literal_item(text),
         Tag::Item => is_literal_item(text),
         Tag::Heading { .. } => match text.trim_end().rsplit_once('\n') {
@@ -57,22 +58,42 @@ pub fn is_literal_block(tag: &Tag, text: &str) -> bool {
     }
 }
 
-/// Whether a leading `>` is an operator or a prompt, as in `>= 18`, `> 18` and `>>> print(1)`.
-fn has_comparison_prefix(line: &str) -> bool {
-    let mut words = line.split_whitespace().peekable();
-    let is_quoted = words.peek() == Some(&">");
-    words.find(|word| *word != ">").is_some_and(|word| {
-        word.starts_with('>')
-            || (is_quoted
-                && word.trim_start_matches(['-', '$', '€', '£']).starts_with(|first: char| first.is_ascii_digit()))
-    })
+/// Whether a leading `>` is part of an operator or a prompt, as in `>= 18` and `>>> print(1)`.
+fn has_operator_prefix(line: &str) -> bool {
+    line.split_whitespace().find(|word| *word != ">").is_some_and(|word| word.starts_with('>'))
 }
 
-/// An item without content, such as the answer `42.`, or a schedule such as `* 5 * * 1`.
+/// Whether every line of `quotation` may compare with a number, as `> 18 is adult` does.
+pub fn is_comparison_block(quotation: &str) -> bool {
+    quotation.lines().all(|line| starts_with_number(strip_container_prefix(line)) && !starts_with_list_number(line))
+}
+
+pub fn starts_with_number(text: &str) -> bool {
+    text.trim_start_matches(['-', '$', '€', '£']).starts_with(|first: char| first.is_ascii_digit())
+}
+
+fn starts_with_list_number(line: &str) -> bool {
+    let suffix = strip_container_prefix(line).trim_start_matches(|character: char| character.is_ascii_digit());
+    suffix.starts_with(". ") || suffix.starts_with(") ")
+}
+
+/// An item without content, such as the answer `42.`, one that starts with `* *`, or a schedule such as `* 5 * * 1`.
 fn is_literal_item(item: &str) -> bool {
     let item = strip_container_prefix(item);
-    let mut words = item.lines().next().unwrap_or_default().split_whitespace();
-    item.split_whitespace().nth(1).is_none() || (words.next() == Some("*") && words.any(|word| word == "*"))
+    let words: Vec<_> = item.lines().next().unwrap_or_default().split_whitespace().take(5).collect();
+    match words[..] {
+        ["*", "*", ..] => true,
+        ["*", _, _, _, _] if words.iter().all(|word| is_schedule_field(word)) => true,
+        _ => item.split_whitespace().nth(1).is_none(),
+    }
+}
+
+fn is_schedule_field(word: &str) -> bool {
+    word.split([',', '-', '/']).all(|value| {
+        matches!(value, "*" | "?")
+            || value.parse::<u8>().is_ok()
+            || SCHEDULE_NAMES.split(' ').any(|name| name.eq_ignore_ascii_case(value))
+    })
 }
 
 /// The number or the sign that `item` starts with. Empty for a bullet, which before a lone number may be an operator.

@@ -78,6 +78,9 @@ fn operators_wildcards_and_markers_without_content_are_unchanged() {
         "_id or id_, LIKE '_a%' or '%a_'",
         ">= 18 is adult",
         "> 18 is adult",
+        "> 18 is adult\n> $65 is dear",
+        "* 9-17 */2 * MON-FRI /bin/job",
+        "* * matches any name",
         ">>> print(1)",
         "> a\n>= b",
         "* * * * * /bin/job",
@@ -98,6 +101,18 @@ fn operators_wildcards_and_markers_without_content_are_unchanged() {
     check_conversion("12\n- 34", "12ul{li=-{34}}");
     check_conversion("- old\n+ new", "ul{li=-{old}}ul{li=+{new}}");
     check_conversion("|A|\n|-|\n|a\\|b|-|", "table{tr{th{A}}tr{td{a|b}|-|}}");
+}
+
+#[test]
+fn items_with_an_operator_and_quotations_with_a_number_are_formatted() {
+    check_conversion("* **Area:** w * h\n  ```py\n  a\n  ```", "ul{li{strong{Area:} w * hpre=py{a\n}}}");
+    check_conversion("* `a * b`, see [x](https://a.invalid)", "ul{li{code{a * b}, see a=https://a.invalid{x}}}");
+    check_conversion("* 2 * 3 = **6**", "ul{li=*{2 * 3 = strong{6}}}");
+    check_conversion("> 1. **Open**\n> 2. Save", "blockquote{ol{li=1.{strong{Open}}li=2.{Save}}}");
+    check_conversion("> 2024 was **good**", "> 2024 was strong{good}");
+    check_conversion("> **Ages**\n> 18 is adult", "blockquote{strong{Ages}\n> 18 is adult}");
+    check_conversion("> ```\n> 1 + 1\n> ```", "blockquote{pre{1 + 1\n}}");
+    check_conversion("- > 18 is `adult`", "ul{li{> 18 is code{adult}}}");
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! list numbers, surplus table cells and link definitions. The conversion restores them from the source, and shows as
 //! text whatever only resembles markup.
 
-use super::literal::{get_list_marker, is_literal_block, is_literal_span};
+use super::literal::{get_list_marker, is_comparison_block, is_literal_block, is_literal_span, starts_with_number};
 use pulldown_cmark::{CodeBlockKind, Event, LinkType, Options, Parser, Tag, TagEnd};
 use serde::Serialize;
 use std::ops::Range;
@@ -117,6 +117,7 @@ impl TreeBuilder<'_> {
             }
             Tag::Paragraph | Tag::HtmlBlock => ("p", ""),
             Tag::Heading { level, .. } => (["h2", "h3", "h4", "h5", "h6", "h6"][*level as usize - 1], ""),
+            Tag::BlockQuote(_) if is_comparison_block(&self.source[range.clone()]) => ("span", ""),
             Tag::BlockQuote(_) => ("blockquote", ""),
             Tag::CodeBlock(CodeBlockKind::Fenced(language)) => ("pre", &**language),
             Tag::CodeBlock(CodeBlockKind::Indented) => ("pre", ""),
@@ -174,7 +175,15 @@ impl TreeBuilder<'_> {
     }
 
     fn append_parsed_text(&mut self, text: &str, range: Range<usize>) {
-        let is_escaped = self.source[self.text_end_offset.min(range.start)..range.start].ends_with('\\');
+        let preceding_syntax = &self.source[self.text_end_offset.min(range.start)..range.start];
+        // The `>` of a quotation may be an operator before a number.
+        let is_quoted =
+            preceding_syntax.ends_with([' ', '\t']) && preceding_syntax.trim_end_matches([' ', '\t']).ends_with('>');
+        let is_code = self.stack[self.stack.len() - 1].0.tag == "pre";
+        if is_quoted && !is_code && starts_with_number(&self.source[range.start..]) {
+            self.append_text("> ", range.start);
+        }
+        let is_escaped = preceding_syntax.ends_with('\\');
         // A backslash may belong to a path, a pattern or a formula. Only a table needs one, for a `|` in a cell.
         let is_in_table = || self.stack.iter().any(|(element, _)| element.tag == "table");
         if is_escaped && !(text.starts_with('|') && is_in_table()) {
