@@ -8,8 +8,12 @@ every later one.
 
 **Cause.** `buildRequestMessages` omitted single messages, and joined neighbours with the same role.
 
-**Fix.** A turn is sent whole or not at all, and messages are never joined. One predicate, `isTurnOmitted`, decides both
+**Fix.** A turn is sent whole or not at all, and new messages are never joined. One predicate, `isTurnOmitted`, decides both
 what is sent and what is dimmed, and the turn's notice says that later messages are sent without it.
+
+**Regression, fixed.** A second model-run test found that a stored conversation lost a question which the model had
+answered together with the next one. New questions now have `isStandalone`. One without it, and any edit of it, is still
+joined to the unanswered questions before it, for as long as it is sent itself.
 
 **Rejected.** Sending an unanswered question as a message of its own: many templates need alternating roles, and a too
 long one would still block the conversation.
@@ -18,4 +22,5 @@ long one would still block the conversation.
 
 **Tests.** "a partial answer whose retry was refused is left out with its question" in
 `tests/clients/pages/chat.test.js`, and "a new message keeps earlier ones that were refused, stopped or cut off" in
-`lost_text.test.js`, which used to assert the joined text.
+`lost_text.test.js`, which used to assert the joined text; there also "an unanswered question that the previous release
+joined to the next one is still sent".

@@ -97,6 +97,34 @@ testPage("a new message keeps earlier ones that were refused, stopped or cut off
   assert.equal(await page.getByText("Later messages are sent without this turn.").count(), 2);
 });
 
+testPage("an unanswered question that the previous release joined to the next one is still sent", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  await sendMessage(page, "[wait 60] Document");
+  await page.getByText("2 ahead of you").waitFor();
+  await page.keyboard.press("Escape");
+  await waitForState(page, "stopped");
+  await completeTurn(page, "[[Summary]]");
+  await page.evaluate(async () => {
+    const { listConversations, updateConversation } = await import("/assets/chat/storage.js");
+    await updateConversation(listConversations()[0].id, ({ messages }) => {
+      messages[0].content = "Document";
+      for (const message of messages) delete message.isStandalone;
+    });
+  });
+  await page.reload();
+  const requests = recordRequests(page);
+  const getSentTexts = () => requests.at(-1).messages.map((message) => message.content);
+  await completeTurn(page, "[[Next]]");
+  assert.deepEqual(getSentTexts(), ["Document\n\n[[Summary]]", "Summary", "[[Next]]"]);
+  assert.equal(await page.locator(".omitted").or(page.getByText("Later messages are sent without")).count(), 0);
+
+  await page.getByRole("button", { name: "Edit", exact: true }).nth(1).click();
+  await page.getByLabel("Edited text").fill("[[Shorter]]");
+  await page.getByLabel("Edited text").press("Enter");
+  await waitForAnswerText(page, "Shorter");
+  assert.deepEqual(getSentTexts(), ["Document\n\n[[Shorter]]"]);
+});
+
 testPage("answers continue while other conversations are open, beyond the browser's six connections", async (page) => {
   await page.goto(SCRIPTED_CHAT_URL);
   const requests = recordRequests(page);

@@ -30,7 +30,9 @@ export async function startConversation({ content, attachments }) {
 export function sendQuestion(conversationId, draft, editedQuestion) {
   return updateIdleConversation(conversationId, (conversation) => {
     const parentId = editedQuestion ? editedQuestion.parentId : conversation.leafId;
-    requestAnswer(conversation, addQuestion(conversation, parentId, draft).id);
+    const question = addQuestion(conversation, parentId, draft);
+    if (editedQuestion) question.isStandalone = editedQuestion.isStandalone;
+    requestAnswer(conversation, question.id);
   });
 }
 

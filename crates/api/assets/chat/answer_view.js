@@ -2,7 +2,6 @@
 
 import { createButton, createCopyButton, createElement, updateChildren } from "../dom.js";
 import { regenerateAnswer, retryAnswer, startConversation } from "./actions.js";
-import { isTurnOmitted } from "./conversation.js";
 import { MarkdownView } from "./markdown.js";
 import { createVersionSwitch } from "./versions.js";
 
@@ -61,11 +60,11 @@ export class AnswerView {
    * @param {MessageContext} context
    * @returns {HTMLElement}
    */
-  #createNotice({ conversationId, isLast, isBusy }) {
+  #createNotice({ conversationId, isLast, isBusy, isOmitted }) {
     const { state, content, reasoning, notice } = this.#answer;
     let title = content || reasoning ? "This answer is incomplete." : "This message has no answer.";
     if (state === "refused") title = "Too long: the model has not seen this message.";
-    const omission = isTurnOmitted([this.#answer], 0) && " Later messages are sent without this turn.";
+    const omission = isOmitted && " Later messages are sent without this turn.";
     const text = createElement("span", "", createElement("strong", "", title), " ", notice, omission);
     return createElement("div", `notice ${state}`, text, isLast && !isBusy && this.#createRemedies(conversationId));
   }

@@ -3,7 +3,8 @@
 /**
  * @typedef {{name: string, text: string}} Attachment
  * @typedef {{content: string, attachments: Attachment[]}} Draft
- * @typedef {Draft & {id: string, parentId: ?string, role: "user"}} Question
+ * @typedef {Draft & {id: string, parentId: ?string, role: "user", isStandalone?: boolean}} Question Without
+ *   `isStandalone`, as an earlier release stored it, it is joined to the unanswered questions directly before it.
  *
  * @typedef {object} Answer
  * @property {string} id
@@ -61,7 +62,7 @@ export function createConversation(id) {
  */
 export function addQuestion(conversation, parentId, draft) {
   /** @type {Question} */
-  const question = { id: generateId(), parentId, role: "user", ...draft };
+  const question = { id: generateId(), parentId, role: "user", isStandalone: true, ...draft };
   conversation.messages.push(question);
   conversation.leafId = question.id;
   return question;
@@ -151,14 +152,24 @@ export function extendsText(text, prefix) {
 
 /**
  * A turn is sent whole or not at all. A question that was refused for its length would block every later one, and one
- * without answer text would break the alternation of roles that many chat templates need.
+ * without answer text would break the alternation of roles that many chat templates need. The exception is an unanswered
+ * question that is joined to a later one which is sent.
  * @param {Message[]} path
  * @param {number} index Of a question or an answer.
  * @returns {boolean} Whether a request for a later question leaves the message out.
  */
 export function isTurnOmitted(path, index) {
-  const answer = path[path[index].role === "user" ? index + 1 : index];
-  return answer?.role === "assistant" && (answer.state === "refused" || !answer.content);
+  const answerIndex = path[index].role === "user" ? index + 1 : index;
+  const answer = path[answerIndex];
+  if (answer?.role !== "assistant") return false;
+  if (answer.state === "refused") return true;
+  if (answer.content) return false;
+  const nextQuestion = path.find((message, nextIndex) => {
+    if (nextIndex <= answerIndex || message.role !== "user") return false;
+    const nextAnswer = /** @type {Answer | undefined} */ (path[nextIndex + 1]);
+    return !nextAnswer || (nextAnswer.state !== "refused" && nextAnswer.content);
+  });
+  return nextQuestion?.role !== "user" || Boolean(nextQuestion.isStandalone);
 }
 
 /**
@@ -166,8 +177,15 @@ export function isTurnOmitted(path, index) {
  * @returns {{role: string, content: string}[]}
  */
 export function buildRequestMessages(path) {
-  const messages = path.filter((_, index) => !isTurnOmitted(path, index));
-  return messages.map((message) => ({ role: message.role, content: message.role === "user" ? formatQuestion(message) : message.content }));
+  /** @type {{role: string, content: string}[]} */
+  const messages = [];
+  for (const [index, message] of path.entries()) {
+    const [content, previousMessage] = [message.role === "user" ? formatQuestion(message) : message.content, messages.at(-1)];
+    if (!content || isTurnOmitted(path, index)) continue;
+    if (previousMessage?.role === message.role) previousMessage.content += `\n\n${content}`;
+    else messages.push({ role: message.role, content });
+  }
+  return messages;
 }
 
 /**

@@ -27,6 +27,7 @@ export function renderTranscript(conversation) {
 
   const versions = Map.groupBy(conversation.messages, (message) => message.parentId);
   const isBusy = Boolean(findActiveAnswer(conversation));
+  const requestPath = path.slice(0, -1);
   path.forEach((message, index) => {
     if (!entries[index]) {
       const question = /** @type {Question} */ (path[index - 1]);
@@ -35,10 +36,10 @@ export function renderTranscript(conversation) {
       getElement("messages").append(view.element);
     }
     const { view, renderedJson } = entries[index];
-    const isOmitted = index < path.length - 2 && isTurnOmitted(path, index);
-    view.element.classList.toggle("omitted", isOmitted || index < /** @type {Answer} */ (path.at(-1)).firstSentIndex);
+    const wasOmitted = index < path.length - 2 && isTurnOmitted(requestPath, index);
+    view.element.classList.toggle("omitted", wasOmitted || index < /** @type {Answer} */ (path.at(-1)).firstSentIndex);
     const versionIds = (versions.get(message.parentId) ?? []).map(({ id }) => id);
-    const context = { conversationId: conversation.id, versionIds, isBusy, isLast: index === path.length - 1 };
+    const context = { conversationId: conversation.id, versionIds, isBusy, isLast: index === path.length - 1, isOmitted: isTurnOmitted(path, index) };
     entries[index].renderedJson = JSON.stringify([context, message.role === "assistant" && message]);
     if (entries[index].renderedJson === renderedJson) return;
     if (view instanceof QuestionView) view.renderActions(context);
