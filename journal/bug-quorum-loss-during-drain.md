@@ -1,6 +1,6 @@
 # After a quorum loss during a drain, an intact chain took no request
 
-Id: F63. Status: fixed.
+Id: F63. Status: partly fixed.
 
 **Found by** a model-run test of leads from reading the code.
 
@@ -17,3 +17,4 @@ the stages of a draining chain.
 new one's activation, no chain is active, and service still waits for the quorum.
 
 **Test.** `draining_chain_takes_requests_while_the_voters_have_no_quorum` in the simulator.
+`service_returns_if_the_quorum_is_lost_between_a_drain_and_the_activation` shows the remainder, and is expected to fail.

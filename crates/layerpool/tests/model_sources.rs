@@ -191,3 +191,52 @@ async fn three_layers_of_the_full_size_model_equal_the_reference() -> Result<()>
     let spec = SyntheticSpec { layer_count: 3, ..layerpool_model::Preset::Studio.get_spec() };
     serve_large_model(spec, 15_000_000_000, 3, "5800 MB").await
 }
+
+/// Writes a safetensors model of one small layer. Its tokens are the shortest words, and each split of one is a merge.
+fn write_model_with_vocabulary(directory: &Path, token_count: usize) -> Result<()> {
+    let mut tokens = Vec::from_iter(('a'..='z').map(String::from));
+    for index in 0..token_count - 26 {
+        tokens.push(format!("{}{}", tokens[index / 26], tokens[index % 26]));
+    }
+    let ids = std::collections::BTreeMap::from_iter(tokens.iter().map(String::as_str).zip(0..));
+    let splits = tokens.iter().flat_map(|token| (1..token.len()).map(|index| token.split_at(index)));
+    let tokenizer = json!({
+        "pre_tokenizer": {"type": "ByteLevel", "add_prefix_space": false},
+        "model": {"vocab": ids, "merges": Vec::from_iter(splits)},
+    });
+    fs::write(directory.join("tokenizer.json"), format!("{tokenizer:#}"))?;
+    let config = json!({
+        "model_type": "llama", "num_hidden_layers": 1, "hidden_size": 32, "intermediate_size": 32,
+        "num_attention_heads": 1, "max_position_embeddings": 512, "rms_norm_eps": 1e-6, "rope_theta": 100,
+        "vocab_size": token_count, "tie_word_embeddings": true,
+    });
+    fs::write(directory.join("config.json"), config.to_string())?;
+
+    let attention = ["q", "k", "v", "o"].map(|role| (format!("layers.0.self_attn.{role}_proj"), vec![32, 32]));
+    let feed_forward = ["gate", "up", "down"].map(|role| (format!("layers.0.mlp.{role}_proj"), vec![32, 32]));
+    let norms =
+        ["norm", "layers.0.input_layernorm", "layers.0.post_attention_layernorm"].map(|name| (name.into(), vec![32]));
+    let embedding = [("embed_tokens".into(), vec![token_count, 32])];
+    let (mut header, mut end) = (json!({}), 0);
+    for (name, shape) in [&attention[..], &feed_forward, &norms, &embedding].concat() {
+        let start = end;
+        end += 2 * shape.iter().product::<usize>();
+        header[format!("model.{name}.weight")] = json!({"dtype": "BF16", "shape": shape, "data_offsets": [start, end]});
+    }
+    let header = header.to_string().into_bytes();
+    let bytes = [&(header.len() as u64).to_le_bytes()[..], &header, &vec![0; end]].concat();
+    Ok(fs::write(directory.join("model.safetensors"), bytes)?)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug tokenizer-memory-unbudgeted")]
+async fn source_of_a_large_vocabulary_stays_within_the_fixed_overhead() {
+    let directory = tempfile::tempdir().unwrap();
+    write_model_with_vocabulary(directory.path(), 262_144).unwrap();
+    let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 1, "1 MB").unwrap();
+    cluster.start_creator().await.unwrap();
+    cluster.wait_for_status("the model is read", TIMEOUT, |status| status.shortfall_bytes > 0).await.unwrap();
+    let peak_bytes = cluster.nodes[0].measure_resources().unwrap().peak_resident_bytes;
+    let max_bytes = cluster.nodes[0].budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES;
+    assert!(peak_bytes <= max_bytes, "known bug tokenizer-memory-unbudgeted: {peak_bytes} bytes");
+}

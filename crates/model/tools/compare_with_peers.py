@@ -97,6 +97,9 @@ SIZES = {
 }
 # The median over positions of the largest logit error, relative to the logits' deviation. The KV cache has 16 bits.
 LOGIT_TOLERANCE = 0.02
+SHORT_POSITIONS = slice(0, 300)
+# From position 512, a query attends to chunks that have 8 bits.
+LONG_POSITIONS = slice(512, 1000)
 
 
 def evaluate_requests(model_path: Path, requests: list[Json]) -> list[Json]:
@@ -177,13 +180,14 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
             settings = {**settings, "rope_parameters": rope}
         config = transformers.AutoConfig.for_model(model_type, **(SIZES | settings))
         model = transformers.AutoModelForCausalLM.from_config(config).eval()
-        tokens = torch.randint(256, (1, 300))
+        tokens = torch.randint(256, (1, SHORT_POSITIONS.stop))
         with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
             for name, tensor in model.state_dict().items():
                 tensor.normal_(float("norm" in name), 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.08)
                 if "q_proj" in name:
                     # Granite's default multiplier of 1 would give scores 8 times as large as the other cases'.
                     tensor /= max(1.0, 8 * getattr(config, "attention_multiplier", 0.0))
+            tokens = torch.cat([tokens, torch.randint(256, (1, LONG_POSITIONS.stop - SHORT_POSITIONS.stop))], dim=1)
             model.save_pretrained(directory, max_shard_size="1MB")
             tokenizer.save(f"{directory}/tokenizer.json")
             if case_name in minimal_models:
@@ -195,9 +199,21 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         if "error" in answer:
             yield case_name, answer["error"]
             continue
-        error = float((torch.tensor(answer["logits"]) - expected).abs().amax(1).median() / expected.std())
-        print(f"{case_name}: relative logit error {error:.4f}")
+        errors = (torch.tensor(answer["logits"]) - expected).abs().amax(1)
+        error, long_error = (
+            float(errors[positions].median() / expected[positions].std())
+            for positions in (SHORT_POSITIONS, LONG_POSITIONS)
+        )
+        print(
+            f"{case_name}: relative logit error {error:.4f}, and {long_error:.4f} from position {LONG_POSITIONS.start}"
+        )
         yield case_name, None if error < LOGIT_TOLERANCE else f"the error exceeds {LOGIT_TOLERANCE}"
+        if options.long_context:
+            difference = f"known bug long-context-logit-error: the error exceeds {LOGIT_TOLERANCE}"
+            yield (
+                f"{case_name} from position {LONG_POSITIONS.start}",
+                None if long_error < LOGIT_TOLERANCE else difference,
+            )
 
 
 def measure_speed(options: argparse.Namespace) -> Outcomes:
@@ -235,6 +251,7 @@ def main() -> int:
     logits = commands.add_parser("logits", help="random models of every architecture")
     logits.add_argument("cases", nargs="*", help="names in MODELS [default: all]")
     logits.add_argument("--converter", type=Path, help="llama.cpp's convert_hf_to_gguf.py, to run each model as GGUF")
+    logits.add_argument("--long-context", action="store_true", help="applies the tolerance from position 512 too")
     logits.set_defaults(compare=compare_logits)
     options = parser.parse_args()
     return report_outcomes(options.compare(options))

@@ -159,6 +159,35 @@ mod tests {
     use proptest::prelude::*;
     use std::collections::BTreeSet;
 
+    /// Returns a packet that `recipient` has accepted from a new session of `sender`.
+    fn deliver_packet(access: &AccessControl, sender: &Identity, recipient: &mut DatagramCipher) -> Vec<u8> {
+        let recipient_id = recipient.identity.get_node_id();
+        let packet =
+            DatagramCipher::new(sender.clone()).seal_datagram(access, recipient_id, Service::Control, &[1]).unwrap();
+        assert!(recipient.open_datagram(access, &packet).is_some());
+        packet
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug datagram-replay")]
+    fn replay_is_refused_after_the_recipient_restarts() {
+        let access = AccessControl::from_credentials(ClusterCredentials::generate_random());
+        let mut recipient = DatagramCipher::new(Identity::generate_random());
+        let packet = deliver_packet(&access, &Identity::generate_random(), &mut recipient);
+        let mut restarted = DatagramCipher::new(recipient.identity);
+        assert_eq!(restarted.open_datagram(&access, &packet), None, "known bug datagram-replay");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug datagram-replay")]
+    fn replay_is_refused_after_the_sender_restarts_repeatedly() {
+        let access = AccessControl::from_credentials(ClusterCredentials::generate_random());
+        let (sender, mut recipient) = (Identity::generate_random(), DatagramCipher::new(Identity::generate_random()));
+        let packets = [(); REMEMBERED_SESSION_COUNT + 1].map(|()| deliver_packet(&access, &sender, &mut recipient));
+        assert_eq!(recipient.open_datagram(&access, &packets[1]), None);
+        assert_eq!(recipient.open_datagram(&access, &packets[0]), None, "known bug datagram-replay");
+    }
+
     proptest! {
         #[test]
         fn only_the_recipient_opens_an_intact_packet_once(payload: Vec<u8>, position: prop::sample::Index, bit in 0..8u8) {

@@ -441,3 +441,33 @@ async fn receive_datagrams(state: Arc<State>) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{WIRE_VERSION, testing::create_loopback_cluster};
+
+    /// Other systems limit the backlog of a listener to fewer connections than this opens.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    #[should_panic(expected = "known bug idle-handshakes-block-members")]
+    async fn member_connects_while_unauthenticated_connections_are_idle() {
+        let nodes = create_loopback_cluster(2).await;
+        let connect_member = || nodes[0].connect_to_node(nodes[1].get_node_id(), Service::Control);
+        // These calls block the runtime, so the timeouts of their handshakes start later than the one below.
+        let _sockets =
+            [(); MAX_PENDING_HANDSHAKES].map(|()| std::net::TcpStream::connect(nodes[1].get_local_address()).unwrap());
+        let result = timeout(Duration::from_secs(1), connect_member()).await;
+        result.expect("known bug idle-handshakes-block-members").unwrap();
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known bug status-names-wrong-cause")]
+    async fn version_warning_ends_when_the_upgraded_peer_connects() {
+        let nodes = create_loopback_cluster(2).await;
+        let reason = Incompatibility::WireVersion(WIRE_VERSION - 1);
+        nodes[0].state.record_incompatible_peer(nodes[1].get_local_address().ip(), reason);
+        let _connection = nodes[0].connect_to_node(nodes[1].get_node_id(), Service::Control).await.unwrap();
+        assert_eq!(nodes[0].list_incompatible_peers(), [], "known bug status-names-wrong-cause");
+    }
+}

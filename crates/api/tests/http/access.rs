@@ -125,3 +125,35 @@ async fn valid_key_works_from_any_origin_and_host_in_either_header() {
         assert_eq!(response.headers()["access-control-allow-origin"], "*");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug shared-cache-scope")]
+async fn clients_of_one_link_behind_one_address_have_different_cache_scopes() {
+    let mut fixture = Fixture::start_server(None).await;
+    let (reply, mut scopes) = (set_sharing(&fixture, json!("127.0.0.1:0")).await, Vec::new());
+    for user_agent in ["first browser", "second browser"] {
+        let request = build_request(reply.address.unwrap(), Method::POST, CHAT_PATH).header("user-agent", user_agent);
+        tokio::select! {
+            job = fixture.jobs.recv() => scopes.push(job.unwrap().request.cache_scope),
+            response = request.bearer_auth(&reply.chat_key).json(&crate::build_chat(json!({}))).send() => panic!("{response:?}"),
+        }
+    }
+    assert!(scopes[0] != scopes[1], "known bug shared-cache-scope");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug plain-http")]
+async fn shared_listener_takes_no_key_over_plain_http() {
+    let fixture = Fixture::start_server(None).await;
+    let reply = set_sharing(&fixture, json!("127.0.0.1:0")).await;
+    let request = build_request(reply.address.unwrap(), Method::GET, "/v1/models").bearer_auth(&reply.chat_key);
+    assert!(!request.send().await.is_ok_and(|response| response.status().is_success()), "known bug plain-http");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug plain-http")]
+async fn remote_client_of_a_proxy_that_rewrites_host_needs_a_key() {
+    let fixture = Fixture::start_server(None).await;
+    let request = fixture.build_request(Method::GET, "/v1/models").header("x-forwarded-for", "192.0.2.1");
+    assert_ne!(fetch_status_code(request).await, 200, "known bug plain-http");
+}

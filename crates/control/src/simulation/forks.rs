@@ -253,3 +253,18 @@ fn old_disk_of_a_single_machine_repeats_no_epoch() {
     let next_epoch = world.machines[0].disks.last().unwrap().committed.header.epoch + 1;
     assert!(next_epoch > used_epoch, "known bug single-machine-copy-repeats-epoch");
 }
+
+#[test]
+#[should_panic(expected = "known bug partitioned-node-accepts-revoked-key")]
+fn partitioned_node_stops_accepting_a_revoked_key_within_an_hour() {
+    let mut world = start_cluster(1, 3);
+    create_key(&mut world, 0, "ana");
+    world.wait_until(5, |world| accepts_key(get_view(world, 2), "ana"));
+    isolate_machines(&mut world, &[2]);
+    world.run_seconds(10);
+    revoke_key(&mut world, 0, "ana");
+    world.run_seconds(3600);
+    assert!(!accepts_key(get_view(&world, 0), "ana"));
+    let view = get_view(&world, 2);
+    assert!(!(view.is_confirmed && accepts_key(view, "ana")), "known bug partitioned-node-accepts-revoked-key");
+}

@@ -261,3 +261,30 @@ fn young_answers_of_a_draining_chain_outlast_repeated_restarts() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug drain-blocks-new-requests")]
+fn new_requests_are_served_within_two_minutes_of_the_start_of_a_drain() {
+    let mut world = World::start_with_copies(1, 3);
+    world.start_blocking_drain();
+    world.ticks_per_shard = 1;
+    world.run_seconds(120);
+    assert!(world.count_serving_slots() > 0, "known bug drain-blocks-new-requests");
+}
+
+#[test]
+#[should_panic(expected = "known bug quorum-loss-during-drain")]
+fn service_returns_if_the_quorum_is_lost_between_a_drain_and_the_activation() {
+    // The voters are the three machines without memory, since the stage's is on battery.
+    let mut world =
+        World::start_serving(1, &[(0, WIRED_LINK), (0, WIRED_LINK), (0, WIRED_LINK), (12, WIRED_LINK)], false);
+    world.set_availability(3, Availability::OnBattery);
+    world.wait_until(60, |world| world.list_voter_machines() == [0, 1, 2].into());
+    world.start_blocking_drain();
+    world.load_time = Duration::from_secs(10);
+    world.wait_until(1600, |world| !world.has_phase(ChainPhase::Draining));
+    world.run_seconds(1);
+    world.kill_processes([1, 2]);
+    world.run_seconds(90);
+    assert!(world.count_serving_slots() > 0, "known bug quorum-loss-during-drain");
+}

@@ -415,3 +415,44 @@ fn removing_the_leader_rotates_the_secret_and_leaving_does_not() {
     let header = &world.checker.newest.header;
     assert!(header.rotated_secret.is_some() && !header.voters.contains_node(&leader));
 }
+
+#[test]
+#[should_panic(expected = "known bug no-backups-after-cold-start")]
+fn backups_follow_a_plan_that_changes_after_a_power_cut_while_a_member_is_off() {
+    let mut world = World::start_serving(4, &[&WIRED_FLEET[..], &[(0, WIRED_LINK)]].concat(), true);
+    let get_backup_key = |world: &World| world.checker.newest.summary.get_row(&()).unwrap().backup_key;
+    let earlier_key = get_backup_key(&world);
+    world.kill_processes(0..6);
+    (0..5).for_each(|index| world.start_process(index));
+    world.run_seconds(20);
+    world.set_availability(world.find_target(), Availability::Draining);
+    world.wait_until(30, |world| world.get_epoch() == 2 && world.has_all_slots());
+    let delay = world.wait_until(180, |world| get_backup_key(world) != earlier_key);
+    assert!(delay < Duration::from_secs(30), "known bug no-backups-after-cold-start: {delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug slow-election-after-inbound-loss")]
+fn leader_that_can_only_send_is_replaced_within_two_seconds() {
+    let mut world = World::start_serving(1, &WIRED_FLEET, true);
+    let leader = world.checker.newest.header.leader;
+    let index = get_machine_index(leader.unwrap());
+    world.blocked_pairs.extend((0..5).filter(|other| *other != index).map(|other| (other, index)));
+    let delay = world.wait_until(10, |world| world.checker.newest.header.leader != leader);
+    assert!(delay <= Duration::from_secs(2), "known bug slow-election-after-inbound-loss: {delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug status-names-wrong-cause")]
+fn stage_without_power_is_not_reported_as_a_failed_path() {
+    for seed in 0..24 {
+        let mut world = World::start_serving(seed, &WIRED_FLEET, true);
+        world.answer_start_time = (seed % 2 == 0).then_some(world.now);
+        world.run_seconds(12);
+        // A machine that has lost power closes no connection, like a frozen process.
+        world.get_process(world.list_stage_machines()[seed as usize % 3]).held_inputs = Some(Vec::new());
+        let has_failed_path = |world: &World| world.list_views().any(|view| !view.failed_paths.is_empty());
+        let delay = world.run_until(Duration::from_secs(20), has_failed_path).unwrap();
+        assert_eq!(delay, None, "known bug status-names-wrong-cause: seed {seed}");
+    }
+}

@@ -121,6 +121,14 @@ fn attention_matches_double_precision() {
 }
 
 #[test]
+#[should_panic(expected = "known bug long-context-logit-error")]
+fn attention_is_as_accurate_beyond_position_512_as_before_it() {
+    let [short_error, long_error] = [500, 900]
+        .map(|position_count| Sequence::generate_random((576, 512), position_count, 4, 3).assert_accurate(0.12));
+    assert!(long_error < 2.0 * short_error, "known bug long-context-logit-error: {long_error}, against {short_error}");
+}
+
+#[test]
 fn large_key_biases_stay_accurate_in_distant_chunks() {
     let mut sequence = Sequence::generate_random((128, 128), 3000, 2, 4);
     sequence.keys.iter_mut().for_each(|key| key[3] += 300.0);

@@ -188,3 +188,17 @@ impl DatagramRelay {
         &mut self.assemblies[index].1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug fast-lossy-hop")]
+    fn hop_with_measured_loss_is_lossy_at_any_rate() {
+        let link =
+            LinkEstimate { bits_per_second: 100_000_000, round_trip_microseconds: 4000, loss_per_million: 20_000 };
+        assert!(may_lose_packets(link));
+        assert!(may_lose_packets(LinkEstimate { bits_per_second: 700_000_000, ..link }), "known bug fast-lossy-hop");
+    }
+}
