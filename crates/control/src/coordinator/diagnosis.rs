@@ -6,9 +6,15 @@ use super::{
     hop_faults::HopFaults,
     paths::Paths,
 };
-use crate::{answers::RunningAnswers, outages::Outages};
+use crate::{
+    answers::RunningAnswers,
+    outages::Outages,
+    state::{State, WorkloadRole},
+};
 use layerpool_planner::{Hop, is_over_budget, list_hops};
-use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ChainReport, HopFault, MAX_DOWNLOAD_COUNT, NodeId};
+use layerpool_types::{
+    Availability, Chain, ChainId, ChainPhase, ChainReport, HopFault, MAX_DOWNLOAD_COUNT, NodeFacts, NodeId,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -225,7 +231,9 @@ impl Diagnosis {
             _ => is_over_budget(&chain.stages, node, facts.budget_bytes).then_some("it lowered its memory budget"),
         });
         if let Some(ChainReport::Refused { reason }) = self.reports.get(&node) {
-            if declared_reason.is_none() && facts.is_none_or(|facts| facts.storage.disk_problem.is_none()) {
+            if facts.is_some_and(|facts| supplies_only_replacement(&step.draft, facts, chain)) {
+                health.readmit_node(node, id);
+            } else if declared_reason.is_none() && facts.is_none_or(|facts| facts.storage.disk_problem.is_none()) {
                 health.exclude_node(step, node, REFUSAL_EXCLUSION, Some(id), reason.clone());
             }
             return Some(reason.clone());
@@ -277,6 +285,13 @@ impl Diagnosis {
             }
         }
     }
+}
+
+/// Whether a node has a source of the requested model and none of the model of `chain`. Its refusal of `chain` then does
+/// not apply to the requested model, for which it needs no disk space.
+fn supplies_only_replacement(state: &State, facts: &NodeFacts, chain: &Chain) -> bool {
+    let (requested, models) = (state.workloads.get_row(&WorkloadRole::Requested), &facts.storage.source_models);
+    requested.is_some_and(|requested| models.contains(&requested.model)) && !models.contains(&chain.model)
 }
 
 #[cfg(test)]

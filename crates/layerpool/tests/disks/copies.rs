@@ -99,3 +99,25 @@ async fn lowered_disk_budget_evicts_backup_shards() -> Result<()> {
     };
     wait_until("the shards fit the budget", TIMEOUT, check_size).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn source_that_cannot_load_the_former_model_takes_the_new_one() -> Result<()> {
+    let (mut cluster, model_path) = prepare_cluster(2, "200 MB", "1G")?;
+    // Only node 0 has room for layers, and only node 1 for shards.
+    cluster.nodes[0].extra_arguments.retain(|argument| !argument.starts_with("--disk"));
+    cluster.nodes[0].extra_arguments.push("--disk=10M".into());
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    wait_for_all_shards(&cluster.nodes[1]).await?;
+    cluster.nodes[0].kill_process();
+    let source = model_path.display().to_string();
+    fs::remove_file(&model_path)?;
+    cluster.nodes[1].run_cli(&["model", "synth", "sparse", "--seed=2", "--output", &source])?;
+    cluster.nodes[0].start_process()?;
+    wait_for_explanation(&cluster, &["cannot take layers", "--disk"]).await?;
+    let output = cluster.nodes[0].run_cli(&["model", "set", &source])?;
+    assert!(output.starts_with("Serving"), "{output}");
+    Ok(())
+}
