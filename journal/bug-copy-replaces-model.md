@@ -11,8 +11,18 @@ moved copy reset the sessions and the context.
 are compared by samples with each model that the cluster requests. They are used whatever the copy's metadata, which includes the directory's name.
 A copy that differs is named in the log and in every node's status. Otherwise a changed `--model` keeps the options that it does not name.
 
-**Cost.** A member's bare `up --model` no longer changes the model; `model set` does that. Earlier releases did not record whether a member's source
-is a copy, so a stored one remains a source until `up` names another path: an edit of its metadata is still followed.
+A model-run test of this fix found three more cases.
 
-**Tests.** `model_changes::copy_with_other_weights_is_named_and_a_moved_copy_changes_nothing` and
-`creator_that_moves_its_file_keeps_the_sessions_and_context`.
+- models-2, a regression: `up --model NEW` first reopened the former source, which repeated a deleted download or waited for its hub. It now
+  reopens only files that are present or relayed, and waits at most 10 s for that.
+- models-3: earlier releases did not record whether a member's source is a copy, so its edits still changed the model. Such a source becomes a copy
+  once another member, whose source is not known as a copy, supplies the same model.
+- models-4, a regression: after `up --model B` had inherited 2 sessions, `up --model B --sessions 6` counted as a repetition, since 6 is the default.
+  The settings now record whether the option was omitted.
+
+**Cost.** A member's bare `up --model` no longer changes the model; `model set` does that. A member's source from an earlier release is still followed at
+the first start after the upgrade, and for as long as it is the only one. If it was the original and two members supply the model, both may become copies, and an edit then needs `model set`.
+
+**Tests.** `model_changes::copy_with_other_weights_is_named_and_a_moved_copy_changes_nothing`,
+`creator_that_moves_its_file_keeps_the_sessions_and_context`, `copy_from_an_earlier_release_does_not_change_the_model` and
+`explicit_default_session_count_replaces_an_inherited_one`; `hub_sources::change_of_model_does_not_download_the_deleted_former_one`.

@@ -15,9 +15,14 @@ none, and is kept if one chunk of each tensor matches: hashing 420 GB again woul
 waits for its source. When a shard of a hub model fails its hash, the verification records are deleted, so that the next
 start downloads the damaged file.
 
+A model-run test of this fix (models-1) found a regression. A verification record of an earlier release stayed valid after a status change,
+so a damaged download was hashed again, and the cluster [followed its new weights](bug-hub-update-ignored.md). Such a record now covers only
+a file whose status has not changed since the record was written.
+
 A mirror that publishes no checksum at all still causes only a warning. There is nothing to compare its files with.
 
 **Cost.** A change of a file's owner or mode, or a new hard link, makes the next start hash the model again.
 
-**Tests.** `change_that_keeps_size_and_modification_time_is_noticed` and
+**Tests.** `change_that_keeps_size_and_modification_time_is_noticed`,
+`record_of_an_earlier_release_covers_only_a_file_without_a_later_status_change` and
 `manifest_of_an_earlier_release_is_kept_only_if_samples_match` in crates/model/src/tests/local_files.rs.

@@ -21,6 +21,7 @@ pub struct ModelFile {
     file_versions: Vec<FileVersion>,
     /// The files which say that a hub's files on this disk match their checksums.
     verification_records: Vec<PathBuf>,
+    is_verified: bool,
 }
 
 impl ModelFile {
@@ -32,6 +33,7 @@ impl ModelFile {
             remote_manifest: None,
             file_versions: Vec::new(),
             verification_records: Vec::new(),
+            is_verified: false,
         }
     }
 
@@ -41,6 +43,16 @@ impl ModelFile {
 
     pub(crate) fn with_verification_records(self, verification_records: Vec<PathBuf>) -> Self {
         Self { verification_records, ..self }
+    }
+
+    pub(crate) fn with_verification(self, is_verified: bool) -> Self {
+        Self { is_verified, ..self }
+    }
+
+    /// Whether each file came from a hub, or was compared with its checksum, when this value was opened. A record of an
+    /// earlier verification does not count, since a disk may have damaged the file afterwards.
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
     }
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.

@@ -19,7 +19,7 @@ mod thread_priority;
 mod throttle;
 mod worker_process;
 
-pub use change_time::format_change_time;
+pub use change_time::{format_change_time, get_change_time};
 pub use cpu_share::CpuShareSampler;
 pub use descriptors::raise_descriptor_limit;
 pub use directory_sync::sync_parent_directory;

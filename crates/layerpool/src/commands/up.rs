@@ -9,9 +9,9 @@ use super::{
 };
 use crate::node::{
     Node,
-    data_directory::{DataDirectory, ModelRequest, Settings},
+    data_directory::{DataDirectory, ModelRequest, Settings, StartRequest},
     defaults::{DEFAULT_SESSION_COUNT, check_memory_budget},
-    source::{StartRequest, format_absolute_source},
+    source::format_absolute_source,
 };
 use anyhow::{Context, ensure};
 use clap::{ArgAction, builder::BoolishValueParser};
@@ -107,7 +107,8 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     );
     let settings = directory.get_settings();
     let last_request = settings.replaced_model.as_ref().or(settings.model.as_ref());
-    let request = request.filter(|request| Some(request) != last_request);
+    let adds_session_count = settings.is_session_count_omitted && options.sessions.is_some();
+    let request = request.filter(|request| Some(request) != last_request || adds_session_count);
     if let Some(request) = &request {
         request.inspect_source().with_context(|| format!("cannot serve {}", request.source))?;
     }
@@ -115,6 +116,8 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
         apply_memory_option(settings, memory_bytes);
         settings.disk_bytes = disk_bytes.or(settings.disk_bytes);
         options.node.override_settings(settings);
+        // Naming any model, also the former one, withdraws a change that was interrupted.
+        settings.unfinished_change.take_if(|_| options.model.is_some());
     });
     // A member whose disk is full must still restart and serve.
     if let Err(error) = result {

@@ -46,12 +46,18 @@ pub struct Settings {
     pub model: Option<ModelRequest>,
     /// `model` only supplies shards, and never changes the cluster's model.
     pub is_model_copy: bool,
+    /// `model` is from a release that did not record `is_model_copy`, on a node that did not create the cluster.
+    pub may_be_model_copy: bool,
     /// The hashes that the source of `model` has had since the cluster last agreed with it.
     pub source_models: Vec<ContentHash>,
     /// Sources that were requested through this node, oldest first. Each replaces `model` once it is served.
     pub pending_sources: Vec<(ModelRequest, ContentHash)>,
     /// The last request of `layerpool up`, if that is not `model`. Repeating the command does not undo a later change.
     pub replaced_model: Option<ModelRequest>,
+    /// The last request of `layerpool up` had no `--sessions`, so its `session_count` is only the default.
+    pub is_session_count_omitted: bool,
+    /// A change by `layerpool up` that is not committed yet, and the revision of the request that it replaces.
+    pub unfinished_change: Option<(StartRequest, u64)>,
     /// Set by a release that stored no `source_models`: the source has changed, and the cluster has yet to follow.
     pub has_changed_source: bool,
     /// The node is paused until this time.
@@ -83,6 +89,16 @@ pub struct ModelRequest {
     /// `None` selects the smaller of the default and the model's limit.
     pub context_tokens: Option<u32>,
     pub forced_placement: Option<Vec<ForcedStage>>,
+}
+
+/// The model options of a `layerpool up` that does not repeat the previous one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StartRequest {
+    pub request: ModelRequest,
+    /// `--sessions`, without the default that `request` has.
+    pub session_count: Option<u32>,
+    /// `request` names this machine's own copy of the cluster's model.
+    pub is_copy: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -183,5 +199,10 @@ fn read_settings(path: &Path) -> anyhow::Result<Settings> {
     if is_exclusive_file(path) {
         _ = write_reserved_file(path, &bytes);
     }
-    serde_json::from_value(content).with_context(describe_error)
+    let is_role_unknown = content.get("is_model_copy").is_none();
+    let mut settings: Settings = serde_json::from_value(content).with_context(describe_error)?;
+    // `replaced_model` shows that `model` is from `layerpool model set`.
+    settings.may_be_model_copy |=
+        is_role_unknown && !settings.is_creator && settings.model.is_some() && settings.replaced_model.is_none();
+    Ok(settings)
 }

@@ -6,10 +6,9 @@ mod local_copy;
 mod metadata_change;
 mod pending_sources;
 mod preparation;
+mod reattachment;
 mod startup;
 mod storage_facts;
-
-pub use startup::StartRequest;
 
 use super::{
     context::NodeContext,
@@ -29,7 +28,7 @@ use layerpool_platform::IdleSleepBlock;
 use layerpool_store::{Holdings, Priority, ShardExchange, Store};
 use layerpool_types::{ContentHash, ShardKey};
 use parking_lot::Mutex;
-use std::{io::Read, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::Read, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 
 /// How long after its start a node waits for its own source, before it fetches that source's shards from peers.
@@ -132,6 +131,8 @@ pub struct ShardSupply {
     download_shortfall: Mutex<Option<DownloadShortfall>>,
     /// Why the source that this node was given is not used.
     source_mismatch: Mutex<Option<String>>,
+    /// The sources for which `ModelFile::is_verified` was true when they were last opened.
+    verified_sources: Mutex<BTreeSet<String>>,
 }
 
 impl ShardSupply {
@@ -150,11 +151,13 @@ impl ShardSupply {
             source_deadline: watch::Sender::new(Some(Instant::now() + REOPEN_TIMEOUT)),
             download_shortfall: Mutex::default(),
             source_mismatch: Mutex::default(),
+            verified_sources: Mutex::default(),
         });
         tokio::spawn(supply.clone().publish_holdings());
         tokio::spawn(supply.clone().publish_storage_facts());
         tokio::spawn(supply.clone().publish_model_preparation());
         tokio::spawn(supply.clone().maintain_copies());
+        tokio::spawn(supply.clone().reattach_changed_source());
         supply
     }
 
@@ -246,7 +249,12 @@ impl ShardSupply {
             let _sleep_block = matches!(source, ModelSource::Hub { .. }).then(|| {
                 IdleSleepBlock::acquire_block().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
             });
-            read(&supply, open_model(&source, &cache, &report_progress)?, &report_progress)
+            let model = open_model(&source, &cache, &report_progress)?;
+            match model.is_verified() {
+                true => supply.verified_sources.lock().insert(source.to_string()),
+                false => supply.verified_sources.lock().remove(&source.to_string()),
+            };
+            read(&supply, model, &report_progress)
         };
         let result = tokio::task::spawn_blocking(open_blocking).await?;
         *self.source_progress.lock() = None;

@@ -360,3 +360,71 @@ async fn superseded_source_of_an_earlier_release_does_not_return_when_its_hash_c
     cluster.nodes[1].run_cli(&["model", "set", &format!("--sessions={SESSION_COUNT}")])?;
     wait_for_reference_answer(&cluster).await
 }
+
+/// Waits until the stored settings of `node` have `expected` at the JSON pointer `pointer`.
+pub(super) async fn wait_for_setting(node: &Node, pointer: &str, expected: Value) -> Result<()> {
+    let compare_setting = async || {
+        let settings: Value = serde_json::from_slice(&fs::read(node.data_directory.join("settings.json"))?)?;
+        ensure!(settings.pointer(pointer) == Some(&expected), "{settings}");
+        Ok(())
+    };
+    wait_until(pointer, TIMEOUT / 3, compare_setting).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn explicit_default_session_count_replaces_an_inherited_one() -> Result<()> {
+    let (mut cluster, _) = prepare_file_cluster(1)?;
+    start_serving(&mut cluster).await?;
+    let node = &mut cluster.nodes[0];
+    node.role_arguments = vec!["--model=synthetic:micro".into()];
+    for expected_count in [u64::from(SESSION_COUNT), 6] {
+        node.kill_process();
+        node.start_process()?;
+        let has_changed = async || {
+            let (name, session_count, _) = fetch_workload(node).await?;
+            ensure!(name == "synthetic-micro" && session_count == expected_count, "{name}, {session_count} sessions");
+            Ok(())
+        };
+        wait_until("the workload changes", TIMEOUT / 3, has_changed).await?;
+        wait_for_setting(node, "/replaced_model/source", "synthetic:micro".into()).await?;
+        node.role_arguments.push("--sessions=6".into());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copy_from_an_earlier_release_does_not_change_the_model() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    let copy_path = path.with_file_name("copy.gguf");
+    fs::copy(&path, &copy_path)?;
+    cluster.start_creator().await?;
+    cluster.nodes[1].role_arguments.push(format!("--model={}", copy_path.display()));
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    wait_for_setting(&cluster.nodes[1], "/is_model_copy", true.into()).await?;
+    let node = &mut cluster.nodes[1];
+    node.kill_process();
+    let settings_path = node.data_directory.join("settings.json");
+    let mut settings: serde_json::Map<String, Value> = serde_json::from_slice(&fs::read(&settings_path)?)?;
+    settings.retain(|key, _| !["is_model_copy", "may_be_model_copy", "source_models"].contains(&key.as_str()));
+    fs::write(&settings_path, serde_json::to_string(&settings)?)?;
+    node.start_process()?;
+    wait_for_setting(node, "/is_model_copy", true.into()).await?;
+
+    node.kill_process();
+    write_role(&copy_path, b"ASSISTANT")?;
+    node.start_process()?;
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rewritten_model_file_counts_as_a_copy_again() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    start_serving(&mut cluster).await?;
+    let content = fs::read(&path)?;
+    fs::remove_file(&path)?;
+    wait_for_warning(&mut cluster, "no longer counts as a copy").await?;
+    fs::write(&path, content)?;
+    cluster.wait_for_status("the warning ends", TIMEOUT, |status| status.warnings.is_empty()).await?;
+    wait_for_reference_answer(&cluster).await
+}

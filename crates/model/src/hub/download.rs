@@ -26,16 +26,24 @@ impl HubFile {
             // An earlier release recorded the version alone, also of a snapshot's file that it had no checksum for.
             let had_checksum = version.path == self.download_path || is_blob(&version.path);
             let has_no_checksum = checksum.is_none() && record.starts_with(&format_record(&version, None));
-            record == format_record(&version, checksum) || has_no_checksum || had_checksum && record == version.text
+            let has_earlier_record = had_checksum && record == version.text && self.precedes_record(&version.path);
+            record == format_record(&version, checksum) || has_no_checksum || has_earlier_record
         };
         self.list_copies().find(|path| open_file(path).is_ok_and(|(_, version)| is_recorded(version)))
+    }
+
+    /// Whether the last status change of `path` is no later than the writing of the record.
+    fn precedes_record(&self, path: &Path) -> bool {
+        let change_time = path.metadata().ok().and_then(|metadata| layerpool_platform::get_change_time(&metadata));
+        let record_time = self.get_record_path().metadata().and_then(|metadata| metadata.modified()).ok();
+        change_time.zip(record_time).is_some_and(|(change_time, record_time)| change_time <= record_time)
     }
 
     pub fn get_record_path(&self) -> PathBuf {
         self.get_state_path("verified")
     }
 
-    fn find_copy_checksum(&self, path: &Path) -> Option<Checksum> {
+    pub fn find_copy_checksum(&self, path: &Path) -> Option<Checksum> {
         self.listed.find_checksum().or_else(|| find_blob_checksum(path))
     }
 

@@ -132,10 +132,12 @@ impl Repository {
         let listed_files: Vec<_> = files.iter().map(|file| &file.listed).collect();
         let version = ContentHash::hash_value(&(&self.name, &self.commit, listed_files));
 
-        let mut missing_files = files;
+        let (file_count, mut missing_files) = (files.len(), files);
         missing_files.retain(|file| file.find_verified_copy().is_none());
         let present_files: Vec<_> =
             missing_files.iter().copied().filter(|file| file.list_copies().count() > 0).collect();
+        let has_checksums = |file: &&HubFile| file.list_copies().all(|path| file.find_copy_checksum(path).is_some());
+        let is_verified = missing_files.len() == file_count && present_files.iter().all(has_checksums);
         let timeout = self.cache.hub_outage_timeout;
         retry_on_full_disk(
             timeout,
@@ -158,7 +160,7 @@ impl Repository {
                     map_in_parallel(&missing_files, |file| file.download_file(&counter))
                 },
             )?;
-            let model = self.read_verified_model(quantization, &BTreeMap::new())?;
+            let model = self.read_verified_model(quantization, &BTreeMap::new())?.with_verification(is_verified);
             return Ok(model.with_manifest_cache(&self.cache.directory, version));
         }
         let (relayed_files, known_hashes) = retry_on_full_disk(
@@ -167,7 +169,7 @@ impl Repository {
             || self.has_free_space(),
             || scan_files(&missing_files, &chunks, progress),
         )?;
-        let model = self.read_verified_model(quantization, &relayed_files)?;
+        let model = self.read_verified_model(quantization, &relayed_files)?.with_verification(is_verified);
         let model = model.with_manifest_cache(&self.cache.directory, version).into_remote(&known_hashes, progress)?;
         self.client.set_outage_timeout(RELAY_OUTAGE_TIMEOUT.min(self.cache.hub_outage_timeout));
         Ok(model)

@@ -229,3 +229,35 @@ fn corruption_that_a_reader_reports_is_repaired_at_the_next_use() {
     layerpool_types::ShardSource::report_corruption(&model);
     assert_weights(fixture.open_model("hf:owner/model"), 0);
 }
+
+#[cfg(unix)]
+#[test]
+fn record_of_an_earlier_release_covers_only_a_file_without_a_later_status_change() {
+    let fixture = Fixture::start_with_splits();
+    fixture.open_model("hf:owner/model").unwrap();
+    let path = fixture.get_cached_path(FIRST_SPLIT);
+    let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
+    let earlier_record = crate::bytes::open_file(&path).unwrap().1.text;
+    fs::write(&record_path, &earlier_record).unwrap();
+    let record_time = layerpool_platform::get_change_time(&path.metadata().unwrap()).unwrap();
+    fs::File::options().write(true).open(&record_path).unwrap().set_modified(record_time).unwrap();
+    fixture.open_model("hf:owner/model").unwrap();
+    assert_eq!(fs::read_to_string(&record_path).unwrap(), earlier_record, "the unchanged file was verified again");
+
+    replace_silently(&path, &damage_weights(&fixture.files)[FIRST_SPLIT]);
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+#[test]
+fn model_is_verified_only_by_a_download_or_a_checksum() {
+    let fixture = Fixture::start_with_splits();
+    let model = fixture.open_model("hf:owner/model").unwrap();
+    assert!(model.is_verified() && !fixture.open_model("hf:owner/model").unwrap().is_verified());
+    layerpool_types::ShardSource::report_corruption(&model);
+    assert!(fixture.open_model("hf:owner/model").unwrap().is_verified());
+
+    let mut fixture = Fixture::start_with_splits();
+    write_plain_snapshot(&fixture, &fixture.files);
+    fixture.cache.hub_token = None;
+    assert!(!fixture.open_model("hf:owner/model").unwrap().is_verified());
+}

@@ -2,14 +2,14 @@
 //!
 //! A release that reads more of a model's files gives the same files another hash, and so does a corrected chat
 //! template. The source then no longer provides the cluster's model, so the cluster must change to the new hash. Other
-//! weights are followed only on a hub, which verifies them: a local file may be damaged or half copied.
+//! weights are followed only if a hub has just verified them: a file on disk may be damaged or half copied.
 
 use super::ShardSupply;
 use crate::node::data_directory::ModelRequest;
 use layerpool_control::ControlView;
 use layerpool_model::ModelSource;
 use layerpool_planner::Workload;
-use layerpool_types::{ContentHash, Manifest, ShardKey};
+use layerpool_types::{ContentHash, Manifest, ShardKey, ShardSource};
 use std::{collections::BTreeMap, sync::Arc};
 
 impl ShardSupply {
@@ -49,6 +49,31 @@ impl ShardSupply {
         });
     }
 
+    /// Opens a hub source without its records of verification, if `opened` has other weights than the source had. That
+    /// replaces damaged files. Otherwise it returns `opened`.
+    pub(super) async fn verify_changed_weights(
+        self: &Arc<Self>,
+        request: &ModelRequest,
+        opened: Workload,
+    ) -> anyhow::Result<Workload> {
+        let (source, settings) = (request.source.parse()?, self.context.data_directory.get_settings());
+        let is_unchanged = settings.source_models.iter().all(|&model| self.has_same_weights(model, opened.model));
+        if is_unchanged || !matches!(source, ModelSource::Hub { .. }) || self.is_source_verified(&source) {
+            return Ok(opened);
+        }
+        tracing::warn!("the cached weights of {source} have changed, so its files are verified again");
+        self.read_source(source, |_, model, _| {
+            model.report_corruption();
+            Ok(())
+        })
+        .await?;
+        self.serve_source(request.clone()).await
+    }
+
+    fn is_source_verified(&self, source: &ModelSource) -> bool {
+        self.verified_sources.lock().contains(&source.to_string())
+    }
+
     /// Requests `reopened`, the present content of the source of `request`, if the cluster's model is an earlier content
     /// of that source. The cluster keeps its sessions, context and placement.
     pub(super) async fn follow_changed_source(
@@ -71,8 +96,9 @@ impl ShardSupply {
         loop {
             let replaced = self.context.control.watch_view().wait_for(is_decided).await?.get_request();
             let Some(current) = replaced.workload.clone().filter(|current| is_earlier_content(current)) else { break };
-            let is_hub = matches!(request.source.parse()?, ModelSource::Hub { .. });
-            if !is_hub && !self.has_same_weights(current.model, reopened.model) {
+            if !self.is_source_verified(&request.source.parse()?)
+                && !self.has_same_weights(current.model, reopened.model)
+            {
                 let source = &request.source;
                 self.report_mismatch(Some(format!(
                     "{source} is not used, since its weights have changed; restore it, or run `layerpool model set {source}`"
@@ -101,8 +127,13 @@ impl ShardSupply {
 
     pub fn has_same_weights(&self, first: ContentHash, second: ContentHash) -> bool {
         let manifests = self.store.list_manifests();
-        let list_weights =
-            |model| Some(manifests.get(&model)?.shards.iter().filter(|shard| shard.key != ShardKey::Metadata));
-        list_weights(first).zip(list_weights(second)).is_some_and(|(first, second)| first.eq(second))
+        manifests.get(&first).zip(manifests.get(&second)).is_some_and(|(first, second)| compare_weights(first, second))
     }
+}
+
+/// Returns whether the manifests are equal apart from their metadata.
+pub(super) fn compare_weights(first: &Manifest, second: &Manifest) -> bool {
+    let [first, second] =
+        [first, second].map(|manifest| manifest.shards.iter().filter(|shard| shard.key != ShardKey::Metadata));
+    first.eq(second)
 }

@@ -34,6 +34,7 @@ impl ShardSupply {
             let earlier_request = std::mem::replace(&mut settings.model, request);
             settings.replaced_model = settings.replaced_model.take().or(earlier_request);
             (settings.source_models, settings.is_model_copy) = (vec![model], false);
+            settings.may_be_model_copy = false;
             *self.source_mismatch.lock() = None;
         });
     }

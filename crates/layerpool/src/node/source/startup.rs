@@ -1,69 +1,110 @@
 //! What `layerpool up` does with its `--model`, or with the stored one.
 
-use super::{RETRY_DELAY, ShardSupply, apply_options, build_unattended_cache};
-use crate::node::data_directory::ModelRequest;
-use anyhow::Context;
+use super::{REOPEN_TIMEOUT, RETRY_DELAY, ShardSupply, apply_options, build_unattended_cache};
+use crate::node::{
+    data_directory::{ModelRequest, StartRequest},
+    defaults::resolve_cache_directory,
+};
+use anyhow::{Context, anyhow};
 use layerpool_control::{ControlError, ControlView, WorkloadRequest};
+use layerpool_model::ModelCache;
 use layerpool_planner::Workload;
 use layerpool_types::ContentHash;
 use std::sync::Arc;
-
-/// The model options of a `layerpool up` that does not repeat the previous one.
-pub struct StartRequest {
-    pub request: ModelRequest,
-    /// `--sessions`, without the default that `request` has.
-    pub session_count: Option<u32>,
-    /// `request` names this machine's own copy of the cluster's model.
-    pub is_copy: bool,
-}
 
 impl ShardSupply {
     /// Serves the source that `layerpool up` was given, or else the stored one. Repeating the first command must not
     /// undo a later change of model, so `start` is `None` then. Fails only if the requested model cannot be opened.
     pub async fn resume_source(self: Arc<Self>, start: Option<StartRequest>) -> anyhow::Result<()> {
         self.resume_pending_sources();
-        let (settings, view) = (self.context.data_directory.get_settings(), self.context.get_view());
-        let Some(StartRequest { request, session_count, is_copy }) = start else {
-            return match settings.model {
-                Some(request) if settings.is_model_copy => self.supply_copy(&request).await,
-                Some(request) => self.supply_source(&request).await,
-                None => {
-                    self.source_deadline.send_replace(None);
-                    Ok(())
+        let Some(start) = start else {
+            if let Some((start, revision)) = self.context.data_directory.get_settings().unfinished_change {
+                match self.run_change(&start, Some(revision)).await {
+                    Ok(()) => return Ok(()),
+                    Err(error) => tracing::warn!("the change to {} is abandoned: {error:#}", start.request.source),
                 }
-            };
-        };
-        // The cluster may depend on the stored source, whatever becomes of the new one.
-        let is_in_use = settings.source_models.iter().any(|model| view.find_workload(*model).is_some());
-        let kept_source = match settings.model.filter(|_| is_in_use) {
-            Some(stored) => self.reopen_or_warn(&stored).await.then_some(stored),
-            None => None,
-        };
-        match (is_copy, kept_source) {
-            (true, Some(stored)) => tokio::try_join!(self.supply_source(&stored), self.supply_copy(&request)).map(drop),
-            (true, None) => {
-                self.store_request(&request, true);
-                self.supply_copy(&request).await
             }
-            (false, _) => self.change_source(&request, session_count).await,
+            return self.supply_stored_source().await;
+        };
+        if !start.is_copy {
+            return self.run_change(&start, None).await;
+        }
+        match self.clone().reopen_used_source().await {
+            Some(stored) => tokio::try_join!(self.supply_source(&stored), self.supply_copy(&start.request)).map(drop),
+            None => {
+                self.store_request(&start);
+                self.supply_copy(&start.request).await
+            }
         }
     }
 
-    fn store_request(&self, request: &ModelRequest, is_copy: bool) {
+    async fn supply_stored_source(self: &Arc<Self>) -> anyhow::Result<()> {
+        let settings = self.context.data_directory.get_settings();
+        match settings.model {
+            Some(request) if settings.is_model_copy => self.supply_copy(&request).await,
+            Some(request) => {
+                self.supply_source(&request).await?;
+                if settings.may_be_model_copy { self.detect_stored_copy(&request).await } else { Ok(()) }
+            }
+            None => {
+                self.source_deadline.send_replace(None);
+                Ok(())
+            }
+        }
+    }
+
+    /// Opens and returns the stored source if the cluster may depend on it, whatever becomes of a new one. A download
+    /// that the user has deleted is not repeated.
+    async fn reopen_used_source(self: Arc<Self>) -> Option<ModelRequest> {
+        let (settings, view) = (self.context.data_directory.get_settings(), self.context.get_view());
+        let is_in_use = settings.source_models.iter().any(|model| view.find_workload(*model).is_some());
+        let stored = settings.model.filter(|_| is_in_use)?;
+        let inspect_source = async { stored.clone().read_workload(ModelCache::new(resolve_cache_directory()?)).await };
+        let result =
+            inspect_source.await.inspect_err(|error| tracing::warn!("cannot open {}: {error:#}", stored.source));
+        let (workload, is_remote) = result.ok()?;
+        let layer_bytes: u64 = workload.profile.layers.iter().map(|layer| layer.disk_bytes).sum();
+        let is_relayed = layer_bytes > self.disk_budget_bytes.saturating_sub(self.store.get_used_bytes());
+        ((!is_remote || is_relayed) && self.reopen_or_warn(&stored).await).then_some(stored)
+    }
+
+    fn store_request(&self, StartRequest { request, session_count, is_copy }: &StartRequest) {
         self.record_source(|settings| {
             (settings.model, settings.replaced_model) = (Some(request.clone()), None);
-            (settings.is_model_copy, settings.source_models) = (is_copy, Vec::new());
+            (settings.is_model_copy, settings.may_be_model_copy) = (*is_copy, false);
+            (settings.source_models, settings.unfinished_change) = (Vec::new(), None);
+            settings.is_session_count_omitted = session_count.is_none();
         });
         self.context.membership.update_facts(|facts| facts.has_model_request = !is_copy);
     }
 
+    /// Keeps `start` in the settings until it has an outcome, so that `layerpool up` alone resumes it.
+    /// `stored_revision` is that of the request which an interrupted change was to replace.
+    async fn run_change(self: &Arc<Self>, start: &StartRequest, stored_revision: Option<u64>) -> anyhow::Result<()> {
+        let store_change = |revision: Option<u64>| {
+            self.record_source(|settings| settings.unfinished_change = revision.map(|value| (start.clone(), value)));
+        };
+        store_change(stored_revision.or(Some(self.context.get_view().get_request().revision)));
+        // The stored source continues to open in the background if its hub is slow.
+        _ = tokio::time::timeout(REOPEN_TIMEOUT, tokio::spawn(self.clone().reopen_used_source())).await;
+        let replaced = self.wait_for_confirmed_view().await?.get_request();
+        let result = if stored_revision.is_some_and(|revision| revision != replaced.revision) {
+            Err(anyhow!("the cluster's model was set after the change began"))
+        } else {
+            store_change(Some(replaced.revision));
+            self.change_source(start, replaced).await
+        };
+        store_change(None);
+        result
+    }
+
     /// Requests another model or other options, as `layerpool model set` does. A change that does not fit waits, since
     /// the other machines may be starting too.
-    async fn change_source(self: &Arc<Self>, request: &ModelRequest, session_count: Option<u32>) -> anyhow::Result<()> {
-        let replaced = self.wait_for_confirmed_view().await?.get_request();
+    async fn change_source(self: &Arc<Self>, start: &StartRequest, replaced: WorkloadRequest) -> anyhow::Result<()> {
+        let (request, session_count) = (&start.request, start.session_count);
         let Some(current) = replaced.workload.clone() else {
             // `layerpool up` alone, as the service runs it, then resumes an interrupted download.
-            self.store_request(request, false);
+            self.store_request(start);
             return self.supply_source(request).await;
         };
         let resolved =
@@ -73,7 +114,10 @@ impl ShardSupply {
         let workload =
             opened.and_then(|opened| apply_options(opened, Some(&current), session_count, request.context_tokens));
         self.request_at_start(request, workload, replaced).await?;
-        self.record_source(|settings| settings.replaced_model = Some(request.clone()));
+        self.record_source(|settings| {
+            settings.replaced_model = Some(request.clone());
+            settings.is_session_count_omitted = session_count.is_none();
+        });
         Ok(())
     }
 
@@ -81,7 +125,10 @@ impl ShardSupply {
     async fn supply_source(self: &Arc<Self>, request: &ModelRequest) -> anyhow::Result<()> {
         let (earlier_model, earlier_manifests) = (self.infer_source_model(), self.store.list_manifests());
         let first_request = self.context.get_view().requested_workload.is_none().then(WorkloadRequest::default);
-        let opened = self.open_at_start(request, first_request.as_ref()).await;
+        let open_source = async {
+            self.verify_changed_weights(request, self.open_at_start(request, first_request.as_ref()).await?).await
+        };
+        let opened = open_source.await;
         self.source_deadline.send_replace(None);
         if let Ok(workload) = &opened {
             self.record_source_model(request, workload.model, earlier_model, &earlier_manifests);
