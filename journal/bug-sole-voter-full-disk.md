@@ -12,8 +12,12 @@ Found by a model-run test of the control plane.
 **Fix.** After 10 s of failed writes with work waiting, it steps down and asks a live member that has the same state to recover.
 That recovery collects the voter's newest entry. Its status names the disk meanwhile.
 
+**Regression,** found by a model-run test of this fix. The vote stayed on a spare machine, so the machine with the whole model could not
+restart while the spare was off. After any recovery, a pair now gives its vote to the node that runs every stage, once that
+has synced the state. The rule reads only the committed state, so it outlasts restarts.
+
 **Rejected.** Committing the change of voters in memory: after a restart, the voter could commit another state at the same index.
 
 **Cost.** Epochs skip, as after any recovery.
 
-**Test.** `sole_voter_that_cannot_write_hands_over_to_a_member`.
+**Tests.** `sole_voter_that_cannot_write_hands_over_to_a_member`, `vote_returns_to_the_sole_stage_once_it_can_write`.

@@ -74,10 +74,11 @@ impl UnmergedChanges {
     }
 
     /// `secret` is the one with which this node joined. The state holds only the secrets that rotations produce.
-    pub fn add_join_secret(&mut self, secret: ClusterSecret, committed: &State) {
-        if committed.header.rotated_secret.is_some() && lacks_secret(committed, &secret) {
-            self.replaced_secrets.insert(secret);
-        }
+    /// Returns whether it was added.
+    pub fn add_join_secret(&mut self, secret: ClusterSecret, committed: &State) -> bool {
+        committed.header.rotated_secret.is_some()
+            && lacks_secret(committed, &secret)
+            && self.replaced_secrets.insert(secret)
     }
 
     /// Whether neither `committed` nor these changes have `secret` as a current or replaced one.

@@ -124,7 +124,9 @@ impl Consensus {
         };
         if let Some(delta) = entry.filter(|delta| is_newer(delta)) {
             let Some(entry) = self.apply_delta(*delta) else { return };
-            self.set_accepted(entry);
+            if !self.depends_on_removed_node(&entry) {
+                self.set_accepted(entry);
+            }
         }
         if let Some(confirmation) = &mut self.confirmation {
             confirmation.responders.insert(from);

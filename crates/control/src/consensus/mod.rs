@@ -221,7 +221,9 @@ impl Consensus {
     }
 
     pub fn add_join_secret(&mut self, secret: ClusterSecret) {
-        self.durable.unmerged.add_join_secret(secret, &self.durable.committed);
+        if self.durable.unmerged.add_join_secret(secret, &self.durable.committed) {
+            self.mark_dirty();
+        }
     }
 
     /// The time numbers the generations and epochs that follow a possible fork. Safety does not depend on it otherwise.
@@ -299,11 +301,8 @@ impl Consensus {
             return;
         }
         let Some(entry) = self.apply_delta(delta) else { return };
-        let committed = &self.durable.committed;
-        if entry.version.generation > committed.version.generation
-            && !entry.header.voters.has_quorum(|voter| !committed.is_removed(voter))
-        {
-            // A removed node has recovered, and its history can commit nothing without it. This one must outrank it.
+        if self.depends_on_removed_node(&entry) {
+            // This history must outrank that one.
             if self.get_leader_term().is_some() {
                 self.start_generation(now, entry.version.generation);
             }
@@ -320,6 +319,13 @@ impl Consensus {
             self.set_accepted(entry.clone());
         }
         self.set_committed(entry);
+    }
+
+    /// Whether `entry` is of a later recovery whose history can commit nothing without a node that this one has removed.
+    fn depends_on_removed_node(&self, entry: &Entry) -> bool {
+        let committed = &self.durable.committed;
+        entry.version.generation > committed.version.generation
+            && !entry.header.voters.has_quorum(|voter| !committed.is_removed(voter))
     }
 
     /// Starts a new generation whose only voter is this node, from the newest entry that it knows.

@@ -1,7 +1,7 @@
 //! Chooses the voters, and replaces them through learners and joint consensus.
 
 use super::Step;
-use crate::{consensus::Consensus, members::is_reachable};
+use crate::{consensus::Consensus, members::is_reachable, state::State};
 use layerpool_membership::Member;
 use layerpool_types::{Availability, LinkEstimate, NodeId};
 use std::{
@@ -79,10 +79,15 @@ impl VoterSelector {
         let mut candidates: Vec<_> = admitted.map(|(node, _)| (rate_node(node), node)).collect();
         // The leader wins ties, so that a smaller voter set causes no election.
         candidates.sort_by_key(|(_, node)| leader != Some(*node));
+        // A recovery may have given the only vote to a spare, without which the serving node could not restart.
+        let is_recovered_pair = step.draft.version.generation > 0 && candidates.len() == 2 && !keeps_leader;
+        let preferred = find_sole_stage_node(&step.draft).filter(|_| is_recovered_pair);
+        candidates.sort_by_key(|(_, node)| preferred != Some(*node));
         let node_count = step.draft.nodes.iter_rows().len();
         let drawn_node_count = *self.drawn_node_count.get_or_insert(node_count);
         let is_redraw = node_count >= REDRAW_MIN_MEMBER_COUNT.max(REDRAW_GROWTH_FACTOR * drawn_node_count);
-        let chosen = choose_voters(candidates, |node| current.contains(node) && (!is_redraw || leader == Some(*node)));
+        let is_incumbent = |node: &NodeId| current.contains(node) && (!is_redraw || leader == Some(*node));
+        let chosen = choose_voters(candidates, |node| is_incumbent(node) || preferred == Some(*node));
 
         let learners: BTreeSet<NodeId> = chosen.difference(&current).copied().collect();
         self.tracking_times.retain(|node, _| current.contains(node) || learners.contains(node));
@@ -122,6 +127,12 @@ impl VoterSelector {
         };
         self.tracking_times.iter().filter(is_lagging).map(|(node, _)| *node).collect()
     }
+}
+
+/// The node that runs every stage of every chain, if there is one.
+fn find_sole_stage_node(state: &State) -> Option<NodeId> {
+    let mut nodes = state.list_chains().flat_map(|(_, chain, _)| &chain.stages).map(|stage| stage.node);
+    nodes.next().filter(|first| nodes.all(|node| node == *first))
 }
 
 fn rate_member(member: &Member) -> Suitability {

@@ -136,6 +136,25 @@ fn history_that_depends_on_a_removed_node_replaces_no_other() {
 }
 
 #[test]
+fn restarted_sole_voter_accepts_no_history_that_depends_on_a_removed_node() {
+    let mut world = start_cluster(1, 3);
+    create_key(&mut world, 0, "alice");
+    world.run_seconds(1);
+    world.kill_processes(0..2);
+    recover_quorum(&mut world, 2);
+    world.run_request(2, Request::RemoveNode(world.machines[0].id)).unwrap();
+    revoke_key(&mut world, 2, "alice");
+    world.run_seconds(1);
+    world.kill_processes([2]);
+    (0..2).for_each(|index| world.start_process(index));
+    recover_quorum(&mut world, 0);
+    world.run_seconds(2);
+    world.start_process(2);
+    let is_merged = |view: &ControlView| view.leader.is_some() && !accepts_key(view, "alice");
+    world.wait_until(45, |world| (1..3).all(|index| is_merged(get_view(world, index))));
+}
+
+#[test]
 fn sole_voter_on_an_old_disk_repeats_no_epoch_and_loses_no_key() {
     // Each of the two histories is the longer one in some seeds.
     for seed in 0..8 {
@@ -219,6 +238,22 @@ fn sole_voter_that_cannot_write_hands_over_to_a_member() {
         change_model(&mut world, voter, 1);
         assert!(world.list_views().all(|view| accepts_key(view, "alice") && view.discarded_histories.is_empty()));
     }
+}
+
+#[test]
+fn vote_returns_to_the_sole_stage_once_it_can_write() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK), (0, WIRED_LINK)], true);
+    assert_eq!(world.list_voter_machines(), [0].into());
+    world.machines[0].is_disk_full = true;
+    world.start_process(0);
+    world.wait_until(40, |world| world.list_voter_machines() == [1].into());
+    world.start_process(1);
+    world.assert_throughout(60, |world| world.list_voter_machines() == [1].into());
+    world.machines[0].is_disk_full = false;
+    world.wait_until(40, |world| world.list_voter_machines() == [0].into() && world.has_converged());
+    world.kill_processes(0..2);
+    world.start_process(0);
+    world.wait_until(20, |world| get_view(world, 0).is_confirmed);
 }
 
 #[test]

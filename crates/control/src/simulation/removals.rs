@@ -118,6 +118,18 @@ fn join_code_overrides_the_stored_secret_unless_it_is_known_to_be_replaced() {
 }
 
 #[test]
+fn replaced_join_secret_is_stored_without_a_leader() {
+    let (mut world, stage) = start_with_sole_stage();
+    world.run_request(0, Request::RemoveNode(world.machines[2].id)).unwrap();
+    world.run_seconds(1);
+    let (machine, secret) = (&world.machines[stage], ClusterSecret([1; 16]));
+    let mut node = ControlNode::new(machine.id, machine.disks.last().unwrap().clone(), false, [0; 32]);
+    node.set_join_secret(secret, false);
+    let stored = node.advance_time(Duration::ZERO, 0).write.expect("the replaced secret must be written");
+    assert!(!stored.unmerged.is_unknown_secret(&secret, &stored.committed));
+}
+
+#[test]
 #[should_panic(expected = "known bug dead-voter-and-restart-stop-planning")]
 fn two_of_three_voters_elect_a_leader_after_one_has_restarted() {
     let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
