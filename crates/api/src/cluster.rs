@@ -18,8 +18,8 @@ pub trait Cluster: Send + Sync + 'static {
     /// Returns once the policy holds every earlier commit, or after a short timeout.
     async fn synchronize_policy(&self);
 
-    /// Exempts this node's link, which has the key `id`, from the earlier calls of `revoke_links` on any node.
-    async fn register_link(&self, id: KeyId) -> Result<(), AdminError>;
+    /// Exempts this node's link from the calls of `revoke_links`, on any node, that this node knows of.
+    async fn register_link(&self) -> Result<(), AdminError>;
 
     /// Revokes `own_id` and the key of every share link. Returns a warning if that is stored but not committed.
     async fn revoke_links(&self, own_id: Option<KeyId>) -> Result<Option<String>, AdminError>;

@@ -48,8 +48,8 @@ pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> Result<
     }
     let mut listeners = state.shared_listeners.lock().await;
     listeners.close_revoked_link(state).await;
-    if let Some(cluster) = &state.cluster {
-        cluster.register_link(KeyId::hash_key(&state.get_chat_key())).await?;
+    if let (Some(cluster), None) = (&state.cluster, listeners.link_address) {
+        cluster.register_link().await?;
     }
     let result = listeners.open_link(state, listen).await.map_err(convert_failure);
     listeners.update_gateway(state).await;
@@ -59,8 +59,9 @@ pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> Result<
         policy.keys.contains_key(&id) && !(address.ip().is_unspecified() && policy.sharing.urls.is_empty())
     });
     let is_late = timeout(COMMIT_TIMEOUT, commit).await.is_err() && !state.policy.borrow().keys.contains_key(&id);
-    let warning = is_late.then(|| "the link works only on this machine until the voters commit its key".to_owned());
-    Ok(build_reply(state, Some(address), warning))
+    let warning = "the link works only on this machine until the voters commit its key, and it ends if this machine \
+                   has missed a `layerpool share --stop`";
+    Ok(build_reply(state, Some(address), is_late.then(|| warning.to_owned())))
 }
 
 /// Ends sharing in the whole cluster.

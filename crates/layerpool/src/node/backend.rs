@@ -94,8 +94,8 @@ impl Cluster for Node {
         self.access.synchronize_policy().await;
     }
 
-    async fn register_link(&self, id: KeyId) -> Result<(), AdminError> {
-        self.access.register_link(id).await.map_err(convert_error)
+    async fn register_link(&self) -> Result<(), AdminError> {
+        self.access.register_link().await.map_err(convert_error)
     }
 
     async fn revoke_links(&self, own_id: Option<KeyId>) -> Result<Option<String>, AdminError> {

@@ -100,6 +100,55 @@ async fn stop_ends_an_uncommitted_link_of_a_machine_that_is_off() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stop_ends_a_link_that_follows_an_uncommitted_stop() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    leader.kill_process();
+    member.run_cli(&["share", "--stop"])?;
+    let link = Endpoint { api_key: share_on_loopback(member)?.api_key, ..member.endpoint.clone() };
+    check_error_code(&link, None).await?;
+    member.kill_process();
+    leader.start_process()?;
+    wait_until("sharing is stopped", TIMEOUT, async || leader.run_cli(&["share", "--stop"])).await?;
+    member.start_process()?;
+    wait_for_error_code(&link, Some("sharing_ended")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_missed_a_stop_shares_only_after_it_has_confirmed_its_state() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    member.kill_process();
+    leader.run_cli(&["share", "--stop"])?;
+    leader.kill_process();
+    member.start_process()?;
+    wait_until("the member runs", TIMEOUT, async || member.endpoint.fetch_status().await).await?;
+    let message = share_on_loopback(member).map(drop).expect_err("the link would end").to_string();
+    assert!(message.contains("has not reached its cluster"), "{message}");
+    leader.start_process()?;
+    let link = wait_until("the member shares", TIMEOUT, async || share_on_loopback(member)).await?;
+    wait_for_error_code(&link, None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn key_that_the_owner_chooses_for_a_link_outlasts_an_earlier_stop() -> Result<()> {
+    let mut cluster = start_loopback_cluster(1).await?;
+    let (node, key) = (&mut cluster.nodes[0], "a-key-that-the-owner-has-chosen");
+    node.run_cli(&["share", "--stop"])?;
+    let link = attach_key(&share_on_loopback(node)?, key);
+    node.kill_process();
+    fs::write(node.data_directory.join("api-key"), key)?;
+    node.start_process()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    wait_for_error_code(&link, None).await?;
+    // The command waits for the policy to hold every commit.
+    cluster.nodes[0].run_cli(&["keys", "create", "Ana"])?;
+    check_error_code(&link, None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn command_that_is_neither_stored_nor_committed_fails_and_can_be_repeated() -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;
     let indices = find_pair_roles(&cluster).await?;

@@ -1,6 +1,6 @@
 //! The administrator's commands for keys and links. Each succeeds only once its effect is committed or stored.
 
-use super::{AccessManager, build_record};
+use super::{AccessManager, build_record, revocations::generate_marker};
 use crate::node::{MIN_ID_PREFIX_LENGTH, data_directory::wait_for_write};
 use anyhow::{Context, bail, ensure};
 use layerpool_control::ControlError;
@@ -10,6 +10,8 @@ use tokio::time::timeout;
 
 const MAX_NAME_BYTES: usize = 63;
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Exceeds the time that a restarted sole voter waits for its members.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl AccessManager {
@@ -56,16 +58,23 @@ impl AccessManager {
         let view = self.context.get_view();
         let is_link = |record: &KeyRecord| !record.is_revoked && matches!(record.kind, KeyKind::Link { .. });
         let ids = view.access.keys.iter().filter(|(_, record)| is_link(record)).map(|(id, _)| *id);
-        let marker = self.revocations.content.borrow().find_current_marker(self.context.transport.get_cluster_id());
         let stale_warning = "this machine reached no leader, so links that it does not know of may still work";
-        let warning = self.revoke_keys(ids.chain(own_id).chain([marker]).collect()).await?;
+        let warning = self.revoke_keys(ids.chain(own_id).chain([generate_marker()]).collect()).await?;
         Ok(warning.or((!is_current).then(|| stale_warning.to_owned())))
     }
 
-    /// Records that the link with the key `id` is newer than every `share --stop` that this node knows of.
-    pub async fn register_link(&self, id: KeyId) -> anyhow::Result<()> {
-        let cluster_id = self.context.transport.get_cluster_id();
-        self.revocations.update_content(|revocations| revocations.register_link(cluster_id, id));
+    /// Records that this node's link is newer than every `share --stop` that this node knows of.
+    pub async fn register_link(&self) -> anyhow::Result<()> {
+        // An unconfirmed node accepts no link's key, and may have missed a stop that would end this link.
+        let mut views = self.context.control.watch_view();
+        if !timeout(CONFIRMATION_TIMEOUT, views.wait_for(|view| view.is_confirmed)).await.is_ok_and(|view| view.is_ok())
+        {
+            bail!(ControlError::Unavailable(
+                "no link was created, since this machine has not reached its cluster".into()
+            ));
+        }
+        self.refresh_policy().await;
+        self.revocations.update_content(|revocations| revocations.register_link());
         wait_for_write(self.revocations.store_content()).await
     }
 

@@ -97,7 +97,7 @@ impl AccessManager {
             revocations.add_keys(members.values().flat_map(|member| &member.facts.revoked_keys).copied());
             revocations.merge_view(&view.access);
             if let Some((id, _)) = sharing.and_then(|sharing| sharing.link) {
-                revocations.revoke_stopped_link(cluster_id, id);
+                revocations.revoke_stopped_link(id);
             }
         });
         let revocations = self.revocations.content.borrow().clone();

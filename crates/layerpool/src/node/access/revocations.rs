@@ -1,17 +1,19 @@
 //! The revocations that this node knows of, whether it issued them, heard of them or found them committed.
 //!
 //! `share --stop` must also end links whose keys it cannot know, such as that of a machine that is off. So each one
-//! revokes a marker: the id of the current sharing generation, which no key has. A link ends with the marker of the
-//! generation in which it was created.
+//! revokes a marker: a random id with a fixed prefix, which no key has. A link ends with any marker that its node did
+//! not know of when it created the link.
 
 use layerpool_control::AccessView;
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_types::{ClusterId, KeyId, NodeId};
+use layerpool_types::{KeyId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// Above the number of revoked keys that the committed state keeps.
 const MAX_COMMITTED_COUNT: usize = 1500;
+/// Too long for the hash of a key to start with it.
+const MARKER_PREFIX: &[u8] = b"sharestop";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocations {
@@ -19,8 +21,8 @@ pub struct Revocations {
     pub pending: BTreeSet<KeyId>,
     /// Oldest first. `control.redb` may lack them, since it is written later and needs free space.
     committed: Vec<KeyId>,
-    /// The key of this node's link and its sharing generation. Any other link is of generation 0.
-    link: Option<(KeyId, u64)>,
+    /// The markers that precede this node's link, whichever key its owner gives it.
+    link_markers: BTreeSet<KeyId>,
 }
 
 impl Revocations {
@@ -64,32 +66,27 @@ impl Revocations {
         ids.into_iter().collect()
     }
 
-    /// The id whose revocation ends every link that exists now.
-    pub fn find_current_marker(&self, cluster_id: ClusterId) -> KeyId {
-        build_marker(cluster_id, self.find_current_generation(cluster_id))
+    pub fn register_link(&mut self) {
+        self.link_markers = self.iter_markers().copied().collect();
     }
 
-    pub fn register_link(&mut self, cluster_id: ClusterId, id: KeyId) {
-        self.link = Some((id, self.find_current_generation(cluster_id)));
-    }
-
-    /// Revokes the key `id` of this node's link if sharing was stopped after its creation.
-    pub fn revoke_stopped_link(&mut self, cluster_id: ClusterId, id: KeyId) {
-        let generation = self.link.filter(|(link_id, _)| *link_id == id).map_or(0, |(_, generation)| generation);
-        if self.contains_key(&build_marker(cluster_id, generation)) {
+    /// Revokes the key `id` of this node's link if sharing may have been stopped after its creation.
+    pub fn revoke_stopped_link(&mut self, id: KeyId) {
+        if self.iter_markers().any(|marker| !self.link_markers.contains(marker)) {
             self.add_keys([id]);
         }
     }
 
-    fn find_current_generation(&self, cluster_id: ClusterId) -> u64 {
-        let ids = self.list_keys();
-        (0..).take_while(|generation| ids.contains(&build_marker(cluster_id, *generation))).count() as u64
+    fn iter_markers(&self) -> impl Iterator<Item = &KeyId> {
+        self.pending.iter().chain(&self.committed).filter(|id| id.0.starts_with(MARKER_PREFIX))
     }
 }
 
-fn build_marker(cluster_id: ClusterId, generation: u64) -> KeyId {
-    // No header can hold a line break, so no request has this key.
-    KeyId::hash_key(&format!("sharing generation\n{cluster_id}\n{generation}"))
+/// Returns an id whose revocation ends every link that exists now.
+pub fn generate_marker() -> KeyId {
+    let mut id = KeyId(rand::random());
+    id.0[..MARKER_PREFIX.len()].copy_from_slice(MARKER_PREFIX);
+    id
 }
 
 #[cfg(test)]
@@ -124,6 +121,16 @@ mod tests {
         }
         assert_eq!((revocations.pending.len(), revocations.committed.len()), (0, MAX_COMMITTED_COUNT));
         assert!(revocations.contains_key(&ID));
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug link-after-missed-stop-ends")]
+    fn link_outlasts_an_earlier_stop_that_its_node_has_missed() {
+        let (marker, mut revocations) = (generate_marker(), Revocations::default());
+        revocations.register_link();
+        revocations.merge_view(&build_view([marker], true));
+        revocations.revoke_stopped_link(ID);
+        assert!(!revocations.contains_key(&ID), "known bug link-after-missed-stop-ends");
     }
 
     #[test]
