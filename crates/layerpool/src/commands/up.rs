@@ -152,7 +152,7 @@ async fn establish_cluster(
     };
     let credentials = match (stored, join_code) {
         (Some(stored), None) => return Ok(stored),
-        (stored, Some(JoinCode { credentials, hints })) => {
+        (stored, Some(JoinCode { mut credentials, hints })) => {
             if let Some(stored) = stored {
                 ensure!(
                     stored.cluster_id == credentials.cluster_id,
@@ -161,14 +161,22 @@ async fn establish_cluster(
                     stored.cluster_id,
                     credentials.cluster_id
                 );
+                if credentials.is_replaced_in(path)? {
+                    credentials = stored;
+                }
             }
             let result = directory.update_settings(|settings| {
                 settings.hints = hints;
                 settings.is_creator &= stored.is_some();
                 settings.has_new_secret = stored.is_some_and(|stored| stored != credentials);
             });
-            // An existing member needs the hints only for this start.
-            if stored == Some(credentials) {
+            // An existing member needs the hints and the secret only for this start.
+            if let Some(stored) = stored {
+                if stored != credentials
+                    && let Err(error) = credentials.save_to_directory(path)
+                {
+                    tracing::warn!("the join code is in force, but the next start may not remember it: {error}");
+                }
                 return Ok(credentials);
             }
             result?;
@@ -182,13 +190,7 @@ async fn establish_cluster(
             ClusterCredentials::generate_random()
         }
     };
-    if stored.is_none() {
-        layerpool_control::StoredState::enter_cluster(
-            path,
-            credentials.cluster_id,
-            directory.get_settings().is_creator,
-        )?;
-    }
+    layerpool_control::StoredState::enter_cluster(path, credentials.cluster_id, directory.get_settings().is_creator)?;
     credentials.save_to_directory(path)?;
     Ok(credentials)
 }

@@ -121,9 +121,9 @@ async fn store_rotated_secrets(
     let is_replaced =
         |admission: &Admission, secret| admission.secret != secret && admission.replaced_secrets.contains(&secret);
     while let Ok(secret) = admission.wait_for(|new| is_replaced(new, credentials.secret)).await.map(|new| new.secret) {
-        let (rotated, path) = (ClusterCredentials { secret, ..credentials }, data_directory.clone());
-        match tokio::task::spawn_blocking(move || rotated.save_to_directory(&path)).await {
-            Ok(Ok(())) => credentials = rotated,
+        let path = data_directory.clone();
+        match tokio::task::spawn_blocking(move || credentials.store_rotation(secret, &path)).await {
+            Ok(Ok(rotated)) => credentials = rotated,
             _ => tokio::time::sleep(RETRY_DELAY).await,
         }
     }

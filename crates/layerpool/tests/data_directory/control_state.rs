@@ -146,3 +146,28 @@ async fn disk_from_before_a_removal_rejoins_the_newer_members() -> Result<()> {
     assert!(check_key(&cluster.nodes[0], &key).await.is_err());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restart_with_a_replaced_join_code_neither_uses_nor_stores_it() -> Result<()> {
+    let mut cluster = start_creator(3).await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_for_status("all three nodes vote", TIMEOUT, |status| status.voters.len() == 3).await?;
+    cluster.nodes[1].run_cli(&["remove", "--force", "node-2"])?;
+    let (credentials, directory) = (get_credentials(&cluster.nodes[1])?, cluster.nodes[1].data_directory.clone());
+    let is_stored = async || {
+        ensure!(ClusterCredentials::load_from_directory(&directory)? == Some(credentials));
+        Ok(())
+    };
+    wait_until("the new secret is stored beside the state", TIMEOUT, is_stored).await?;
+    cluster.nodes.iter_mut().for_each(Node::kill_process);
+
+    // No state lists the original secret as replaced, as after an upgrade.
+    fs::remove_file(directory.join("control.redb"))?;
+    let get_write_time = || fs::metadata(directory.join("cluster"))?.modified();
+    let (write_time, node) = (get_write_time()?, &mut cluster.nodes[1]);
+    assert!(node.role_arguments.iter().any(|argument| argument.starts_with("--join=")));
+    node.start_process()?;
+    assert_eq!(wait_until("the node runs", TIMEOUT, async || get_credentials(node)).await?, credentials);
+    assert_eq!(get_write_time()?, write_time);
+    Ok(())
+}
