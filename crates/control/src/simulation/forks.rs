@@ -147,7 +147,9 @@ fn restarted_sole_voter_accepts_no_history_that_depends_on_a_removed_node() {
     world.run_seconds(1);
     world.kill_processes([2]);
     (0..2).for_each(|index| world.start_process(index));
+    world.unix_seconds += 1000;
     recover_quorum(&mut world, 0);
+    world.wait_until(20, |world| get_view(world, 1).leader == Some(world.machines[0].id));
     world.run_seconds(2);
     world.start_process(2);
     let is_merged = |view: &ControlView| view.leader.is_some() && !accepts_key(view, "alice");
