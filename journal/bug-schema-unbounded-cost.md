@@ -27,4 +27,7 @@ be started still ends the request with `invalid_schema`, although a retry might 
 takes a round trip through a pipe. `multipleOf: 86400000`, which took 315 MB, is now refused if strict. A schema close to the limit of CPU
 time can pass on one machine and fail on a slower one. The workers' memory is bounded but [not yet budgeted](bug-grammar-memory-unbudgeted.md).
 
+**A test that changed.** The first memory limit was the node's size at the start plus 30 MB, and failed by chance, since an idle node measures its speed with 90 MB of
+a free budget. A second reader found the replacement, the budget of 200 MB, too loose. The node now has a budget of 25 MB and a limit of 50 MB.
+
 **Tests.** `schemas::expensive_schemas_end_with_an_error_and_free_the_only_slot`, `schemas::workers_have_normal_priority_and_end_with_their_node`.

@@ -13,12 +13,12 @@ const MAX_WORKER_BYTES: u64 = 120 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 async fn start_node() -> Result<Cluster> {
-    start_node_with_slots(1).await
+    start_node_with_slots(1, "25 MB").await
 }
 
-async fn start_node_with_slots(slot_count: u32) -> Result<Cluster> {
+async fn start_node_with_slots(slot_count: u32, budget: &str) -> Result<Cluster> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=2", slot_count, 32_768);
-    let testbed = Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?;
+    let testbed = Testbed::create_uniform(1, budget, Isolation::Loopback)?;
     start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await
 }
 
@@ -59,8 +59,8 @@ fn read_worker_status(process_id: u32, field: &str) -> Vec<String> {
 /// Runs `task`, and fails as soon as the node or one of its workers exceeds its memory.
 async fn limit_memory<T>(node: &mut Node, task: impl Future<Output = T>) -> Result<T> {
     let process_id = node.get_process()?.get_id();
-    // An idle node uses the free part of its budget to measure its speed.
-    let max_node_bytes = node.budget_bytes;
+    // An idle node uses the free part of its budget to measure its speed, so the budget has hardly any.
+    let max_node_bytes = node.budget_bytes + 25_000_000;
     let mut task = std::pin::pin!(task);
     loop {
         if let Ok(output) = tokio::time::timeout(Duration::from_millis(10), &mut task).await {
@@ -200,7 +200,7 @@ async fn integers_stay_within_bounds_beyond_2_to_the_53() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known bug grammar-memory-unbudgeted")]
 async fn workers_of_concurrent_sessions_stay_within_the_fixed_overhead() {
-    let mut cluster = start_node_with_slots(6).await.unwrap();
+    let mut cluster = start_node_with_slots(6, "200 MB").await.unwrap();
     let (node, mut peak_bytes) = (&mut cluster.nodes[0], 0);
     let client = ChatClient::new(&node.endpoint, TIMEOUT);
     let request = create_request(json!({"type": "string", "minLength": 9000, "maxLength": 9100}), true, 32_000);

@@ -7,7 +7,7 @@ use layerpool_testbed::{
     load::{ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request},
     wait_until,
 };
-use std::process::Stdio;
+use std::{process::Stdio, time::Duration};
 use tokio::{sync::watch, task::JoinHandle};
 
 const CONTEXT_TOKENS: u32 = 2048;
@@ -108,4 +108,36 @@ async fn paused_node_leaves_while_the_only_voter_is_off() -> Result<()> {
     node.run_cli(&["pause"])?;
     assert!(format!("{:#}", node.run_cli(&["leave"]).unwrap_err()).contains("Run `layerpool remove node-1`"));
     node.wait_for_clean_exit(TIMEOUT).await
+}
+
+/// Sends Ctrl-C to the last of two needed stages during a stream. Returns the indexes of both stages' nodes.
+async fn interrupt_last_stage() -> Result<(Cluster, [usize; 2], JoinHandle<RequestRecord>)> {
+    let mut cluster = start_pair([160_000_000; 2]).await?;
+    let status = cluster.nodes[0].endpoint.fetch_status().await?;
+    let index = cluster.find_node(&status.chains[0].stages[1].node)?;
+    let stream = start_long_stream(&cluster.nodes[1 - index]).await?;
+    cluster.nodes[index].interrupt_process()?;
+    Ok((cluster, [1 - index, index], stream))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug interrupt-during-outage")]
+async fn interrupted_stage_waits_for_a_stream_whose_first_stage_is_frozen() {
+    let (mut cluster, [first_index, last_index], _stream) = interrupt_last_stage().await.unwrap();
+    cluster.nodes[first_index].pause_process().unwrap();
+    // A stream waits for an absent stage for a minute.
+    let has_exited = cluster.nodes[last_index].wait_for_clean_exit(Duration::from_secs(55)).await.is_ok();
+    assert!(!has_exited, "known bug interrupt-during-outage");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug healthy-during-interrupt")]
+async fn other_nodes_are_unhealthy_while_an_interrupted_stage_refuses_requests() {
+    let (cluster, [first_index, _], stream) = interrupt_last_stage().await.unwrap();
+    let is_unhealthy = async || {
+        ensure!(cluster.nodes[first_index].endpoint.check_health().await.is_err() && !stream.is_finished());
+        Ok(())
+    };
+    let result = wait_until("the first node is unhealthy", Duration::from_secs(12), is_unhealthy).await;
+    assert!(result.is_ok(), "known bug healthy-during-interrupt");
 }
