@@ -10,7 +10,9 @@ themselves, so a click cancelled another one.
 **Fix.** Rows keep the order in which they appeared. An owner's row names its machine, and the confirmation gives the
 machine, the age and the number of tokens.
 
-**Cost.** None. Rows still move when a request ends or starts to wait.
+A first version still put waiting requests last, and the script showed swaps on busy cores.
+
+**Cost.** Running and waiting requests are mixed. Rows still move when a request ends.
 
 **Tests.** "requests without a key name their machine, and keep their rows while their reported ages swap" in
 `tests/clients/pages/dashboard.test.js`.

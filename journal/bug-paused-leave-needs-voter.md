@@ -11,7 +11,7 @@ failed after 20 s and the node kept running.
 
 **Fix.** If no leader confirms the removal, a paused machine stores its departure and exits. The command fails, says that the others may
 still admit it, and names the `remove` command that completes the removal. A first version exited with 0, and so confirmed a removal that
-was not committed; the tester's script expects that status. A machine that is not paused fails and keeps running.
+was not committed. A machine that is not paused fails and keeps running.
 
 **Cost.** Until that `remove`, the cluster lists a dead member whose identity and share link remain valid. No machine can change
 that without a quorum.

@@ -14,7 +14,8 @@ That recovery collects the voter's newest entry. Its status names the disk meanw
 
 **Regression,** found by a model-run test of this fix. The vote stayed on a spare machine, so the machine with the whole model could not
 restart while the spare was off. After any recovery, a pair now gives its vote to the node that runs every stage, once that
-has synced the state. The rule reads only the committed state, so it outlasts restarts.
+has synced the state. The rule reads only the committed state, so it outlasts restarts. A further test showed that this took the failover from
+a pair in which both machines can hold the model, so such a pair now keeps its voter (`recovered_vote_stays_with_a_spare_that_can_hold_the_model`).
 
 **Rejected.** Committing the change of voters in memory: after a restart, the voter could commit another state at the same index.
 

@@ -125,6 +125,7 @@ testPage("requests without a key name their machine, and keep their rows while t
   const buildRequest = (node) => ({ id: node, node, user: "owner", state: "generating", elapsed_seconds: 1, tokens_per_second: 1 });
   await page.route("**/cluster/requests", (route) => {
     const requests = (++replyCount === 1 ? ["a", "b"] : ["b", "a"]).map((node) => ({ ...buildRequest(node), output_tokens: replyCount }));
+    if (replyCount > 1) requests[1].state = "waiting";
     return route.fulfill({ json: { running_count: 2, waiting_count: 0, tokens_per_second: 2, is_complete: true, requests } });
   });
   await page.goto(nodes[0].dashboardLink);

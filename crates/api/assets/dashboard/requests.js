@@ -35,8 +35,10 @@ export function showRequests(list, isAdministrator) {
     if (!ids.has(id)) shownRequests.delete(id);
   }
   for (const request of list.requests) shownRequests.set(request.id, request);
-  const requests = [...shownRequests.values()].sort((a, b) => Number(a.state === "waiting") - Number(b.state === "waiting"));
-  updateChildren("requests", requests.slice(0, MAX_ROW_COUNT).map((request) => createRow(request, isAdministrator)));
+  // The list has the running requests first. A row keeps its position when its request starts or stops waiting.
+  const listedIds = new Set(list.requests.slice(0, MAX_ROW_COUNT).map(({ id }) => id));
+  const requests = [...shownRequests.values()].filter(({ id }) => listedIds.has(id));
+  updateChildren("requests", requests.map((request) => createRow(request, isAdministrator)));
 }
 
 /**

@@ -3,7 +3,8 @@
 use super::Step;
 use crate::{consensus::Consensus, members::is_reachable, state::State};
 use layerpool_membership::Member;
-use layerpool_types::{Availability, LinkEstimate, NodeId};
+use layerpool_planner::is_over_budget;
+use layerpool_types::{Availability, Chain, LinkEstimate, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -79,9 +80,10 @@ impl VoterSelector {
         let mut candidates: Vec<_> = admitted.map(|(node, _)| (rate_node(node), node)).collect();
         // The leader wins ties, so that a smaller voter set causes no election.
         candidates.sort_by_key(|(_, node)| leader != Some(*node));
-        // A recovery may have given the only vote to a spare, without which the serving node could not restart.
+        // A recovery may have given the only vote to a node without which the serving one could not restart. A spare
+        // keeps it, since it needs the vote to take over.
         let is_recovered_pair = step.draft.version.generation > 0 && candidates.len() == 2 && !keeps_leader;
-        let preferred = find_sole_stage_node(&step.draft).filter(|_| is_recovered_pair);
+        let preferred = find_sole_stage_node(&step.draft).filter(|node| is_recovered_pair && !has_spare(step, *node));
         candidates.sort_by_key(|(_, node)| preferred != Some(*node));
         let node_count = step.draft.nodes.iter_rows().len();
         let drawn_node_count = *self.drawn_node_count.get_or_insert(node_count);
@@ -133,6 +135,15 @@ impl VoterSelector {
 fn find_sole_stage_node(state: &State) -> Option<NodeId> {
     let mut nodes = state.list_chains().flat_map(|(_, chain, _)| &chain.stages).map(|stage| stage.node);
     nodes.next().filter(|first| nodes.all(|node| node == *first))
+}
+
+/// Whether the budget of another member holds a chain that `stage_node` runs alone.
+fn has_spare(step: &Step, stage_node: NodeId) -> bool {
+    let others = || step.members.iter().filter(|(node, _)| **node != stage_node);
+    let is_held = |chain: &Chain| {
+        others().any(|(_, member)| !is_over_budget(&chain.stages, stage_node, member.facts.budget_bytes))
+    };
+    step.draft.list_chains().any(|(_, chain, _)| is_held(chain))
 }
 
 fn rate_member(member: &Member) -> Suitability {

@@ -305,3 +305,16 @@ fn partitioned_node_stops_accepting_a_revoked_key_within_an_hour() {
     let view = get_view(&world, 2);
     assert!(!(view.is_confirmed && accepts_key(view, "ana")), "known bug partitioned-node-accepts-revoked-key");
 }
+
+#[test]
+fn recovered_vote_stays_with_a_spare_that_can_hold_the_model() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK), (0, WIRED_LINK)], true);
+    world.machines[1].budget_bytes = world.machines[0].budget_bytes;
+    world.start_process(1);
+    world.wait_until(20, World::has_converged);
+    world.machines[0].is_disk_full = true;
+    world.start_process(0);
+    world.wait_until(40, |world| world.list_voter_machines() == [1].into());
+    world.machines[0].is_disk_full = false;
+    world.assert_throughout(90, |world| world.list_voter_machines() == [1].into());
+}

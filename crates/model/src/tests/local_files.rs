@@ -261,3 +261,15 @@ fn model_is_verified_only_by_a_download_or_a_checksum() {
     fixture.cache.hub_token = None;
     assert!(!fixture.open_model("hf:owner/model").unwrap().is_verified());
 }
+
+#[test]
+#[should_panic(expected = "known bug unwritable-verification-record")]
+fn verified_file_is_used_although_its_record_cannot_be_written() {
+    let mut fixture = Fixture::start_with_splits();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
+    fs::remove_file(&record_path).unwrap();
+    fs::create_dir(&record_path).unwrap();
+    fixture.cache.hub_token = None;
+    assert!(fixture.open_model("hf:owner/model").is_ok(), "known bug unwritable-verification-record");
+}
