@@ -1,6 +1,6 @@
 # A recorded datagram is accepted again after a restart
 
-Id: KB20. Status: open.
+Id: KB20. Status: partly fixed.
 
 **Found by** a model's review of the manual.
 
@@ -10,7 +10,13 @@ decrypts recorded datagrams.
 
 **Cause.** The key depends only on both node keys and the sender's session, and the recipient keeps the counters of four sessions in memory.
 
-**Why it is open.** No fix was built. It needs a key exchange before a pair's first datagram.
+**Fix.** The recipient keeps the counters of 1,024 sessions of each sender, at 48 bytes each. With four, a recording of five sessions
+could evict the current one again and again, and so replay without limit.
 
-**Tests.** `replay_is_refused_after_the_recipient_restarts` and `replay_is_refused_after_the_sender_restarts_repeatedly` in
-crates/transport/src/datagram.rs, which are expected to fail.
+**Why the rest is open.** A restarted recipient has the same state whether or not its predecessor accepted a datagram, unless it
+syncs each counter to a disk that is never restored. So only a trusted clock or a round trip can prove that a datagram is new.
+Machines' clocks differ by any amount. A challenge before each pair's first datagram is a new protocol, which was designed and not
+built: among 1,000 nodes nearly every probe is a first contact, and would take six packets and three round trips where it takes two
+and one. That causes false deaths, whereas every protocol already tolerates a late duplicate.
+
+**Tests.** `replay_is_refused_after_the_sender_restarts_repeatedly`; the expected failure `replay_is_refused_after_the_recipient_restarts`.

@@ -1,6 +1,6 @@
 # Idle connections of an outsider delay every new connection between members
 
-Id: KB19. Status: open.
+Id: KB19. Status: fixed.
 
 **Found by** a model's review of the manual.
 
@@ -9,6 +9,12 @@ for 5 s, which is also a member's timeout for connecting. Open connections and d
 
 **Cause.** `accept_connections` stops accepting at `MAX_PENDING_HANDSHAKES`, whatever the source addresses.
 
-**Why it is open.** No fix was built. The candidate is to close the oldest handshake of the address that has the most.
+**Fix.** At the limit, the node closes the oldest handshake of the address that has the most. An address with two or fewer keeps
+them, so that a burst from hundreds of members waits as before, and does not abort itself.
 
-**Test.** `member_connects_while_unauthenticated_connections_are_idle` in crates/transport/src/endpoint.rs, which is expected to fail.
+**Limit.** Before the handshake, only the address tells a member from an outsider. One that holds 128 addresses can still delay connections.
+
+**Cost.** None measured.
+
+**Tests.** `member_connects_while_unauthenticated_connections_are_idle`, `flood_from_one_address_aborts_only_its_own_oldest_handshakes`,
+`burst_from_many_addresses_waits_and_aborts_nothing`.

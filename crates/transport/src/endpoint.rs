@@ -4,6 +4,7 @@ use crate::address_book::AddressBook;
 use crate::admission::AccessControl;
 use crate::datagram::{DatagramCipher, has_unknown_token};
 use crate::handshake::{Handshaker, Purpose};
+use crate::pending_handshakes::PendingHandshakes;
 use crate::service::{Inbox, SERVICE_COUNT};
 use crate::*;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -25,7 +26,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one path is tried alone before the next is tried beside it.
 const NEXT_PATH_DELAY: Duration = Duration::from_millis(300);
 const PATH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_PENDING_HANDSHAKES: usize = 256;
 const LISTEN_BACKLOG: u32 = 1024;
 const MAX_HINT_COUNT: usize = 3;
 const MAX_INCOMPATIBLE_PEER_COUNT: usize = 32;
@@ -238,8 +238,10 @@ impl Transport {
         let result = timeout(CONNECT_TIMEOUT, Box::pin(attempt)).await;
         let result =
             result.unwrap_or_else(|_| Err(ConnectError::Io { address, error: io::ErrorKind::TimedOut.into() }));
-        if let Err(ConnectError::Incompatible { reason, .. }) = &result {
-            self.record_incompatible_peer(address.ip(), *reason);
+        match &result {
+            Ok(connection) => self.state.clear_version_warning(connection),
+            Err(ConnectError::Incompatible { reason, .. }) => self.record_incompatible_peer(address.ip(), *reason),
+            Err(_) => {}
         }
         result
     }
@@ -359,6 +361,13 @@ impl State {
         peers.truncate(MAX_INCOMPATIBLE_PEER_COUNT - 1);
         peers.push_front((address, reason, Instant::now()));
     }
+
+    /// The peer of `connection` has this node's wire version, whichever it had before.
+    fn clear_version_warning(&self, connection: &Connection) {
+        let is_peer = |address: &IpAddr| connection.peer != self.node_id && *address == connection.peer_address.ip();
+        let mut peers = self.incompatible_peers.lock();
+        peers.retain(|(address, reason, _)| !(is_peer(address) && matches!(reason, Incompatibility::WireVersion(_))));
+    }
 }
 
 fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -391,17 +400,16 @@ async fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket
 }
 
 async fn accept_connections(state: Arc<State>, listener: TcpListener) {
-    let mut handshakes = JoinSet::new();
+    let mut handshakes = PendingHandshakes::default();
     loop {
-        tokio::select! {
-            Some(_) = handshakes.join_next() => {}
-            result = listener.accept(), if handshakes.len() < MAX_PENDING_HANDSHAKES => match result {
-                Ok((socket, address)) => drop(handshakes.spawn(accept_connection(state.clone(), socket, address))),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(Duration::from_millis(100)).await;
-                }
-            },
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                handshakes.start_handshake(address.ip(), accept_connection(state.clone(), socket, address)).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
         }
     }
 }
@@ -419,6 +427,7 @@ async fn accept_connection(state: Arc<State>, socket: TcpStream, address: Socket
         .unwrap_or_else(|error| Err(error.into()))
     {
         Ok(Ok(connection)) => {
+            state.clear_version_warning(&connection);
             state.has_accepted_connection.fetch_or(connection.peer != state.node_id, Ordering::Relaxed);
             state.connections[connection.purpose.service as usize].push_item(connection);
         }
@@ -445,12 +454,11 @@ async fn receive_datagrams(state: Arc<State>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{WIRE_VERSION, testing::create_loopback_cluster};
+    use crate::{WIRE_VERSION, pending_handshakes::MAX_PENDING_HANDSHAKES, testing::create_loopback_cluster};
 
     /// Other systems limit the backlog of a listener to fewer connections than this opens.
     #[cfg(target_os = "linux")]
     #[tokio::test]
-    #[should_panic(expected = "known bug idle-handshakes-block-members")]
     async fn member_connects_while_unauthenticated_connections_are_idle() {
         let nodes = create_loopback_cluster(2).await;
         let connect_member = || nodes[0].connect_to_node(nodes[1].get_node_id(), Service::Control);
@@ -458,16 +466,15 @@ mod tests {
         let _sockets =
             [(); MAX_PENDING_HANDSHAKES].map(|()| std::net::TcpStream::connect(nodes[1].get_local_address()).unwrap());
         let result = timeout(Duration::from_secs(1), connect_member()).await;
-        result.expect("known bug idle-handshakes-block-members").unwrap();
+        result.unwrap().unwrap();
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known bug status-names-wrong-cause")]
     async fn version_warning_ends_when_the_upgraded_peer_connects() {
         let nodes = create_loopback_cluster(2).await;
         let reason = Incompatibility::WireVersion(WIRE_VERSION - 1);
         nodes[0].state.record_incompatible_peer(nodes[1].get_local_address().ip(), reason);
         let _connection = nodes[0].connect_to_node(nodes[1].get_node_id(), Service::Control).await.unwrap();
-        assert_eq!(nodes[0].list_incompatible_peers(), [], "known bug status-names-wrong-cause");
+        assert_eq!(nodes[0].list_incompatible_peers(), []);
     }
 }
