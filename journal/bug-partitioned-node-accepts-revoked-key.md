@@ -1,6 +1,6 @@
 # A partitioned node accepts a revoked key
 
-Id: KB16. Status: open.
+Id: KB16. Status: open; no fix is possible within the promises.
 
 **Found by** a model's review of the manual, and then by a model-run load test.
 
@@ -9,7 +9,8 @@ It likewise accepts a removed machine. Keys and machines that the removed one ad
 
 **Cause.** A running node treats its last committed state as valid. Only a restart or a wake makes it confirm that state.
 
-**Why it is open.** No fix was built. A node cannot honor a revocation that it cannot hear. A lease would bound the time, but
-an intact chain would then stop serving without a quorum, which the manual promises that it does not.
+**Why no fix is possible.** A node that is cut off receives the same messages, none, whether the voters are off or have revoked a key.
+The manual promises that an intact chain keeps serving in the first case, so it does in the second. A lease would bound the time
+only by breaking that promise.
 
 **Test.** `partitioned_node_stops_accepting_a_revoked_key_within_an_hour` in the simulator, which is expected to fail. It covers keys only.

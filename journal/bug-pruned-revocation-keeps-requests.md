@@ -9,9 +9,8 @@ the gossip never saw the key as revoked, so its open requests ran on.
 
 **Cause.** Revoked keys were pruned by their time of creation, and the API ended only requests whose key had a revoked record.
 
-**Fix.** Keys are pruned in the order of their revocation, and never by the entry that revokes them. The API also ends a request
-whose key no longer has a record, which covers a node that misses many entries.
+**Fix.** At first, keys were removed in the order of their revocation. Now [none is removed](bug-merge-beyond-revoked-key-limit.md).
 
-**Cost.** None.
+**Cost.** See there.
 
-**Test.** `newest_revocation_is_kept_even_if_its_key_is_the_oldest` in `crates/control/src/access.rs`.
+**Test.** `every_revocation_is_kept_and_counts_toward_the_key_limit`.

@@ -18,8 +18,7 @@ removal rotates the secret again; a removed voter is replaced first. Comparing c
 covers forks within one generation. Plans and the workload cannot be merged: the state records them, and status names them for a
 week.
 
-**Limit.** The state forgets all but 1,000 revoked keys. From then on an absent key may be a revoked one, so absent keys are not
-merged, and a revocation that the discarded history had forgotten is missed.
+[Another fix](bug-merge-beyond-revoked-key-limit.md) extends this beyond 1,000 revoked keys.
 
 **Cost.** Each commit compares the tables of members and keys once more. Storage format 3.
 

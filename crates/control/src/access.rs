@@ -5,11 +5,10 @@ use layerpool_types::{KeyId, KeyKind, KeyRecord, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::UNIX_EPOCH};
 
-/// Revoked keys are kept so that their holders are told why they are refused, and so that a delayed command or a
-/// machine that was off cannot add them again.
-const MAX_REVOKED_KEY_COUNT: usize = 1000;
+/// Revoked keys count too. They are never removed, so that their holders are told why they are refused, and so that
+/// neither a delayed command, a machine that was off nor a merge can make them valid again.
+const MAX_KEY_COUNT: usize = 50_000;
 const MAX_VALID_KEY_COUNT: usize = 2000;
-/// Below `MAX_REVOKED_KEY_COUNT`, so that one state can show all the revocations of a command.
 const REVOCATIONS_PER_COMMAND: usize = 250;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,7 +37,6 @@ impl AccessChange {
                     let record = state.keys.get_row(id).map_or_else(build_tombstone, |record| KeyRecord::clone(record));
                     state.keys.insert_row(*id, KeyRecord { is_revoked: true, ..record });
                 }
-                remove_excess_revoked_keys(state);
             }
             Self::RaiseCacheGeneration(generation) => {
                 state.cache_generation.insert_row((), get_cache_generation(state).max(*generation));
@@ -59,6 +57,8 @@ impl AccessChange {
             None
         } else if list_valid_keys().any(has_name) {
             Some(format!("{name:?} already has a key; revoke it first, or choose another name"))
+        } else if state.keys.iter_rows().len() >= MAX_KEY_COUNT {
+            Some(format!("the cluster has already issued {MAX_KEY_COUNT} keys, revoked ones included"))
         } else {
             (list_valid_keys().count() >= MAX_VALID_KEY_COUNT)
                 .then(|| format!("the cluster already has {MAX_VALID_KEY_COUNT} keys"))
@@ -76,25 +76,6 @@ impl AccessChange {
 fn build_tombstone() -> KeyRecord {
     let kind = KeyKind::Link { node: NodeId([0; 32]), listen: ([0; 4], 0).into() };
     KeyRecord { kind, created_unix_seconds: 0, is_revoked: true }
-}
-
-/// Keys are removed in the order of their revocation, and those of this entry last. Personal keys go first, since only
-/// a link's key can be stored again by its machine.
-fn remove_excess_revoked_keys(state: &mut State) {
-    let revoked = state.keys.iter_rows().filter(|(_, record)| record.is_revoked);
-    let mut ranks: Vec<_> = revoked
-        .map(|(id, record)| {
-            let (index, is_link) = (state.keys.get_changed_index(&id), matches!(record.kind, KeyKind::Link { .. }));
-            (index > Some(state.version.index), is_link, index, record.created_unix_seconds, id)
-        })
-        .collect();
-    ranks.sort_unstable();
-    ranks.iter().rev().skip(MAX_REVOKED_KEY_COUNT).for_each(|(.., id)| state.keys.remove_row(id));
-}
-
-/// Whether a key that `state` lacks may have been revoked.
-pub fn may_have_removed_keys(state: &State) -> bool {
-    state.keys.iter_rows().filter(|(_, record)| record.is_revoked).count() >= MAX_REVOKED_KEY_COUNT
 }
 
 pub fn get_cache_generation(state: &State) -> u64 {
@@ -161,26 +142,16 @@ mod tests {
     }
 
     #[test]
-    fn only_the_oldest_revoked_keys_are_removed() {
+    fn every_revocation_is_kept_and_counts_toward_the_key_limit() {
         let mut state = State::default();
-        let (ids, changes): (Vec<_>, Vec<_>) = (0..MAX_REVOKED_KEY_COUNT + 2).map(build_key).unzip();
-        changes.iter().for_each(|change| change.apply_to_state(&mut state));
-        AccessChange::RevokeKeys(ids[1..].to_vec()).apply_to_state(&mut state);
-        let removed: Vec<_> = ids.iter().filter(|id| state.keys.get_row(id).is_none()).collect();
-        assert_eq!(removed, [&ids[1]]);
-    }
-
-    #[test]
-    fn newest_revocation_is_kept_even_if_its_key_is_the_oldest() {
-        let (ids, mut changes): (Vec<_>, Vec<_>) = (0..=MAX_REVOKED_KEY_COUNT).map(build_key).unzip();
-        changes.extend([&ids[1..], &ids[..1]].map(|ids| AccessChange::RevokeKeys(ids.to_vec())));
-        let committed = changes.iter().fold(Entry::default(), |committed, change| {
-            let mut draft = State::clone(&committed);
-            change.apply_to_state(&mut draft);
-            committed.build_successor(draft, 1)
-        });
-        assert_eq!(committed.keys.iter_rows().len(), MAX_REVOKED_KEY_COUNT);
-        assert!(committed.keys.get_row(&ids[0]).is_some_and(|record| record.is_revoked));
+        let ids: Vec<_> = (1..MAX_KEY_COUNT).map(|index| build_key(index).0).collect();
+        AccessChange::RevokeKeys(ids.clone()).apply_to_state(&mut state);
+        let [(last_id, last), (excess_id, excess)] = [0, MAX_KEY_COUNT].map(build_key);
+        [&last, &excess].iter().for_each(|change| change.apply_to_state(&mut state));
+        assert!(excess.find_conflict(&state).is_some_and(|reason| reason.contains("50000 keys")));
+        assert!(state.keys.get_row(&excess_id).is_none() && !state.keys.get_row(&last_id).unwrap().is_revoked);
+        AccessChange::RevokeKeys(vec![last_id]).apply_to_state(&mut state);
+        assert!(ids.iter().chain([&last_id]).all(|id| state.keys.get_row(id).unwrap().is_revoked));
     }
 
     #[test]

@@ -7,7 +7,7 @@
 
 use crate::{
     DiscardedHistory, NodeRecord,
-    access::{AccessChange, get_cache_generation, may_have_removed_keys},
+    access::{AccessChange, get_cache_generation},
     state::{State, WorkloadRole},
 };
 use layerpool_transport::ClusterSecret;
@@ -48,7 +48,9 @@ impl UnmergedChanges {
             }
         }
         for (id, record) in replaced.keys.iter_rows().filter(|(id, record)| lacks_key(adopted, id, record)) {
-            if self.keys.get(&id).is_none_or(|known| !known.is_revoked) {
+            // Earlier releases removed all but 1,000 revoked keys, and such a key must not return.
+            let may_be_revoked = !record.is_revoked && replaced.keys.precedes_removal(&id, &adopted.keys);
+            if !may_be_revoked && self.keys.get(&id).is_none_or(|known| !known.is_revoked) {
                 self.keys.insert(id, record.clone());
             }
         }
@@ -111,10 +113,11 @@ impl UnmergedChanges {
         {
             state.rotate_secret(draw_secret(secret));
         }
-        let keys: Vec<_> = self.keys.iter().filter(|(id, record)| lacks_key(state, id, record)).collect();
-        keys.iter().for_each(|(id, record)| state.keys.insert_row(**id, Arc::clone(record)));
-        let revoked_ids = keys.iter().filter(|(_, record)| record.is_revoked).map(|(id, _)| **id);
-        AccessChange::RevokeKeys(revoked_ids.collect()).apply_to_state(state);
+        for (id, record) in &self.keys {
+            if lacks_key(state, id, record) {
+                state.keys.insert_row(*id, record.clone());
+            }
+        }
         if let Some(generation) = self.cache_generation {
             AccessChange::RaiseCacheGeneration(generation).apply_to_state(state);
         }
@@ -132,12 +135,8 @@ fn lacks_node(state: &State, id: &NodeId, record: &NodeRecord) -> bool {
     state.nodes.get_row(id).is_none_or(|own| record.is_removed && !own.is_removed)
 }
 
-/// An absent key that may have been revoked and then removed must not return.
 fn lacks_key(state: &State, id: &KeyId, record: &KeyRecord) -> bool {
-    match state.keys.get_row(id) {
-        Some(own) => record.is_revoked && !own.is_revoked,
-        None => !may_have_removed_keys(state),
-    }
+    state.keys.get_row(id).is_none_or(|own| record.is_revoked && !own.is_revoked)
 }
 
 fn lacks_secret(state: &State, secret: &ClusterSecret) -> bool {
@@ -166,4 +165,30 @@ fn describe_discarded_plans(replaced: &State, adopted: &State) -> Option<(u64, S
         description += &format!(" and the request for {name} with {session_count} sessions of {context_tokens} tokens");
     }
     Some((last_epoch, description))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::Entry;
+    use layerpool_types::KeyKind;
+
+    fn commit_change(entry: &Entry, change: impl FnOnce(&mut State)) -> Entry {
+        let mut draft = State::clone(entry);
+        change(&mut draft);
+        entry.build_successor(draft, 1)
+    }
+
+    #[test]
+    fn key_that_an_earlier_release_has_removed_is_not_merged_but_a_later_one_is() {
+        let record =
+            KeyRecord { kind: KeyKind::Personal { name: "a".into() }, created_unix_seconds: 0, is_revoked: false };
+        let [removed_id, new_id] = ["removed", "new"].map(KeyId::hash_key);
+        let outdated = commit_change(&Entry::default(), |state| state.keys.insert_row(removed_id, record.clone()));
+        let adopted = commit_change(&outdated, |state| state.keys.remove_row(&removed_id));
+        let fork = commit_change(&adopted, |state| state.keys.insert_row(new_id, record.clone()));
+        let mut changes = UnmergedChanges::default();
+        [outdated, fork].iter().for_each(|replaced| changes.collect_changes(replaced, &adopted));
+        assert_eq!(Vec::from_iter(changes.keys.into_keys()), [new_id]);
+    }
 }

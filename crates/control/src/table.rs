@@ -55,6 +55,11 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
         self.rows.get(key).map(|row| row.changed_index)
     }
 
+    /// Whether the row `key` of `self` is no newer than the latest removal from `other`, which may have removed it.
+    pub fn precedes_removal(&self, key: &K, other: &Self) -> bool {
+        self.get_changed_index(key).is_some_and(|index| index <= other.removal_index)
+    }
+
     /// Storing an equal value is not a change.
     pub fn insert_row(&mut self, key: K, value: impl Into<Arc<V>>) {
         let value = value.into();

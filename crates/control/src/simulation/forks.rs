@@ -26,9 +26,9 @@ fn revoke_key(world: &mut World, index: usize, name: &str) {
     world.run_request(index, Request::ChangeAccess(AccessChange::RevokeKeys(vec![KeyId::hash_key(name)]))).unwrap();
 }
 
-fn exceed_revoked_key_limit(world: &mut World, index: usize) {
+fn revoke_many_keys(world: &mut World, index: usize, prefix: &str) {
     for batch in 0..5 {
-        let ids = (0..250).map(|key_index| KeyId::hash_key(&format!("{batch}-{key_index}")));
+        let ids = (0..250).map(|key_index| KeyId::hash_key(&format!("{prefix}-{batch}-{key_index}")));
         world.run_request(index, Request::ChangeAccess(AccessChange::RevokeKeys(ids.collect()))).unwrap();
     }
 }
@@ -214,10 +214,8 @@ fn node_that_only_lags_merges_nothing() {
     world.run_seconds(2);
     world.kill_processes([absent]);
     change_model(&mut world, present, 1);
-    // The state forgets the revocation of the first key.
     revoke_key(&mut world, present, "alice");
-    exceed_revoked_key_limit(&mut world, present);
-    assert!(world.checker.newest.keys.get_row(&KeyId::hash_key("alice")).is_none());
+    revoke_many_keys(&mut world, present, "other");
     world.start_process(absent);
     world.run_seconds(10);
     assert!(world.list_views().all(|view| !accepts_key(view, "alice") && view.discarded_histories.is_empty()));
@@ -259,20 +257,22 @@ fn vote_returns_to_the_sole_stage_once_it_can_write() {
 }
 
 #[test]
-#[should_panic(expected = "known bug merge-beyond-revoked-key-limit")]
-fn merge_keeps_a_new_key_after_a_thousand_revocations() {
+fn merge_keeps_new_keys_and_old_revocations_after_a_thousand_revocations() {
     let mut world = start_cluster(2, 4);
     let recovered = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
     let voter = (recovered + 1) % 4;
-    exceed_revoked_key_limit(&mut world, voter);
+    create_key(&mut world, voter, "alice");
+    revoke_many_keys(&mut world, voter, "before");
     world.run_seconds(2);
     isolate_machines(&mut world, &[recovered]);
     recover_quorum(&mut world, recovered);
     create_key(&mut world, voter, "bob");
+    revoke_key(&mut world, voter, "alice");
+    revoke_many_keys(&mut world, voter, "after");
     world.blocked_pairs.clear();
     world.wait_until(60, World::has_converged);
     world.run_seconds(5);
-    assert!(accepts_key(get_view(&world, voter), "bob"), "known bug merge-beyond-revoked-key-limit");
+    assert!(world.list_views().all(|view| accepts_key(view, "bob") && !accepts_key(view, "alice")));
 }
 
 #[test]

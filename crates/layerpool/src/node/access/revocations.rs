@@ -10,7 +10,7 @@ use layerpool_types::{KeyId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Above the number of revoked keys that the committed state keeps.
+/// Beyond this count, ids that the committed state lacks are dropped. Earlier releases removed them from it.
 const MAX_COMMITTED_COUNT: usize = 1500;
 /// Too long for the hash of a key to start with it.
 const MARKER_PREFIX: &[u8] = b"sharestop";
