@@ -17,9 +17,10 @@ a higher generation from its own state, which the laptop then adopts.
 voter, and so without a leader.
 
 A model-run test of the fix found that a restarted voter still accepted such an entry while it confirmed its state, and then
-never led. The cluster stayed split, and one side accepted a revoked key. The confirmation now makes the same check.
+never led. The cluster stayed split, and one side accepted a revoked key. The confirmation now makes the same check, and so does a
+follower that is sent such an entry.
 
 **Cost.** The leader chooses its voters again, and epochs skip.
 
 **Tests.** `removed_node_cannot_recover`, `history_that_depends_on_a_removed_node_replaces_no_other`,
-`restarted_sole_voter_accepts_no_history_that_depends_on_a_removed_node`.
+`restarted_sole_voter_accepts_no_history_that_depends_on_a_removed_node`, `append_of_a_history_that_depends_on_a_removed_node_is_not_accepted`.

@@ -1,6 +1,6 @@
 # A leader that can send but not receive is replaced late
 
-Id: KB37 (the first part). Status: open.
+Id: KB37 (the first part). Status: fixed.
 
 **Found by** a model-run fault test, after which the manual's 2 s became 4 s for this case.
 
@@ -8,6 +8,9 @@ Id: KB37 (the first part). Status: open.
 
 **Cause.** The followers still get heartbeats, so no election starts until the leader steps down after `QUORUM_TIMEOUT`, 2.5 s.
 
-**Why it is open.** No fix was built. An idle leader sends one heartbeat a second, so a shorter timeout would depose it for one lost packet.
+**Fix.** Each heartbeat says for how long no quorum has answered. The followers count their election timeout from then, as they do
+from an overdue heartbeat. The leader repeats an unanswered heartbeat every 150 ms, so one lost packet deposes nobody.
 
-**Test.** `leader_that_can_only_send_is_replaced_within_two_seconds` in the simulator, which is expected to fail.
+**Cost.** A leader whose replies are all delayed by 0.6 to 1 s is now replaced, where 2.5 s were tolerated. Wire version 7.
+
+**Test.** `leader_that_can_only_send_is_replaced_within_two_seconds` in the simulator, for twelve phases of the heartbeat.

@@ -48,7 +48,13 @@ fn list_samples() -> Vec<Vec<u8>> {
     let messages = [
         Message::Consensus(VoteRequest { term, is_pre_vote: false, accepted: version }),
         Message::Consensus(VoteReply { term, is_pre_vote: true, is_granted: true, marker: 1 }),
-        Message::Consensus(Append { round: 1, accepted: version, committed: version, entry: delta.clone() }),
+        Message::Consensus(Append {
+            round: 1,
+            silence: Duration::ZERO,
+            accepted: version,
+            committed: version,
+            entry: delta.clone(),
+        }),
         Message::Consensus(AppendReply { term: term - 1, round: 1, marker: 1, accepted: base, synced: base, base }),
         Message::Consensus(Confirm { nonce: 1, accepted: Version::default(), base }),
         Message::Consensus(ConfirmReply { nonce: 1, term, entry: delta }),

@@ -2,7 +2,7 @@
 //!
 //! An idle leader sends one heartbeat a second, which alone would make elections slow. So a voter asks for heartbeats
 //! as soon as it has a reason: one is overdue, or some node's report to the leader went unanswered. The election timeout
-//! counts from then. None of this concerns safety.
+//! counts from then. Heartbeats that no quorum answers do not restart it. None of this concerns safety.
 
 use super::{Consensus, ConsensusMessage, ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, Role};
 use layerpool_types::NodeId;
@@ -27,6 +27,18 @@ impl Consensus {
         {
             self.election_deadline = self.election_deadline.saturating_sub(heartbeat.silence_time - silence_time);
             (heartbeat.silence_time, heartbeat.request_due) = (silence_time, now);
+        }
+    }
+
+    /// The heartbeat that has just arrived says that no quorum has answered `leader` for `silence`.
+    pub(super) fn handle_leader_silence(&mut self, now: Duration, leader: NodeId, silence: Duration) {
+        if let Some(heartbeat) = &mut self.last_heartbeat
+            && (heartbeat.leader, heartbeat.arrival_time) == (leader, now)
+            && silence > HEARTBEAT_INTERVAL
+        {
+            let silence_time = now.saturating_sub(silence);
+            (heartbeat.silence_time, heartbeat.request_due) = (silence_time, now + HEARTBEAT_INTERVAL);
+            self.become_follower(silence_time);
         }
     }
 

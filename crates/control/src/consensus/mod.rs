@@ -67,6 +67,8 @@ pub enum ConsensusMessage {
     /// The leader's heartbeat. `entry`, if present, is the state `accepted`.
     Append {
         round: u64,
+        /// How long no quorum has answered the leader's heartbeats.
+        silence: Duration,
         accepted: Version,
         committed: Version,
         entry: Option<Box<Delta>>,
@@ -285,8 +287,9 @@ impl Consensus {
             }
             VoteReply { term, is_granted: false, .. } => self.observe_term(now, term),
             VoteReply { term, is_pre_vote, marker, .. } => self.handle_vote(now, from, term, is_pre_vote, marker),
-            Append { round, accepted, committed, entry } => {
+            Append { round, silence, accepted, committed, entry } => {
                 self.handle_append(now, from, round, accepted, committed, entry);
+                self.handle_leader_silence(now, from, silence);
             }
             AppendReply { term, .. } if term != self.durable.term => self.observe_term(now, term),
             AppendReply { round, marker, accepted, synced, base, .. } => {

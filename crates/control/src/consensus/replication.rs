@@ -4,7 +4,7 @@ use super::{
     Consensus, ConsensusMessage, DELIVERY_TIMEOUT, DurableState, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL,
     QUORUM_TIMEOUT, Role, skip_epochs,
 };
-use crate::state::{Delta, State, Version};
+use crate::state::{Delta, State, Version, VoterSet};
 use layerpool_transport::compute_next_tick;
 use layerpool_types::NodeId;
 use rand::Rng;
@@ -32,6 +32,8 @@ struct Follower {
     /// The round and the entry of the newest acknowledgement.
     acknowledged: Option<(u64, Version)>,
     reply_time: Option<Duration>,
+    /// When the first heartbeat after `reply_time` was sent.
+    unanswered_time: Option<Duration>,
     /// When the follower was last known to have received the newest entry.
     delivery_time: Option<Duration>,
     /// When the follower was last known to have synced the committed state.
@@ -48,6 +50,15 @@ pub(super) struct Reply {
 }
 
 impl Leadership {
+    /// The shortest time for which a quorum of `voters` has left heartbeats unanswered.
+    fn measure_silence(&self, now: Duration, voters: &VoterSet) -> Duration {
+        let get_silence = |voter: &NodeId| {
+            now - self.followers.get(voter).and_then(|follower| follower.unanswered_time).unwrap_or(now)
+        };
+        let silences = voters.iter_nodes().map(|voter| get_silence(&voter));
+        silences.filter(|limit| voters.has_quorum(|voter| get_silence(voter) <= *limit)).min().unwrap_or_default()
+    }
+
     pub(super) fn get_heartbeat_due(&self, durable: &DurableState) -> Duration {
         let is_settled = |follower: &Follower| {
             let is_absent = self.broadcast_time >= follower.reply_time.unwrap_or(self.start_time) + QUORUM_TIMEOUT;
@@ -146,8 +157,12 @@ impl Consensus {
             leadership.followers.entry(to).or_default().resend_due =
                 now + RESEND_INTERVAL * self.durable.committed.get_timeout_factor();
         }
+        if let Some(follower) = leadership.followers.get_mut(&to) {
+            follower.unanswered_time.get_or_insert(now);
+        }
+        let silence = leadership.measure_silence(now, &self.durable.accepted.header.voters);
         let (accepted, committed) = (self.durable.accepted.version, self.durable.committed.version);
-        let message = ConsensusMessage::Append { round: leadership.round, accepted, committed, entry };
+        let message = ConsensusMessage::Append { round: leadership.round, silence, accepted, committed, entry };
         self.send_message(to, message);
     }
 
@@ -166,6 +181,7 @@ impl Consensus {
             self.commit_accepted_entry(committed);
             if accepted.get_log_rank() > self.durable.accepted.version.get_log_rank()
                 && let Some(entry) = entry.and_then(|delta| self.apply_delta(*delta))
+                && !self.depends_on_removed_node(&entry)
             {
                 self.set_accepted(entry);
                 self.commit_accepted_entry(committed);
@@ -205,7 +221,7 @@ impl Consensus {
     pub(super) fn handle_append_reply(&mut self, now: Duration, from: NodeId, reply: Reply) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let follower = leadership.followers.entry(from).or_default();
-        follower.reply_time = Some(now);
+        (follower.reply_time, follower.unanswered_time) = (Some(now), None);
         follower.acknowledged = follower.acknowledged.max(Some((reply.round, reply.synced)));
         if reply.synced >= self.durable.committed.version {
             follower.current_time = Some(now);

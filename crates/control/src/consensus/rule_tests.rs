@@ -101,7 +101,13 @@ impl Voter {
         let (accepted, committed) = (entry.version, self.consensus.get_committed().version);
         self.deliver_message(
             FIRST,
-            Append { round: 0, accepted, committed, entry: Some(entry.compute_delta(committed)) },
+            Append {
+                round: 0,
+                silence: Duration::ZERO,
+                accepted,
+                committed,
+                entry: Some(entry.compute_delta(committed)),
+            },
         )
     }
 
@@ -192,7 +198,10 @@ fn commit_of_another_entry_does_not_commit_the_accepted_one() {
     let mut voter = Voter::new(true, &[]);
     let (old_version, other_version) = (voter.consensus.get_committed().version, voter.build_entry(2).version);
     voter.append_entry(&voter.build_entry(1));
-    voter.deliver_message(SECOND, Append { round: 0, accepted: other_version, committed: other_version, entry: None });
+    voter.deliver_message(
+        SECOND,
+        Append { round: 0, silence: Duration::ZERO, accepted: other_version, committed: other_version, entry: None },
+    );
     assert_eq!(voter.consensus.get_committed().version, old_version);
 }
 
@@ -295,4 +304,18 @@ fn recovery_skips_epochs_and_ignores_the_former_generation() {
     voter.consensus.handle_committed_delta(voter.now, *former.compute_delta(Version::default()));
     voter.deliver_message(FIRST, VoteRequest { term: 9, is_pre_vote: false, accepted: former.version });
     assert_eq!((voter.consensus.get_committed().header.epoch, voter.consensus.durable.term), (RECOVERY_EPOCH_GAP, 1));
+}
+
+#[test]
+fn append_of_a_history_that_depends_on_a_removed_node_is_not_accepted() {
+    let mut voter = Voter::new(true, &[]);
+    let mut recovered = State::clone(voter.consensus.get_committed());
+    let mut draft = recovered.clone();
+    draft.nodes.insert_row(THIRD, crate::NodeRecord { is_removed: true, ..Default::default() });
+    let removal = voter.consensus.get_committed().build_successor(draft, 1);
+    voter.consensus.handle_committed_delta(voter.now, *removal.compute_delta(Version::default()));
+    recovered.version.generation = 1;
+    recovered.header.voters.outgoing = [THIRD].into();
+    voter.append_entry(&Entry::from(recovered.clone()).build_successor(recovered, 2));
+    assert_eq!(voter.consensus.get_accepted().version, removal.version);
 }

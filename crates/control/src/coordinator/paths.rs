@@ -31,6 +31,10 @@ struct Path {
     hop: Hop,
     /// Consecutive failures.
     failure_count: u32,
+    /// When the first of them was seen.
+    failure_time: Option<Duration>,
+    /// The ends that have passed the check of another path since then.
+    checked_ends: BTreeSet<NodeId>,
     check_due: Duration,
 }
 
@@ -71,6 +75,11 @@ impl Paths {
     pub fn handle_check_result(&mut self, hop: Hop, result: Result<(), HopError>) {
         let key = sort_hop(hop);
         self.running.remove(&key);
+        if result.is_ok() {
+            for path in self.paths.values_mut().filter(|path| path.failure_count > 0) {
+                path.checked_ends.extend([hop.0, hop.1].into_iter().filter(|id| [path.hop.0, path.hop.1].contains(id)));
+            }
+        }
         let is_flapping = [hop.0, hop.1].iter().any(|node| self.return_times.contains_key(node));
         match (result, self.paths.get_mut(&key)) {
             (Err(HopError::Blocked(_)), Some(path)) => path.failure_count += 1,
@@ -126,15 +135,26 @@ impl Paths {
                 );
             }
         }
-        // The paths of a node that has just stopped fail too.
-        let is_running = |id| {
-            self.return_times.contains_key(&id)
-                || step.members.get(&id).is_some_and(|member| member.state == MemberState::Alive)
+        self.publish_failed_paths(step, health);
+    }
+
+    /// The paths of a node that has just stopped fail too. So a failure is published once both ends have reported or
+    /// passed a check since, or once gossip has had the time to notice a stop.
+    fn publish_failed_paths(&mut self, step: &mut Step, health: &Health) {
+        let is_running = |id: &NodeId| {
+            self.return_times.contains_key(id)
+                || step.members.get(id).is_some_and(|member| member.state == MemberState::Alive)
         };
-        let failed_paths = self.paths.values().filter(|path| path.failure_count > 0).map(|path| path.hop);
-        let published =
-            failed_paths.filter(|&(from, to)| is_running(from) && is_running(to)).take(MAX_PUBLISHED_PATH_COUNT);
-        step.draft.failed_paths.insert_row((), Vec::from_iter(published));
+        let failed_paths = self.paths.values_mut().filter(|path| path.failure_count > 0).filter_map(|path| {
+            let (ends, failure_time) = ([path.hop.0, path.hop.1], *path.failure_time.get_or_insert(step.now));
+            let is_confirmed =
+                ends.iter().all(|id| path.checked_ends.contains(id) || health.has_reported_since(id, failure_time))
+                    || step.now >= failure_time + CHECK_INTERVAL
+                    || step.draft.list_failed_paths().any(|hop| hop == path.hop);
+            (is_confirmed && ends.iter().all(is_running)).then_some(path.hop)
+        });
+        let published = Vec::from_iter(failed_paths.take(MAX_PUBLISHED_PATH_COUNT));
+        step.draft.failed_paths.insert_row((), published);
     }
 
     fn review_chains(&mut self, step: &Step, health: &Health, diagnoses: &Diagnoses) {
@@ -188,6 +208,12 @@ impl Paths {
     }
 
     fn schedule_check(&mut self, hop: Hop, check_due: Duration) -> &mut Path {
-        self.paths.entry(sort_hop(hop)).or_insert(Path { hop, failure_count: 0, check_due })
+        self.paths.entry(sort_hop(hop)).or_insert(Path {
+            hop,
+            failure_count: 0,
+            failure_time: None,
+            checked_ends: BTreeSet::new(),
+            check_due,
+        })
     }
 }

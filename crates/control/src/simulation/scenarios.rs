@@ -432,18 +432,19 @@ fn backups_follow_a_plan_that_changes_after_a_power_cut_while_a_member_is_off() 
 }
 
 #[test]
-#[should_panic(expected = "known bug slow-election-after-inbound-loss")]
 fn leader_that_can_only_send_is_replaced_within_two_seconds() {
-    let mut world = World::start_serving(1, &WIRED_FLEET, true);
-    let leader = world.checker.newest.header.leader;
-    let index = get_machine_index(leader.unwrap());
-    world.blocked_pairs.extend((0..5).filter(|other| *other != index).map(|other| (other, index)));
-    let delay = world.wait_until(10, |world| world.checker.newest.header.leader != leader);
-    assert!(delay <= Duration::from_secs(2), "known bug slow-election-after-inbound-loss: {delay:?}");
+    for seed in 0..12 {
+        let mut world = World::start_serving(seed, &WIRED_FLEET, true);
+        world.run_until(Duration::from_millis(5000 + 90 * seed), |_| false).unwrap();
+        let leader = world.checker.newest.header.leader;
+        let index = get_machine_index(leader.unwrap());
+        world.blocked_pairs.extend((0..5).filter(|other| *other != index).map(|other| (other, index)));
+        let delay = world.wait_until(10, |world| world.checker.newest.header.leader != leader);
+        assert!(delay <= Duration::from_secs(2), "seed {seed}: {delay:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug status-names-wrong-cause")]
 fn stage_without_power_is_not_reported_as_a_failed_path() {
     for seed in 0..24 {
         let mut world = World::start_serving(seed, &WIRED_FLEET, true);
@@ -453,6 +454,6 @@ fn stage_without_power_is_not_reported_as_a_failed_path() {
         world.get_process(world.list_stage_machines()[seed as usize % 3]).held_inputs = Some(Vec::new());
         let has_failed_path = |world: &World| world.list_views().any(|view| !view.failed_paths.is_empty());
         let delay = world.run_until(Duration::from_secs(20), has_failed_path).unwrap();
-        assert_eq!(delay, None, "known bug status-names-wrong-cause: seed {seed}");
+        assert_eq!(delay, None, "seed {seed}");
     }
 }
