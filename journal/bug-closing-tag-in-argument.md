@@ -9,9 +9,10 @@ an XML file with `</parameter>` inside a line delivered the file up to that tag.
 feeds. These formats have no escapes.
 
 **Fix.** Without a grammar, a closing tag ends a value only if it closes no tag within the value and another argument or
-the end of the call follows. The grammar ends a value at the whole delimiter, unless that closes an XML element of the
-same name, and the parser follows the same rule then. A value that itself has an unmatched delimiter cannot be told from
-two arguments, by any parser.
+the end of the call follows. Under a grammar, the value continues after a whole delimiter that closes nothing unless the
+next character is `<`, or blanks and a successor follow. After a tag that closes an XML element it continues unless the
+end of the call or an argument follows; for MiniMax, whose arguments look like such elements, only an argument that the
+schema allows next counts. The parser follows the same rules.
 
 **Regression.** A model-run test of this fix found that an unclosed `<parameter name="a">` in a value swallowed the next
 argument or lost the call. Under a grammar, the format's next delimiter after a closing tag now always ends the value.
@@ -21,17 +22,17 @@ starts a nested call or a declared argument that the call lacks.
 **Rejected.** A grammar that ends a value only where the next argument or `</function>` follows. A model that skips a
 required argument or adds an undeclared one would no longer be steered, and its markup would become part of the value.
 
-**Cost.** The grammar does not steer the model after a value with an unclosed element, or after a closing tag without
-the delimiter's line feeds. Without a grammar, a call with an unclosed tag arrives only when the output ends, and is
-text if it has an undeclared argument. 200 constrained tokens took about as long as before (1.7 and 1.6 s, one run,
-before the regression's fix).
+**Cost.** The grammar does not steer the model after a value with an unclosed element, after a closing tag without the
+delimiter's line feeds, or if the model writes prose after the delimiter. Without a grammar, a call with an unclosed tag
+arrives only when the output ends, and is text if it has an undeclared argument.
 
-**Test.** `closing_tag_within_a_value_is_part_of_it`, `unclosed_tag_within_a_value_is_part_of_it` and
-`constrained_value_ends_at_a_closing_tag_without_a_leading_line_feed` in crates/model/tests/chat/calls.rs. The random
-sampler of `every_text_that_a_grammar_allows_parses_to_what_was_requested` got the whole delimiters as fragments,
-without which it hardly ever ends a value.
+**Test.** `closing_tag_within_a_value_is_part_of_it`, `unclosed_tag_within_a_value_is_part_of_it`, the tests
+`constrained_value_*` and `markup_of_an_invalid_call_does_not_become_part_of_a_constrained_value` in
+crates/model/tests/chat/calls.rs.
 
-**Open.** Under a grammar, a whole delimiter that closes nothing still ends the value. So does an element's closing tag
-if the next line starts like an argument, as with unindented `<parameter name=` elements in MiniMax's format. The
-expected failures are `constrained_value_can_have_consecutive_unindented_elements` and
-`constrained_value_can_have_an_unmatched_delimiter`.
+**Open.** Under a grammar, a delimiter that closes nothing and that `<` directly follows still ends the value. A mask
+must decide at that `<`, where the text is also the prefix of a call that omits a required argument or adds an undeclared
+one. If the value could continue, the mask would refuse such a call only in the middle of its tag, and the model's second
+choice would become part of the value: a wrong value in the common case, to save a rare one. A value that has a delimiter
+and then a valid successor is the same text as two arguments, for any parser. The expected failure is
+`constrained_value_can_have_a_tag_directly_after_an_unmatched_delimiter`.

@@ -318,11 +318,12 @@ fn check_arguments(text: &str) {
 }
 
 /// Samples as a model that writes markers in random order wherever the mask allows them, and otherwise any token.
-fn generate_text(grammar: &str, random: &mut impl Rng) -> String {
+fn generate_text(grammar: &str, extra_fragments: &[&str], random: &mut impl Rng) -> String {
     const FRAGMENTS: &str = "<think> </think> <tool_call> </tool_call> <function= </parameter> </arg_value> \" { } a \n \
         <minimax:tool_call> <|tool_calls_section_begin|> <|tool_call|> <|python_tag|> [TOOL_CALLS] <｜tool▁calls▁begin｜> \
         \n</parameter>\n </arg_value>\n \n<parameter> <arg_value>";
-    let mut fragments: Vec<Vec<u32>> = FRAGMENTS.split(' ').map(|text| TOKENIZER.encode_text(text)).collect();
+    let mut fragments: Vec<Vec<u32>> =
+        FRAGMENTS.split(' ').chain(extra_fragments.iter().copied()).map(|text| TOKENIZER.encode_text(text)).collect();
     fragments.push(TOKENIZER.get_stop_tokens().to_vec());
     let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(grammar).expect(grammar);
     let (mut text, mut decoder, mut fragment) = (String::new(), StreamDecoder::default(), &[][..]);
@@ -370,7 +371,7 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
         let grammar = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().grammar.unwrap();
         let mut total_call_count = 0;
         for _ in 0..30 {
-            let output = generate_text(&grammar, &mut random);
+            let output = generate_text(&grammar, &[], &mut random);
             let (mut answer, mut call_count) = (String::new(), 0);
             for event in parse_output(source, input, &output) {
                 call_count += usize::from(matches!(event, ToolCall { .. }));

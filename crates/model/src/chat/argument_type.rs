@@ -42,6 +42,17 @@ impl<'a> ArgumentSchema<'a> {
         schema::list_alternatives(&object["properties"][self.name], self.parameters)
     }
 
+    /// The arguments that the grammar allows directly after this one: those up to the next required one.
+    pub fn list_next_names(&self) -> impl Iterator<Item = &'a str> {
+        let object = schema::resolve_reference(self.parameters, self.parameters);
+        let is_required =
+            |name: &str| object["required"].as_array().is_some_and(|names| names.iter().any(|other| other == name));
+        let names = object["properties"].as_object().into_iter().flat_map(|properties| properties.keys());
+        let later_names: Vec<&str> = names.map(String::as_str).skip_while(|&name| name != self.name).skip(1).collect();
+        let count = later_names.iter().position(|name| is_required(name)).map_or(usize::MAX, |index| index + 1);
+        later_names.into_iter().take(count)
+    }
+
     /// Whether the grammar allows any text as the value.
     pub fn accepts_any_text(&self) -> bool {
         self.list_alternatives().into_iter().any(schema::accepts_any_string)

@@ -75,6 +75,18 @@ impl ChatInput {
     pub fn has_forced_format(&self) -> bool {
         self.response_schema.is_some() || self.tool_choice != ToolChoice::Auto
     }
+
+    fn allows_several_calls(&self) -> bool {
+        self.allows_parallel_tool_calls && !matches!(self.tool_choice, ToolChoice::Function(_))
+    }
+
+    /// The functions that `tool_choice` allows.
+    fn list_callable_functions(&self) -> impl Iterator<Item = &Value> {
+        self.tools.iter().map(|tool| &tool["function"]).filter(|function| match &self.tool_choice {
+            ToolChoice::Function(name) => function["name"] == **name,
+            ToolChoice::Auto | ToolChoice::Required => true,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -132,7 +144,8 @@ impl ChatTemplate {
         let (text, reasoning) = render_prompt(renderer, tokenizer, input)?;
         let format = renderer.tool_format;
         let grammar = output_grammar::build_grammar(input, reasoning, format)?;
-        let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, grammar.is_some()));
+        let call_heads = grammar.is_some().then(|| output_grammar::list_call_heads(input, format));
+        let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, call_heads));
         let mut output_parser = OutputParser::new(reasoning, tool_parser);
         output_parser.strips_prefix_space = tokenizer.adds_prefix_space() && !input.continues_final_message;
         output_parser.has_response_schema = input.response_schema.is_some();

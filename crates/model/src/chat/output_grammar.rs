@@ -4,7 +4,7 @@
 
 use super::argument_type::list_unquoted_constants;
 use super::output_parser::{ReasoningMode, THINK_END, THINK_START};
-use super::tagged_arguments::ArgumentTags;
+use super::tagged_arguments::{ArgumentTags, BLANK_CHARACTERS};
 use super::tool_format::{KIMI, LLAMA, QWEN_CODER, ToolFormat};
 use super::tool_parser::is_name_character;
 use super::{ChatError, ChatInput, ToolChoice, output_parser, schema};
@@ -30,9 +30,11 @@ pub fn build_grammar(
     }
     let mut builder = GrammarBuilder { input, format, rules: COMMON_TERMINALS.to_owned(), rule_count: 0 };
     builder.rules.extend(ArgumentTags::from_format(format).map(define_tagged_text));
-    let reasoning_rule = builder.add_reasoning(reasoning)?;
-    let answer_rule = builder.add_answer()?;
-    Ok(Some(format!("start: {reasoning_rule} ({answer_rule})\n{}", builder.rules)))
+    let body = (!input.tools.is_empty()).then(|| builder.add_block_body()).transpose()?;
+    let answer = builder.add_answer(body.as_deref())?;
+    let answer = builder.add_rule("", &answer)?;
+    let reply = builder.add_reply(reasoning, &answer, body.as_deref())?;
+    Ok(Some(format!("start: {reply}\n{}", builder.rules)))
 }
 
 /// Each method returns an expression for use in other rules.
@@ -51,11 +53,6 @@ impl GrammarBuilder<'_> {
         Ok(format!("rule{}", self.rule_count))
     }
 
-    /// Any text up to and including the first `marker`.
-    fn add_text_until(&mut self, marker: &str) -> Result<String, ChatError> {
-        self.add_rule("[lazy]", &format!("TEXT {}", quote_text(marker)))
-    }
-
     /// The JSON is on one line: free whitespace costs tokens, and lets a model loop.
     fn add_json(&mut self, schema: &Value, is_strict: bool) -> Result<String, ChatError> {
         if schema::is_infinite(schema) {
@@ -69,32 +66,74 @@ impl GrammarBuilder<'_> {
         self.add_rule("", &format!("%json {schema}"))
     }
 
-    fn add_reasoning(&mut self, reasoning: ReasoningMode) -> Result<String, ChatError> {
+    /// The reasoning, and then `answer`. `body` is `None` if there are no tools.
+    fn add_reply(&mut self, reasoning: ReasoningMode, answer: &str, body: Option<&str>) -> Result<String, ChatError> {
+        let mut add_reasoning = || match body {
+            Some(body) => self.add_reasoning_with_calls(answer, body),
+            None => Ok(format!("{} SPACE? {answer}", self.add_text_until(&[THINK_END], "TEXT")?)),
+        };
         Ok(match reasoning {
-            ReasoningMode::Absent => String::new(),
-            ReasoningMode::Started | ReasoningMode::Continued => format!("{} SPACE?", self.add_text_until(THINK_END)?),
+            ReasoningMode::Absent => answer.to_owned(),
+            ReasoningMode::Started | ReasoningMode::Continued => add_reasoning()?,
             ReasoningMode::Optional => {
+                let reply = add_reasoning()?;
                 let start = self.add_rule("[lazy]", &format!("SPACE? {}", quote_text(THINK_START)))?;
-                format!("({start} {} SPACE?)?", self.add_text_until(THINK_END)?)
+                format!("{answer} | {start} ({reply})")
             }
         })
     }
 
-    fn add_answer(&mut self) -> Result<String, ChatError> {
+    /// Any text that matches the terminal `filter`, up to and including the first of `markers`.
+    fn add_text_until(&mut self, markers: &[&str], filter: &str) -> Result<String, ChatError> {
+        self.add_rule("[lazy]", &format!("(TEXT {}) & {filter}", quote_alternatives(markers)))
+    }
+
+    /// Reasoning is free, except that a start marker and the head of a call are followed by the rest of a valid block.
+    /// The output can end with such a block. Otherwise the block was a draft, and the reasoning continues.
+    fn add_reasoning_with_calls(&mut self, answer: &str, body: &str) -> Result<String, ChatError> {
+        let Self { input, format, .. } = *self;
+        let markers = output_parser::list_start_markers(format);
+        let heads = quote_alternatives(&list_call_heads(input, format));
+        let list_start = quote_text(format.list_delimiters[0]);
+        // Each rule that reasoning can follow, and the prefix that this reasoning cannot have.
+        let mut predecessors = vec![(String::new(), None)];
+        predecessors.extend(match format.list_delimiters[0] {
+            "" => None,
+            "\n" => Some(("reasoning_marker".to_owned(), Some(format!("({list_start} | {heads})")))),
+            _ => Some(("reasoning_marker".to_owned(), Some(list_start.clone()))),
+        });
+        predecessors.push((format!("reasoning_marker {list_start}"), Some(heads)));
+        if format.end_marker.is_some() {
+            let next_block = format!(r"/\s*/ {}", quote_alternatives(&markers));
+            predecessors
+                .push((format!("reasoning_marker {body}"), (!input.allows_several_calls()).then_some(next_block)));
+        }
+        let (mut marker_paths, mut end_paths) = (Vec::new(), Vec::new());
+        for (predecessor, excluded_prefix) in predecessors {
+            let filter = excluded_prefix.map_or("TEXT".to_owned(), |prefix| format!("~({prefix} TEXT)"));
+            marker_paths.push(format!("{predecessor} {}", self.add_text_until(&markers, &filter)?));
+            end_paths.push(format!("{predecessor} {}", self.add_text_until(&[THINK_END], &filter)?));
+        }
+        self.rules += &format!("reasoning_marker: {}\n", marker_paths.join(" | "));
+        Ok(format!("({}) SPACE? {answer} | reasoning_marker {body} SPACE?", end_paths.join(" | ")))
+    }
+
+    /// `body` is `None` if there are no tools.
+    fn add_answer(&mut self, body: Option<&str>) -> Result<String, ChatError> {
         let Self { input, format, .. } = *self;
         let response_schema = input.response_schema.as_ref().filter(|_| input.tool_choice == ToolChoice::Auto);
         let json = response_schema.map(|response| self.add_json(&response.schema, response.is_strict)).transpose()?;
-        if input.tools.is_empty() {
+        let Some(body) = body else {
             return json.ok_or_else(|| ChatError::Schema("a tool call is required, and there is no tool".to_owned()));
-        }
-        let allows_several = input.allows_parallel_tool_calls && !matches!(input.tool_choice, ToolChoice::Function(_));
-        let body = self.add_block_body(allows_several)?;
-        let block = if *format == LLAMA { body.clone() } else { format!("{} {body}", quote_text(format.start_marker)) };
-        let repeats_blocks = allows_several && format.call_separator.is_none() && format.end_marker.is_some();
+        };
+        let block =
+            if *format == LLAMA { body.to_owned() } else { format!("{} {body}", quote_text(format.start_marker)) };
+        let repeats_blocks =
+            input.allows_several_calls() && format.call_separator.is_none() && format.end_marker.is_some();
         let blocks = if repeats_blocks { format!("{block} (\"\\n\"? {block})*") } else { block };
         Ok(match json {
             Some(json) => format!("{json} | {blocks}"),
-            None if input.tool_choice == ToolChoice::Auto => self.add_text_with_calls(&body)?,
+            None if input.tool_choice == ToolChoice::Auto => self.add_text_with_calls(body)?,
             None => blocks,
         })
     }
@@ -120,16 +159,13 @@ impl GrammarBuilder<'_> {
     }
 
     /// All of a block but its start marker.
-    fn add_block_body(&mut self, allows_several: bool) -> Result<String, ChatError> {
+    fn add_block_body(&mut self) -> Result<String, ChatError> {
         let Self { input, format, .. } = *self;
-        let functions = input.tools.iter().map(|tool| &tool["function"]).filter(|function| match &input.tool_choice {
-            ToolChoice::Function(name) => function["name"] == **name,
-            ToolChoice::Auto | ToolChoice::Required => true,
-        });
+        let functions = input.list_callable_functions();
         let calls = functions.map(|function| self.add_call(function)).collect::<Result<Vec<_>, _>>()?;
         let call = self.add_rule("", &calls.join(" | "))?;
         let further_calls = match format.call_separator {
-            Some(separator) if allows_several => format!("({} {call})*", quote_text(separator)),
+            Some(separator) if input.allows_several_calls() => format!("({} {call})*", quote_text(separator)),
             _ => String::new(),
         };
         // Some templates of a family omit the line feeds inside the markers.
@@ -162,12 +198,9 @@ impl GrammarBuilder<'_> {
             Some(tags) => self.add_tagged_arguments(&function["parameters"], tags, is_strict)?,
             None => self.add_json(&parameters, is_strict)?,
         };
-        let [start, middle, end] = self.format.call_delimiters;
-        let head = match *self.format == KIMI {
-            true => format!("{} /[0-9]{{1,5}}/ {}", quote_text(&format!("{start}{name}:")), quote_text(middle)),
-            false => quote_text(&format!("{start}{name}{middle}")),
-        };
-        Ok(format!("{head} {arguments} {}", quote_text(end)))
+        let [_, middle, end] = self.format.call_delimiters.map(quote_text);
+        let index = if *self.format == KIMI { format!("/[0-9]{{1,5}}/ {middle}") } else { String::new() };
+        Ok(format!("{} {index} {arguments} {end}", quote_text(&self.format.build_call_head(name))))
     }
 
     /// The declared arguments, in the order of the schema.
@@ -191,12 +224,13 @@ impl GrammarBuilder<'_> {
         if let Some(name) = required_names.iter().find(|&&name| object["properties"].get(name).is_none()) {
             return Err(ChatError::Schema(format!("the required property {name:?} is not in properties")));
         }
-        let ArgumentTags { name_start, name_end, .. } = tags;
         let mut expression = String::new();
         for (name, property) in object["properties"].as_object().unwrap_or(&Map::new()) {
             let value = self.add_tagged_value(property, parameters, tags, is_strict)?;
             let repetition = if required_names.contains(&name.as_str()) { "" } else { "?" };
-            expression += &format!("({} {value}){repetition} ", quote_text(&format!("{name_start}{name}{name_end}")));
+            // A lazy lexeme takes precedence over the continuation of the previous value.
+            let head = self.add_rule("[lazy]", &quote_text(&tags.build_argument_head(name)))?;
+            expression += &format!("({head} {value}){repetition} ");
         }
         Ok(expression)
     }
@@ -231,22 +265,38 @@ impl GrammarBuilder<'_> {
     }
 }
 
-/// A string value, as segments that each end with a closing tag. The whole delimiter ends the value if it closes no XML
-/// element within it. Any other closing tag does so if another argument or the end of the call follows.
+/// The texts with which the calls that `input` allows can start.
+pub fn list_call_heads(input: &ChatInput, format: &ToolFormat) -> Vec<String> {
+    let names = input.list_callable_functions().filter_map(|function| function["name"].as_str());
+    names.map(|name| format.build_call_head(name)).collect()
+}
+
+/// A string value, as segments that each end with a closing tag. The value ends there if one of
+/// `list_value_successors` or an argument that the schema allows next follows. A final segment ends with the whole
+/// delimiter and closes no XML element. Blanks may precede its successor, and a `<` directly after it always starts
+/// one, which steers a model that omits a required argument or adds an undeclared one.
 fn define_tagged_text(tags: ArgumentTags) -> String {
     let [start_padding, end_padding] = tags.value_padding.map(quote_text);
     let [closing_tag, end] = [tags.closing_tag, tags.value_end.trim_start()].map(quote_text);
-    let [name_start, call_end] = tags.list_value_successors().map(quote_text);
+    let successors = quote_alternatives(&tags.list_value_successors());
+    let blank = quote_alternatives(&BLANK_CHARACTERS.map(String::from));
     let open_element = format!("/{}/ (TEXT & ~(TEXT {closing_tag} TEXT))", tags.build_element_pattern());
+    let define_value = |(kind, segment)| {
+        format!(
+            "first_{kind}[lazy]: {segment}\n\
+             next_{kind}[lazy]: {segment} & CONTINUATION\n\
+             adjacent_{kind}[lazy]: {segment} & ~(({blank} | \"<\") TEXT)\n\
+             spaced_{kind}[lazy]: {segment} & CONTINUATION & ~({blank} TEXT)\n\
+             {kind}_value: first_{kind} | open_value next_{kind} | final_value (adjacent_{kind} | BLANKS spaced_{kind})\n"
+        )
+    };
+    let values = [("final", "FINAL_SEGMENT"), ("open", "OPEN_SEGMENT")].map(define_value).concat();
     format!(
         "FINAL_SEGMENT: ((TEXT {end_padding})? {end}) & ~((TEXT {end_padding})? {open_element} {end})\n\
          OPEN_SEGMENT: (TEXT {end}) & ~FINAL_SEGMENT\n\
-         CONTINUATION: TEXT & ~(({name_start} | {call_end}) TEXT)\n\
-         first_final[lazy]: FINAL_SEGMENT\n\
-         first_open[lazy]: OPEN_SEGMENT\n\
-         next_final[lazy]: FINAL_SEGMENT & CONTINUATION\n\
-         next_open[lazy]: OPEN_SEGMENT & CONTINUATION\n\
-         tagged_text: {start_padding} (first_final | first_open next_open* next_final?)\n"
+         CONTINUATION: TEXT & ~({successors} TEXT)\n\
+         BLANKS: {blank}+\n\
+         {values}tagged_text: {start_padding} (open_value | final_value BLANKS?)\n"
     )
 }
 
@@ -260,4 +310,8 @@ fn check_byte_count(byte_count: usize) -> Result<(), ChatError> {
 /// A Lark literal, or nothing for an empty text.
 fn quote_text(text: &str) -> String {
     if text.is_empty() { String::new() } else { Value::from(text).to_string() }
+}
+
+fn quote_alternatives(texts: &[impl AsRef<str>]) -> String {
+    format!("({})", texts.iter().map(|text| quote_text(text.as_ref())).collect::<Vec<_>>().join(" | "))
 }

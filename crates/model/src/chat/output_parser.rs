@@ -174,10 +174,18 @@ impl OutputParser {
                     self.consume_marker(THINK_END);
                     return Some(State::BeforeText);
                 }
-                if !self.buffer.contains(THINK_END) && self.take_final_calls(progress, events)? {
+                let is_constrained = self.tool_parser.as_ref()?.is_constrained();
+                if (is_constrained || !self.buffer.contains(THINK_END)) && self.take_final_calls(progress, events)? {
                     return Some(State::Text);
                 }
-                events.extend(self.take_prefix(self.count_marker_bytes(marker?)).map(OutputEvent::Reasoning));
+                // The grammar does not end the reasoning at a `THINK_END` within a block.
+                let parser = self.tool_parser.as_ref().filter(|_| is_constrained);
+                let byte_count = match parser.map(|parser| parser.parse_reasoning_block(&self.buffer, is_final)) {
+                    Some(Ok((_, rest))) => self.buffer.len() - rest.len(),
+                    Some(Err(Mismatch::Unfinished)) => self.buffer.len(),
+                    Some(Err(Mismatch::Malformed { .. })) | None => self.count_marker_bytes(marker?),
+                };
+                events.extend(self.take_prefix(byte_count).map(OutputEvent::Reasoning));
                 Some(State::Reasoning)
             }
             State::BeforeText if format == Some(&LLAMA) => match visible.chars().next() {
@@ -260,7 +268,9 @@ impl OutputParser {
     fn parse_all_blocks(&self, is_final: bool) -> ScanResult<Vec<Call>> {
         let (mut calls, mut text) = (Vec::new(), self.buffer.as_str());
         while let Some(parser) = self.tool_parser.as_ref().filter(|_| !text.trim_start().is_empty()) {
-            let (block_calls, rest) = parser.parse_block(text, is_final)?;
+            let parse_block =
+                if self.is_reasoning() { ToolParser::parse_reasoning_block } else { ToolParser::parse_block };
+            let (block_calls, rest) = parse_block(parser, text, is_final)?;
             calls.extend(block_calls);
             text = rest;
         }

@@ -10,6 +10,9 @@ use super::tool_format::ToolFormat;
 use regex::Regex;
 use serde_json::Value;
 
+/// The whitespace that a grammar allows between a string's delimiter and the next argument or the end of the call.
+pub const BLANK_CHARACTERS: [char; 3] = [' ', '\t', '\n'];
+
 /// The parts of a format's `argument_delimiters`.
 #[derive(Clone, Copy)]
 pub struct ArgumentTags {
@@ -32,16 +35,21 @@ impl ArgumentTags {
     }
 
     /// Matches the start of an XML element that `closing_tag` closes. Under a grammar, the next closing tag after it
-    /// ends the value only before one of `list_value_successors`.
+    /// ends the value only before one of `list_value_successors` or an argument that the schema allows next.
     pub fn build_element_pattern(&self) -> String {
         format!(r"<{}( [^<>]*[^<>\x2f])?>", self.closing_tag.trim_matches(['<', '/', '>']))
     }
 
-    /// The start of another argument, and the end of the call.
-    pub fn list_value_successors(&self) -> [&'static str; 2] {
+    pub fn build_argument_head(&self, name: &str) -> String {
+        [self.name_start, name, self.name_end].concat()
+    }
+
+    /// The end of the call, and the start of any argument unless XML elements start in the same way, as in MiniMax's format.
+    pub fn list_value_successors(&self) -> Vec<&'static str> {
         let format = self.format;
         let call_end = format.end_marker.filter(|_| format.needs_end_marker()).unwrap_or(format.call_delimiters[2]);
-        [self.name_start, call_end]
+        let is_element_start = self.name_start.starts_with(&self.closing_tag.replace('/', "").replace('>', " "));
+        if is_element_start { vec![call_end] } else { vec![call_end, self.name_start] }
     }
 
     /// Takes the names and the texts of all arguments. `element_pattern` is `build_element_pattern` after a value's
@@ -114,16 +122,26 @@ impl ArgumentTags {
     /// The offset of the closing tag at which the grammar ends the value.
     fn find_constrained_end(&self, text: &str, schema: &ArgumentSchema, element_pattern: &Regex) -> ScanResult<usize> {
         let (accepts_any_text, mut segment_start) = (schema.accepts_any_text(), 0);
+        let next_heads: Vec<String> = schema.list_next_names().map(|name| self.build_argument_head(name)).collect();
+        let successors: Vec<&str> = next_heads.iter().map(String::as_str).chain(self.list_value_successors()).collect();
+        let starts_with_successor = |text: &str| successors.iter().any(|successor| text.starts_with(successor));
+        let mut follows_final_segment = false;
         for (index, _) in text.match_indices(self.closing_tag) {
             let (segment, value) = (&text[segment_start..index], self.strip_padding(&text[..index]));
+            // The grammar takes the blanks after a final segment separately, and treats what follows as the start of a line.
+            let segment = match std::mem::take(&mut follows_final_segment) {
+                true => &[self.value_padding[1], segment.trim_start_matches(BLANK_CHARACTERS)].concat(),
+                false => segment,
+            };
             segment_start = index + self.closing_tag.len();
             let Some(rest) = text[index..].strip_prefix(self.value_end.trim_start()) else { continue };
             let has_padding = segment.ends_with(self.value_padding[1]);
             let is_end = match accepts_any_text {
-                true => {
-                    (has_padding && !element_pattern.is_match(segment))
-                        || self.list_value_successors().iter().any(|successor| rest.starts_with(successor))
+                true if has_padding && !element_pattern.is_match(segment) => {
+                    follows_final_segment = true;
+                    rest.starts_with('<') || starts_with_successor(rest.trim_start_matches(BLANK_CHARACTERS))
                 }
+                true => starts_with_successor(rest),
                 false => has_padding && (schema.is_string_constant(value) || compact_json(value).is_some()),
             };
             if is_end {

@@ -21,6 +21,8 @@ pub struct ToolParser {
     schemas: BTreeMap<String, String>,
     /// `Some` if a grammar applies to tagged arguments.
     element_pattern: Option<Regex>,
+    /// `Some` if a grammar applies. In reasoning, it constrains only the blocks whose first call starts with one of these.
+    call_heads: Option<Vec<String>>,
 }
 
 /// Arguments as the model wrote them.
@@ -30,10 +32,10 @@ enum Arguments<'a> {
 }
 
 impl ToolParser {
-    pub fn new(format: &'static ToolFormat, tools: &[Value], is_constrained: bool) -> Self {
+    pub fn new(format: &'static ToolFormat, tools: &[Value], call_heads: Option<Vec<String>>) -> Self {
         let get_entry =
             |function: &Value| Some((function["name"].as_str()?.to_owned(), function["parameters"].to_string()));
-        let tags = ArgumentTags::from_format(format).filter(|_| is_constrained);
+        let tags = ArgumentTags::from_format(format).filter(|_| call_heads.is_some());
         Self {
             format,
             schemas: tools.iter().filter_map(|tool| get_entry(&tool["function"])).collect(),
@@ -41,11 +43,35 @@ impl ToolParser {
                 Regex::new(&format!("{}{}", tags.value_padding[1], tags.build_element_pattern()))
                     .expect("the pattern is valid")
             }),
+            call_heads,
         }
     }
 
+    pub fn is_constrained(&self) -> bool {
+        self.call_heads.is_some()
+    }
+
+    /// As `parse_block`, but a block that a grammar has left free is malformed.
+    pub fn parse_reasoning_block<'a>(&self, text: &'a str, is_final: bool) -> ScanResult<(Vec<Call>, &'a str)> {
+        if let Some(heads) = &self.call_heads {
+            let (mismatch, list_start) = (Mismatch::from_remaining_text(text), self.format.list_delimiters[0]);
+            let body = self.strip_start_marker(text)?.ok_or(mismatch)?;
+            let is_optional = body.is_empty() || list_start == "\n";
+            let call = body.strip_prefix(list_start).or(is_optional.then_some(body)).ok_or(mismatch)?;
+            if !heads.iter().any(|head| call.starts_with(head)) {
+                return Err(if heads.iter().any(|head| head.starts_with(call)) {
+                    Mismatch::Unfinished
+                } else {
+                    mismatch
+                });
+            }
+        }
+        self.parse_block(text, is_final)
+    }
+
     pub fn count_retained_bytes(&self) -> usize {
-        self.schemas.iter().map(|(name, schema)| name.len() + schema.len()).sum()
+        let head_sizes = self.call_heads.iter().flatten().map(String::len);
+        self.schemas.iter().map(|(name, schema)| name.len() + schema.len()).chain(head_sizes).sum()
     }
 
     /// The texts with which a block can start. Qwen3-Coder often omits the start marker.

@@ -126,28 +126,122 @@ fn constrained_value_ends_at_a_closing_tag_without_a_leading_line_feed() {
 }
 
 #[test]
-#[should_panic(expected = "known bug closing-tag-in-argument")]
 fn constrained_value_can_have_consecutive_unindented_elements() {
-    let input = build_find_input(json!({"code": {"type": "string"}}), true);
-    let value = "<parameter name=\"a\">1</parameter>\n<parameter name=\"b\">2</parameter>";
-    let output = write_tagged_call(MINIMAX, &[("code", value)]);
-    assert!(is_output_allowed(MINIMAX, &input, &output), "known bug closing-tag-in-argument");
+    let string = json!({"type": "string"});
+    let input = build_find_input(json!({"path": string, "code": string, "mode": string}), true);
+    let value = ["a", "b", "path", "code"].map(|name| format!("<parameter name=\"{name}\">1</parameter>")).join("\n");
+    let output = write_tagged_call(MINIMAX, &[("path", "a"), ("code", &value), ("mode", "b")]);
+    let expected = build_call(json!({"path": "a", "code": value, "mode": "b"}));
+    assert_eq!(parse_allowed_output(MINIMAX, &input, &output), [expected]);
+}
+
+#[test]
+fn constrained_value_can_have_an_unmatched_delimiter() {
+    let input = build_find_input(json!({"code": {"type": "string"}, "path": {"type": "string"}}), true);
+    for family in TAGGED_FAMILIES {
+        let closing_tag = if [GLM, GLM_4_7].contains(&family) { "</arg_value>" } else { "</parameter>" };
+        for value in ["a\n#\nb", "#\n\nb\n#\né", "a\n#\n  <b/>", "a\n#\n #\nb", "a\n#\n "] {
+            let value = value.replace('#', closing_tag);
+            let output = write_tagged_call(family, &[("code", &value), ("path", &value)]);
+            let expected = build_call(json!({"code": value, "path": value}));
+            assert_eq!(parse_allowed_output(family, &input, &output), [expected], "{output}");
+        }
+    }
 }
 
 #[test]
 #[should_panic(expected = "known bug closing-tag-in-argument")]
-fn constrained_value_can_have_an_unmatched_delimiter() {
+fn constrained_value_can_have_a_tag_directly_after_an_unmatched_delimiter() {
     let input = build_find_input(json!({"code": {"type": "string"}}), true);
-    let output = write_tagged_call(QWEN_CODER, &[("code", "a\n</parameter>\nb")]);
+    let output = write_tagged_call(QWEN_CODER, &[("code", "a\n</parameter>\n<b/>")]);
     assert!(is_output_allowed(QWEN_CODER, &input, &output), "known bug closing-tag-in-argument");
 }
 
 #[test]
-#[should_panic(expected = "known bug calls-lost-or-invented")]
+fn markup_of_an_invalid_call_does_not_become_part_of_a_constrained_value() {
+    let mut input = build_find_input(json!({"code": {"type": "string"}, "path": {"type": "string"}}), true);
+    input.tools[0]["function"]["parameters"]["required"] = json!(["code", "path"]);
+    for family in TAGGED_FAMILIES {
+        for arguments in
+            [&[("code", "a"), ("other", "b"), ("path", "c")][..], &[("code", "a"), ("path", "b"), ("other", "c")]]
+        {
+            assert!(!is_output_allowed(family, &input, &write_tagged_call(family, arguments)), "{family}");
+        }
+        let output = write_tagged_call(family, &[("code", "a"), ("path", "b")]);
+        let output = ["<parameter=path", "<parameter name=\"path", "<arg_key>path"]
+            .iter()
+            .fold(output, |output, head| output.replace(head, &format!("\n {head}")));
+        assert_eq!(parse_allowed_output(family, &input, &output), [build_call(json!({"code": "a", "path": "b"}))]);
+    }
+}
+
+#[test]
 fn constrained_call_can_end_the_reasoning() {
-    let input = build_find_input(json!({"days": {"type": "integer"}}), true);
-    let input = ChatInput { enable_thinking: None, tool_choice: ToolChoice::Required, ..input };
-    assert!(is_output_allowed(HERMES, &input, &format!("<think>a\n{JSON_CALL}")), "known bug calls-lost-or-invented");
+    let input = build_find_input(json!({"days": {"type": "integer"}, "code": {"type": "string"}}), true);
+    let call = || build_call(json!({"days": 2}));
+    for tool_choice in [ToolChoice::Auto, ToolChoice::Required] {
+        let input = ChatInput { enable_thinking: None, tool_choice, allows_parallel_tool_calls: true, ..input.clone() };
+        let tagged_calls = TAGGED_FAMILIES.map(|family| (family, write_tagged_call(family, &[("days", "2")])));
+        let json_calls = [JSON_CALL.to_owned(), JSON_CALL.replace('\n', "")].map(|block| (HERMES, block));
+        for (family, block) in tagged_calls.into_iter().chain(json_calls) {
+            let source = format!("{family}<think>");
+            let parse_reasoning = |text: String| parse_allowed_output(&source, &input, &text);
+            assert_eq!(parse_reasoning(format!("a\n{block}")), [Reasoning("a".into()), call()]);
+            let mention = "Use <tool_call> or <minimax:tool_call>\ntags.";
+            assert_eq!(
+                parse_reasoning(format!("{mention}{block}\n{block}\n")),
+                [Reasoning(mention.into()), call(), call()]
+            );
+            assert_eq!(parse_reasoning(format!("{block} b</think>{block}")), [Reasoning(format!("{block} b")), call()]);
+            assert!(!is_output_allowed(&source, &input, &block.replace('2', "true")), "{family}");
+        }
+        // The grammar does not constrain a block with other whitespace, so that is no call.
+        let draft = r#"<tool_call>{"name":"find","arguments":{"days":true}}</tool_call>"#;
+        let events = parse_allowed_output(HERMES, &input, &format!("<think>{draft}{JSON_CALL}"));
+        assert_eq!(events, [Reasoning(draft.into()), call()]);
+        let block = JSON_CALL.replace(r#""days": 2"#, r#""code": "</think>""#);
+        let events = parse_allowed_output(HERMES, &input, &format!("<think>{block} b{block}"));
+        assert_eq!(events, [Reasoning(format!("{block} b")), build_call(json!({"code": "</think>"}))]);
+    }
+}
+
+#[test]
+fn every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls() {
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let tools = vec![json!({"function": {"name": "find", "parameters": build_schema(), "strict": true}})];
+    let fragments = [
+        "<tool_call>\n{\"name\": \"find\", \"arguments\": ",
+        "<tool_call>{\"name\":\"find\"}</tool_call>",
+        "<tool_call>\n<function=find>\n",
+        "<tool_call>find\n",
+        "<minimax:tool_call>\n<invoke name=\"find\">\n",
+        "<|tool_calls_section_begin|><|tool_call_begin|>functions.find:",
+        "<｜tool▁calls▁begin｜><｜tool▁call▁begin｜>find<｜tool▁sep｜>",
+        "<|tool_call|>[{\"name\": \"find\", \"arguments\": ",
+        "[TOOL_CALLS]find[ARGS]",
+        "<parameter name=\"note\">",
+        "<parameter name=\"flags\">",
+        "<parameter=note>\n",
+        "<arg_key>note",
+        " ",
+    ];
+    for (family, allows_parallel_tool_calls) in
+        FAMILIES.into_iter().flat_map(|family| [(family, false), (family, true)])
+    {
+        let (tools, tool_choice, source) = (tools.clone(), ToolChoice::Required, format!("{family}<think>"));
+        let input = ChatInput { tools, tool_choice, allows_parallel_tool_calls, ..build_history(&[("user", "")]) };
+        let prompt = ChatTemplate::new(&source, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap();
+        for _ in 0..8 {
+            let output = generate_text(prompt.grammar.as_ref().unwrap(), &fragments, &mut random);
+            let mut events = parse_output(&source, &input, &output);
+            events.retain(|event| !matches!(event, Reasoning(_)));
+            assert!(events.len() == 1 || (allows_parallel_tool_calls && events.len() > 1), "{source}: {output:?}");
+            for event in events {
+                let ToolCall { arguments, .. } = event else { panic!("{source}: {output:?} gave {event:?}") };
+                check_arguments(&arguments);
+            }
+        }
+    }
 }
 
 #[test]
