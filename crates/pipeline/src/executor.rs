@@ -4,6 +4,7 @@ pub mod compute;
 mod queue;
 mod sampling;
 mod selection;
+mod stall_detector;
 #[cfg(test)]
 mod tests;
 mod thread_share;

@@ -7,10 +7,12 @@
 mod background;
 mod lookahead;
 mod phase;
+mod progress;
 mod queue;
 mod share;
 mod signal;
 
+pub use progress::TaskCounter;
 pub(crate) use share::{Share, divide_range};
 
 use crate::EngineError;
@@ -55,6 +57,7 @@ struct SharedState {
     work_signal: CachePadded<Signal>,
     spin_nanoseconds: AtomicU64,
     is_stopping: AtomicBool,
+    task_counter: TaskCounter,
 }
 
 impl ComputePool {
@@ -77,14 +80,16 @@ impl ComputePool {
 
     fn start_threads(thread_count: usize, isa: Isa, initialize_thread: fn()) -> Result<Self, EngineError> {
         let thread_count = thread_count.clamp(1, MAX_THREAD_COUNT);
+        let task_counter = TaskCounter::new(thread_count);
         let shared = Arc::new(SharedState {
-            foreground: Phase::new(thread_count),
-            background: Phase::new(thread_count),
+            foreground: Phase::new(thread_count, task_counter.clone()),
+            background: Phase::new(thread_count, task_counter.clone()),
             reserved_thread_count: CachePadded::default(),
             lookaheads: (0..thread_count).map(|_| CachePadded::default()).collect(),
             work_signal: CachePadded::default(),
             spin_nanoseconds: AtomicU64::new(DEFAULT_SPIN_DURATION.as_nanos() as u64),
             is_stopping: AtomicBool::new(false),
+            task_counter,
         });
         let mut pool = Self::from_shared_state(shared, isa);
         for worker_index in 1..thread_count {
@@ -109,6 +114,10 @@ impl ComputePool {
 
     pub(crate) fn get_phase_thread_count(&self) -> usize {
         self.phase_thread_count
+    }
+
+    pub fn get_task_counter(&self) -> TaskCounter {
+        self.shared.task_counter.clone()
     }
 
     pub fn get_isa(&self) -> Isa {
@@ -158,7 +167,10 @@ impl ComputePool {
     /// Like `run_tasks`, but even in a background pass the caller's thread does nothing else meanwhile.
     pub(crate) fn run_exclusive_tasks(&mut self, task_count: usize, function: &TaskFunction<'_>) {
         if self.phase_thread_count == 1 || task_count <= 1 {
-            return (0..task_count).for_each(function);
+            return (0..task_count).for_each(|task_index| {
+                function(task_index);
+                self.shared.task_counter.record_task(0);
+            });
         }
         let phase = &self.shared.foreground;
         // SAFETY: only the caller's thread gets here, and this call neither returns nor unwinds while a task is pending.
@@ -226,6 +238,26 @@ mod tests {
             let mut pool = ComputePool::new(thread_count, Isa::Scalar).unwrap();
             pool.set_spin_duration(Duration::from_micros(spin_microseconds));
             (0..2000).for_each(|phase_index| assert_each_task_runs_once(&mut pool, phase_index % 97));
+        }
+    }
+
+    #[test]
+    fn tasks_are_counted_before_their_phase_ends() {
+        for (thread_count, is_background) in [(1, false), (1, true), (3, false), (3, true)] {
+            let mut pool = ComputePool::new(thread_count, Isa::Scalar).unwrap();
+            let (counter, largest_count) = (pool.get_task_counter(), Arc::new(AtomicU64::new(0)));
+            let observed_count = largest_count.clone();
+            let run_phase = move |pool: &mut ComputePool| {
+                pool.run_tasks(100, &|_| _ = observed_count.fetch_max(counter.count_completed_tasks(), Ordering::SeqCst));
+            };
+            if is_background {
+                pool.start_background_pass(run_phase).unwrap();
+                pool.finish_background_passes();
+            } else {
+                run_phase(&mut pool);
+            }
+            assert!(largest_count.load(Ordering::SeqCst) >= 100 - thread_count as u64);
+            assert_eq!(pool.get_task_counter().count_completed_tasks(), 100);
         }
     }
 

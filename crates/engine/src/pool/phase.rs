@@ -1,5 +1,6 @@
 //! The tasks of one phase, which threads take from their own queues and steal from each other's.
 
+use super::progress::TaskCounter;
 use super::queue::TaskQueue;
 use super::share::Share;
 use super::signal::Signal;
@@ -23,6 +24,7 @@ pub(super) struct Phase {
     function: CachePadded<UnsafeCell<Option<&'static TaskFunction<'static>>>>,
     pending_task_count: CachePadded<AtomicUsize>,
     pub completion_signal: CachePadded<Signal>,
+    task_counter: TaskCounter,
 }
 
 // SAFETY: `function` is the only field that is not `Sync`. Its write happens before the queues are filled, and every
@@ -30,12 +32,13 @@ pub(super) struct Phase {
 unsafe impl Sync for Phase {}
 
 impl Phase {
-    pub fn new(thread_count: usize) -> Self {
+    pub fn new(thread_count: usize, task_counter: TaskCounter) -> Self {
         Self {
             queues: (0..thread_count).map(|_| CachePadded::default()).collect(),
             function: CachePadded::default(),
             pending_task_count: CachePadded::default(),
             completion_signal: CachePadded::default(),
+            task_counter,
         }
     }
 
@@ -77,6 +80,7 @@ impl Phase {
                 // SAFETY: this thread holds a task, so the cell is not written and its function is alive.
                 let function = unsafe { *self.function.get() }.expect("a function is set before its tasks");
                 function(task_index);
+                self.task_counter.record_task(worker_index);
                 completed_count += 1;
                 is_finished = is_interrupted();
             }

@@ -1,21 +1,17 @@
 //! The node's compute thread, which drives the compute pool for every stage on the node.
 
 use crate::{
-    executor::{Executor, Submission},
+    executor::{Executor, Submission, stall_detector::StallDetector},
     ring::frame::{Audit, Fence},
 };
 use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa, StageModel};
 use layerpool_platform::ComputeThrottle;
-use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 use tokio::sync::oneshot;
-
-/// A node whose batch of one layer takes longer than this drops its chain links, as if it had died.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// While work arrives at shorter intervals than this, the threads spin through them. Waking parked threads costs each
 /// stage up to half a millisecond, which matters only for tokens this fast (`journal/waiting.md`).
@@ -39,7 +35,7 @@ pub enum Command {
 pub struct ComputeThread {
     pub(crate) thread_count: usize,
     commands: mpsc::Sender<Command>,
-    step_started_at: Arc<Mutex<Option<Instant>>>,
+    stall_detector: Arc<StallDetector>,
 }
 
 impl ComputeThread {
@@ -48,17 +44,17 @@ impl ComputeThread {
     pub fn start_threads(thread_count: usize, isa: Isa) -> Result<Self, EngineError> {
         let (commands, receiver) = mpsc::channel();
         let (result_sender, result) = mpsc::channel();
-        let step_started_at = Arc::<Mutex<Option<Instant>>>::default();
-        let thread = Self { thread_count, commands, step_started_at: step_started_at.clone() };
         let run_thread = move || match ComputePool::with_lowest_priority(thread_count, isa) {
             Ok(pool) => {
-                drop(result_sender);
-                run_commands(pool, &receiver, &step_started_at);
+                let stall_detector = Arc::new(StallDetector::new(pool.get_task_counter()));
+                _ = result_sender.send(Ok(stall_detector.clone()));
+                run_commands(pool, &receiver, &stall_detector);
             }
-            Err(error) => _ = result_sender.send(error),
+            Err(error) => _ = result_sender.send(Err(error)),
         };
         std::thread::Builder::new().name("compute".into()).spawn(run_thread).map_err(EngineError::ThreadStart)?;
-        result.recv().map_or(Ok(thread), Err)
+        let stall_detector = result.recv().expect("the compute thread reports its start")?;
+        Ok(Self { thread_count, commands, stall_detector })
     }
 
     /// Runs `task` between two batches, after every command sent before it.
@@ -73,11 +69,11 @@ impl ComputeThread {
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
-        self.step_started_at.lock().is_some_and(|started_at| started_at.elapsed() > STALL_TIMEOUT)
+        self.stall_detector.is_stalled(Instant::now())
     }
 }
 
-fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_started_at: &Mutex<Option<Instant>>) {
+fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall_detector: &StallDetector) {
     let mut executors: BTreeMap<ExecutorId, Box<Executor>> = BTreeMap::new();
     let mut throttle = ComputeThrottle::new(pool.get_thread_count());
     let mut previous_step_time = Duration::ZERO;
@@ -91,7 +87,7 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
         let is_idle = !executors.values().any(|executor| executor.has_work());
         let (mut first_command, idle_start) = (None, is_idle.then(Instant::now));
         if is_idle {
-            *step_started_at.lock() = None;
+            stall_detector.clear_step();
             let Some(command) = wait_for_command(&mut pool, commands) else { return };
             first_command = Some(command);
         }
@@ -127,12 +123,13 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, step_
             }
         }
         if is_pausing {
-            *step_started_at.lock() = None;
+            stall_detector.clear_step();
             continue;
         }
         let has_several_stages = executors.len() > 1;
         for executor in executors.values_mut() {
-            let started_at = *step_started_at.lock().insert(Instant::now());
+            let started_at = Instant::now();
+            stall_detector.start_step(started_at);
             executor.run_step(&mut pool, if has_several_stages { previous_step_time } else { Duration::ZERO });
             previous_step_time = started_at.elapsed();
         }
