@@ -2,12 +2,27 @@
 
 use std::io;
 
+/// Its weight is a third of a normal thread's, which leaves 6% of a core beside five of those in one session or control
+/// group. At 19 a thread gets 1.4% beside one, and cannot raise its priority again.
+#[cfg(unix)]
+const LOWERED_NICE_VALUE: i32 = 5;
+
+/// Keeps a higher nice value, such as that of a node started with `nice`. Returns whether it succeeded.
+#[cfg(unix)]
+fn raise_nice_value(id: libc::id_t) -> bool {
+    // SAFETY: the calls take no pointer.
+    unsafe {
+        libc::getpriority(libc::PRIO_PROCESS, id) >= LOWERED_NICE_VALUE
+            || libc::setpriority(libc::PRIO_PROCESS, id, LOWERED_NICE_VALUE) == 0
+    }
+}
+
 /// Makes the calling thread yield to the owner's programs and to this process's network threads. An unprivileged
 /// thread cannot undo it.
 pub fn lower_thread_priority() -> io::Result<()> {
-    // SAFETY: the call takes no pointer. On Linux, process id 0 selects the calling thread only.
+    // On Linux, process id 0 selects the calling thread only.
     #[cfg(target_os = "linux")]
-    let is_lowered = unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 19) } == 0;
+    let is_lowered = raise_nice_value(0);
 
     // The background class would confine the thread to efficiency cores even on an idle machine.
     // SAFETY: the call takes no pointer and affects the calling thread only.
@@ -34,9 +49,8 @@ pub fn lower_process_priority() -> io::Result<()> {
             .collect(),
         false => vec![0],
     };
-    // SAFETY: the call takes no pointer.
     #[cfg(unix)]
-    let is_lowered = ids.into_iter().all(|id| unsafe { libc::setpriority(libc::PRIO_PROCESS, id, 19) } == 0);
+    let is_lowered = ids.into_iter().all(raise_nice_value);
 
     #[cfg(windows)]
     let is_lowered = {
@@ -63,12 +77,21 @@ mod tests {
     fn only_the_calling_thread_is_lowered() {
         let initial_value = get_nice_value();
         let thread = std::thread::spawn(|| super::lower_thread_priority().map(|()| get_nice_value()));
-        assert_eq!(thread.join().unwrap().unwrap(), 19);
+        assert_eq!(thread.join().unwrap().unwrap(), initial_value.max(super::LOWERED_NICE_VALUE));
         assert_eq!(get_nice_value(), initial_value);
     }
 
     #[test]
-    #[should_panic(expected = "known bug busy-session-starves-compute")]
+    fn higher_nice_value_is_kept() {
+        let thread = std::thread::spawn(|| {
+            // SAFETY: the call takes no pointer.
+            assert_eq!(unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 19) }, 0);
+            super::lower_thread_priority().map(|()| get_nice_value())
+        });
+        assert_eq!(thread.join().unwrap().unwrap(), 19);
+    }
+
+    #[test]
     fn lowered_thread_keeps_a_share_beside_busy_threads_of_its_session() {
         let (mut cores, end_time) = (CpuSet::new(), Instant::now() + Duration::from_secs(2));
         cores.set(sched_getcpu());
@@ -84,7 +107,7 @@ mod tests {
                 })
             })
             .map(|thread| thread.join().unwrap());
-        // The throttle's floor is 6% of a core, and the scheduler gives 0.4%.
-        assert!(times[0] >= times.iter().sum::<Duration>() * 6 / 100, "known bug busy-session-starves-compute");
+        // The throttle's floor is 6% of a core.
+        assert!(times[0] >= times.iter().sum::<Duration>() * 6 / 100, "{times:?}");
     }
 }

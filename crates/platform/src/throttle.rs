@@ -1,6 +1,6 @@
 //! Limits computation while the machine's owner needs the CPUs.
 //!
-//! Linux compares thread priorities only inside one session or control group, so the lowest priority does not protect
+//! Linux compares thread priorities only inside one session or control group, so a low priority does not protect
 //! a job in another terminal or application. Lowering the whole group would also delay the node's heartbeats. The
 //! thread that drives computation therefore sleeps. Elsewhere priorities are global, and nothing is limited.
 

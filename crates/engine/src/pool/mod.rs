@@ -66,7 +66,7 @@ impl ComputePool {
         Self::start_threads(thread_count, isa, || {})
     }
 
-    /// Like [`Self::new`], with the new threads and the calling thread at the lowest priority. The calling thread
+    /// Like [`Self::new`], with the new threads and the calling thread at a low priority. The calling thread
     /// stays at that priority, so call this on a thread that is dedicated to computation.
     pub fn with_lowest_priority(thread_count: usize, isa: Isa) -> Result<Self, EngineError> {
         let lower_priority = || {
@@ -248,7 +248,9 @@ mod tests {
             let (counter, largest_count) = (pool.get_task_counter(), Arc::new(AtomicU64::new(0)));
             let observed_count = largest_count.clone();
             let run_phase = move |pool: &mut ComputePool| {
-                pool.run_tasks(100, &|_| _ = observed_count.fetch_max(counter.count_completed_tasks(), Ordering::SeqCst));
+                pool.run_tasks(100, &|_| {
+                    _ = observed_count.fetch_max(counter.count_completed_tasks(), Ordering::SeqCst)
+                });
             };
             if is_background {
                 pool.start_background_pass(run_phase).unwrap();

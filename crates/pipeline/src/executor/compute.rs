@@ -39,7 +39,7 @@ pub struct ComputeThread {
 }
 
 impl ComputeThread {
-    /// Starts `thread_count` compute threads at the lowest priority, so that they delay neither heartbeats nor the
+    /// Starts `thread_count` compute threads at a low priority, so that they delay neither heartbeats nor the
     /// machine's owner.
     pub fn start_threads(thread_count: usize, isa: Isa) -> Result<Self, EngineError> {
         let (commands, receiver) = mpsc::channel();
