@@ -1,5 +1,6 @@
 //! Runs one stage's work, at most one layer at a time, so that decode rows never wait for a whole prompt chunk.
 
+mod cancellation;
 pub mod compute;
 mod queue;
 mod sampling;
@@ -20,6 +21,7 @@ use crate::{
     },
     stage::{stage_pages::PageWriter, statistics::Statistics},
 };
+use cancellation::Cancellation;
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
 use layerpool_types::Chain;
 use sampling::SessionSampler;
@@ -70,6 +72,7 @@ struct Slot {
     /// Where the next work may start: after any number of accepted draft rows. `None` until a session has opened.
     next_positions: Option<RangeInclusive<u32>>,
     sampler: Option<SessionSampler>,
+    cancellation: Option<Cancellation>,
 }
 
 pub struct Executor {
@@ -153,8 +156,9 @@ impl Executor {
     pub fn forward_audit(&self, fence: Fence, mut audit: Audit) {
         let jobs = self.queue.slots.get(audit.slot as usize).into_iter().flatten();
         audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
-        let sampler = self.slots.get(audit.slot as usize).and_then(|slot| slot.sampler.as_ref());
-        audit.is_found |= sampler.is_some_and(SessionSampler::has_unfinished_work);
+        audit.is_found |= self.slots.get(audit.slot as usize).is_some_and(|slot| {
+            slot.cancellation.is_some() || slot.sampler.as_ref().is_some_and(SessionSampler::has_unfinished_work)
+        });
         self.outbound.send_frame(Frame::Audit(fence, audit));
     }
 
@@ -172,6 +176,9 @@ impl Executor {
         }
         let out_of_order = || Violation::OutOfOrder { slot: work.slot, start_position: work.start_position };
         let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
+        if slot.cancellation.is_some() {
+            return Ok(());
+        }
         match &work.session_setup {
             Some(session_setup) if self.queue.slots[work.slot as usize].is_empty() => {
                 let (outbound, fence) = (self.outbound.clone(), self.fence.expect("jobs exist only under a fence"));
@@ -226,7 +233,9 @@ impl Executor {
             for (&slot, segment) in batch.slots.iter().zip(segments?) {
                 self.queue.slots[slot][0].activations = segment.activations;
             }
-            return self.finish_layer(pool, &batch);
+            self.finish_layer(pool, &batch)?;
+            self.drop_cancelled_jobs();
+            return Ok(());
         }
         let capacity = RowCapacity {
             foreground_rows: model.get_max_batch_rows() as u32,

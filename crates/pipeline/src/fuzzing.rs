@@ -68,6 +68,8 @@ fn list_streams() -> Vec<Vec<u8>> {
         Frame::Completion(fence, completion),
         Frame::Begin(fence, Default::default()),
         Frame::Pages(fence, restore),
+        Frame::Cancel(fence, 0),
+        Frame::Cancelled(fence, 0),
     ] {
         RUNTIME.block_on(write_frame(&mut stream, &frame)).unwrap();
     }

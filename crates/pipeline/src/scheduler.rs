@@ -4,6 +4,7 @@
 
 mod admission;
 pub mod batch_sizing;
+mod cancellation;
 mod chunking;
 pub mod fair_queue;
 mod issue;
@@ -95,6 +96,10 @@ pub enum Output {
     /// Enters layer 0 with these tokens.
     Work(Work, Vec<u32>),
     Event(RequestId, GenerationEvent),
+    /// Asks every stage to drop the prompt chunks of `slot`.
+    CancelChunks {
+        slot: u32,
+    },
     /// Asks how many of `tokens`, which follow the page of `parent`, are stored.
     FindPages {
         slot: u32,

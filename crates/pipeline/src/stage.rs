@@ -149,6 +149,10 @@ impl StageDriver {
                     self.statistics.record_issued_work(&work);
                     self.submit_work(work, WorkInput::Tokens(tokens), Instant::now());
                 }
+                Output::CancelChunks { slot } => {
+                    self.cancel_chunks(slot);
+                    self.compute.send_command(Command::ConfirmCancellation(self.executor_id, slot));
+                }
                 Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
                 Output::Pages(message @ PageMessage::Restore(RestoreRequest { slot, .. })) => {
                     self.handle_page_message(message);
@@ -169,6 +173,14 @@ impl StageDriver {
     fn submit_work(&self, work: Work, input: WorkInput, received_at: Instant) {
         self.pages.prepare_pages(self.fence, &work.allocations);
         self.compute.send_command(Command::Submit(self.executor_id, Submission { work, input, received_at }));
+    }
+
+    fn cancel_chunks(&self, slot: u32) {
+        // The frame is queued first, so that it precedes the compute thread's `Cancelled`.
+        if let Some(fence) = self.fence.filter(|_| self.address.stage_index + 1 < self.chain.stages.len()) {
+            self.outbound.send_frame(Frame::Cancel(fence, slot));
+        }
+        self.compute.send_command(Command::CancelChunks(self.executor_id, slot));
     }
 
     fn handle_page_message(&mut self, message: PageMessage) {
@@ -214,7 +226,12 @@ impl StageDriver {
     }
 
     fn handle_frame(&mut self, frame: Frame, received_at: Instant) {
-        if let Frame::Work(fence, ..) | Frame::Completion(fence, _) | Frame::Pages(fence, _) = frame {
+        if let Frame::Work(fence, ..)
+        | Frame::Completion(fence, _)
+        | Frame::Pages(fence, _)
+        | Frame::Cancel(fence, _)
+        | Frame::Cancelled(fence, _) = frame
+        {
             // Frames of an earlier incarnation are still on their way after every reset.
             if self.fence != Some(fence) || !self.record_decode_serial(&frame) {
                 return;
@@ -238,6 +255,13 @@ impl StageDriver {
                     self.cache_identity.digest = rand::random();
                     self.break_chain(error.to_string());
                 }
+            }
+            (Frame::Cancel(_, slot), None) => self.cancel_chunks(slot),
+            (Frame::Cancelled(_, slot), None) => {
+                self.compute.send_command(Command::ConfirmCancellation(self.executor_id, slot))
+            }
+            (Frame::Cancelled(_, slot), Some(coordinator)) => {
+                coordinator.scheduler.handle_cancelled_chunks(slot, Instant::now())
             }
             (Frame::Audit(fence, audit), None) => {
                 self.compute.send_command(Command::Audit(self.executor_id, fence, audit))

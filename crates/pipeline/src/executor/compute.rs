@@ -1,7 +1,7 @@
 //! The node's compute thread, which drives the compute pool for every stage on the node.
 
 use crate::{
-    executor::{Executor, Submission, stall_detector::StallDetector},
+    executor::{Executor, Submission, cancellation::Cancellation, stall_detector::StallDetector},
     ring::frame::{Audit, Fence},
 };
 use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa, StageModel};
@@ -25,6 +25,10 @@ pub enum Command {
     Reset(ExecutorId, Option<Fence>),
     Submit(ExecutorId, Submission),
     Audit(ExecutorId, Fence, Audit),
+    /// `Frame::Cancel` for a slot.
+    CancelChunks(ExecutorId, u32),
+    /// `Frame::Cancelled` for a slot.
+    ConfirmCancellation(ExecutorId, u32),
     /// Copies KV pages between two steps. Dropped if the stage has stopped.
     AccessPages(ExecutorId, Box<dyn FnOnce(&mut StageModel) + Send>),
     Run(Box<dyn FnOnce(&mut ComputePool) + Send>),
@@ -115,6 +119,12 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
                 }
                 Command::Audit(id, fence, audit) => {
                     executors.get(&id).into_iter().for_each(|e| e.forward_audit(fence, audit))
+                }
+                Command::CancelChunks(id, slot) => {
+                    executors.get_mut(&id).into_iter().for_each(|e| e.cancel_chunks(slot, Cancellation::DroppingChunks))
+                }
+                Command::ConfirmCancellation(id, slot) => {
+                    executors.get_mut(&id).into_iter().for_each(|e| e.cancel_chunks(slot, Cancellation::HoldingFrame))
                 }
                 Command::Run(task) => {
                     pool.reserve_threads(usize::MAX);

@@ -72,6 +72,10 @@ impl SessionSampler {
         });
     }
 
+    pub fn run_after_completions(&mut self, task: impl FnOnce() + Send + 'static) {
+        self.run_task(|_| task());
+    }
+
     pub fn has_unfinished_work(&self) -> bool {
         matches!(&self.0, Location::Thread { task_token, .. } if Arc::strong_count(task_token) > 1)
     }

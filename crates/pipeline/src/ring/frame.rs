@@ -25,12 +25,17 @@ pub enum Frame {
     Completion(Fence, Completion),
     Audit(Fence, Audit),
     Pages(Fence, PageMessage),
+    /// Makes a stage drop the prompt chunks of this slot until `Cancelled`. Each passes it on at once, ahead of them.
+    Cancel(Fence, u32),
+    /// Follows the slot's last chunk. Each stage holds it until none of them runs, so its return frees the slot's pages.
+    Cancelled(Fence, u32),
 }
 
 impl Frame {
     /// Whether other frames may overtake this one. A slot never has both kinds in flight, so its order holds.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Work(_, work, _) if !work.is_decode()) || matches!(self, Self::Audit(..))
+        matches!(self, Self::Work(_, work, _) if !work.is_decode())
+            || matches!(self, Self::Audit(..) | Self::Cancelled(..))
     }
 
     pub fn get_fence(&self) -> Option<Fence> {
@@ -39,6 +44,8 @@ impl Frame {
             | Self::Pages(fence, _)
             | Self::Work(fence, ..)
             | Self::Completion(fence, _)
+            | Self::Cancel(fence, _)
+            | Self::Cancelled(fence, _)
             | Self::Audit(fence, _) => Some(fence),
             Self::Broken { .. } => None,
         }
@@ -50,6 +57,7 @@ impl Frame {
             Self::Work(_, work, _) => Some((work.slot, work.get_decode_serial()?)),
             Self::Completion(_, completion) => Some((completion.slot, completion.decode_serial?)),
             Self::Begin(..) | Self::Pages(..) | Self::Broken { .. } | Self::Audit(..) => None,
+            Self::Cancel(..) | Self::Cancelled(..) => None,
         }
     }
 

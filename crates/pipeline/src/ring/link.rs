@@ -324,15 +324,24 @@ async fn write_frames<T>(
             continue;
         };
         let fragments = if frame.is_bulk() { encode_activations(frame.get_activations()) } else { Bytes::new(&[]) };
+        if frame.is_bulk() {
+            // Both queues may have been filled between their polls, and a bulk frame must overtake no other.
+            write_interactive_frames(writer, queues).await?;
+        }
         for fragment in fragments.chunks(FRAGMENT_BYTES) {
             write_message(writer, &LinkMessage::Fragment(Cow::Borrowed(Bytes::new(fragment)))).await?;
-            while let Ok(frame) = queues.interactive.try_recv() {
-                write_frame(writer, &frame).await?;
-            }
+            write_interactive_frames(writer, queues).await?;
         }
         write_frame(writer, &frame).await?;
     }
     Err(io::Error::other(STALL_MESSAGE))
+}
+
+async fn write_interactive_frames(writer: &mut (impl AsyncWrite + Unpin), queues: &mut FrameQueues) -> io::Result<()> {
+    while let Ok(frame) = queues.interactive.try_recv() {
+        write_frame(writer, &frame).await?;
+    }
+    Ok(())
 }
 
 pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {

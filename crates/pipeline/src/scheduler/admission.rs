@@ -61,9 +61,7 @@ impl Scheduler {
         self.queue.retain_items(|waiting| waiting.stream.id != id);
         self.urgent_requests.retain(|waiting| waiting.stream.id != id);
         self.preempted_requests.retain(|waiting| waiting.stream.id != id);
-        if let Some(session) = self.slots.iter_mut().flatten().find(|session| session.stream.id == id) {
-            session.exit_reason = Some(ExitReason::Ended);
-        }
+        self.cancel_session(id);
         self.release_sessions(now);
         self.admit_requests(now);
         self.advance_sessions(now);

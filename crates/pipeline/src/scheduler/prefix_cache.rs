@@ -15,6 +15,8 @@ struct Page {
     /// Present once there are `tokens`. For a first page, this is the root key of its scope.
     parent_key: Option<PageKey>,
     version: u64,
+    /// No session may append to `tokens`.
+    is_sealed: bool,
     /// Of the session that last wrote to the page.
     conversation_key: u64,
     parent: Option<u32>,
@@ -94,7 +96,7 @@ impl PrefixCache {
         let shared_length = token_count % PAGE_LENGTH;
         let copy_source = last_page.filter(|&index| {
             let page = &self.pages[index as usize];
-            let is_appendable = page.reference_count == 0 && page.tokens.len() == shared_length;
+            let is_appendable = page.reference_count == 0 && page.tokens.len() == shared_length && !page.is_sealed;
             shared_length > 0 && !is_appendable
         });
         if copy_source.is_some() {
@@ -140,6 +142,14 @@ impl PrefixCache {
         table.confirmed_count = tokens.len();
         if let Some(copy) = table.page_copy.take() {
             self.release_page(copy.source);
+        }
+    }
+
+    /// Call this when rows after the confirmed ones were dropped. A stage that has computed them may still export their
+    /// page under their key, so no other rows may replace them before the page's next allocation.
+    pub fn seal_unconfirmed_page(&mut self, table: &PageTable) {
+        if let Some(&index) = table.pages.get(table.confirmed_count / PAGE_LENGTH) {
+            self.pages[index as usize].is_sealed = true;
         }
     }
 

@@ -124,6 +124,8 @@ pub(super) struct Session {
     pub reserved_page_count: u32,
     pub state: SessionState,
     pub exit_reason: Option<ExitReason>,
+    /// `Output::CancelChunks` is unanswered.
+    pub is_cancelling_chunks: bool,
     pub cached_tokens: usize,
     /// Of `cached_tokens`, those read from the stages' own disks and those read from other nodes.
     pub restored_tokens: (usize, usize),
@@ -154,6 +156,7 @@ impl Session {
             request: waiting.request,
             state: SessionState::Running,
             exit_reason: None,
+            is_cancelling_chunks: false,
             cached_tokens: 0,
             restored_tokens: (0, 0),
             issued_count: 0,
@@ -189,7 +192,7 @@ impl Session {
 
     pub fn can_release(&self) -> bool {
         let awaits_pages = matches!(self.state, SessionState::FindingPages | SessionState::ReadingPages { .. });
-        self.exit_reason.is_some() && self.in_flight.is_empty() && !awaits_pages
+        self.exit_reason.is_some() && self.in_flight.is_empty() && !awaits_pages && !self.is_cancelling_chunks
     }
 
     pub fn accepts_tokens(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Runs the scheduler against a mock chain whose KV cell holds a hash of the whole prefix, so that any stale,
 //! overwritten or wrongly shared page changes the output.
 
+mod cancellation;
 mod durability;
 mod reuse;
 
@@ -99,6 +100,8 @@ struct MockChain {
     row_count: u32,
     tables: BTreeMap<u32, Vec<u32>>,
     pending: BTreeMap<u32, VecDeque<(Work, Vec<u32>)>>,
+    /// Their pending work runs only on the first stage, which stores its pages.
+    cancelled_slots: BTreeSet<u32>,
     events: BTreeMap<RequestId, Vec<GenerationEvent>>,
     steps: Vec<DecodeStep>,
     hits: Vec<CacheHits>,
@@ -123,6 +126,7 @@ impl MockChain {
             pages: vec![[(0, 0); PAGE_LENGTH]; count_pages(CONFIG.slot_count, CONFIG.context_tokens) as usize],
             tables: BTreeMap::new(),
             pending: BTreeMap::new(),
+            cancelled_slots: BTreeSet::new(),
             events: BTreeMap::new(),
             steps: Vec::new(),
             hits: Vec::new(),
@@ -137,6 +141,7 @@ impl MockChain {
         self.collect_outputs();
         self.write_pages();
         self.pending.clear();
+        self.cancelled_slots.clear();
         self.pending_reads.clear();
         self.scheduler.handle_broken("an outage");
         self.collect_outputs();
@@ -213,6 +218,7 @@ impl MockChain {
             match output {
                 Output::Work(work, tokens) => self.pending.entry(work.slot).or_default().push_back((work, tokens)),
                 Output::Event(id, event) => self.events.entry(id).or_default().push(event),
+                Output::CancelChunks { slot } => assert!(self.cancelled_slots.insert(slot)),
                 Output::DecodeStep(step) => self.steps.push(step),
                 Output::Pages(PageMessage::Store(request)) => self.pending_writes.push_back(request),
                 Output::Pages(_) | Output::FindPages { .. } => self.pending_reads.push_back(output),
@@ -281,7 +287,12 @@ impl MockChain {
         };
         self.pending_writes.extend(work.store_request.map(|request| *request));
         self.clock += self.step_duration;
-        self.scheduler.handle_completion(completion, self.clock).unwrap();
+        if !self.cancelled_slots.contains(&work.slot) {
+            self.scheduler.handle_completion(completion, self.clock).unwrap();
+        } else if self.pending[&work.slot].is_empty() {
+            self.cancelled_slots.remove(&work.slot);
+            self.scheduler.handle_cancelled_chunks(work.slot, self.clock);
+        }
         true
     }
 

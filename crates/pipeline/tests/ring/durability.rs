@@ -254,7 +254,6 @@ async fn last_page_is_stored_although_the_next_request_takes_its_memory_at_once(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug cancelled-prefill-holds-slot")]
 async fn cancelled_prefill_frees_its_slot_while_a_later_stage_is_busy() {
     let mut random = ChaCha8Rng::seed_from_u64(7);
     let cluster = Cluster::start_nodes("llama", &mut random).await;
@@ -277,5 +276,35 @@ async fn cancelled_prefill_frees_its_slot_while_a_later_stage_is_busy() {
     let mut events = cluster.submit_request(3, &make_request(&mut random, &[], 10, 1));
     let wait_for_slot = async { while events.recv().await.unwrap() != (GenerationEvent::Queued { position: 0 }) {} };
     let is_admitted = tokio::time::timeout(Duration::from_secs(2), wait_for_slot).await.is_ok();
-    assert!(is_admitted, "known bug cancelled-prefill-holds-slot");
+    assert!(is_admitted, "the slot is still taken 2 s after the cancellation");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prefills_cancelled_at_random_times_change_no_output_and_break_no_chain() {
+    for (architecture, seed) in [("llama", 8), ("qwen3moe", 9)] {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = Cluster::start_nodes(architecture, &mut random).await;
+        let chain = Arc::new(Chain { slot_count: 2, ..Chain::clone(&cluster.build_chain(1, &PLACEMENT)) });
+        let _stages = cluster.start_chain(&chain);
+        for _ in 0..10 {
+            let (companion, cancelled) =
+                (make_request(&mut random, &[], 20, 40), make_request(&mut random, &[], 700, 1));
+            let follow_up = make_request(&mut random, &cancelled.prompt[..300], 10, 3);
+            let mut companion_events = cluster.submit_request(3, &companion);
+            let companion_outcome = Outcome::default().read_until(&mut companion_events, 1).await;
+            let mut events = cluster.submit_request(3, &cancelled);
+            events.recv().await.unwrap();
+            let follow_up_events = cluster.submit_request(3, &follow_up);
+            tokio::time::sleep(Duration::from_millis(random.random_range(0..30))).await;
+            drop(events);
+            let outcomes = tokio::join!(
+                companion_outcome.read_until(&mut companion_events, usize::MAX),
+                collect_outcome(follow_up_events)
+            );
+            for (outcome, request) in [(outcomes.0, &companion), (outcomes.1, &follow_up)] {
+                assert_eq!(outcome.tokens, cluster.generate_expected(request));
+                assert!(!outcome.wait_reasons.contains(&WaitReason::StageUnavailable));
+            }
+        }
+    }
 }
