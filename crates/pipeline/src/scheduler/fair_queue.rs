@@ -1,5 +1,8 @@
 //! A queue in which users take turns. Within one user's turns, the cache scopes take turns, so that the people behind
 //! one server's key are served fairly without that key gaining turns. Each scope's items keep their order.
+//!
+//! Requests without a label share one scope, whoever sent them. A user's oldest item therefore gets at least every third
+//! of the user's turns, however many scopes there are.
 
 use layerpool_types::CacheScope;
 use std::collections::VecDeque;
@@ -7,13 +10,23 @@ use std::collections::VecDeque;
 /// The front entry is served next. No entry's queue is empty.
 type RoundRobin<K, V> = VecDeque<(K, VecDeque<V>)>;
 
+/// How many other items of its user are served while an item is the oldest.
+const MAX_OVERTAKE_COUNT: u32 = 2;
+
 pub struct FairQueue<T> {
-    users: RoundRobin<u64, (CacheScope, VecDeque<T>)>,
+    users: RoundRobin<u64, (CacheScope, VecDeque<Entry<T>>)>,
+    arrival_count: u64,
+}
+
+struct Entry<T> {
+    item: T,
+    arrival_index: u64,
+    overtake_count: u32,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { users: VecDeque::new() }
+        Self { users: VecDeque::new(), arrival_count: 0 }
     }
 }
 
@@ -23,17 +36,20 @@ impl<T> FairQueue<T> {
     }
 
     pub fn push_item(&mut self, (user_key, scope): (u64, CacheScope), item: T) {
-        get_or_insert_queue(get_or_insert_queue(&mut self.users, user_key), scope).push_back(item);
+        let entry = Entry { item, arrival_index: self.arrival_count, overtake_count: 0 };
+        get_or_insert_queue(get_or_insert_queue(&mut self.users, user_key), scope).push_back(entry);
+        self.arrival_count += 1;
     }
 
     pub fn pop_item(&mut self) -> Option<T> {
-        serve_front(&mut self.users, |scopes| serve_front(scopes, VecDeque::pop_front))
+        serve_front(&mut self.users, serve_scope)
     }
 
     /// Serves a scope whose oldest item `is_selected`, out of turn.
     pub fn take_item(&mut self, is_selected: impl Fn(&T) -> bool) -> Option<T> {
-        let find_scope =
-            |scopes: &RoundRobin<CacheScope, T>| scopes.iter().position(|(_, items)| is_selected(&items[0]));
+        let find_scope = |scopes: &RoundRobin<CacheScope, Entry<T>>| {
+            scopes.iter().position(|(_, items)| is_selected(&items[0].item))
+        };
         let (user_index, scope_index) =
             self.users.iter().enumerate().find_map(|(index, (_, scopes))| Some((index, find_scope(scopes)?)))?;
         self.users[user_index].1.make_contiguous()[..=scope_index].rotate_right(1);
@@ -49,25 +65,31 @@ impl<T> FairQueue<T> {
     pub fn evict_item(&mut self, newest_owner: (u64, CacheScope), get_weight: fn(&T) -> usize) -> Option<T> {
         let (_, scopes) =
             self.users.iter_mut().max_by_key(|(key, each)| (sum_values(each, get_weight), *key == newest_owner.0))?;
-        let (_, items) = scopes
-            .iter_mut()
-            .max_by_key(|(scope, each)| (each.iter().map(get_weight).sum::<usize>(), *scope == newest_owner.1))?;
-        let item = items.pop_back();
+        let (_, items) = scopes.iter_mut().max_by_key(|(scope, each)| {
+            (each.iter().map(|entry| get_weight(&entry.item)).sum::<usize>(), *scope == newest_owner.1)
+        })?;
+        let item = items.pop_back().map(|entry| entry.item);
         self.remove_empty_queues();
         item
     }
 
     pub fn retain_items(&mut self, is_kept: impl Fn(&T) -> bool) {
-        self.users.iter_mut().flat_map(|(_, scopes)| scopes).for_each(|(_, items)| items.retain(&is_kept));
+        self.users
+            .iter_mut()
+            .flat_map(|(_, scopes)| scopes)
+            .for_each(|(_, items)| items.retain(|entry| is_kept(&entry.item)));
         self.remove_empty_queues();
     }
 
     /// The items in the order in which `pop_item` would return them.
     pub fn list_items(&self) -> impl Iterator<Item = &T> {
         let users = self.users.iter().map(|(user_key, scopes)| {
-            (*user_key, scopes.iter().map(|(scope, items)| (*scope, items.iter().collect())).collect())
+            (
+                *user_key,
+                scopes.iter().map(|(scope, items)| (*scope, items.iter().map(Entry::borrow_item).collect())).collect(),
+            )
         });
-        let mut references = FairQueue { users: users.collect() };
+        let mut references = FairQueue { users: users.collect(), arrival_count: self.arrival_count };
         std::iter::from_fn(move || references.pop_item())
     }
 
@@ -79,8 +101,27 @@ impl<T> FairQueue<T> {
     }
 }
 
-fn sum_values<K, V>(entries: &RoundRobin<K, V>, get_weight: fn(&V) -> usize) -> usize {
-    entries.iter().flat_map(|(_, values)| values).map(get_weight).sum()
+impl<T> Entry<T> {
+    fn borrow_item(&self) -> Entry<&T> {
+        Entry { item: &self.item, arrival_index: self.arrival_index, overtake_count: self.overtake_count }
+    }
+}
+
+/// Serves the front scope of one user. The scope of an oldest item that has reached `MAX_OVERTAKE_COUNT` is next.
+fn serve_scope<T>(scopes: &mut RoundRobin<CacheScope, Entry<T>>) -> Option<T> {
+    let served = serve_front(scopes, VecDeque::pop_front)?;
+    let fronts = scopes.iter_mut().map(|(_, items)| &mut items[0]).enumerate();
+    if let Some((index, oldest)) = fronts.min_by_key(|(_, entry)| entry.arrival_index) {
+        oldest.overtake_count += u32::from(oldest.arrival_index < served.arrival_index);
+        if oldest.overtake_count >= MAX_OVERTAKE_COUNT {
+            scopes.make_contiguous()[..=index].rotate_right(1);
+        }
+    }
+    Some(served.item)
+}
+
+fn sum_values<K, V>(entries: &RoundRobin<K, Entry<V>>, get_weight: fn(&V) -> usize) -> usize {
+    entries.iter().flat_map(|(_, values)| values).map(|entry| get_weight(&entry.item)).sum()
 }
 
 fn get_or_insert_queue<K: PartialEq, V>(entries: &mut RoundRobin<K, V>, key: K) -> &mut VecDeque<V> {
@@ -128,6 +169,18 @@ mod tests {
     fn scopes_share_the_turns_of_their_user() {
         let queue = build_queue(&["ax1", "ax2", "ay1", "az1", "bx1", "bx2"]);
         assert_eq!(queue.list_items().copied().collect::<Vec<_>>(), ["ax1", "bx1", "ay1", "bx2", "az1", "ax2"]);
+    }
+
+    #[test]
+    fn oldest_item_gets_every_third_turn_of_its_user_and_none_of_other_users() {
+        let mut queue = build_queue(&["ax1", "ax2", "ax3", "aa1", "ab1", "ac1", "ad1", "ae1", "af1"]);
+        (0..9).for_each(|_| queue.push_item(get_owner("bx1"), "bx1"));
+        let expected =
+            ["ax1", "aa1", "ab1", "ax2", "ac1", "ad1", "ax3", "ae1", "af1"].map(|item| [item, "bx1"]).concat();
+        for index in 0..expected.len() {
+            assert_eq!(queue.list_items().copied().collect::<Vec<_>>(), expected[index..]);
+            assert_eq!(queue.pop_item(), Some(expected[index]));
+        }
     }
 
     #[test]

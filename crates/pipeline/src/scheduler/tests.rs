@@ -483,15 +483,30 @@ fn waiting_request_keeps_no_second_copy_of_its_prompt() {
 }
 
 #[test]
-#[should_panic(expected = "known bug unbounded-queue-time")]
-fn queued_request_gets_a_token_or_an_error_within_two_minutes() {
-    let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
-    (chain.clock, chain.step_duration) = (Instant::now(), Duration::from_secs(1));
-    let ids = 0..13;
-    ids.clone().for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0; 10], 300)));
-    (0..120).for_each(|_| assert!(chain.run_step(&mut random)));
-    chain.collect_outputs();
-    let has_output = |id| !chain.list_tokens(id).is_empty() || chain.events[&id].iter().any(GenerationEvent::is_final);
-    assert!(has_output(0));
-    assert!(ids.into_iter().all(has_output), "known bug unbounded-queue-time");
+fn unlabelled_requests_start_within_three_turns_each_beside_scopes_that_always_have_a_request() {
+    // With one slot, no scope holds the two sessions that let others start out of turn.
+    let (mut chain, mut random) =
+        (MockChain::new(SchedulerConfig { slot_count: 1, ..CONFIG }), ChaCha8Rng::seed_from_u64(0));
+    let (unlabelled_count, scope_count) = (13, 6);
+    (0..unlabelled_count).for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0; 10], 30)));
+    let (mut newest_ids, mut next_id) = (vec![None; scope_count], unlabelled_count);
+    loop {
+        chain.collect_outputs();
+        let has_started = |id: &RequestId| chain.events[id].contains(&GenerationEvent::Queued { position: 0 });
+        if has_started(&(unlabelled_count - 1)) {
+            let started_count = chain.events.keys().filter(|id| has_started(id)).count() as u64;
+            assert!(started_count <= 3 * unlabelled_count, "{started_count} requests have started");
+            return;
+        }
+        for waiting in chain.scheduler.queue.list_items() {
+            assert!(matches!(chain.events[&waiting.stream.id].last(), Some(GenerationEvent::Queued { position: 1.. })));
+        }
+        if let Some(index) = newest_ids.iter().position(|id| id.as_ref().is_none_or(has_started)) {
+            let cache_scope = CacheScope([index as u8 + 1; 32]);
+            chain.submit_request(next_id, GenerationRequest { cache_scope, ..GenerationRequest::new(vec![0; 10], 30) });
+            (newest_ids[index], next_id) = (Some(next_id), next_id + 1);
+        } else {
+            assert!(chain.run_step(&mut random));
+        }
+    }
 }
