@@ -6,3 +6,4 @@ pub mod frame;
 pub mod heartbeat;
 pub mod hop_health;
 pub mod link;
+mod loss_detector;

@@ -8,16 +8,18 @@ use crate::ring::{
     erasure::{Assembly, Piece, split_message},
     frame::Frame,
     link::{StageAddress, decode_activations, encode_activations},
+    loss_detector::LossDetector,
 };
 use futures::StreamExt;
 use layerpool_transport::{Datagram, Service, Transport};
 use layerpool_types::{LinkEstimate, NodeId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 use std::{
     collections::{HashMap, VecDeque},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::sync::mpsc;
 use tokio_util::time::{DelayQueue, delay_queue::Key};
@@ -25,11 +27,11 @@ use tokio_util::time::{DelayQueue, delay_queue::Key};
 /// Frames whose pieces are collected at one time.
 const MAX_ASSEMBLY_COUNT: usize = 64;
 
-/// A loss of a percent takes many pings to show, but keeps a probe below this rate.
+/// A loss of a percent takes many pings to show, so a hop below this rate is presumed lossy unless it is wired.
 const LOSSLESS_BITS_PER_SECOND: u64 = 300_000_000;
 
 fn may_lose_packets(link: LinkEstimate) -> bool {
-    !link.is_wired() && (link.loss_per_million > 0 || link.bits_per_second < LOSSLESS_BITS_PER_SECOND)
+    link.loss_per_million > 0 || (!link.is_wired() && link.bits_per_second < LOSSLESS_BITS_PER_SECOND)
 }
 
 /// The current estimate of the path from this node to another.
@@ -39,7 +41,12 @@ pub type HopEstimator = Arc<dyn Fn(NodeId) -> Option<LinkEstimate> + Send + Sync
 enum RelayMessage {
     Piece { frame_id: u64, piece: Piece },
     Acknowledgement { frame_id: u64 },
+    Probe { serial: u64 },
+    ProbeReply { serial: u64 },
 }
+
+/// By the node at the end of the hop.
+type LossDetectors = Arc<Mutex<HashMap<NodeId, LossDetector>>>;
 
 /// Tells the sender that a stage has taken its frame, which then does not follow on the connection.
 pub struct Acknowledgement {
@@ -70,7 +77,9 @@ struct OutgoingFrame {
 #[derive(Clone)]
 pub struct RelaySender {
     frames: mpsc::UnboundedSender<OutgoingFrame>,
+    probes: mpsc::UnboundedSender<(NodeId, u64)>,
     estimate_hop: HopEstimator,
+    loss_detectors: LossDetectors,
 }
 
 impl RelaySender {
@@ -82,7 +91,7 @@ impl RelaySender {
         frame: Frame,
         fallback: &mpsc::UnboundedSender<Frame>,
     ) {
-        match (self.estimate_hop)(node).filter(|&link| may_lose_packets(link)) {
+        match (self.estimate_hop)(node).filter(|&link| may_lose_packets(link) || self.probe_hop(node)) {
             Some(link) => {
                 let timeout = 2 * Duration::from_micros(link.round_trip_microseconds.into());
                 _ = self.frames.send(OutgoingFrame { node, address, frame, timeout, fallback: fallback.clone() });
@@ -90,11 +99,23 @@ impl RelaySender {
             None => _ = fallback.send(frame),
         }
     }
+
+    /// Returns whether an earlier probe was lost recently.
+    fn probe_hop(&self, node: NodeId) -> bool {
+        let (mut detectors, now) = (self.loss_detectors.lock(), Instant::now());
+        let detector = detectors.entry(node).or_default();
+        if let Some(serial) = detector.start_probe(now) {
+            _ = self.probes.send((node, serial));
+        }
+        detector.has_recent_loss(now)
+    }
 }
 
 pub struct DatagramRelay {
     transport: Transport,
     frames: mpsc::UnboundedReceiver<OutgoingFrame>,
+    probes: mpsc::UnboundedReceiver<(NodeId, u64)>,
+    loss_detectors: LossDetectors,
     next_frame_id: u64,
     unacknowledged: HashMap<u64, (OutgoingFrame, Key)>,
     timeouts: DelayQueue<u64>,
@@ -105,16 +126,19 @@ pub struct DatagramRelay {
 impl DatagramRelay {
     pub fn create_with_sender(transport: Transport, estimate_hop: HopEstimator) -> (Self, RelaySender) {
         let (sender, frames) = mpsc::unbounded_channel();
+        let ((probe_sender, probes), loss_detectors) = (mpsc::unbounded_channel(), LossDetectors::default());
         let relay = Self {
             transport,
             frames,
+            probes,
+            loss_detectors: loss_detectors.clone(),
             // A restarted node must not repeat the ids that its peers remember.
             next_frame_id: rand::random::<u64>() >> 1,
             unacknowledged: HashMap::new(),
             timeouts: DelayQueue::new(),
             assemblies: VecDeque::new(),
         };
-        (relay, RelaySender { frames: sender, estimate_hop })
+        (relay, RelaySender { frames: sender, probes: probe_sender, estimate_hop, loss_detectors })
     }
 
     /// Calls `deliver_frame(sender, address, frame, acknowledgement)` for each frame that arrives.
@@ -123,6 +147,9 @@ impl DatagramRelay {
         loop {
             tokio::select! {
                 Some(outgoing) = self.frames.recv() => self.send_pieces(outgoing),
+                Some((node, serial)) = self.probes.recv() => {
+                    send_message(&self.transport, node, &RelayMessage::Probe { serial });
+                }
                 Some(datagram) = datagrams.recv() => {
                     if let Some((address, frame, acknowledgement)) = self.handle_datagram(&datagram) {
                         deliver_frame(datagram.sender, address, frame, acknowledgement);
@@ -161,6 +188,14 @@ impl DatagramRelay {
                 self.timeouts.remove(&key);
                 None
             }
+            RelayMessage::Probe { serial } => {
+                send_message(&self.transport, datagram.sender, &RelayMessage::ProbeReply { serial });
+                None
+            }
+            RelayMessage::ProbeReply { serial } => {
+                self.loss_detectors.lock().get_mut(&datagram.sender)?.record_reply(serial, Instant::now());
+                None
+            }
             RelayMessage::Piece { frame_id, piece } => {
                 let message = self.obtain_assembly((datagram.sender, frame_id)).add_piece(piece)?;
                 let (address, mut frame, bytes): (StageAddress, Frame, &Bytes) = postcard::from_bytes(&message).ok()?;
@@ -192,13 +227,62 @@ impl DatagramRelay {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ring::frame::{Completion, Fence, Timing};
+    use layerpool_transport::testing::create_loopback_cluster;
+    use layerpool_types::{ChainId, ContentHash};
 
     #[test]
-    #[should_panic(expected = "known bug fast-lossy-hop")]
     fn hop_with_measured_loss_is_lossy_at_any_rate() {
         let link =
             LinkEstimate { bits_per_second: 100_000_000, round_trip_microseconds: 4000, loss_per_million: 20_000 };
         assert!(may_lose_packets(link));
-        assert!(may_lose_packets(LinkEstimate { bits_per_second: 700_000_000, ..link }), "known bug fast-lossy-hop");
+        assert!(may_lose_packets(LinkEstimate { bits_per_second: 700_000_000, ..link }));
+    }
+
+    #[tokio::test]
+    async fn fast_hop_changes_to_datagrams_after_a_lost_probe() {
+        let transports = create_loopback_cluster(2).await;
+        let link = LinkEstimate { bits_per_second: 1 << 30, round_trip_microseconds: 200, loss_per_million: 0 };
+        let create_relay =
+            |index: usize| DatagramRelay::create_with_sender(transports[index].clone(), Arc::new(move |_| Some(link)));
+        let ((relay, sender), (mut peer, _)) = (create_relay(0), create_relay(1));
+        let mut datagrams = transports[1].listen_datagrams(Service::ChainLink);
+        let fence = Fence { chain: ChainId { epoch: 1, hash: ContentHash([1; 32]) }, incarnation: 1 };
+        let completion = Completion {
+            slot: 0,
+            end_position: 1,
+            decode_serial: Some(1),
+            tokens: Vec::new(),
+            timing: Timing::default(),
+        };
+        let send_frames = async {
+            loop {
+                let (address, fallback) =
+                    (StageAddress { chain: fence.chain, stage_index: 0 }, mpsc::unbounded_channel().0);
+                sender.send_frame(
+                    transports[1].get_node_id(),
+                    address,
+                    Frame::Completion(fence, completion.clone()),
+                    &fallback,
+                );
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let count_probes_before_frame = async {
+            for index in 0.. {
+                let datagram = datagrams.recv().await.unwrap();
+                if index != 3 && peer.handle_datagram(&datagram).is_some() {
+                    return index;
+                }
+            }
+            unreachable!("the range has no end")
+        };
+        tokio::select! {
+            () = relay.relay_frames(|_, _, _, _| ()) => unreachable!("the relay has a sender"),
+            () = send_frames => unreachable!("the loop has no end"),
+            result = tokio::time::timeout(Duration::from_secs(30), count_probes_before_frame) => {
+                assert!(result.expect("no frame was sent as datagrams") >= 5);
+            }
+        }
     }
 }
