@@ -192,3 +192,50 @@ fn session_that_is_cancelled_before_its_page_copy_stores_nothing() {
     chain.collect_outputs();
     assert_eq!((chain.scheduler.count_running(), chain.pending_writes.len()), (1, 0));
 }
+
+#[test]
+fn newest_of_equal_branches_names_the_conversation() {
+    let mut cache = PrefixCache::new(4, 0);
+    (1..=2).for_each(|conversation_key| cache_tokens(&mut cache, &[1; 100], conversation_key));
+    for length in [30, 64, 100] {
+        assert_eq!(cache.find_prefix(create_table().root_key, &vec![1; length]), (length, Some(2)));
+    }
+}
+
+#[test]
+fn estimates_find_exactly_the_newest_1024_evicted_conversations() {
+    let mut chain = MockChain::new(CONFIG);
+    for id in 0..1030 {
+        chain.run_request(id, &GenerationRequest { conversation_key: id, ..create_uniform_request(0, 64) });
+    }
+    let is_held = |&key: &u64| chain.scheduler.build_estimate(CacheScope::default(), &[1; 100], key).holds_conversation;
+    assert_eq!(Vec::from_iter((0..1030).filter(is_held)), Vec::from_iter(6..1030));
+}
+
+#[test]
+fn resumed_stream_deletes_the_segments_of_each_page_once_that_page_is_confirmed() {
+    let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG });
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    chain.run_request(0, &create_uniform_request(1, 128));
+    let earlier = EarlierOutput { delivered_tokens: vec![2; 102], draft_tokens: Vec::new() };
+    chain.scheduler.handle_request(1, GenerationRequest::new(vec![1; 128], 190), earlier, Instant::now());
+    let request = chain.take_restore_request();
+    // No segment holds all rows of a page.
+    assert_eq!(
+        Vec::from_iter(request.segment_keys.iter().map(|(index, keys)| (*index, keys.len()))),
+        [(0, 63), (1, 37)]
+    );
+    chain.answer_read(Output::Pages(PageMessage::Restore(request.clone())));
+    let mut deletion_positions = [Vec::new(), Vec::new()];
+    loop {
+        chain.collect_outputs();
+        let Some((work, _)) = chain.pending[&0].front() else { break };
+        let deleted_keys = work.store_request.as_ref().map_or(&[][..], |request| &request.obsolete_segments);
+        for ((_, keys), positions) in request.segment_keys.iter().zip(&mut deletion_positions) {
+            positions.extend(keys.iter().all(|key| deleted_keys.contains(key)).then_some(work.start_position));
+        }
+        chain.run_step(&mut random);
+    }
+    // The first decode row follows the confirmation of all 230 tokens, and the second page ends at 256.
+    assert_eq!(deletion_positions, [[230], [256]]);
+}
