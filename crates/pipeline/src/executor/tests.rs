@@ -166,10 +166,13 @@ fn a_saturated_stage_gives_chunks_threads_in_place_of_time() {
     let mut stage = TestStage::new(1, BatchLimits { thread_count: 2, ..EXPERTS });
     (0..3).for_each(|_| stage.push_chunk(0, 100, 5000));
     // The second thread is worth its cost only on a stage that has idle time.
-    let share = stage.measure_prompt_share(|thread_count| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]));
+    let get_layer_time = |thread_count: usize| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]);
+    let [initial_share, share] = [(); 2].map(|()| stage.measure_prompt_share(get_layer_time));
     assert_eq!(stage.queue.get_foreground_thread_count(), 1);
     // With one thread each, a share of 2 leaves 0.5 of the time. Every tenth row tries both threads, and leaves 2.
-    assert!((share - 0.65).abs() < 0.05, "{share}");
+    assert!((share - 0.65).abs() < 0.005, "{share}");
+    // The first rows run on both threads.
+    assert!((share..0.7).contains(&initial_share), "{initial_share}");
     stage.finish_background_batch();
     assert_eq!(stage.queue.get_foreground_thread_count(), 2);
 }
