@@ -1,6 +1,6 @@
 # Templates differed from Jinja
 
-Id: KB26. Status: partly fixed.
+Id: KB26. Status: fixed.
 
 Found by a model's comparison of minijinja with Jinja. `center`, `wordcount`, `%` on a string and `int` of a non-number
 made a template fail. A no-break space in a printed dictionary was not escaped, which was the only silent difference.
@@ -8,13 +8,10 @@ made a template fail. A no-break space in a printed dictionary was not escaped, 
 **Cause.** minijinja lacks these, or defines them differently.
 
 **Fix.** The three filters now behave as in Jinja, and printed lists and dictionaries escape what Python's `repr` does.
-`%` on a string is still an error, which the client gets as a 400. None of 119 published templates needed it in the
-comparison with Transformers.
+minijinja has no hook for operators, so each `%` expression is replaced in the source by a filter, at the offsets that
+minijinja's own parser gives. The filter formats a string, and leaves numbers to minijinja.
 
-**Rejected.** Rewriting `%` in the template's source. minijinja has no hook for operators, and its parser is available
-only through an unstable feature.
+**Cost.** That parser is an unstable feature, so minijinja's version is pinned. A template is parsed once more when it is loaded.
 
-**Cost.** None.
-
-**Test.** `filters_behave_as_in_jinja`, and the expected failure `percent_operator_formats_a_string`, in
+**Test.** `filters_behave_as_in_jinja`, and `percent_operator_formats_a_string`, in
 crates/model/tests/chat/prompts.rs.

@@ -1,7 +1,7 @@
 //! The Jinja environment that Hugging Face's `apply_chat_template` provides.
 
-use super::jinja_filters;
 use super::json::PythonFormatter;
+use super::{jinja_filters, jinja_modulo};
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::Kwargs;
 use minijinja::{AutoEscape, Environment, Error, ErrorKind, State, Value};
@@ -28,6 +28,7 @@ pub fn build_environment() -> Result<Environment<'static>, Error> {
     environment.add_function("strftime_now", format_request_time);
     environment.add_filter("tojson", convert_to_json);
     jinja_filters::add_filters(&mut environment);
+    jinja_modulo::add_modulo_filter(&mut environment);
     // minijinja can iterate over `none`. Qwen3-Coder's template uses this test to detect that there are no tools.
     environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
     // Jinja counts everything with a length and an index operator as a sequence.

@@ -8,6 +8,7 @@ mod escape;
 mod history;
 mod jinja;
 mod jinja_filters;
+mod jinja_modulo;
 mod json;
 mod json_text;
 mod output_grammar;

@@ -1,6 +1,7 @@
 //! One Jinja template, and what it can render. That is found by rendering small conversations, not from its source.
 
 use super::history::{self, CallEncoding};
+use super::jinja_modulo::replace_modulo_operators;
 use super::output_parser::{THINK_END, THINK_START};
 use super::tool_format::{HERMES, ToolFormat};
 use super::{ChatError, escape, jinja};
@@ -43,7 +44,8 @@ pub struct Capabilities {
 impl Renderer {
     pub fn new(source: &str) -> Result<Self, ChatError> {
         let mut environment = jinja::build_environment()?;
-        environment.add_template_owned(TEMPLATE_NAME, jinja::translate_source(source))?;
+        let translated_source = replace_modulo_operators(&environment, TEMPLATE_NAME, jinja::translate_source(source))?;
+        environment.add_template_owned(TEMPLATE_NAME, translated_source)?;
         let native_format = ToolFormat::detect_format(source);
         let mut renderer = Self {
             environment,

@@ -1,7 +1,9 @@
 //! The keywords that llguidance accepts and then enforces wrongly, or refuses even where a schema is not strict.
 
+use super::schema::resolve_reference;
 use regex_automata::util::syntax;
 use serde_json::{Map, Value};
+use std::collections::HashSet;
 
 /// llguidance holds a schema's numbers as `f64`, which has every integer below this.
 const MAX_EXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
@@ -9,6 +11,8 @@ const MAX_EXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 const MAX_BOUND: f64 = i64::MAX as f64;
 /// Its memory grows with the number of remainders.
 const MAX_LENIENT_DIVISOR: f64 = 100_000.0;
+/// Bounds the cost of many references to one long `required`.
+const MAX_COUNTED_NAME_COUNT: usize = 1000;
 /// Each bound, and the direction in which its valid values lie.
 const BOUNDS: [(&str, f64); 4] =
     [("minimum", 1.0), ("exclusiveMinimum", 1.0), ("maximum", -1.0), ("exclusiveMaximum", -1.0)];
@@ -17,12 +21,29 @@ const DATA_KEYWORDS: [&str; 5] = ["const", "enum", "default", "example", "exampl
 
 /// Removes each such keyword unless `is_strict`. Otherwise narrows it to one that can be enforced, or explains why not.
 pub fn adapt_keywords(schema: &mut Value, is_strict: bool) -> Result<(), String> {
+    // A reference to a member of an `allOf` applies that member without the others.
+    let is_member_referenced = schema.to_string().contains("/allOf/");
+    adapt_subschema(schema, &Context { root: schema.clone(), is_strict, is_member_referenced }, 0)
+}
+
+struct Context {
+    root: Value,
+    is_strict: bool,
+    is_member_referenced: bool,
+}
+
+/// The `allOf` of which `schema` is a member requires `outer_required_count` properties.
+fn adapt_subschema(schema: &mut Value, context: &Context, outer_required_count: usize) -> Result<(), String> {
+    let is_strict = context.is_strict;
+    let required_count = count_required_names(schema, &context.root).max(outer_required_count);
     let keywords = match schema {
         Value::Object(keywords) => keywords,
-        Value::Array(members) => return members.iter_mut().try_for_each(|member| adapt_keywords(member, is_strict)),
+        Value::Array(members) => {
+            return members.iter_mut().try_for_each(|member| adapt_subschema(member, context, outer_required_count));
+        }
         _ => return Ok(()),
     };
-    for (keyword, reason) in list_unenforceable_keywords(keywords, is_strict) {
+    for (keyword, reason) in list_unenforceable_keywords(keywords, is_strict, required_count) {
         if is_strict {
             return Err(format!("{keyword:?} {reason}"));
         }
@@ -42,15 +63,30 @@ pub fn adapt_keywords(schema: &mut Value, is_strict: bool) -> Result<(), String>
     for (keyword, value) in keywords.iter_mut().filter(|(keyword, _)| !DATA_KEYWORDS.contains(&keyword.as_str())) {
         match value {
             Value::Object(schemas) if SCHEMA_MAP_KEYWORDS.contains(&keyword.as_str()) => {
-                schemas.values_mut().try_for_each(|schema| adapt_keywords(schema, is_strict))?;
+                schemas.values_mut().try_for_each(|schema| adapt_subschema(schema, context, 0))?;
             }
-            _ => adapt_keywords(value, is_strict)?,
+            _ if keyword == "allOf" && !context.is_member_referenced => {
+                adapt_subschema(value, context, required_count)?
+            }
+            _ => adapt_subschema(value, context, 0)?,
         }
     }
     Ok(())
 }
 
-fn list_unenforceable_keywords(keywords: &Map<String, Value>, is_strict: bool) -> Vec<(&'static str, &'static str)> {
+/// The distinct names that `schema` and the members of its `allOf` require.
+fn count_required_names(schema: &Value, root: &Value) -> usize {
+    let members = schema["allOf"].as_array().into_iter().flatten().map(|member| resolve_reference(member, root));
+    let lists = members.chain([schema]).filter_map(|object| object["required"].as_array());
+    let names = lists.flat_map(|names| names.iter().take(MAX_COUNTED_NAME_COUNT)).filter_map(Value::as_str);
+    names.collect::<HashSet<_>>().len()
+}
+
+fn list_unenforceable_keywords(
+    keywords: &Map<String, Value>,
+    is_strict: bool,
+    required_count: usize,
+) -> Vec<(&'static str, &'static str)> {
     let get_value = |keyword: &str| keywords.get(keyword).unwrap_or(&Value::Null);
     let mut found = Vec::new();
     for keyword in ["const", "enum"].into_iter().filter(|keyword| has_inexact_number(get_value(keyword))) {
@@ -63,8 +99,7 @@ fn list_unenforceable_keywords(keywords: &Map<String, Value>, is_strict: bool) -
     }
     if is_strict {
         // A grammar cannot keep a text from repeating a key, and a repeated key counts once.
-        let required_count = get_value("required").as_array().map_or(0, Vec::len) as f64;
-        if get_value("minProperties").as_f64() > Some(required_count + 1.0) {
+        if get_value("minProperties").as_f64() > Some(required_count as f64 + 1.0) {
             found.push(("minProperties", "exceeds the number of required properties by more than one"));
         }
         return found;

@@ -395,6 +395,36 @@ fn grammar_allows_no_constant_that_another_keyword_excludes() {
 }
 
 #[test]
+fn min_properties_counts_the_required_names_of_a_whole_all_of() {
+    let build_input = |schema: &Value| {
+        let mut schema = schema.clone();
+        schema["$defs"] = json!({"base": {"type": "object", "required": ["a"]}});
+        ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() }
+    };
+    let (minimum, required) = (json!({"minProperties": 2}), json!({"type": "object", "required": ["a"]}));
+    for schema in [
+        json!({"allOf": [required, minimum]}),
+        json!({"allOf": [minimum, {"$ref": "#/$defs/base"}]}),
+        json!({"allOf": [required], "minProperties": 2}),
+        json!({"allOf": [{"allOf": [minimum]}], "type": "object", "required": ["a"]}),
+    ] {
+        assert!(is_output_allowed("", &build_input(&schema), r#"{"a":1,"b":2}"#), "{schema}");
+        assert!(!is_output_allowed("", &build_input(&schema), r#"{"a":1,"a":2}"#), "{schema}");
+        assert!(!is_output_allowed("", &build_input(&schema), r#"{"a":1}"#), "{schema}");
+    }
+    for schema in [
+        json!({"anyOf": [required, minimum]}),
+        json!({"allOf": [required, required], "minProperties": 3}),
+        json!({"required": ["a", "a"], "minProperties": 3}),
+        json!({"allOf": [required, {"properties": {"a": minimum}}]}),
+        json!({"allOf": [required, minimum], "properties": {"a": {"$ref": "#/allOf/1"}}}),
+    ] {
+        let result = ChatTemplate::new("", None).unwrap().encode_chat(&TOKENIZER, &build_input(&schema));
+        assert!(matches!(result, Err(ChatError::Schema(_))), "{schema}");
+    }
+}
+
+#[test]
 fn list_in_python_syntax_is_a_list() {
     let input = build_find_input(json!({"a": {"type": "array"}, "b": {"type": "string"}}), false);
     let text = r#"['None', None, {'a"\'': True}, "it's\xa0\n\U0001f642"]"#;

@@ -171,8 +171,16 @@ fn filters_behave_as_in_jinja() {
 }
 
 #[test]
-#[should_panic(expected = "known bug template-percent-formatting")]
 fn percent_operator_formats_a_string() {
-    let prompt = render_template("{{ 'a %s' % 'b' }}", &build_input());
-    assert_eq!(prompt.ok().as_deref(), Some("a b"), "known bug template-percent-formatting");
+    for (source, expected) in [
+        ("{{ 'a %s' % 'b' }}", "a b"),
+        ("é{% set text = '%s: %03d' %}{{ '>' ~ text % ('é', 7) ~ '%' }}", "é>é: 007%"),
+        ("{{ ('%(a)s' % {'a': 1}) | length }}{{ '%s' % [1, 2] }}{{ '%s' % 'a' | upper }}", "1[1, 2]A"),
+        ("{{ ('%%%s' | lower) % 's' % (('%d' % 1),) }}", "1"),
+        ("{{ 2 * 7 % 4 * 3 }} {{ -7 % 3 }} {{ (1 + 6)%(9 % 5) }} {{ 7.5 % 2 }} 5 % 2", "6 2 3 1.5 5 % 2"),
+        ("{% for a in 'abc' if a != '%' %}{% if loop.index0 % 2 == 0%}{{ a }}{% endif %}{% endfor %}", "ac"),
+        ("{{ 'abc'[1:] | length % 2 }}{{ [5][0] % 2 }}{{ {'a': 5}.a % 3 }}{{ 'a%'.count('%') % 2 }}", "0121"),
+    ] {
+        assert_eq!(render_template(source, &build_input()).unwrap(), expected);
+    }
 }
