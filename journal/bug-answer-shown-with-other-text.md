@@ -17,11 +17,16 @@ longest marker. After a failed parse the whole answer is plain text, and the req
 `*` in its first line, and a quotation with a line that starts with a digit. A schedule now needs five valid fields. A
 quotation is formatted, and keeps only the `>` before a number that is not a list marker.
 
+**Wildcards.** `*foo*` keeps its delimiters after a command that takes patterns, after an option, and in a path. Elsewhere
+it is the same text as the emphasis of one word, which models write far more often and users expect to be formatted.
+Showing the delimiters of all emphasis was rejected for that reason.
+
 **Cost.** An escape that the model meant as one, such as `\*`, shows its backslash, and a quote that starts with a digit
-shows its `>`. Text that is also well-formed markup, such as `ls *foo*` or a line `# comment` outside a code block, is
-still formatted; Copy gives the source.
+shows its `>`. Text that is ordinary markup too, such as a line `# comment` outside a code block or `*foo*` after an unknown
+command, is still formatted; Copy gives the source.
 
 **Tests.** `operators_wildcards_and_markers_without_content_are_unchanged`,
+`wildcards_in_commands_and_paths_are_unchanged`,
 `items_with_an_operator_and_quotations_with_a_number_are_formatted` and the property tests in
 `crates/api/src/markdown/tests.rs`; the tests of a long list number and of a failed parse in
 `tests/clients/pages/chat.test.js`.

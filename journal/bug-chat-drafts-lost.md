@@ -18,11 +18,13 @@ a message is being typed, the key dialog is modeless and leaves the focus alone.
 **Regression, fixed.** A second model-run test found that another tab could delete a draft for good: while its tab showed
 the dashboard, or by continuing the draft and then clearing it. A tab now keeps a copy of its own draft in
 `sessionStorage`, and stores it again at page load if the record is gone. A tab that drops text which it had opened tells
-the other tabs, however many changes later.
+the other tabs, however many changes later. That still lost the draft of a tab that was closed while it showed another page.
+A tab now marks its records when it navigates or is frozen, and the tab that discards a marked record stores it again.
 
 **Rejected.** All drafts in IndexedDB: its writes are asynchronous, so closing a tab could lose the last keystrokes.
 
-**Cost.** A draft that one tab discards returns if another open tab typed it and still shows it. A draft that another tab has sent
+**Cost.** A draft that one tab discards returns if another open tab typed it and still shows it, and once if that tab
+has navigated away. A browser with neither `pageswap` nor a back/forward cache sets no mark. A draft that another tab has sent
 stays in the tab that typed it. A draft of several megabytes has no copy, and other tabs see it only after a reload.
 
 **Tests.** The tests of drafts and of the dialog's focus in `tests/clients/pages/drafts_and_keys.test.js`.

@@ -3,6 +3,8 @@
 // Each change writes a record with a new key, `draft:ID:VERSION`, and deletes only the record that the editor showed. So
 // an id has a record for each tab that has typed. An editor opens with its tab's own record, or else with the newest.
 // Another tab may delete that record, so a tab keeps a copy of its own in `sessionStorage`, and stores it again.
+// A tab that shows another page or is frozen cannot do so, and may be closed first. It marks its records, and the tab that
+// discards such a record stores it again instead.
 
 import { generateId } from "./conversation.js";
 import { KEY_PREFIX, deleteRecord, listRecordKeys, loadLargeRecords, readRecord, writeRecord } from "./draft_records.js";
@@ -24,6 +26,10 @@ import { listConversations } from "./storage.js";
 const OWN_KEY_PREFIX = "ownDraftKey:";
 /** With such a record key, the `sessionStorage` key of the copy of its draft. */
 const COPY_PREFIX = "copy:";
+/** With a record key, the `localStorage` key that exists while the tab that wrote the record runs no script. */
+const SUSPENDED_PREFIX = "suspended:";
+/** After such a record key, the key under which another tab has stored the record again. */
+const RESTORED_SUFFIX = "-restored";
 
 /** @type {Map<string, OpenDraft>} By id. */
 const openDrafts = new Map();
@@ -47,7 +53,32 @@ export async function loadDrafts() {
       if (key === deletedKey && key === getOwnKey(id)) saveDraft(id, draft);
     }
   };
-  await Promise.all(Object.keys(sessionStorage).filter((key) => key.startsWith(OWN_KEY_PREFIX)).map(restoreOwnDraft));
+  // Closing a tab fires no `pageswap`. Browsers without that event tell it from a navigation only by `persisted`.
+  addEventListener("pageswap", markOwnRecords);
+  addEventListener("pagehide", (event) => event.persisted && markOwnRecords());
+  addEventListener("pageshow", (event) => event.persisted && restoreOwnDrafts());
+  document.addEventListener("freeze", markOwnRecords);
+  document.addEventListener("resume", restoreOwnDrafts);
+  await restoreOwnDrafts();
+}
+
+/** @returns {string[]} */
+function listOwnSessionKeys() {
+  return Object.keys(sessionStorage).filter((key) => key.startsWith(OWN_KEY_PREFIX));
+}
+
+/** @returns {void} */
+function markOwnRecords() {
+  try {
+    for (const sessionKey of listOwnSessionKeys()) localStorage.setItem(SUSPENDED_PREFIX + sessionStorage[sessionKey], "true");
+  } catch {
+    // While `localStorage` is full, only the copy in `sessionStorage` protects a draft.
+  }
+}
+
+/** @returns {Promise<unknown>} */
+function restoreOwnDrafts() {
+  return Promise.all(listOwnSessionKeys().map(restoreOwnDraft));
 }
 
 /**
@@ -58,8 +89,11 @@ export async function loadDrafts() {
 async function restoreOwnDraft(sessionKey) {
   const [id, key] = [sessionKey.slice(OWN_KEY_PREFIX.length), sessionStorage[sessionKey]];
   const [draft, copyJson] = [readRecord(key), sessionStorage.getItem(COPY_PREFIX + key)];
-  if (draft) openRecord(id, key, draft);
-  else if (copyJson) await saveDraft(id, JSON.parse(copyJson));
+  localStorage.removeItem(SUSPENDED_PREFIX + key);
+  if (draft && !openDrafts.has(id)) openRecord(id, key, draft);
+  if (draft || !copyJson) return;
+  await saveDraft(id, JSON.parse(copyJson));
+  deleteRecord(key + RESTORED_SUFFIX);
 }
 
 /**
@@ -115,7 +149,8 @@ export function deleteDraft(id, isSent = false) {
   const openDraft = openDrafts.get(id);
   if (!openDraft) return;
   if (openDraft.storedKey) deleteSharedRecord(openDraft.storedKey, isSent);
-  if (!isSent) discardOrigin(openDraft);
+  if (isSent) localStorage.removeItem(SUSPENDED_PREFIX + openDraft.origin?.key);
+  else discardOrigin(openDraft);
   // A write that is under way then deletes its record.
   openDraft.key = openDraft.storedKey = "";
   openDrafts.delete(id);
@@ -212,8 +247,12 @@ function openRecord(id, key, draft) {
  * @returns {void}
  */
 function discardOrigin(openDraft) {
-  if (openDraft.origin) deleteSharedRecord(openDraft.origin.key);
+  if (!openDraft.origin) return;
+  const { key, draft } = openDraft.origin;
   delete openDraft.origin;
+  deleteSharedRecord(key);
+  if (localStorage.getItem(SUSPENDED_PREFIX + key)) writeRecord(key + RESTORED_SUFFIX, draft, () => false);
+  localStorage.removeItem(SUSPENDED_PREFIX + key);
 }
 
 /**

@@ -9,6 +9,13 @@ const FIRST_UNSPACED_CHARACTER: char = '\u{e00}';
 const OPENING_PUNCTUATION: &str = "\"'([`*_~$";
 const CLOSING_PUNCTUATION: &str = "\"')]`*_~.,:;!?%";
 const BRACKET_PAIRS: [(char, char); 3] = [('(', ')'), ('[', ']'), ('{', '}')];
+/// Commands that take patterns. Those that are also English words are in `PATTERN_INTRODUCERS`.
+const PATTERN_COMMANDS: &str =
+    "ls rm cp mv du grep egrep rg fd chmod chown rsync scp wc rmdir xcopy findstr Get-ChildItem";
+/// Words that a pattern directly follows.
+const PATTERN_INTRODUCERS: &str = "cat del dir echo find locate glob pattern wildcard matches matching";
+/// Bounds the search for a command before a span.
+const MAX_COMMAND_BYTES: usize = 80;
 const SCHEDULE_NAMES: &str = "mon tue wed thu fri sat sun jan feb mar apr may jun jul aug sep oct nov dec";
 
 /// Delimiters are text where they are operators (`2*3*4`, `a**2+b**2`, `COUNT(*)`), wildcards (`src/**/*`), ranges
@@ -34,6 +41,7 @@ pub fn is_literal_span(source: &str, range: &Range<usize>, delimiter_length: usi
         .any(|&(opening, closing)| content.rfind(opening) > content.rfind(closing) || content.starts_with(closing));
     matches!(delimiter, "__" | "~")
         || (delimiter == "_" && content.contains(char::is_whitespace))
+        || (delimiter == "*" && is_wildcard_pattern(before, content, after))
         || is_quoted
         || crosses_brackets
         || before.ends_with(|character| is_word_character(character) || ")]}%/\\.!^°".contains(character))
@@ -42,6 +50,25 @@ pub fn is_literal_span(source: &str, range: &Range<usize>, delimiter_length: usi
             && (after.starts_with(is_word_character)
                 || content.starts_with(is_other_punctuation(OPENING_PUNCTUATION))
                 || content.ends_with(is_other_punctuation(CLOSING_PUNCTUATION))))
+}
+
+/// Whether `*content*` is one argument of a command (`ls *foo*`, `-name "*foo*"`) or part of a path (`*foo*.txt`).
+fn is_wildcard_pattern(before: &str, content: &str, after: &str) -> bool {
+    let context = &before[before.ceil_char_boundary(before.len().saturating_sub(MAX_COMMAND_BYTES))..];
+    let line = context.rsplit(['\n', '`']).next().unwrap_or_default().trim_end_matches(['"', '\'']);
+    let is_listed = |list: &str, word: &str| list.split(' ').any(|name| name.eq_ignore_ascii_case(word));
+    let is_option = |word: &str| word.starts_with('-') && word.trim_start_matches('-').starts_with(char::is_alphabetic);
+    let is_clause_end = |word: &str| word.len() > "..".len() && word.ends_with(['.', ',', ':', ';', '!', '?']);
+    let mut clause_words = line.split_whitespace().rev().take_while(|word| !is_clause_end(word));
+    let previous_word = line.split_whitespace().next_back().unwrap_or_default().trim_end_matches(':');
+    let continues_path = after
+        .strip_prefix(['.', '/'])
+        .is_some_and(|rest| rest.starts_with(|first: char| first.is_ascii_alphanumeric()));
+    !content.contains(char::is_whitespace)
+        && !content.starts_with(['*', '`'])
+        && (continues_path
+            || is_listed(PATTERN_INTRODUCERS, previous_word)
+            || clause_words.any(|word| is_option(word) || is_listed(PATTERN_COMMANDS, word)))
 }
 
 /// `text` is the source of the block that `tag` starts.

@@ -104,6 +104,26 @@ fn operators_wildcards_and_markers_without_content_are_unchanged() {
 }
 
 #[test]
+fn wildcards_in_commands_and_paths_are_unchanged() {
+    for source in [
+        "ls *foo*",
+        "Run rm -rf build *cache* *tmp* now.",
+        r#"find . -iname "*foo*" and zip --exclude=*bar*"#,
+        "grep x .. *é*",
+        "Use the pattern: *foo*",
+        "Open *report*.pdf or *test*/main.rs",
+    ] {
+        check_conversion(source, source);
+    }
+    check_conversion("Run ls. It is *very* useful - *really*.", "Run ls. It is em{very} useful - em{really}.");
+    check_conversion(
+        "Use `rm -r` *carefully*, and ls **first**",
+        "Use code{rm -r} em{carefully}, and ls strong{first}",
+    );
+    check_conversion("ls\n*Note* that ls *lists all files*", "ls\nem{Note} that ls em{lists all files}");
+}
+
+#[test]
 fn items_with_an_operator_and_quotations_with_a_number_are_formatted() {
     check_conversion("* **Area:** w * h\n  ```py\n  a\n  ```", "ul{li{strong{Area:} w * hpre=py{a\n}}}");
     check_conversion("* `a * b`, see [x](https://a.invalid)", "ul{li{code{a * b}, see a=https://a.invalid{x}}}");
