@@ -1,8 +1,8 @@
 # Commands reported a failure and took effect, and two keys got one name
 
-Id: F85. Status: partly fixed.
+Id: F85. Status: fixed.
 
-This entry covers `keys create`, `remove` and the dashboard's form, and not `leave` or `approve`.
+This entry covers `keys create`, `remove` and the dashboard's form. [Another](bug-leave-confirmed-before-commit.md) covers `leave` and `approve`.
 
 **Found by** model-run tests of the control plane and of the dashboard.
 

@@ -1,6 +1,6 @@
 //! Who may call what: bearer keys, and the `Host` and `Origin` checks that keep web pages away from loopback.
 
-use crate::caller::Caller;
+use crate::caller::{Caller, FORWARDING_HEADERS};
 use crate::error::ApiError;
 use crate::keys::KEY_PREFIX;
 use crate::server::ApiState;
@@ -27,7 +27,7 @@ static NEW_KEY_PERMITS: Semaphore = Semaphore::const_new(16);
 /// How far a listener is exposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exposure {
-    /// Chat and status need no key, and `Host` must name loopback.
+    /// Chat and status need no key, unless a proxy names a remote client. `Host` must name loopback.
     Loopback,
     /// Chat and status need a key.
     Network,
@@ -45,6 +45,13 @@ pub enum Permission {
     Denied(ApiError),
 }
 
+impl Permission {
+    /// Totals of prompt tokens reveal the length of a prompt that runs alone, so only the machine's owner gets them.
+    pub fn allows_prompt_totals(&self) -> bool {
+        matches!(self, Self::Administer | Self::Keyless)
+    }
+}
+
 /// Identifies the caller. A valid key works under any `Host` and `Origin`, since a browser never adds one by itself.
 pub async fn authenticate_request(
     State((state, exposure)): State<(Arc<ApiState>, Exposure)>,
@@ -54,11 +61,15 @@ pub async fn authenticate_request(
 ) -> Result<Response, ApiError> {
     let identify = |headers: &HeaderMap| identify_caller(&state, headers, peer.ip().to_canonical());
     let mut identity = identify(request.headers());
-    if identity.is_none() && exposure != Exposure::Loopback {
+    let needs_key = exposure != Exposure::Loopback || is_forwarded_from_network(request.headers());
+    if identity.is_none() && needs_key {
         identity = match wait_for_new_key(&state, request.headers()).await {
             Ok(()) => identify(request.headers()),
             Err(error) => Some(Err(error)),
         };
+    }
+    if identity.is_none() && exposure == Exposure::Loopback {
+        check_local_origin(request.headers())?;
     }
     let permission = match identity {
         Some(Ok((permission, caller))) => {
@@ -66,9 +77,8 @@ pub async fn authenticate_request(
             permission
         }
         Some(Err(error)) => Permission::Denied(error),
-        None if exposure == Exposure::Loopback => {
+        None if !needs_key => {
             let headers = request.headers();
-            check_local_origin(headers)?;
             let caller = Caller::from_loopback(&state.admin_key, list_keys(headers).next(), headers);
             request.extensions_mut().insert(caller.attach_labels(OWNER_NAME, None));
             Permission::Keyless
@@ -169,6 +179,20 @@ fn check_local_origin(headers: &HeaderMap) -> Result<(), ApiError> {
         }
     }
     Ok(())
+}
+
+/// Whether a reverse proxy names a client or an original `Host` other than loopback. A client can add such entries, but
+/// cannot remove the proxy's.
+fn is_forwarded_from_network(headers: &HeaderMap) -> bool {
+    let mut values = FORWARDING_HEADERS.into_iter().chain(["x-forwarded-host"]).flat_map(|name| headers.get_all(name));
+    let is_remote = |entry: &str| {
+        let (parameter, value) = entry.trim().split_once('=').unwrap_or(("for", entry.trim()));
+        let value = value.trim_matches('"');
+        ["for", "host"].iter().any(|name| parameter.eq_ignore_ascii_case(name))
+            && !is_loopback_host(value)
+            && !value.parse::<IpAddr>().is_ok_and(|address| address.to_canonical().is_loopback())
+    };
+    values.any(|value| String::from_utf8_lossy(value.as_bytes()).split([',', ';']).any(is_remote))
 }
 
 /// Lets pages of any origin send a key and read the response, which is a refusal unless the key is valid.

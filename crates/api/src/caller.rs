@@ -5,7 +5,7 @@ use layerpool_types::{CacheScope, KeyId};
 use std::net::IpAddr;
 
 /// Headers in which reverse proxies name their client.
-const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "x-forwarded-for", "x-real-ip"];
+pub const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "x-forwarded-for", "x-real-ip"];
 
 /// One person or script, as far as the API can tell them apart. It holds no key, only hashes of it.
 #[derive(Clone)]

@@ -1,20 +1,25 @@
 //! `/metrics` for Prometheus. No label holds text from a user.
 
+use crate::access::Permission;
+use crate::activity::Activity;
 use crate::server::ApiState;
 use crate::{ChainState, MemberState};
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use layerpool_types::CacheStatus;
 use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::registry::Registry;
 use std::sync::Arc;
 
-pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoResponse {
+pub async fn get_metrics(
+    State(state): State<Arc<ApiState>>,
+    Extension(permission): Extension<Permission>,
+) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("layerpool");
     let activity = &state.activity;
     registry.register("requests", "Completion requests that have ended", activity.requests.clone());
-    registry.register("prompt_tokens", "Prompt tokens of started requests", activity.prompt_tokens.clone());
-    registry.register("cached_tokens", "Prompt tokens found in the prefix cache", activity.cached_tokens.clone());
     registry.register("output_tokens", "Generated tokens", activity.output_tokens.clone());
     registry.register("first_token_seconds", "Time to the first token", activity.first_token_seconds.clone());
     registry.register("token_gap_seconds", "Time between two tokens", activity.token_gap_seconds.clone());
@@ -34,7 +39,6 @@ pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoRespons
         ("dead_members", "Members that are down", count_members(MemberState::Dead)),
         ("budget_bytes", "This node's memory budget", local_member.map_or(0, |member| member.budget_bytes)),
         ("assigned_bytes", "Memory assigned to this node", local_member.map_or(0, |member| member.assigned_bytes)),
-        ("cache_stored_bytes", "KV pages on this node's disk", status.local.cache.stored_bytes),
         ("waiting_requests", "Open requests that have no token yet", sample.waiting_count as u64),
         ("running_requests", "Open requests that have a token", sample.running_count as u64),
     ];
@@ -48,11 +52,6 @@ pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoRespons
         ("gossip_sent_bytes", "Bytes sent in gossip", status.local.gossip_bytes_sent),
         ("shard_received_bytes", "Shard bytes received from peers", status.local.shard_bytes_received),
         ("shard_sent_bytes", "Shard bytes sent to peers", status.local.shard_bytes_sent),
-        ("cache_memory_tokens", "Prompt tokens that this node's chains found in memory", cache.hits.memory_tokens),
-        ("cache_disk_tokens", "Those read from the stages' disks", cache.hits.disk_tokens),
-        ("cache_peer_tokens", "Those read from other nodes", cache.hits.peer_tokens),
-        ("cache_computed_tokens", "Those found nowhere", cache.hits.computed_tokens),
-        ("cache_written_bytes", "KV pages written to this node's disk", cache.written_bytes),
         ("cache_damaged_files", "Page files that failed verification", cache.damaged_file_count),
         ("busy_nanoseconds", "Time that this node has computed", pipeline.busy_nanoseconds),
         ("decode_tokens", "Tokens decoded by chains whose first stage is this node", pipeline.decode_token_count),
@@ -66,8 +65,27 @@ pub async fn get_metrics(State(state): State<Arc<ApiState>>) -> impl IntoRespons
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }
+    if permission.allows_prompt_totals() {
+        register_prompt_totals(&mut registry, activity, cache);
+    }
 
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+fn register_prompt_totals(registry: &mut Registry, activity: &Activity, cache: CacheStatus) {
+    registry.register("prompt_tokens", "Prompt tokens of started requests", activity.prompt_tokens.clone());
+    registry.register("cached_tokens", "Prompt tokens found in the prefix cache", activity.cached_tokens.clone());
+    registry.register("cache_stored_bytes", "KV pages on this node's disk", ConstGauge::new(cache.stored_bytes));
+    let counters = [
+        ("cache_memory_tokens", "Prompt tokens that this node's chains found in memory", cache.hits.memory_tokens),
+        ("cache_disk_tokens", "Those read from the stages' disks", cache.hits.disk_tokens),
+        ("cache_peer_tokens", "Those read from other nodes", cache.hits.peer_tokens),
+        ("cache_computed_tokens", "Those found nowhere", cache.hits.computed_tokens),
+        ("cache_written_bytes", "KV pages written to this node's disk", cache.written_bytes),
+    ];
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
 }

@@ -1,7 +1,7 @@
 //! The route table, and the handlers that only pass data through.
 
 use crate::access::{
-    Exposure, allow_cross_origin, authenticate_request, require_admin_permission, require_chat_permission,
+    Exposure, Permission, allow_cross_origin, authenticate_request, require_admin_permission, require_chat_permission,
     require_confirmed_key,
 };
 use crate::caller::Caller;
@@ -9,8 +9,8 @@ use crate::error::ApiError;
 use crate::intake::{admit_chat_body, receive_admin_body};
 use crate::server::ApiState;
 use crate::{
-    AdminCommand, AdminReply, KeyType, ShareReply, ShareRequest, SharingStatus, dashboard, keys, metrics, protocols,
-    request_list, sharing,
+    AdminCommand, AdminReply, ClusterStatus, KeyType, ShareReply, ShareRequest, SharingStatus, dashboard, keys,
+    metrics, protocols, request_list, sharing,
 };
 use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
@@ -27,7 +27,7 @@ type SharedState = State<Arc<ApiState>>;
 
 pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
     let mut router = protocols::build_model_router()
-        .route("/cluster/status", get(async |State(state): SharedState| Json(state.backend.get_status())))
+        .route("/cluster/status", get(get_status))
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
         .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))
         .route(
@@ -73,6 +73,17 @@ async fn get_health(State(state): SharedState) -> Result<impl IntoResponse, ApiE
         true => Ok(Json(json!({"status": "ok"}))),
         false => Err(GenerationError::Unavailable("see /cluster/status".to_owned()).into()),
     }
+}
+
+async fn get_status(State(state): SharedState, Extension(permission): Extension<Permission>) -> Json<ClusterStatus> {
+    let mut status = state.backend.get_status();
+    if !permission.allows_prompt_totals() {
+        status.members.iter_mut().for_each(|member| member.traffic = None);
+        let local = &mut status.local;
+        (local.pipeline.traffic, local.cache.hits, local.cache.stored_bytes, local.cache.written_bytes) =
+            Default::default();
+    }
+    Json(status)
 }
 
 async fn run_command(

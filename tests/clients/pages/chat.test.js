@@ -42,7 +42,7 @@ testPage("a request has no sampling values, and follows the thinking switch", as
   await page.getByRole("switch", { name: "Thinking" }).check();
   await completeTurn(page, "[[Two]]");
   assert.deepEqual(requests.map((request) => request.enable_thinking), [false, true]);
-  assert.deepEqual(Object.keys(requests[0]), ["messages", "seed", "template_unix_seconds", "enable_thinking", "stream", "stream_options"]);
+  assert.deepEqual(Object.keys(requests[0]), ["messages", "seed", "template_unix_seconds", "enable_thinking", "cache_salt", "stream", "stream_options"]);
 });
 
 testPage("a long prompt shows its progress and the expected wait", async (page) => {

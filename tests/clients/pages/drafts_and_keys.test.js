@@ -120,6 +120,49 @@ testPage("a draft that another tab replaces is restored when its tab returns fro
   assert.equal(await getComposer(page).inputValue(), "");
 });
 
+for (const firstEdit of ["", "unsent and more"]) {
+  testPage(`a draft that another tab changes to "${firstEdit}" and replaces outlasts a tab that shows another page`, async (page) => {
+    const firstTab = await openTab(page, SCRIPTED_CHAT_URL);
+    await getComposer(firstTab).fill("unsent");
+    await firstTab.goto(new URL("/health", SCRIPTED_CHAT_URL).href);
+    await page.goto(SCRIPTED_CHAT_URL);
+    await waitForDraft(page, "unsent");
+    await getComposer(page).fill(firstEdit);
+    await completeTurn(page, "[[One]]");
+    await firstTab.close();
+    await clickButton(page, "New chat");
+    assert.equal(await getComposer(page).inputValue(), "unsent");
+    await getComposer(page).fill("");
+    await page.reload();
+    assert.equal(await getComposer(page).inputValue(), "");
+  });
+}
+
+testPage("a closed tab's draft stays deleted once another tab has cleared it", async (page) => {
+  const closedTab = await openTab(page, SCRIPTED_CHAT_URL);
+  await getComposer(closedTab).fill("unsent");
+  await closedTab.reload();
+  await waitForDraft(closedTab, "unsent");
+  await closedTab.close();
+  await page.goto(SCRIPTED_CHAT_URL);
+  await waitForDraft(page, "unsent");
+  await getComposer(page).fill("");
+  await page.reload();
+  assert.equal(await getComposer(page).inputValue(), "");
+});
+
+testPage("each browser profile has a cache salt of its own, which all its tabs send", async (page) => {
+  const otherProfile = await page.context().browser().newPage();
+  const [bodies, otherBodies] = [page, otherProfile].map(chat.recordRequests);
+  for (const [index, tab] of [page, await page.context().newPage(), otherProfile].entries()) {
+    await tab.goto(SCRIPTED_CHAT_URL);
+    await completeTurn(tab, `[[${index}]]`);
+  }
+  await otherProfile.close();
+  assert.equal(bodies[0].cache_salt, bodies[1].cache_salt);
+  assert.notEqual(bodies[0].cache_salt, otherBodies[0].cache_salt);
+});
+
 for (const [action, replacement] of [["cleared", ""], ["replaced", "other"]]) {
   testPage(`a draft that another tab has continued and then ${action} is stored again`, async (page) => {
     const firstTab = await openTab(page, SCRIPTED_CHAT_URL);

@@ -3,6 +3,7 @@
 import { ApiError, getUploadMilliseconds, sendRequest } from "../api.js";
 import { getServerUrl, selectServer } from "../failover.js";
 import { reportKeyError } from "../key.js";
+import { getCacheSalt } from "./cache_salt.js";
 
 /** @typedef {{name: string, value: any}} StreamEvent A `chunk`, or a comment such as `queue-position` or `prefill`. */
 
@@ -32,7 +33,7 @@ export async function* streamChat(body, signal) {
   };
   const timer = setInterval(checkSilence, SILENCE_CHECK_INTERVAL_MILLISECONDS);
   try {
-    const streamBody = { ...body, stream: true, stream_options: { include_usage: true } };
+    const streamBody = { ...body, cache_salt: getCacheSalt(), stream: true, stream_options: { include_usage: true } };
     const response = await sendRequest("/v1/chat/completions", streamBody, AbortSignal.any([signal, controller.signal]));
     [lastReadTime, uploadMilliseconds] = [Date.now(), 0];
     const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();

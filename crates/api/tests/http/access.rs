@@ -131,7 +131,7 @@ async fn valid_key_works_from_any_origin_and_host_in_either_header() {
 async fn clients_of_one_link_behind_one_address_have_different_cache_scopes() {
     let mut fixture = Fixture::start_server(None).await;
     let (reply, mut scopes) = (set_sharing(&fixture, json!("127.0.0.1:0")).await, Vec::new());
-    for user_agent in ["first browser", "second browser"] {
+    for user_agent in ["first client", "second client"] {
         let request = build_request(reply.address.unwrap(), Method::POST, CHAT_PATH).header("user-agent", user_agent);
         tokio::select! {
             job = fixture.jobs.recv() => scopes.push(job.unwrap().request.cache_scope),
@@ -151,9 +151,44 @@ async fn shared_listener_takes_no_key_over_plain_http() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug plain-http")]
 async fn remote_client_of_a_proxy_that_rewrites_host_needs_a_key() {
     let fixture = Fixture::start_server(None).await;
-    let request = fixture.build_request(Method::GET, "/v1/models").header("x-forwarded-for", "192.0.2.1");
-    assert_ne!(fetch_status_code(request).await, 200, "known bug plain-http");
+    for (name, value, expected) in [
+        ("x-forwarded-for", "192.0.2.1", 401),
+        ("x-forwarded-for", "127.0.0.1, 2001:db8::1", 401),
+        ("x-real-ip", "192.0.2.1", 401),
+        ("x-forwarded-host", "proxy.example", 401),
+        ("forwarded", "proto=https;For=\"[2001:db8::1]:80\"", 401),
+        ("forwarded", "for=127.0.0.1;host=rebound.example", 401),
+        ("forwarded", "for=unknown", 401),
+        ("x-forwarded-for", "127.0.0.1, ::1, ::ffff:127.0.0.1", 200),
+        ("x-forwarded-host", "localhost:3000", 200),
+        ("forwarded", "for=\"[::1]:80\"; by=proxy; proto=http; host=localhost", 200),
+    ] {
+        let list_models = || fixture.build_request(Method::GET, "/v1/models").header(name, value);
+        assert_eq!(fetch_status_code(list_models()).await, expected, "{name}: {value}");
+        assert_eq!(fetch_status_code(list_models().bearer_auth("wrong")).await, expected, "{name}: {value}");
+        assert_eq!(fetch_status_code(list_models().bearer_auth(fixture.server.get_admin_key())).await, 200);
+        assert_eq!(fetch_status_code(fixture.build_request(Method::GET, "/chat").header(name, value)).await, 200);
+    }
+}
+
+#[tokio::test]
+async fn chat_key_gets_no_totals_of_prompt_tokens() {
+    let fixture = Fixture::start_server(None).await;
+    let chat_key = set_sharing(&fixture, json!("127.0.0.1:0")).await.chat_key;
+    for (key, is_owner) in [(chat_key.as_str(), false), (fixture.server.get_admin_key(), true), ("unused", true)] {
+        let fetch_path = async |path| fixture.build_request(Method::GET, path).bearer_auth(key).send().await.unwrap();
+        let metrics = fetch_path("/metrics").await.text().await.unwrap();
+        assert!(metrics.contains("layerpool_output_tokens_total"));
+        for name in
+            ["prompt_tokens", "cached_tokens", "cache_computed_tokens", "cache_stored_bytes", "cache_written_bytes"]
+        {
+            assert_eq!(metrics.contains(name), is_owner, "{name}");
+        }
+        let status = read_json(fetch_path("/cluster/status").await).await;
+        for pointer in ["/local/pipeline/traffic/prompt_tokens", "/local/cache/hits/computed_tokens"] {
+            assert_eq!(status.pointer(pointer), Some(&json!(u8::from(is_owner))), "{pointer}");
+        }
+    }
 }

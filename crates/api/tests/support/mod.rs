@@ -95,7 +95,9 @@ impl Backend for ScriptedBackend {
     }
 
     fn get_status(&self) -> ClusterStatus {
-        ClusterStatus { epoch: EPOCH, ..ClusterStatus::default() }
+        let mut status = ClusterStatus { epoch: EPOCH, ..ClusterStatus::default() };
+        (status.local.pipeline.traffic.prompt_tokens, status.local.cache.hits.computed_tokens) = (1, 1);
+        status
     }
 
     fn list_plans(&self) -> Vec<PlanRecord> {
