@@ -13,15 +13,15 @@ were corrected.
 **Fix.** Decoding also corrects a softmax router that has a selection bias, and the rotation table of the first Kimi K2 with
 `beta_fast` 32. No published model has those values. A file that does declare one gets a marker in the shard's extension.
 
-The rest cannot be fixed from the shard. An omitted `norm_topk_prob` of `qwen3_moe` was stored as `true`, byte for byte like
-the `true` that Qwen publishes, so any correction would break those models. The same holds for Granite's multiplier and the
-YaRN keys. These need a `config.json` that omits the key, which `save_pretrained` never writes.
+It also gives the latent norms their epsilon of 1e-6. Earlier releases stored KV pages under the same model hash with the uncorrected values, so requests for
+a corrected model use other cache scopes.
 
-**Cost.** A file that declares one of the two corrected values gets another hash, and is reloaded.
+**The rest is impossible without the file.** An omitted `norm_topk_prob` of `qwen3_moe` was stored as `true`. Two directories that differ only in whether `config.json`
+states `true` or omits the key therefore left identical shards, manifests and committed states, and need different results. Any rule is wrong for one of them, and the present one is
+right for every model that Qwen publishes. The same holds for Granite's multiplier and the YaRN keys. These need a `config.json` that omits the key, which `save_pretrained` never writes.
 
-**Tests.** `stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declared_them` in
-crates/model/src/tests/architectures.rs. `stored_metadata_gets_the_default_of_an_omitted_config_key`, beside it, is the
-expected failure.
+**Cost.** A file that declares one of the two corrected values gets another hash, and is reloaded. A corrected model computes its stored conversations once more.
 
-**The latent norms' epsilon** is not corrected in stored metadata either, since other results under the same hash would mix with stored pages. The expected
-failure is `stored_metadata_gets_the_latent_epsilon`.
+**Tests.** `stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declared_them` and `stored_metadata_gets_the_latent_epsilon` in
+crates/model/src/tests/architectures.rs; `corrected_metadata_selects_another_cache_scope` in crates/api/tests/http/model_changes.rs.
+`stored_metadata_gets_the_default_of_an_omitted_config_key` is the expected failure.

@@ -13,7 +13,7 @@ model whose `rms_norm_eps` is not 1e-6 differed from Transformers. DeepSeek V3 i
 are not hashed again. The latent norms use 1e-6, which is in the extension too if the configured epsilon differs.
 
 **Cost.** Each Qwen GGUF model gets another hash, and is reloaded in place once. If its file is gone, it keeps llama.cpp's
-ids. The same holds for a latent model with another epsilon. A first version made 1e-6 a constant of the engine. That needed a new numerics
+ids. A latent model with another epsilon is reloaded too, or [corrected in its stored metadata](bug-former-defaults.md). A first version made 1e-6 a constant of the engine. That needed a new numerics
 version, which discarded every model's stored pages, and was withdrawn.
 
 **Tests.** `qwen_gguf_composes_characters_as_its_published_tokenizer_does` in crates/model/src/tests/architectures.rs, and

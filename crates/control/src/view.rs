@@ -40,6 +40,8 @@ pub struct ControlView {
     pub placement_problem: Option<String>,
     /// Memory that the pool lacks for `requested_workload`; zero when it fits.
     pub shortfall_bytes: u64,
+    /// The leader delays a repair, for a limited time, because a stage may return.
+    pub is_awaiting_stage: bool,
     /// Chain members without which the remaining nodes could not hold the model.
     pub indispensable_nodes: Vec<NodeId>,
     /// Every node that was ever admitted, including absent and removed ones.
@@ -209,6 +211,7 @@ pub(crate) fn build_view(
         chains: chains.collect(),
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,
+        is_awaiting_stage: leader.is_some() && !summary.awaited_nodes.is_empty(),
         indispensable_nodes: summary.indispensable_nodes.clone(),
         nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
         backup_shards: state.backups.get_row(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),

@@ -136,6 +136,11 @@ pub fn find_architecture(name: &str) -> Result<&'static Architecture> {
     architecture.ok_or_else(|| ModelError::refuse_feature("architecture", name))
 }
 
+/// Returns `ModelConfig::latent_norm_epsilon`.
+pub(crate) fn select_latent_epsilon(has_latent_attention: bool, norm_epsilon: f32) -> Option<f32> {
+    Some(LATENT_NORM_EPSILON).filter(|&epsilon| has_latent_attention && epsilon != norm_epsilon)
+}
+
 /// `key` names the length of keys or of values. With latent attention, this is the decompressed length.
 pub fn read_head_size(properties: &Properties, key: &str) -> Result<usize> {
     let default_size = properties.get_size("embedding_length")? / properties.get_size("attention.head_count")?;
@@ -195,8 +200,7 @@ impl Architecture {
             value_size,
             feed_forward_size: properties.get_size("feed_forward_length")?,
             norm_epsilon,
-            latent_norm_epsilon: Some(LATENT_NORM_EPSILON)
-                .filter(|&epsilon| self.has_latent_attention && epsilon != norm_epsilon),
+            latent_norm_epsilon: select_latent_epsilon(self.has_latent_attention, norm_epsilon),
             rope,
             unrotated_layers: self.list_unrotated_layers(properties, layer_count)?,
             attention_scale: (attention_scale * yarn_attention_factor) as f32,

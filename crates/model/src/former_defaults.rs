@@ -1,8 +1,9 @@
-//! Values that the first release assumed for omitted keys, and stored in the metadata shard.
+//! Values that earlier releases assumed for omitted keys, and stored in the metadata shard.
 //!
 //! They are corrected when the shard is decoded, for clusters whose model file is gone. This is possible only where no
 //! published model has the former value. `expert_groups` has the third such case.
 
+use crate::architecture::select_latent_epsilon;
 use crate::gguf::KIMI_K2_EXPERT_COUNT;
 use crate::properties::Properties;
 use crate::rope::compute_rope;
@@ -19,6 +20,13 @@ pub fn correct_former_defaults(header: &mut ModelHeader) {
     if has_biased_softmax(header) {
         header.config.experts.iter_mut().for_each(|experts| experts.gating = ExpertGating::Sigmoid);
     }
+}
+
+/// Returns whether the header has changed. No file can declare this value.
+pub fn correct_latent_epsilon(header: &mut ModelHeader) -> bool {
+    let config = &mut header.config;
+    let epsilon = select_latent_epsilon(config.latent_attention.is_some(), config.norm_epsilon);
+    std::mem::replace(&mut config.latent_norm_epsilon, epsilon) != epsilon
 }
 
 fn has_biased_softmax(header: &ModelHeader) -> bool {

@@ -4,7 +4,7 @@
 //! cannot change, followed by a JSON [`Extension`] unless that is empty. Every new field goes into the extension.
 
 use crate::expert_groups::{infer_expert_groups, restore_expert_groups};
-use crate::former_defaults::{correct_former_defaults, has_former_defaults};
+use crate::former_defaults::{correct_former_defaults, correct_latent_epsilon, has_former_defaults};
 use crate::{ModelError, ModelHeader, Result, SamplingDefaults, Vocabulary};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -21,6 +21,9 @@ pub struct ModelMetadata {
     pub named_chat_templates: BTreeMap<String, String>,
     #[serde(skip)]
     pub sampling: SamplingDefaults,
+    /// Decoding has corrected a value, so KV pages that an earlier release stored under the same model hash are invalid.
+    #[serde(skip)]
+    pub is_corrected: bool,
 }
 
 /// Fields with their default value are omitted, so that adding a field keeps the hash of models that do not use it.
@@ -85,7 +88,9 @@ impl ModelMetadata {
         metadata.header.config.unrotated_layers = unrotated_layers;
         metadata.header.config.latent_norm_epsilon = latent_norm_epsilon;
         metadata.vocabulary.set_implied_composition(implies_composition);
+        metadata.is_corrected = correct_latent_epsilon(&mut metadata.header);
         if !declares_former_defaults {
+            metadata.is_corrected |= has_former_defaults(&metadata.header);
             correct_former_defaults(&mut metadata.header);
         }
         if !declares_single_expert_group {

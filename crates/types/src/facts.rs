@@ -18,6 +18,7 @@ pub struct NodeFacts {
     pub model_preparation: Option<ModelPreparation>,
     /// This node will request a model if the cluster has none, so other members do not request their copies.
     pub has_model_request: bool,
+    pub source_state: SourceState,
     /// An active chain has a stage on this node that is not in memory. The committed state shows that only after a
     /// delay, and not at all without a leader.
     pub has_unloaded_stage: bool,
@@ -46,6 +47,19 @@ pub struct StorageFacts {
     pub source_warning: Option<String>,
     /// Why `disk_budget_bytes` is below `--disk`.
     pub disk_problem: Option<String>,
+}
+
+/// The result of opening the stored source at a node's start, unless that source is known to be a copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SourceState {
+    /// The node has no such source, or cannot open it.
+    #[default]
+    Absent,
+    Opening,
+    /// The source has this hash, which the node requests unless the source turns out to be a copy.
+    Changed(ContentHash),
+    /// The source has this hash, and the node requests no change.
+    Settled(ContentHash),
 }
 
 /// What a node does with a model source before it asks the cluster to serve it.

@@ -90,13 +90,15 @@ impl Request {
             penalty.prompt_tokens =
                 prompt.tokens[prompt_token_count.saturating_sub(penalty.window_tokens as usize)..].to_vec();
         }
+        let mut cache_labels = vec![self.user, self.safety_identifier, self.cache_salt];
+        cache_labels.extend(model.has_corrected_metadata.then(|| Some("corrected metadata".to_owned())));
         let generation = GenerationRequest {
             prompt: prompt.tokens,
             max_tokens: self.max_tokens.min(u64::from(context_tokens) - prompt_token_count as u64) as u32,
             stop_tokens: if self.ignores_eos { Vec::new() } else { model.tokenizer.get_stop_tokens().to_vec() },
             sampling,
             user_key: caller.get_queue_key(),
-            cache_scope: caller.derive_cache_scope(&[self.user, self.safety_identifier, self.cache_salt]),
+            cache_scope: caller.derive_cache_scope(&cache_labels),
             conversation_key: prompt.conversation_key,
             is_follow_up: prompt.is_follow_up,
         };

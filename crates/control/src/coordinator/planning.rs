@@ -60,6 +60,8 @@ pub(super) struct Planning {
     term: u64,
     start_time: Duration,
     is_cold_start: bool,
+    /// The plan that was active at `start_time`, or else the first one.
+    start_epoch: u64,
     /// `None` while a job has them.
     planners: Option<Planners>,
     proposal: Option<Proposal>,
@@ -88,6 +90,7 @@ impl Planning {
             term: committed.version.term,
             start_time: now,
             is_cold_start,
+            start_epoch: committed.header.active_epoch.max(1),
             planners: Some(Planners::default()),
             proposal: None,
             pool_report: None,
@@ -245,7 +248,9 @@ impl Planning {
             exclusions: health.list_exclusions(),
             hops: self.hops.collect_measurements(step, &self.paths),
             clock_ms: step.clock_ms,
-            is_starting: self.is_cold_start && step.now < self.start_time + COLD_GRACE_PERIOD,
+            is_starting: self.is_cold_start
+                && step.now < self.start_time + COLD_GRACE_PERIOD
+                && step.draft.header.active_epoch <= self.start_epoch,
         };
         if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
             self.decision_due = compute_next_tick(step.now, DECISION_INTERVAL);

@@ -417,7 +417,6 @@ fn removing_the_leader_rotates_the_secret_and_leaving_does_not() {
 }
 
 #[test]
-#[should_panic(expected = "known bug no-backups-after-cold-start")]
 fn backups_follow_a_plan_that_changes_after_a_power_cut_while_a_member_is_off() {
     let mut world = World::start_serving(4, &[&WIRED_FLEET[..], &[(0, WIRED_LINK)]].concat(), true);
     let get_backup_key = |world: &World| world.checker.newest.summary.get_row(&()).unwrap().backup_key;
@@ -428,7 +427,7 @@ fn backups_follow_a_plan_that_changes_after_a_power_cut_while_a_member_is_off() 
     world.set_availability(world.find_target(), Availability::Draining);
     world.wait_until(30, |world| world.get_epoch() == 2 && world.has_all_slots());
     let delay = world.wait_until(180, |world| get_backup_key(world) != earlier_key);
-    assert!(delay < Duration::from_secs(30), "known bug no-backups-after-cold-start: {delay:?}");
+    assert!(delay < Duration::from_secs(30), "{delay:?}");
 }
 
 #[test]

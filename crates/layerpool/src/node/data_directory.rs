@@ -52,6 +52,8 @@ pub struct Settings {
     pub source_models: Vec<ContentHash>,
     /// Sources that were requested through this node, oldest first. Each replaces `model` once it is served.
     pub pending_sources: Vec<(ModelRequest, ContentHash)>,
+    /// Earlier values of `model`, whose chains may still be draining.
+    pub draining_sources: Vec<ModelRequest>,
     /// The last request of `layerpool up`, if that is not `model`. Repeating the command does not undo a later change.
     pub replaced_model: Option<ModelRequest>,
     /// The last request of `layerpool up` had no `--sessions`, so its `session_count` is only the default.

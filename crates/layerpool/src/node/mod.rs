@@ -37,7 +37,7 @@ use layerpool_pipeline::{ComputeThread, Router, StageHost};
 use layerpool_planner::get_usable_bytes;
 use layerpool_store::{ShardExchange, Store};
 use layerpool_transport::ClusterCredentials;
-use layerpool_types::{Availability, NodeFacts};
+use layerpool_types::{Availability, NodeFacts, SourceState};
 use ledger::MemoryLedger;
 use owner::OwnerControls;
 use page_cache::PageCache;
@@ -98,6 +98,7 @@ impl Node {
         let disk_budget_bytes = settings.disk_bytes.map_or_else(get_default_disk, Ok)?;
         store.set_disk_budget(disk_budget_bytes);
         store.attach_cache(Arc::new(page_cache::PageDisk(page_store.clone())));
+        let has_model_request = settings.model.is_some() && !settings.is_model_copy;
         let facts = NodeFacts {
             name: settings.get_name(),
             version: env!("CARGO_PKG_VERSION").into(),
@@ -107,7 +108,8 @@ impl Node {
             cpu_share_percent: None,
             availability: Availability::Available,
             model_preparation: None,
-            has_model_request: settings.model.is_some() && !settings.is_model_copy,
+            has_model_request,
+            source_state: if has_model_request { SourceState::Opening } else { SourceState::Absent },
             has_unloaded_stage: true,
             holdings: store.watch_holdings().borrow().durable.clone(),
             ..NodeFacts::default()

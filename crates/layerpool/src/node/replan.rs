@@ -13,11 +13,11 @@ use layerpool_control::ControlView;
 use layerpool_pipeline::StageHost;
 use layerpool_types::ChainPhase;
 use model_change::RunningChanges;
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::{Mutex, SetOnce},
+    time::Instant,
 };
-use tokio::sync::{Mutex, SetOnce};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A shortfall or a missing quorum is final once it has lasted this long: longer than a new plan or an election takes.
@@ -100,40 +100,68 @@ impl PlanCommands {
         self.owner.finish_handover(id, duration_seconds).await
     }
 
-    /// Waits until `is_done` for as long as chains are loading or draining. Otherwise fails with the cluster's
-    /// explanation, once the leader has had its time to commit a plan.
     async fn wait_for_plan(&self, is_done: impl Fn(&ControlView) -> bool) -> anyhow::Result<()> {
-        let [mut change_time, mut unblocked_time, mut problem_free_time] = [Instant::now(); 3];
-        loop {
-            let view = self.context.get_view();
-            if is_done(&view) {
-                return Ok(());
-            }
-            let has_quorum = view.missing_voters.is_empty();
-            let is_changing =
-                has_quorum && view.chains.iter().any(|chain| chain.phase != ChainPhase::Active && !chain.is_broken);
-            if is_changing {
-                change_time = Instant::now();
-            }
-            if is_changing || (has_quorum && view.shortfall_bytes == 0) {
-                unblocked_time = Instant::now();
-            }
-            if is_changing || view.placement_problem.is_none() {
-                problem_free_time = Instant::now();
-            }
-            if unblocked_time.elapsed() > BLOCKED_TIMEOUT
-                || problem_free_time.elapsed() > PROBLEM_TIMEOUT
-                || change_time.elapsed() > PLAN_TIMEOUT
-            {
-                bail!("{}", view.explanation);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
+        poll_views(|| self.context.get_view(), is_done).await
+    }
+}
+
+/// Waits until `is_done` for as long as chains are loading or draining, or the leader awaits a stage. Otherwise fails
+/// with the cluster's explanation, once the leader has had its time to commit a plan.
+async fn poll_views(
+    get_view: impl Fn() -> Arc<ControlView>,
+    is_done: impl Fn(&ControlView) -> bool,
+) -> anyhow::Result<()> {
+    let [mut change_time, mut unblocked_time, mut problem_free_time] = [Instant::now(); 3];
+    loop {
+        let view = get_view();
+        if is_done(&view) {
+            return Ok(());
         }
+        let has_quorum = view.missing_voters.is_empty();
+        let is_changing =
+            has_quorum && view.chains.iter().any(|chain| chain.phase != ChainPhase::Active && !chain.is_broken);
+        if is_changing || view.is_awaiting_stage {
+            change_time = Instant::now();
+        }
+        if is_changing || (has_quorum && view.shortfall_bytes == 0) {
+            unblocked_time = Instant::now();
+        }
+        if is_changing || view.placement_problem.is_none() {
+            problem_free_time = Instant::now();
+        }
+        if unblocked_time.elapsed() > BLOCKED_TIMEOUT
+            || problem_free_time.elapsed() > PROBLEM_TIMEOUT
+            || change_time.elapsed() > PLAN_TIMEOUT
+        {
+            bail!("{}", view.explanation);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
 async fn wait_for_cancellation(is_cancelled: impl Fn() -> bool) {
     while !is_cancelled() {
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn plan_timeout_starts_when_the_leader_stops_awaiting_a_stage() {
+        let grace_period = Duration::from_secs(60);
+        for (plan_delay, is_success_expected) in [(PLAN_TIMEOUT / 2, true), (PLAN_TIMEOUT * 2, false)] {
+            let start_time = Instant::now();
+            let get_view = || {
+                Arc::new(ControlView {
+                    is_awaiting_stage: start_time.elapsed() < grace_period,
+                    ..ControlView::default()
+                })
+            };
+            let result = poll_views(get_view, |_| start_time.elapsed() > grace_period + plan_delay).await;
+            assert_eq!(result.is_ok(), is_success_expected);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Where this node's shards come from: peers, or a model source that it opens, serves and requests of the cluster.
 
 mod download_check;
+mod draining_sources;
 mod durable_copies;
 mod local_copy;
 mod metadata_change;
@@ -9,6 +10,7 @@ mod preparation;
 mod reattachment;
 mod startup;
 mod storage_facts;
+mod stored_copy;
 
 use super::{
     context::NodeContext,

@@ -1,6 +1,6 @@
 //! A long answer runs on a draining chain, and a stage restarts or freezes.
 
-use super::{BUDGET, TIMEOUT, find_chain_member};
+use super::{BUDGET, TIMEOUT, find_chain_member, model_changes};
 use anyhow::{Result, bail, ensure};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Testbed,
@@ -31,6 +31,16 @@ impl DrainingCluster {
         let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
         let status = cluster.wait_until_serving(TIMEOUT).await?;
         let stage_index = find_chain_member(&cluster, &status)?;
+        Self::change_during_answer(cluster, stage_index, 0, change).await
+    }
+
+    /// The node with `command_index` runs `model set`.
+    async fn change_during_answer(
+        mut cluster: Cluster,
+        stage_index: usize,
+        command_index: usize,
+        change: &[&str],
+    ) -> Result<Self> {
         let (client, (sender, mut chunk_counts)) =
             (ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT), watch::channel(0));
         let mut request = create_single_turn_request(20, 30_000, 1);
@@ -39,7 +49,7 @@ impl DrainingCluster {
             client.observe_request(request, |record| _ = sender.send(record.chunk_times.len())).await
         }));
         chunk_counts.changed().await?;
-        let mut command = cluster.nodes[0].create_cli_command(&[&["model", "set"], change].concat());
+        let mut command = cluster.nodes[command_index].create_cli_command(&[&["model", "set"], change].concat());
         let mut process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         std::thread::spawn(move || process.wait());
         let is_draining = |status: &ClusterStatus| status.chains.iter().any(|chain| chain.state == "draining");
@@ -82,5 +92,23 @@ async fn restarted_stage_reloads_the_chain_of_a_replaced_model() -> Result<()> {
     let mut draining =
         DrainingCluster::start_draining(&["synthetic:micro,layers=4", "--context=512", "--sessions=1"]).await?;
     draining.cluster.wait_for_status("plan 2 is active", TIMEOUT, |status| status.count_serving_slots() == 1).await?;
+    draining.restart_stage().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_stage_reopens_its_source_of_a_replaced_model() -> Result<()> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
+    let testbed = Testbed::create_uniform(2, "500 MB", Isolation::Loopback)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2)?;
+    // Only the second node has room for layers, and its source is their only copy.
+    cluster.nodes[0].budget_bytes = 1_000_000;
+    cluster.nodes[0].extra_arguments.push("--disk=1MB".into());
+    model_changes::start_serving(&mut cluster).await?;
+    cluster.nodes[1].run_cli(&["model", "set", "synthetic:sparse,layers=12", "--context=32768"])?;
+    let is_healthy = async || super::check_answer(&cluster.nodes[0]).await;
+    wait_until("the first node answers", TIMEOUT, is_healthy).await?;
+    let change = ["synthetic:tiny", "--context=512"];
+    let mut draining = DrainingCluster::change_during_answer(cluster, 1, 1, &change).await?;
+    model_changes::wait_for_setting(&draining.cluster.nodes[1], "/model/source", change[0].into()).await?;
     draining.restart_stage().await
 }

@@ -392,8 +392,17 @@ async fn explicit_default_session_count_replaces_an_inherited_one() -> Result<()
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn copy_from_an_earlier_release_does_not_change_the_model() -> Result<()> {
+/// Kills `node`, and removes the settings that earlier releases did not store.
+fn downgrade_settings(node: &mut Node) -> Result<()> {
+    node.kill_process();
+    let settings_path = node.data_directory.join("settings.json");
+    let mut settings: serde_json::Map<String, Value> = serde_json::from_slice(&fs::read(&settings_path)?)?;
+    settings.retain(|key, _| !["is_model_copy", "may_be_model_copy", "source_models"].contains(&key.as_str()));
+    Ok(fs::write(&settings_path, serde_json::to_string(&settings)?)?)
+}
+
+/// The second node is stopped, and has a copy from an earlier release, whose path is returned.
+async fn start_with_stored_copy() -> Result<(Cluster, PathBuf)> {
     let (mut cluster, path) = prepare_file_cluster(2)?;
     let copy_path = path.with_file_name("copy.gguf");
     fs::copy(&path, &copy_path)?;
@@ -402,12 +411,36 @@ async fn copy_from_an_earlier_release_does_not_change_the_model() -> Result<()> 
     cluster.start_remaining_nodes()?;
     cluster.wait_until_serving(TIMEOUT).await?;
     wait_for_setting(&cluster.nodes[1], "/is_model_copy", true.into()).await?;
+    downgrade_settings(&mut cluster.nodes[1])?;
+    Ok((cluster, copy_path))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copy_that_is_edited_before_the_first_start_after_an_upgrade_does_not_change_the_model() -> Result<()> {
+    let (mut cluster, copy_path) = start_with_stored_copy().await?;
+    write_role(&copy_path, b"ASSISTANT")?;
+    cluster.nodes[1].start_process()?;
+    wait_for_setting(&cluster.nodes[1], "/is_model_copy", true.into()).await?;
+    // This waits for the requested workload, whichever it is.
+    cluster.nodes[0].run_cli(&["model", "set", &format!("--sessions={SESSION_COUNT}")])?;
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn edit_of_the_only_source_of_an_earlier_release_is_followed() -> Result<()> {
+    let (mut cluster, copy_path) = start_with_stored_copy().await?;
+    cluster.nodes[0].kill_process();
+    write_model(Path::new(&cluster.options.model), 2)?;
+    write_role(&copy_path, b"ASSISTANT")?;
+    cluster.options.model = copy_path.display().to_string();
+    cluster.nodes.iter_mut().try_for_each(Node::start_process)?;
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copy_from_an_earlier_release_does_not_change_the_model() -> Result<()> {
+    let (mut cluster, copy_path) = start_with_stored_copy().await?;
     let node = &mut cluster.nodes[1];
-    node.kill_process();
-    let settings_path = node.data_directory.join("settings.json");
-    let mut settings: serde_json::Map<String, Value> = serde_json::from_slice(&fs::read(&settings_path)?)?;
-    settings.retain(|key, _| !["is_model_copy", "may_be_model_copy", "source_models"].contains(&key.as_str()));
-    fs::write(&settings_path, serde_json::to_string(&settings)?)?;
     node.start_process()?;
     wait_for_setting(node, "/is_model_copy", true.into()).await?;
 

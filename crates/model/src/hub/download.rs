@@ -20,7 +20,8 @@ impl HubFile {
 
     /// A copy that has been compared with the checksum that is known now, and not modified since.
     pub fn find_verified_copy(&self) -> Option<&Path> {
-        let record = fs::read_to_string(self.get_record_path()).ok()?;
+        let unstored_record = self.unstored_record.lock().clone();
+        let record = unstored_record.or_else(|| fs::read_to_string(self.get_record_path()).ok())?;
         let is_recorded = |version: FileVersion| {
             let checksum = self.find_copy_checksum(&version.path);
             // An earlier release recorded the version alone, also of a snapshot's file that it had no checksum for.
@@ -47,13 +48,17 @@ impl HubFile {
         self.listed.find_checksum().or_else(|| find_blob_checksum(path))
     }
 
-    fn record_verified_version(&self, version: &FileVersion) -> Result<()> {
+    fn record_verified_version(&self, version: &FileVersion) {
         let record = format_record(version, self.find_copy_checksum(&version.path));
-        write_file_atomically(&self.get_record_path(), record.as_bytes())
+        let result = write_file_atomically(&self.get_record_path(), record.as_bytes());
+        *self.unstored_record.lock() = result.err().map(|error| {
+            tracing::warn!("the verification is not recorded, so the next start repeats it: {error}");
+            record
+        });
     }
 
     /// Reads the copies until one matches its checksum. Needs no network.
-    pub fn verify_copies(&self, counter: &ProgressCounter) -> Result<()> {
+    pub fn verify_copies(&self, counter: &ProgressCounter) {
         for path in self.list_copies() {
             let verify_copy = || {
                 let (file, version) = open_file(path)?;
@@ -77,7 +82,6 @@ impl HubFile {
                 Err(error) => tracing::warn!("a cached file is not used: {error}"),
             }
         }
-        Ok(())
     }
 
     pub fn count_partial_bytes(&self) -> u64 {
@@ -93,7 +97,8 @@ impl HubFile {
             return Ok(());
         }
         self.complete_partial_file(counter).map_err(ModelError::attach_path(&self.download_path))?;
-        self.record_verified_version(&open_file(&self.download_path)?.1)
+        self.record_verified_version(&open_file(&self.download_path)?.1);
+        Ok(())
     }
 
     fn complete_partial_file(&self, counter: &ProgressCounter) -> io::Result<()> {

@@ -29,6 +29,7 @@ use client::HubClient;
 use full_disk::retry_on_full_disk;
 use layerpool_types::ContentHash;
 use listing::ListedFile;
+use parking_lot::Mutex;
 use pin::RevisionPin;
 use relay::{CursorPool, RelayedFile};
 use remote_file::RemoteFile;
@@ -55,6 +56,8 @@ struct HubFile {
     hugging_face_path: Option<PathBuf>,
     /// The records of its verification have this path and an extension.
     state_path: PathBuf,
+    /// The record of a verification that could not be stored. The next opening of the model verifies the file again.
+    unstored_record: Mutex<Option<String>>,
 }
 
 impl HubFile {
@@ -111,6 +114,7 @@ impl Repository {
                 .as_ref()
                 .map(|directory| hugging_face::get_file_path(directory, &commit, &listed)),
             state_path: directory.join(format!("{commit}.state")).join(&listed.name),
+            unstored_record: Mutex::default(),
             listed,
         };
         let files = listing.files.into_iter().enumerate().map(build_file).collect();
@@ -139,15 +143,11 @@ impl Repository {
         let has_checksums = |file: &&HubFile| file.list_copies().all(|path| file.find_copy_checksum(path).is_some());
         let is_verified = missing_files.len() == file_count && present_files.iter().all(has_checksums);
         let timeout = self.cache.hub_outage_timeout;
-        retry_on_full_disk(
-            timeout,
-            progress,
-            || self.has_free_space(),
-            || {
-                let counter = ProgressCounter::new(Activity::Verifying, count_bytes(&present_files), progress);
-                map_in_parallel(&present_files, |file| file.verify_copies(&counter))
-            },
-        )?;
+        let counter = ProgressCounter::new(Activity::Verifying, count_bytes(&present_files), progress);
+        map_in_parallel(&present_files, |file| {
+            file.verify_copies(&counter);
+            Ok(())
+        })?;
         missing_files.retain(|file| file.find_verified_copy().is_none());
 
         if missing_files.is_empty() || self.can_store_files(&missing_files)? {

@@ -88,6 +88,7 @@ fn stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declar
         // The first release stored this record alone for a file without the key.
         let stored = ModelMetadata::decode_bytes(&postcard::to_stdvec(&metadata).unwrap()).unwrap();
         assert_eq!(stored.header.config, expected);
+        assert!(stored.is_corrected);
     }
 }
 
@@ -187,10 +188,10 @@ fn latent_epsilon_changes_the_metadata_only_if_the_configured_one_differs() {
 }
 
 #[test]
-#[should_panic(expected = "known bug former-defaults")]
 fn stored_metadata_gets_the_latent_epsilon() {
     let metadata = open_deepseek(8, |keys| keys.set_value("deepseek2.attention.layer_norm_rms_epsilon", 1e-5));
     // Earlier releases stored this record alone.
     let stored = ModelMetadata::decode_bytes(&postcard::to_stdvec(&metadata).unwrap()).unwrap();
-    assert_eq!(stored.header.config.latent_norm_epsilon, Some(1e-6), "known bug former-defaults");
+    assert_eq!(stored.header.config.latent_norm_epsilon, Some(1e-6));
+    assert!(stored.is_corrected);
 }

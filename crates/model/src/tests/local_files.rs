@@ -263,13 +263,17 @@ fn model_is_verified_only_by_a_download_or_a_checksum() {
 }
 
 #[test]
-#[should_panic(expected = "known bug unwritable-verification-record")]
 fn verified_file_is_used_although_its_record_cannot_be_written() {
     let mut fixture = Fixture::start_with_splits();
     assert_weights(fixture.open_model("hf:owner/model"), 0);
     let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
     fs::remove_file(&record_path).unwrap();
     fs::create_dir(&record_path).unwrap();
-    fixture.cache.hub_token = None;
-    assert!(fixture.open_model("hf:owner/model").is_ok(), "known bug unwritable-verification-record");
+    let hub_token = fixture.cache.hub_token.take();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+
+    replace_silently(&fixture.get_cached_path(FIRST_SPLIT), &damage_weights(&fixture.files)[FIRST_SPLIT]);
+    assert!(fixture.open_model("hf:owner/model").is_err());
+    fixture.cache.hub_token = hub_token;
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
 }

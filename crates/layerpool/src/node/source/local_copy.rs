@@ -3,7 +3,7 @@
 use super::{REOPEN_TIMEOUT, RETRY_DELAY, ShardSupply, build_unattended_cache};
 use crate::node::{data_directory::ModelRequest, defaults::DEFAULT_SESSION_COUNT};
 use layerpool_control::{ControlView, WorkloadRequest};
-use layerpool_membership::{Member, MemberMap, MemberState};
+use layerpool_membership::MemberState;
 use layerpool_planner::Workload;
 use layerpool_store::Priority;
 use layerpool_types::{ContentHash, ShardSet};
@@ -45,28 +45,6 @@ impl ShardSupply {
         };
         self.context.follow_view(select_workloads, compare_copy).await;
         Ok(())
-    }
-
-    /// Treats `request` as a copy once another member's source, which is not known as a copy, supplies the same model.
-    /// Until then it is the only source that the cluster could follow.
-    pub(super) async fn detect_stored_copy(self: &Arc<Self>, request: &ModelRequest) -> anyhow::Result<()> {
-        let has_other_source = |members: &Arc<MemberMap>| {
-            let Some(workload) = self.context.get_view().requested_workload.clone() else { return false };
-            let mut others = members.iter().filter(|(id, _)| **id != self.context.get_id());
-            others.any(|(_, Member { facts, .. })| {
-                facts.has_model_request && facts.storage.source_models.contains(&workload.model)
-            })
-        };
-        self.context.membership.watch_members().wait_for(has_other_source).await?;
-        // A `layerpool model set` on this node may have replaced the source.
-        if !self.context.data_directory.get_settings().may_be_model_copy {
-            return Ok(());
-        }
-        self.record_source(|settings| {
-            (settings.is_model_copy, settings.may_be_model_copy, settings.source_models) = (true, false, Vec::new());
-        });
-        self.context.membership.update_facts(|facts| facts.has_model_request = false);
-        self.supply_copy(request).await
     }
 
     async fn request_first_model(self: &Arc<Self>, request: &ModelRequest) -> anyhow::Result<()> {

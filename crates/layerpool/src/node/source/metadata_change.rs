@@ -4,7 +4,7 @@
 //! template. The source then no longer provides the cluster's model, so the cluster must change to the new hash. Other
 //! weights are followed only if a hub has just verified them: a file on disk may be damaged or half copied.
 
-use super::ShardSupply;
+use super::{ShardSupply, stored_copy::SourceRole};
 use crate::node::data_directory::ModelRequest;
 use layerpool_control::ControlView;
 use layerpool_model::ModelSource;
@@ -104,6 +104,11 @@ impl ShardSupply {
                     "{source} is not used, since its weights have changed; restore it, or run `layerpool model set {source}`"
                 )));
                 return Ok(());
+            }
+            match self.resolve_source_role(request, reopened.model, &replaced).await? {
+                SourceRole::Original => {}
+                SourceRole::Copy => return Ok(()),
+                SourceRole::Undecided => continue,
             }
             let has_same_layers = current.profile.layers.len() == reopened.profile.layers.len();
             let workload = Workload {

@@ -1,7 +1,7 @@
 //! The sources of requested changes. The earlier source stays in the settings until the cluster serves a new one, so a
 //! node that restarts during a change supplies both models.
 
-use super::ShardSupply;
+use super::{ShardSupply, draining_sources::retain_draining_source};
 use crate::node::data_directory::{ModelRequest, Settings};
 use layerpool_control::ControlView;
 use layerpool_types::ContentHash;
@@ -27,11 +27,13 @@ impl ShardSupply {
 
     /// Makes a pending source this node's model if the cluster serves it.
     pub fn adopt_served_source(&self) {
-        let Some(model) = get_settled_model(&self.context.get_view()) else { return };
+        let view = self.context.get_view();
+        let Some(model) = get_settled_model(&view) else { return };
         self.record_source(|settings| {
             let Some(index) = settings.pending_sources.iter().position(|(_, other)| *other == model) else { return };
             let request = settings.pending_sources.drain(..=index).next_back().map(|(request, _)| request);
             let earlier_request = std::mem::replace(&mut settings.model, request);
+            retain_draining_source(settings, &view, earlier_request.as_ref());
             settings.replaced_model = settings.replaced_model.take().or(earlier_request);
             (settings.source_models, settings.is_model_copy) = (vec![model], false);
             settings.may_be_model_copy = false;

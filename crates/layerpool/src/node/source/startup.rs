@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow};
 use layerpool_control::{ControlError, ControlView, WorkloadRequest};
 use layerpool_model::ModelCache;
 use layerpool_planner::Workload;
-use layerpool_types::ContentHash;
+use layerpool_types::{ContentHash, SourceState};
 use std::sync::Arc;
 
 impl ShardSupply {
@@ -17,6 +17,7 @@ impl ShardSupply {
     /// undo a later change of model, so `start` is `None` then. Fails only if the requested model cannot be opened.
     pub async fn resume_source(self: Arc<Self>, start: Option<StartRequest>) -> anyhow::Result<()> {
         self.resume_pending_sources();
+        tokio::spawn(self.clone().reopen_draining_sources());
         let Some(start) = start else {
             if let Some((start, revision)) = self.context.data_directory.get_settings().unfinished_change {
                 match self.run_change(&start, Some(revision)).await {
@@ -33,6 +34,7 @@ impl ShardSupply {
             Some(stored) => tokio::try_join!(self.supply_source(&stored), self.supply_copy(&start.request)).map(drop),
             None => {
                 self.store_request(&start);
+                self.publish_source_state(SourceState::Absent);
                 self.supply_copy(&start.request).await
             }
         }
@@ -53,19 +55,24 @@ impl ShardSupply {
         }
     }
 
-    /// Opens and returns the stored source if the cluster may depend on it, whatever becomes of a new one. A download
-    /// that the user has deleted is not repeated.
+    /// Opens and returns the stored source if the cluster may depend on it, whatever becomes of a new one.
     async fn reopen_used_source(self: Arc<Self>) -> Option<ModelRequest> {
         let (settings, view) = (self.context.data_directory.get_settings(), self.context.get_view());
-        let is_in_use = settings.source_models.iter().any(|model| view.find_workload(*model).is_some());
-        let stored = settings.model.filter(|_| is_in_use)?;
-        let inspect_source = async { stored.clone().read_workload(ModelCache::new(resolve_cache_directory()?)).await };
+        let is_in_use = |&model: &ContentHash| {
+            view.find_workload(model).is_some() || view.chains.iter().any(|chain| chain.chain.model == model)
+        };
+        let stored = settings.model.filter(|_| settings.source_models.iter().any(is_in_use))?;
+        (self.can_reopen_source(&stored).await && self.reopen_or_warn(&stored).await).then_some(stored)
+    }
+
+    /// Whether the files of `request` are present or relayed. A download that the user has deleted is not repeated.
+    pub(super) async fn can_reopen_source(&self, request: &ModelRequest) -> bool {
+        let inspect_source = async { request.clone().read_workload(ModelCache::new(resolve_cache_directory()?)).await };
         let result =
-            inspect_source.await.inspect_err(|error| tracing::warn!("cannot open {}: {error:#}", stored.source));
-        let (workload, is_remote) = result.ok()?;
+            inspect_source.await.inspect_err(|error| tracing::warn!("cannot open {}: {error:#}", request.source));
+        let Ok((workload, is_remote)) = result else { return false };
         let layer_bytes: u64 = workload.profile.layers.iter().map(|layer| layer.disk_bytes).sum();
-        let is_relayed = layer_bytes > self.disk_budget_bytes.saturating_sub(self.store.get_used_bytes());
-        ((!is_remote || is_relayed) && self.reopen_or_warn(&stored).await).then_some(stored)
+        !is_remote || layer_bytes > self.disk_budget_bytes.saturating_sub(self.store.get_used_bytes())
     }
 
     fn store_request(&self, StartRequest { request, session_count, is_copy }: &StartRequest) {
@@ -95,7 +102,7 @@ impl ShardSupply {
             self.change_source(start, replaced).await
         };
         store_change(None);
-        result
+        result.inspect(|()| self.publish_source_state(SourceState::Absent))
     }
 
     /// Requests another model or other options, as `layerpool model set` does. A change that does not fit waits, since
@@ -133,14 +140,14 @@ impl ShardSupply {
         if let Ok(workload) = &opened {
             self.record_source_model(request, workload.model, earlier_model, &earlier_manifests);
         }
+        let state = opened.as_ref().map_or(SourceState::Absent, |workload| SourceState::Settled(workload.model));
         match (self.wait_for_confirmed_view().await?.requested_workload.is_some(), opened) {
-            (false, opened) => self.request_at_start(request, opened, WorkloadRequest::default()).await,
-            (true, Ok(workload)) => self.follow_changed_source(request, &workload).await,
-            (true, Err(error)) => {
-                tracing::warn!("{error:#}; continuing with the shards that the cluster has");
-                Ok(())
-            }
+            (false, opened) => self.request_at_start(request, opened, WorkloadRequest::default()).await?,
+            (true, Ok(workload)) => self.follow_changed_source(request, &workload).await?,
+            (true, Err(error)) => tracing::warn!("{error:#}; continuing with the shards that the cluster has"),
         }
+        self.publish_source_state(state);
+        Ok(())
     }
 
     /// If the source is to replace the request `replaced`, a download waits until enough machines have joined.
