@@ -9,8 +9,8 @@ Id: F74. Status: fixed.
 
 **Cause.** The router queued a request only while a chain of its own model was loading.
 
-**Fix.** Without an active chain, it queues a request while any chain loads, and says so. The request gets the retryable
-`model_changed` when the new model activates, since it was tokenized for the old one, or runs if the change is withdrawn.
+**Fix.** Without an active chain, it queues a request while any chain loads, and says so. The request is
+[tokenized again](bug-model-change-fails-waiting-requests.md) when the new model activates, or runs if the change is withdrawn.
 
 **Cost.** None.
 

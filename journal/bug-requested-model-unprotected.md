@@ -13,5 +13,7 @@ The plan stayed pending with shards that no node had.
 
 **Cost.** `remove` verifies both models during a change.
 
-**Tests.** `requested_model_is_checked_beside_the_served_one` in crates/layerpool/src/node/admin/last_copies.rs checks the
-choice of models. The tester's case was repeated on real nodes.
+The check uses the shards that gossip has announced, which can be a second behind a request.
+
+**Tests.** `model_changes::only_source_of_a_requested_model_is_not_removed` runs `remove` on real processes. `requested_model_is_checked_beside_the_served_one` in
+crates/layerpool/src/node/admin/last_copies.rs checks the choice of models.

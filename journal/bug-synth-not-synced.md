@@ -12,4 +12,4 @@ Id: operator-8. Status: fixed.
 
 **Cost.** The command waits for the disk.
 
-**Tests.** None in the suites, since it takes a loop device and root. The tester's power cut was repeated.
+**Test.** `synthesized_model_survives_a_power_cut` in crates/layerpool/tests/disks.rs, which needs root.

@@ -12,6 +12,9 @@ pub trait Backend: Send + Sync + 'static {
     /// The model that new requests are tokenized for. The error explains why there is none yet.
     fn get_model(&self) -> Result<Arc<ServedModel>, String>;
 
+    /// Waits for a limited time if a chain serves a model that `get_model` cannot return yet.
+    async fn wait_for_model(&self) {}
+
     /// Starts a request that was tokenized for the model whose manifest hash is `model`.
     ///
     /// The response's status line waits for the first event, so a first `Failed` becomes an HTTP error. The

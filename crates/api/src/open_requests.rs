@@ -150,7 +150,8 @@ impl OpenRequests {
         Ok(request)
     }
 
-    /// Charges the `byte_count` that a validated request occupies until it ends, and lists it as waiting.
+    /// Charges the `byte_count` that a validated request occupies until it ends, in place of an earlier charge, and lists
+    /// it as waiting.
     pub(crate) fn charge_request(
         &self,
         request: &OpenRequest,
@@ -159,6 +160,7 @@ impl OpenRequests {
         max_bytes: u64,
     ) -> Result<(), ApiError> {
         let requests = self.requests.lock();
+        request.progress.lock().charged_bytes = 0;
         check_share(
             &requests,
             &request.caller,
@@ -269,6 +271,11 @@ impl OpenRequest {
     fn count_bytes(&self) -> u64 {
         let progress = self.progress.lock();
         progress.charged_bytes + progress.output_bytes
+    }
+
+    /// Returns a part of what `charge_request` has charged.
+    pub fn release_charge(&self, byte_count: usize) {
+        self.progress.lock().charged_bytes -= byte_count as u64;
     }
 
     pub fn record_event(&self, event: &GenerationEvent) {

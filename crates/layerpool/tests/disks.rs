@@ -6,7 +6,8 @@ mod copies;
 
 use anyhow::{Result, ensure};
 use layerpool_testbed::{
-    Cluster, ClusterOptions, Isolation, Testbed, status::ClusterStatus, synthesize_model, wait_until,
+    Cluster, ClusterOptions, Isolation, Testbed, faults::Disk, skip_unless_root, status::ClusterStatus,
+    synthesize_model, wait_until,
 };
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -93,5 +94,21 @@ async fn status_names_a_model_file_that_was_removed_or_replaced() -> Result<()> 
     let status = cluster.wait_until_serving(TIMEOUT).await?;
     assert!(!status.warnings.iter().any(|warning| warning.contains(&name)), "{:?}", status.warnings);
     assert!(count_plans(&cluster).await? <= 2);
+    Ok(())
+}
+
+#[test]
+fn synthesized_model_survives_a_power_cut() -> Result<()> {
+    if skip_unless_root("synthesized_model_survives_a_power_cut") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(1, "100 MB", Isolation::Loopback)?;
+    let mount_point = testbed.get_directory().join("host/disk");
+    let disk = Disk::mount_new_image(&mount_point, 64 << 20)?;
+    let path = synthesize_model(BINARY.as_ref(), "micro", &mount_point)?;
+    let expected = fs::read(&path)?;
+    disk.cut_power()?;
+    disk.restore_power()?;
+    assert!(fs::read(&path)? == expected, "the content of {path} has changed");
     Ok(())
 }

@@ -40,7 +40,7 @@ impl PageService {
         let mut found = find_names(&self.store, &names);
         let mut answers = JoinSet::<io::Result<Vec<bool>>>::new();
         for source in self.list_serving_sources() {
-            if found.contains(&false) && *source.state.lock() == SourceState::Ahead {
+            if found.contains(&false) && self.may_have_uncopied_pages(&source) {
                 let (service, request) = (self.clone(), Request::Find(names.clone()));
                 answers.spawn(async move { service.connect_peer(source.node).await?.send_request(&request).await });
             }

@@ -21,6 +21,8 @@ use std::{
 use tokio::time::{Instant, sleep, sleep_until};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Covers the last writes of a stopped stage, and the listing that follows them.
+const LATE_WRITE_PERIOD: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,6 +64,19 @@ impl PageService {
             let follower = Arc::new(Follower { node, purpose, layers, format, state: SourceState::Ahead.into() });
             followers.push((follower.clone(), self.spawn_task(self.clone().follow_source(follower))));
         }
+    }
+
+    /// Names the nodes whose replaced stages still run. Those store pages that their last listing lacks.
+    pub fn set_draining_nodes(&self, nodes: &BTreeSet<NodeId>) {
+        let (mut end_times, now) = (self.drain_end_times.lock(), Instant::now());
+        end_times.retain(|_, time| time.get_or_insert(now).elapsed() < LATE_WRITE_PERIOD);
+        end_times.extend(nodes.iter().map(|&node| (node, None)));
+    }
+
+    pub(crate) fn may_have_uncopied_pages(&self, source: &Follower) -> bool {
+        let end_time = self.drain_end_times.lock().get(&source.node).copied();
+        *source.state.lock() == SourceState::Ahead
+            || end_time.is_some_and(|time| time.is_none_or(|time| time.elapsed() < LATE_WRITE_PERIOD))
     }
 
     /// The reachable sources that have pages which this node has not copied.

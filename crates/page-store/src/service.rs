@@ -9,6 +9,7 @@ use layerpool_transport::{Service, Transport};
 use layerpool_types::{CacheHits, CacheStatus, LinkEstimate, NodeId};
 use parking_lot::Mutex;
 use std::{
+    collections::BTreeMap,
     io,
     sync::{Arc, Weak, atomic::AtomicU64},
     time::{Duration, SystemTime},
@@ -16,6 +17,7 @@ use std::{
 use tokio::{
     runtime::{Builder, Handle},
     sync::Semaphore,
+    time::Instant,
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -42,6 +44,8 @@ pub struct PageService {
     /// By `CopyPurpose`. Held during the copy of one file, which bounds both the memory and the total rate of copies.
     pub(crate) copy_permits: [Semaphore; 2],
     pub(crate) followers: Mutex<Vec<(Arc<Follower>, AbortOnDropHandle<()>)>>,
+    /// When the replaced stages of each node stopped; `None` while they run.
+    pub(crate) drain_end_times: Mutex<BTreeMap<NodeId, Option<Instant>>>,
     /// For each connected node that serves layers of this store, the revision of the index that it has copied.
     pub(crate) successor_revisions: Mutex<Vec<Weak<AtomicU64>>>,
 }
@@ -71,6 +75,7 @@ impl PageService {
             upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)),
             copy_permits: [Semaphore::new(1), Semaphore::new(1)],
             followers: Mutex::default(),
+            drain_end_times: Mutex::default(),
             successor_revisions: Mutex::default(),
         });
         runtime.spawn(service.clone().maintain_store());

@@ -252,16 +252,17 @@ fn foreign_files_survive_a_start_and_a_clearing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug follow-up-after-drain-uncached")]
 async fn page_that_a_copied_source_has_just_stored_is_found() {
     let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
     let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
     services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
     for token in 0..5 {
+        // The drain ends after the third page.
+        services[1].set_draining_nodes(&(token < 3).then(|| transports[0].get_node_id()).into_iter().collect());
         wait_until(|| services[1].get_status().pending_source_count == 0).await;
         disks[0].write_page(&derive_key(token), 0..4, 0);
         let token_count = services[1].count_stored_tokens(FORMAT.derive_root_key(SCOPE), &[token; 64]).await;
-        assert_eq!(token_count, 64, "known bug follow-up-after-drain-uncached");
+        assert_eq!(token_count, 64);
     }
 }
 

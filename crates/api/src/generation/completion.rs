@@ -2,14 +2,17 @@
 
 use super::relay::{RelayedEvents, relay_events};
 use super::request::ValidRequest;
+use super::resubmission::{EarlierSubmission, Resubmission, Submission};
 use super::stop::StopFilter;
 use crate::activity::RequestTracker;
 use crate::error::ApiError;
 use crate::open_requests::OutputCharge;
+use crate::routes::convert_failure;
 use axum::http::StatusCode;
 use layerpool_model::{OutputEvent, OutputParser, StreamDecoder};
 use layerpool_types::{FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason};
 use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
 /// A running request. Dropping it cancels the request.
 pub struct Completion {
@@ -23,6 +26,9 @@ pub struct Completion {
     pub output_token_count: u32,
     pub reasoning_token_count: u32,
     events: RelayedEvents,
+    /// Present until the generation starts, except while `pending_submission` is.
+    resubmission: Option<Resubmission>,
+    pending_submission: Option<AbortOnDropHandle<Result<Submission, ApiError>>>,
     tracker: RequestTracker,
     charge: OutputCharge,
     decoder: StreamDecoder,
@@ -95,6 +101,7 @@ impl Completion {
         events: mpsc::Receiver<GenerationEvent>,
         tracker: RequestTracker,
         charge: OutputCharge,
+        resubmission: Resubmission,
     ) -> Self {
         Self {
             id: hex::encode(rand::random::<[u8; 12]>()),
@@ -105,6 +112,8 @@ impl Completion {
             output_token_count: 0,
             reasoning_token_count: 0,
             events: relay_events(events, charge.clone()),
+            resubmission: Some(resubmission),
+            pending_submission: None,
             tracker,
             charge,
             decoder: StreamDecoder::default(),
@@ -123,14 +132,39 @@ impl Completion {
 
     /// Waits for the next event. It is safe to cancel, and must not be called after an error or a stop reason.
     pub async fn receive_update(&mut self) -> Result<Update, ApiError> {
-        let event = self.events.recv().await.unwrap_or_else(|| Err(build_chain_error("the stream closed early")));
-        let update = event.and_then(|event| self.handle_event(event));
+        let update = self.receive_event().await.and_then(|event| self.handle_event(event));
         match &update {
             Ok(Update::Output(Output { stop_reason: Some(_), .. })) => self.end_request("completed"),
             Ok(_) => {}
             Err(error) => self.end_request(error.code),
         }
         update.map_err(|error| ApiError { seed: Some(self.request.seed.clone()), ..error })
+    }
+
+    /// Safe to cancel.
+    async fn receive_event(&mut self) -> Result<GenerationEvent, ApiError> {
+        loop {
+            if let Some(task) = &mut self.pending_submission {
+                let Submission { request, events, resubmission } = task.await.map_err(convert_failure)??;
+                self.prompt_token_count = request.generation.prompt.len() as u32;
+                (self.request, self.resubmission, self.pending_submission) = (request, resubmission, None);
+                self.events = relay_events(events, self.charge.clone());
+            }
+            let event =
+                self.events.recv().await.unwrap_or_else(|| Err(build_chain_error("the stream closed early")))?;
+            let has_model_changed = event == GenerationEvent::Failed(GenerationError::ModelChanged);
+            let Some(resubmission) = self.resubmission.take_if(|_| has_model_changed) else { return Ok(event) };
+            let (earlier, request) = (EarlierSubmission::from_request(&self.request), self.charge.request.clone());
+            let mut events = std::mem::replace(&mut self.events, mpsc::channel(1).1);
+            self.pending_submission = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                // The earlier relay records its end before it closes the channel.
+                while events.recv().await.is_some() {}
+                tokio::select! {
+                    result = resubmission.submit_request(earlier, &request) => result,
+                    error = request.wait_for_cancellation() => Err(error),
+                }
+            })));
+        }
     }
 
     /// Frees the slot now, since the client may be slow to take the rest of the response.
@@ -149,6 +183,7 @@ impl Completion {
             GenerationEvent::Waiting(reason) => Ok(Update::Waiting(reason)),
             GenerationEvent::Started { epoch, cached_tokens } if !is_started => {
                 (self.epoch, self.cached_token_count) = (Some(epoch), cached_tokens);
+                self.charge.request.release_charge(self.resubmission.take().map_or(0, |each| each.body.len()));
                 self.tracker.record_prompt(self.request.generation.prompt.len(), cached_tokens);
                 Ok(Update::Started)
             }

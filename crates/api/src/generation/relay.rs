@@ -46,7 +46,7 @@ pub fn relay_events(mut source: mpsc::Receiver<GenerationEvent>, charge: OutputC
                     if backlog.is_empty() {
                         deadline = Instant::now() + STALL_TIMEOUT;
                     }
-                    is_source_open = event.is_some();
+                    is_source_open = !matches!(event, None | Some(GenerationEvent::Failed(_)));
                     if let Some(event) = event {
                         if let Err(error) = charge.add_bytes(count_event_bytes(&event)) {
                             break Some(error);

@@ -13,12 +13,15 @@ use crate::access::confirm_key;
 use crate::activity::RequestTracker;
 use crate::caller::Caller;
 use crate::error::ApiError;
+use crate::generation::ValidRequest;
 use crate::listener::Connection;
+use crate::open_requests::OpenRequest;
 use crate::routes::convert_failure;
 use crate::server::ApiState;
 use axum::body::{Body, HttpBody};
 use body::{BodyPermit, discard_body, read_body};
-use layerpool_types::{GenerationError, GenerationRequest};
+use layerpool_model::OutputParser;
+use layerpool_types::GenerationError;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,10 +44,16 @@ pub struct RequestSize {
 
 impl RequestSize {
     /// `local_bytes` are kept by the API alone.
-    pub fn new(request: &GenerationRequest, local_bytes: usize) -> Result<Self, ApiError> {
+    pub fn new(request: &ValidRequest, local_bytes: usize) -> Result<Self, ApiError> {
+        let local_bytes = local_bytes + request.output_parser.as_ref().map_or(0, OutputParser::count_retained_bytes);
+        let request = &request.generation;
         let sampling_bytes = postcard::experimental::serialized_size(&request.sampling).map_err(convert_failure)?;
         let byte_count = REQUEST_COPY_COUNT * (size_of_val(&request.prompt[..]) + sampling_bytes) + local_bytes;
         Ok(Self { prompt_tokens: request.prompt.len() as u32, byte_count: byte_count as u64 })
+    }
+
+    pub fn charge_request(self, state: &ApiState, request: &OpenRequest) -> Result<(), ApiError> {
+        state.open_requests.charge_request(request, self.prompt_tokens, self.byte_count, state.capacity.prompt_bytes)
     }
 }
 
@@ -73,8 +82,7 @@ pub async fn receive_request<T: Send + 'static>(
         let max_value_count = MIN_VALUE_LIMIT.max(context_tokens + PARAMETER_VALUE_COUNT);
         let (request, size) =
             permit.run_parser(body, max_value_count, move |body| parse_body(body, model, &caller)).await?;
-        let max_bytes = state.capacity.prompt_bytes;
-        state.open_requests.charge_request(&tracker.request, size.prompt_tokens, size.byte_count, max_bytes)?;
+        size.charge_request(state, &tracker.request)?;
         Ok::<_, ApiError>(request)
     };
     let request = read_request.await.inspect_err(|error| tracker.outcome = error.code)?;
@@ -92,6 +100,7 @@ async fn admit_request<'a>(
         state.activity.track_request(state.open_requests.open_request(caller, state.capacity.request_count)?);
     connection.attach_request(tracker.request.clone());
     confirm_key(state, caller, CONFIRMATION_TIMEOUT).await.inspect_err(|error| tracker.outcome = error.code)?;
+    state.backend.wait_for_model().await;
     let permit = state.body_queues.acquire_permit(caller.get_queue_key(), body_bytes).await;
     let permit = permit.inspect_err(|error| tracker.outcome = error.code)?;
     Ok((tracker, permit))

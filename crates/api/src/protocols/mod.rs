@@ -19,7 +19,7 @@ pub use responses::Responses;
 use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::generation::{Completion, Encoder, Request, build_response};
+use crate::generation::{BodyParser, Completion, Encoder, Request, Resubmission, build_response};
 use crate::intake::{RequestSize, receive_request};
 use crate::listener::Connection;
 use crate::open_requests::OutputCharge;
@@ -30,7 +30,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use fields::Fields;
-use layerpool_model::OutputParser;
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -81,24 +80,29 @@ fn build_error_response<P: Protocol>(error: ApiError) -> Response {
 
 async fn generate_response(
     protocol: impl Protocol,
-    state: &ApiState,
+    state: &Arc<ApiState>,
     caller: &Caller,
     connection: &Connection,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let ((request, encoder), mut tracker) =
+    let later_protocol = protocol.clone();
+    let parse_body: BodyParser = Arc::new(move |bytes, model, caller| {
+        Ok(later_protocol.parse_request(body::parse_body(bytes)?, model, caller)?.0)
+    });
+    let ((request, encoder, body), mut tracker) =
         receive_request(state, caller, connection, body, move |bytes, model, caller| {
             let (request, encoder) = protocol.parse_request(body::parse_body(bytes)?, &model, caller)?;
             let request = request.validate_request(model, caller)?;
-            let parser_bytes = request.output_parser.as_ref().map_or(0, OutputParser::count_retained_bytes);
-            let size = RequestSize::new(&request.generation, parser_bytes + encoder.count_retained_bytes())?;
-            Ok(((request, encoder), size))
+            let size = RequestSize::new(&request, encoder.count_retained_bytes() + bytes.len())?;
+            Ok(((request, encoder, bytes.to_vec()), size))
         })
         .await?;
     state.grammar_queue.check_grammar(&request).await.inspect_err(|error| tracker.outcome = error.code)?;
     let events = state.backend.start_generation(request.model.hash, request.generation.clone());
     let charge = OutputCharge::new(state.open_requests.clone(), tracker.request.clone(), state.capacity.prompt_bytes);
-    build_response(Completion::new(request, events, tracker, charge), encoder).await
+    let (state, caller, encoder_bytes) = (state.clone(), caller.clone(), encoder.count_retained_bytes());
+    let resubmission = Resubmission { state, caller, body, parse_body, encoder_bytes, attempt_count: 0 };
+    build_response(Completion::new(request, events, tracker, charge, resubmission), encoder).await
 }
 
 /// Also answers for a prompt that exceeds the context.

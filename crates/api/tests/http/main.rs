@@ -3,6 +3,7 @@
 mod access;
 mod chat_format;
 mod connections;
+mod model_changes;
 mod parameters;
 mod protocols;
 mod request_list;

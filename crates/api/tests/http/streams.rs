@@ -203,18 +203,3 @@ async fn metrics_count_tokens_and_outcomes() {
         assert!(metrics.lines().any(|actual| actual == line), "{line} is missing from {metrics}");
     }
 }
-
-#[tokio::test]
-#[should_panic(expected = "known bug model-change-fails-waiting-requests")]
-async fn waiting_request_is_submitted_again_after_a_change_of_model() {
-    let mut fixture = Fixture::start_server(None).await;
-    let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({}))).await;
-    job.send_events([GenerationEvent::Failed(GenerationError::ModelChanged)]).await;
-    tokio::select! {
-        job = fixture.jobs.recv() => assert!(job.unwrap().get_prompt_text().contains("Hello")),
-        response = response => {
-            assert_eq!(read_json(response).await["error"]["code"], "model_changed");
-            panic!("known bug model-change-fails-waiting-requests");
-        }
-    }
-}

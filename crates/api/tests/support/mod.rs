@@ -4,7 +4,7 @@ use layerpool_api::{AdminCommand, AdminError, Backend, ClusterStatus, PlanRecord
 use layerpool_model::{ModelMetadata, SyntheticSpec, Tokenizer};
 use layerpool_types::{ContentHash, FinishReason, GenerationEvent, GenerationRequest, SampledToken};
 use std::sync::Arc;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 pub const CONTEXT_TOKENS: u32 = 32_768;
 pub const EPOCH: u64 = 7;
@@ -13,7 +13,8 @@ pub const EPOCH: u64 = 7;
 const THINKING_TEMPLATE: &str = "{%- if enable_thinking is false %}<think></think>{% endif -%}";
 
 pub struct ScriptedBackend {
-    model: Arc<ServedModel>,
+    /// `None` while the tokenizer is being fetched.
+    pub model: watch::Sender<Option<Arc<ServedModel>>>,
     tokenizer: Arc<Tokenizer>,
     jobs: mpsc::UnboundedSender<Job>,
 }
@@ -38,7 +39,7 @@ impl ScriptedBackend {
         let model = Arc::new(ServedModel::new(ContentHash([0; 32]), &metadata, CONTEXT_TOKENS).unwrap());
         let tokenizer = Arc::new(Tokenizer::new(&metadata.vocabulary).unwrap());
         let (jobs, job_receiver) = mpsc::unbounded_channel();
-        (Arc::new(Self { model, tokenizer, jobs }), job_receiver)
+        (Arc::new(Self { model: watch::Sender::new(Some(model)), tokenizer, jobs }), job_receiver)
     }
 }
 
@@ -81,7 +82,11 @@ impl Job {
 #[async_trait]
 impl Backend for ScriptedBackend {
     fn get_model(&self) -> Result<Arc<ServedModel>, String> {
-        if self.is_serving() { Ok(self.model.clone()) } else { Err("the script has ended".to_owned()) }
+        self.model.borrow().clone().filter(|_| self.is_serving()).ok_or_else(|| "the script has ended".to_owned())
+    }
+
+    async fn wait_for_model(&self) {
+        self.model.subscribe().wait_for(Option::is_some).await.unwrap();
     }
 
     fn start_generation(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {

@@ -7,13 +7,25 @@ use layerpool_api::{
 };
 use layerpool_control::{ChainView, ClusterCondition, ControlError};
 use layerpool_types::{ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest, KeyId};
-use std::sync::Arc;
-use tokio::sync::{mpsc, watch};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout,
+};
+
+/// How long a request waits while this node fetches the tokenizer of a model that other nodes serve.
+const TOKENIZER_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[async_trait::async_trait]
 impl Backend for Node {
     fn get_model(&self) -> Result<Arc<ServedModel>, String> {
         self.served_model.borrow().clone()
+    }
+
+    async fn wait_for_model(&self) {
+        if self.get_model().is_err() && self.context.get_view().count_serving_slots() > 0 {
+            _ = timeout(TOKENIZER_TIMEOUT, self.served_model.clone().wait_for(Result::is_ok)).await.is_ok();
+        }
     }
 
     fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {

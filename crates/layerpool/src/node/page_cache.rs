@@ -114,6 +114,12 @@ impl PageCache {
             token_bytes += profile.kv_bytes_per_token;
             nodes.into_iter().for_each(|node| _ = sources.entry((node, purpose)).or_default().insert(layer));
         }
+        let has_pending_chain = chains.clone().any(|chain| chain.phase == ChainPhase::Pending);
+        // A chain without requests stops in the same commit in which its successor activates.
+        let draining_chains = chains.clone().filter(|chain| chain.phase == ChainPhase::Draining || has_pending_chain);
+        self.pages.set_draining_nodes(
+            &draining_chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node).collect(),
+        );
         let slot_count = chains.map(|chain| chain.chain.slot_count).max().unwrap_or(0);
         let context_count = (CONTEXTS_PER_SESSION * u64::from(slot_count)).max(MIN_CONTEXT_COUNT);
         self.pages.get_store().set_capacity(context_count * u64::from(workload.context_tokens) * token_bytes);

@@ -1,10 +1,10 @@
 //! A long answer runs on a draining chain, and a stage restarts or freezes.
 
 use super::{BUDGET, TIMEOUT, find_chain_member, model_changes};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Testbed,
-    load::{ChatClient, RequestRecord, create_single_turn_request},
+    load::{ChatClient, Outcome, RequestRecord, create_single_turn_request},
     status::ClusterStatus,
     wait_until,
 };
@@ -98,7 +98,7 @@ async fn restarted_stage_reloads_the_chain_of_a_replaced_model() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restarted_stage_reopens_its_source_of_a_replaced_model() -> Result<()> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
-    let testbed = Testbed::create_uniform(2, "500 MB", Isolation::Loopback)?;
+    let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Loopback)?;
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2)?;
     // Only the second node has room for layers, and its source is their only copy.
     cluster.nodes[0].budget_bytes = 1_000_000;
@@ -107,8 +107,34 @@ async fn restarted_stage_reopens_its_source_of_a_replaced_model() -> Result<()> 
     cluster.nodes[1].run_cli(&["model", "set", "synthetic:sparse,layers=12", "--context=32768"])?;
     let is_healthy = async || super::check_answer(&cluster.nodes[0]).await;
     wait_until("the first node answers", TIMEOUT, is_healthy).await?;
-    let change = ["synthetic:tiny", "--context=512"];
+    let change = ["synthetic:micro,layers=4", "--context=512"];
     let mut draining = DrainingCluster::change_during_answer(cluster, 1, 1, &change).await?;
     model_changes::wait_for_setting(&draining.cluster.nodes[1], "/model/source", change[0].into()).await?;
     draining.restart_stage().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waiting_request_is_answered_by_the_new_model() -> Result<()> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 32768);
+    let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Loopback)?;
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    // The answers that start on the old model outlast the test.
+    let mut answers = tokio::task::JoinSet::new();
+    for seed in 0..12 {
+        let mut request = create_single_turn_request(20, 32_000, seed);
+        request["ignore_eos"] = true.into();
+        let client = ChatClient::new(&cluster.nodes[1].endpoint, TIMEOUT);
+        answers.spawn(async move { client.record_request(request).await });
+    }
+    let has_waiting_request = async || {
+        let requests: serde_json::Value = cluster.nodes[1].endpoint.fetch_json("/cluster/requests").await?;
+        ensure!(requests.to_string().contains(r#""queue_position":1"#), "{requests}");
+        Ok(())
+    };
+    wait_until("a request waits", TIMEOUT, has_waiting_request).await?;
+    cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro", "--context=256"])?;
+    let outcome = answers.join_next().await.context("no request was sent")??.outcome;
+    ensure!(outcome == Outcome::Completed, "{outcome:?}");
+    Ok(())
 }

@@ -461,3 +461,22 @@ async fn rewritten_model_file_counts_as_a_copy_again() -> Result<()> {
     cluster.wait_for_status("the warning ends", TIMEOUT, |status| status.warnings.is_empty()).await?;
     wait_for_reference_answer(&cluster).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_source_of_a_requested_model_is_not_removed() -> Result<()> {
+    let (mut cluster, _) = prepare_file_cluster(2)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    start_serving(&mut cluster).await?;
+    // This model exceeds the pool's memory, so it stays requested.
+    cluster.nodes[1].kill_process();
+    cluster.nodes[1].role_arguments = vec!["--model=synthetic:sparse".into(), "--context=512".into()];
+    cluster.nodes[1].start_process()?;
+    let is_requested = |status: &ClusterStatus| status.explanation.contains("the change to synthetic-sparse waits");
+    cluster.wait_for_status("the model is requested", TIMEOUT, is_requested).await?;
+    // Gossip carries the member's new shards no later than this budget.
+    cluster.nodes[1].run_cli(&["memory", "2MB"])?;
+    let has_budget = |status: &ClusterStatus| status.members.iter().any(|member| member.budget_bytes == 2_000_000);
+    cluster.wait_for_status("gossip arrives", TIMEOUT, has_budget).await?;
+    expect_error(&cluster.nodes[0], &["remove", "node-1"], "of the shards of synthetic-sparse");
+    Ok(())
+}

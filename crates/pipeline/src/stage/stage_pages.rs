@@ -60,7 +60,7 @@ pub struct StagePages {
     /// By slot, until the result of the previous stages arrives.
     restores: HashMap<u32, AbortOnDropHandle<RestoreResult>>,
     outcomes: FuturesUnordered<BoxFuture<'static, Option<PageOutcome>>>,
-    _writer_task: AbortOnDropHandle<()>,
+    _writer_guard: oneshot::Sender<()>,
 }
 
 struct PageMemory {
@@ -105,8 +105,8 @@ impl StagePages {
             pending_import_count: AtomicU64::new(0),
             batch_permits: Semaphore::new(buffered_count.min(MAX_BATCH_COUNT)),
         });
-        let (writer, _writer_task) = PageWriter::start_task(memory.clone(), write_buffer_count);
-        Self { memory, writer, restores: HashMap::new(), outcomes: FuturesUnordered::new(), _writer_task }
+        let (writer, _writer_guard) = PageWriter::start_task(memory.clone(), write_buffer_count);
+        Self { memory, writer, restores: HashMap::new(), outcomes: FuturesUnordered::new(), _writer_guard }
     }
 
     pub fn get_service(&self) -> &PageService {

@@ -4,7 +4,7 @@
 use super::{ShardSupply, draining_sources::retain_draining_source};
 use crate::node::data_directory::{ModelRequest, Settings};
 use layerpool_control::ControlView;
-use layerpool_types::ContentHash;
+use layerpool_types::{ContentHash, SourceState};
 use std::sync::Arc;
 
 /// Changes that were replaced, or whose outcome is unknown, leave their sources behind.
@@ -38,6 +38,7 @@ impl ShardSupply {
             (settings.source_models, settings.is_model_copy) = (vec![model], false);
             settings.may_be_model_copy = false;
             *self.source_mismatch.lock() = None;
+            self.publish_source_state(SourceState::Settled(model));
         });
     }
 

@@ -102,7 +102,7 @@ impl ShardSupply {
             self.change_source(start, replaced).await
         };
         store_change(None);
-        result.inspect(|()| self.publish_source_state(SourceState::Absent))
+        result
     }
 
     /// Requests another model or other options, as `layerpool model set` does. A change that does not fit waits, since
@@ -195,13 +195,16 @@ impl ShardSupply {
             if let Err(error) = self.add_pending_source(request, workload.model) {
                 tracing::warn!("a restart forgets {}, since it cannot be stored: {error:#}", request.source);
             }
+            let model = workload.model;
             if self.commit_workload(workload, replaced).await? {
+                self.publish_source_state(SourceState::Settled(model));
                 self.adopt_served_source();
                 return Ok(());
             }
             self.remove_pending_source(request);
         }
         tracing::warn!("{} was not requested, since another command has set the model", request.source);
+        self.publish_source_state(SourceState::Absent);
         Ok(())
     }
 

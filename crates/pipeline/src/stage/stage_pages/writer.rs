@@ -11,8 +11,7 @@ use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
     time::{Duration, SystemTime},
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// Each page counts as used this much earlier than its parent, so that a conversation is evicted from its end.
 const PAGE_AGE_STEP: Duration = Duration::from_millis(10);
@@ -47,7 +46,8 @@ struct PageWrite {
 }
 
 impl PageWriter {
-    pub(super) fn start_task(memory: Arc<PageMemory>, buffer_count: usize) -> (Self, AbortOnDropHandle<()>) {
+    /// Once the returned sender is dropped, the task stores the pages that are already in buffers, and ends.
+    pub(super) fn start_task(memory: Arc<PageMemory>, buffer_count: usize) -> (Self, oneshot::Sender<()>) {
         let (queue, mut batches) = mpsc::unbounded_channel();
         let writer = Self {
             queue,
@@ -55,13 +55,20 @@ impl PageWriter {
             free_buffers: Arc::new(Mutex::new(vec![memory.allocate_buffer(1); buffer_count.max(2)])),
             memory: memory.clone(),
         };
-        let task_writer = writer.clone();
+        let (task_writer, (stop_sender, mut stop_receiver)) = (writer.clone(), oneshot::channel());
         let write_batches = async move {
+            while let Some(batch) = tokio::select! { batch = batches.recv() => batch, _ = &mut stop_receiver => None } {
+                task_writer.write_batch(batch).await;
+            }
+            // The compute thread queues the batches of earlier calls of `store_pages` before it answers.
+            _ = task_writer.memory.submit_access(|_| ()).await;
+            batches.close();
             while let Some(batch) = batches.recv().await {
                 task_writer.write_batch(batch).await;
             }
         };
-        (writer, memory.service.spawn_task(write_batches))
+        drop(memory.service.spawn_task(write_batches).detach());
+        (writer, stop_sender)
     }
 
     /// Call this on the compute thread, once `work` has passed all layers of the stage.
@@ -222,6 +229,27 @@ mod tests {
             let writes = [create_write(0..1, None), create_write(0..1, Some(7))];
             assert_eq!(writes.map(|write| pages.writer.export_page(&mut model, &write, &mut bytes)), expected);
         }
+    }
+
+    #[tokio::test]
+    async fn buffered_pages_are_stored_after_the_stage_stops() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pages, _) = start_pages(directory.path()).await;
+        let (memory, batch_count) = (pages.memory.clone(), 20);
+        for end in 1..=batch_count {
+            let write = PageWrite { buffer: Some(memory.allocate_buffer(1)), ..create_write(end - 1..end, None) };
+            let _permit = pages.writer.permits.clone().try_acquire_many_owned(0).unwrap();
+            _ = pages.writer.queue.send(WriteBatch { writes: vec![write], obsolete_segments: Vec::new(), _permit });
+        }
+        drop(pages);
+        let wait_for_writer = async {
+            while Arc::strong_count(&memory) > 1 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), wait_for_writer).await.unwrap();
+        let keys = Vec::from_iter((1..=batch_count).map(|end| create_write(0..end, None).page.1));
+        assert_eq!(memory.read_segments(memory.service.get_store(), &keys).1, batch_count);
     }
 
     #[tokio::test]

@@ -1,0 +1,98 @@
+//! A request that still waits when the model or its context changes is parsed and tokenized again.
+
+use super::request::{Input, Request, ValidRequest};
+use crate::ServedModel;
+use crate::caller::Caller;
+use crate::error::ApiError;
+use crate::intake::RequestSize;
+use crate::open_requests::OpenRequest;
+use crate::server::ApiState;
+use layerpool_types::{GenerationError, GenerationEvent};
+use serde_json::Number;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+/// A chain may report a change of model this long before the backend does.
+const MODEL_CHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_RESUBMISSION_COUNT: u32 = 8;
+
+pub type BodyParser = Arc<dyn Fn(&[u8], &ServedModel, &Caller) -> Result<Request, ApiError> + Send + Sync>;
+
+/// What a request keeps until its generation starts.
+pub struct Resubmission {
+    pub state: Arc<ApiState>,
+    pub caller: Caller,
+    pub body: Vec<u8>,
+    pub parse_body: BodyParser,
+    pub encoder_bytes: usize,
+    pub attempt_count: u32,
+}
+
+/// The parts of a request's earlier submission that the next one depends on.
+pub struct EarlierSubmission {
+    model: Arc<ServedModel>,
+    /// A stream has told its client this value.
+    seed: (Number, u64),
+}
+
+impl EarlierSubmission {
+    pub fn from_request(request: &ValidRequest) -> Self {
+        Self { model: request.model.clone(), seed: (request.seed.clone(), request.generation.sampling.seed) }
+    }
+}
+
+pub struct Submission {
+    pub request: ValidRequest,
+    pub events: mpsc::Receiver<GenerationEvent>,
+    /// `None` after the last permitted attempt.
+    pub resubmission: Option<Resubmission>,
+}
+
+impl Resubmission {
+    /// Fails with `model_changed` if the request has token ids of another model.
+    pub async fn submit_request(
+        self,
+        earlier: EarlierSubmission,
+        open_request: &OpenRequest,
+    ) -> Result<Submission, ApiError> {
+        let (state, body_bytes) = (self.state.clone(), self.body.len());
+        let model = self.wait_for_new_model(&earlier.model).await?;
+        let (parse_body, caller) = (self.parse_body.clone(), self.caller.clone());
+        let permit = state.body_queues.acquire_permit(caller.get_queue_key(), Some(body_bytes as u64)).await?;
+        let validate_body = move |body: &[u8]| {
+            let earlier_request = parse_body(body, &earlier.model, &caller)?;
+            let has_token_ids =
+                matches!(earlier_request.input, Input::Tokens(_)) || !earlier_request.sampling.logit_bias.is_empty();
+            if has_token_ids && model.hash != earlier.model.hash {
+                return Err(GenerationError::ModelChanged.into());
+            }
+            drop(earlier_request);
+            let mut request = parse_body(body, &model, &caller)?;
+            (request.seed, request.sampling.seed) = earlier.seed;
+            request.validate_request(model, &caller)
+        };
+        let request = permit.run_parser(self.body.clone(), usize::MAX, validate_body).await?;
+        RequestSize::new(&request, self.encoder_bytes + body_bytes)?.charge_request(&state, open_request)?;
+        state.grammar_queue.check_grammar(&request).await?;
+        let events = state.backend.start_generation(request.model.hash, request.generation.clone());
+        let attempt_count = self.attempt_count + 1;
+        let resubmission = (attempt_count < MAX_RESUBMISSION_COUNT).then_some(Self { attempt_count, ..self });
+        Ok(Submission { request, events, resubmission })
+    }
+
+    /// Returns `earlier` after a timeout, since a second change may have restored it.
+    async fn wait_for_new_model(&self, earlier: &Arc<ServedModel>) -> Result<Arc<ServedModel>, ApiError> {
+        let deadline = Instant::now() + MODEL_CHANGE_TIMEOUT;
+        loop {
+            self.state.backend.wait_for_model().await;
+            let model = self.state.backend.get_model().map_err(GenerationError::Unavailable)?;
+            if !Arc::ptr_eq(&model, earlier) || Instant::now() >= deadline {
+                return Ok(model);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
