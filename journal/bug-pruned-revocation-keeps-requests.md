@@ -10,6 +10,7 @@ the gossip never saw the key as revoked, so its open requests ran on.
 **Cause.** Revoked keys were pruned by their time of creation, and the API ended only requests whose key had a revoked record.
 
 **Fix.** At first, keys were removed in the order of their revocation. Now [none is removed](bug-merge-beyond-revoked-key-limit.md).
+The API also ends a request whose key no longer has a record.
 
 **Cost.** See there.
 

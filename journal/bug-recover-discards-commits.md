@@ -15,8 +15,8 @@ must succeed in the first case, so it does in the second, while the voters right
 **Fix.** Members, keys, removals, revocations and cache generations only accumulate. Whenever a node replaces its state, it stores
 those that the new one lacks in the same write, enforces them, and sends them to the leader until they are committed. A merged
 removal rotates the secret again; a removed voter is replaced first. Comparing contents needs no record of ancestry, and also
-covers forks within one generation. Plans and the workload cannot be merged: the state records them, and status names them for a
-week.
+covers forks within one generation. Plans cannot be merged: the state records them, and status names them for a
+week. The [later `model set`](bug-merge-discards-model.md) remains.
 
 [Another fix](bug-merge-beyond-revoked-key-limit.md) extends this beyond 1,000 revoked keys.
 

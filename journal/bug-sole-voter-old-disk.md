@@ -16,8 +16,7 @@ terms, since two histories with equal versions would never notice each other. It
 old disk outrank current ones. redb now commits in two phases: after one, a damaged newest commit silently became the previous
 state.
 
-**Limit.** A copy from before the second machine joined is a cluster of one, and may repeat epochs. Skipping at every start of a
-single machine would avoid that, and give every such user 13-digit plan numbers.
+**Limit.** See [copies that no member can correct](bug-single-machine-copy-repeats-epoch.md).
 
 **Cost.** In a cluster of two, plan numbers have 13 digits once the voter has started alone. Each write of the state syncs twice.
 

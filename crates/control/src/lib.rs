@@ -89,7 +89,7 @@ impl StoredState {
             let state = durable.insert(DurableState::recreate_cluster(node, driver::get_unix_seconds()));
             storage.save_state(state).map_err(attach_path)?;
         }
-        let durable = durable.unwrap_or_default();
+        let durable = durable.unwrap_or_else(|| DurableState { is_restored: true, ..DurableState::default() });
         let first_checksum = DurableState::create_cluster(node).accepted.get_checksum();
         let is_new_cluster = durable.term == 0 && durable.accepted.get_checksum() == first_checksum;
         Ok(Self { storage, durable, is_new_cluster })

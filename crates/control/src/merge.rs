@@ -3,13 +3,17 @@
 //! A recovery, or a sole voter that starts alone from an old disk, can fork the history. Every node adopts the state
 //! with the highest version. Members, keys, removals and revocations only accumulate within one history, so any that
 //! the adopted state lacks are from another. The node stores them with that state, enforces them, and sends them to the
-//! leader until a committed state has them. Plans and the workload cannot be merged, and are recorded as discarded.
+//! leader until a committed state has them. Plans cannot be merged, and are recorded as discarded. Of the two
+//! requested workloads, the later one remains.
 
 use crate::{
-    DiscardedHistory, NodeRecord,
+    DiscardedHistory, NodeRecord, PlanRecord,
     access::{AccessChange, get_cache_generation},
+    commands::get_request_revision,
+    message::Command,
     state::{State, WorkloadRole},
 };
+use layerpool_planner::Workload;
 use layerpool_transport::ClusterSecret;
 use layerpool_types::{KeyId, KeyRecord, NodeId};
 use serde::{Deserialize, Serialize};
@@ -29,6 +33,8 @@ pub struct UnmergedChanges {
     rotated_secret: Option<ClusterSecret>,
     /// Descriptions, by the newest epoch of each history.
     discarded_histories: BTreeMap<u64, String>,
+    /// A discarded request, and the revision of the earlier one that it replaces.
+    workload: Option<(Arc<Workload>, u64)>,
 }
 
 impl UnmergedChanges {
@@ -61,7 +67,17 @@ impl UnmergedChanges {
             self.replaced_secrets.insert(secret);
             self.rotated_secret = Some(secret);
         }
-        self.discarded_histories.extend(describe_discarded_plans(replaced, adopted));
+        let later_request = find_later_request(replaced, adopted);
+        self.discarded_histories.extend(describe_discarded_plans(replaced, adopted, later_request.is_some()));
+        if let Some(workload) = later_request {
+            self.workload = Some((workload.clone(), get_request_revision(adopted)));
+        }
+    }
+
+    /// The commands that make the leader commit these changes.
+    pub fn build_commands(&self) -> impl Iterator<Item = Command> {
+        let request = self.workload.clone().map(|(workload, replaced)| Command::SetWorkload { workload, replaced });
+        request.into_iter().chain([Command::MergeChanges(self.clone().into())])
     }
 
     /// Drops what the committed state `adopted` has.
@@ -73,6 +89,7 @@ impl UnmergedChanges {
         let has_removal = self.nodes.values().any(|record| record.is_removed);
         self.rotated_secret.take_if(|_| !has_removal && adopted.header.rotated_secret.is_some());
         self.discarded_histories.retain(|epoch, _| adopted.discarded_histories.get_row(epoch).is_none());
+        self.workload.take_if(|(_, revision)| *revision != get_request_revision(adopted));
     }
 
     /// `secret` is the one with which this node joined. The state holds only the secrets that rotations produce.
@@ -143,13 +160,41 @@ fn lacks_secret(state: &State, secret: &ClusterSecret) -> bool {
     state.header.rotated_secret != Some(*secret) && state.replaced_secrets.get_row(secret).is_none()
 }
 
-/// Returns the newest plan of `replaced` that `adopted` lacks, and a description of all such plans.
-fn describe_discarded_plans(replaced: &State, adopted: &State) -> Option<(u64, String)> {
-    // Older plans have expired from the state.
+/// Whether `plan` is of another history than `adopted`, from which older plans have expired.
+fn is_discarded_plan(plan: &Arc<PlanRecord>, adopted: &State) -> bool {
     let oldest_epoch = adopted.plans.iter_rows().next().map_or(0, |(epoch, _)| epoch);
-    let mut epochs = (replaced.plans.iter_rows())
-        .filter(|(epoch, plan)| *epoch >= oldest_epoch && adopted.plans.get_row(epoch) != Some(plan))
-        .map(|(epoch, _)| epoch);
+    plan.epoch >= oldest_epoch && adopted.plans.get_row(&plan.epoch) != Some(plan)
+}
+
+/// The plan that has introduced the requested workload of `state`, unless there is none yet or it has expired.
+fn find_request_plan(state: &State) -> Option<&Arc<PlanRecord>> {
+    let requested = state.workloads.get_row(&WorkloadRole::Requested)?;
+    let mut plans = state.plans.iter_rows().map(|(epoch, plan)| (state.plans.get_changed_index(&epoch), plan));
+    let (_, plan) = match state.workloads.get_row(&WorkloadRole::Served) {
+        // A withdrawal requests the served workload again, with no plan.
+        Some(served) if served.is_same_request(requested) => {
+            plans.rfind(|(index, _)| *index <= state.workloads.get_changed_index(&WorkloadRole::Served))
+        }
+        _ => plans.find(|(index, _)| *index >= Some(get_request_revision(state))),
+    }?;
+    Some(plan)
+}
+
+/// The requested workload of `replaced`, if it was set after the fork and after that of `adopted`. Clocks decide only
+/// if both were set after the fork.
+fn find_later_request<'a>(replaced: &'a State, adopted: &State) -> Option<&'a Arc<Workload>> {
+    let plan = find_request_plan(replaced).filter(|plan| is_discarded_plan(plan, adopted))?;
+    let other_plan = find_request_plan(adopted)?;
+    let is_later =
+        replaced.plans.get_row(&other_plan.epoch) == Some(other_plan) || plan.unix_seconds > other_plan.unix_seconds;
+    let other = adopted.workloads.get_row(&WorkloadRole::Requested)?;
+    replaced.workloads.get_row(&WorkloadRole::Requested).filter(|own| is_later && !own.is_same_request(other))
+}
+
+/// Returns the newest plan of `replaced` that `adopted` lacks, and a description of all such plans.
+fn describe_discarded_plans(replaced: &State, adopted: &State, keeps_request: bool) -> Option<(u64, String)> {
+    let mut epochs =
+        replaced.plans.iter_rows().filter(|(_, plan)| is_discarded_plan(plan, adopted)).map(|(epoch, _)| epoch);
     let first_epoch = epochs.next()?;
     let (last_epoch, mut description) = match epochs.next_back() {
         Some(last_epoch) => (last_epoch, format!("plans {first_epoch} to {last_epoch}")),
@@ -162,7 +207,9 @@ fn describe_discarded_plans(replaced: &State, adopted: &State) -> Option<(u64, S
     if let Some((_, name, session_count, context_tokens)) =
         get_request(replaced).filter(|request| Some(request) != get_request(adopted).as_ref())
     {
-        description += &format!(" and the request for {name} with {session_count} sessions of {context_tokens} tokens");
+        let conjunction = if keeps_request { "but not" } else { "and" };
+        description +=
+            &format!(" {conjunction} the request for {name} with {session_count} sessions of {context_tokens} tokens");
     }
     Some((last_epoch, description))
 }

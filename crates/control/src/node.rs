@@ -11,7 +11,7 @@ use crate::{
     coordinator::{Coordinator, PlanJob, PlanOutcome},
     distribution::{Fetcher, list_tree_children},
     members::{Members, has_same_live_members, list_live_peers},
-    message::{Command, Message},
+    message::Message,
     outages::Outages,
     reporter::{Reporter, STARTUP_PERIOD},
     state::{Entry, State, Version},
@@ -345,8 +345,9 @@ impl ControlNode {
         if now >= self.merge_due && !changes.is_empty() {
             self.merge_due = now + MERGE_RETRY_INTERVAL;
             if let Some(leader) = committed.header.leader {
-                let command = Command::MergeChanges(changes.clone().into());
-                self.consensus.outbox.send_message(leader, Message::Command(command));
+                for command in Vec::from_iter(changes.build_commands()) {
+                    self.consensus.outbox.send_message(leader, Message::Command(command));
+                }
             }
         }
     }

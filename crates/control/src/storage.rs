@@ -14,20 +14,22 @@ use redb::{
 use std::{
     io,
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 /// Increment this with every change to the encoding of `Record` or of anything that it contains.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const FILE_NAME: &str = "control.redb";
 /// The one row holds the format version and the encoded record.
 const TABLE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("control");
 /// The file is read once, so a page cache would only add to the process's memory.
 const CACHE_BYTES: usize = 64 << 10;
 
-/// The cluster, the term, the vote, the committed state, the accepted state as a delta against it, and the changes of
-/// discarded histories.
-type Record<S, U> = (ClusterId, u64, Option<NodeId>, S, Option<Box<Delta>>, U);
+/// The cluster, the term, the vote, the committed state, the accepted state as a delta against it, the changes of
+/// discarded histories, and the creation time of the file, which a copy does not share.
+type Record<S, U> = (ClusterId, u64, Option<NodeId>, S, Option<Box<Delta>>, U, Option<SystemTime>);
+/// Format 3 lacks the last field of `UnmergedChanges` and that of `Record`. This is the encoding of `None` for both.
+const VERSION_3_SUFFIX: &[u8] = &[0, 0];
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -83,22 +85,34 @@ impl Storage {
 
     /// Returns once `state` is synced.
     pub fn save_state(&mut self, state: &DurableState) -> Result<(), StorageError> {
-        let DurableState { term, voted_for, accepted, committed, unmerged } = state;
+        let DurableState { term, voted_for, accepted, committed, unmerged, is_restored } = state;
+        self.database = Some(self.take_database()?);
+        let creation_time = if *is_restored { Some(UNIX_EPOCH) } else { self.read_creation_time() };
         let delta = (accepted.version != committed.version).then(|| accepted.compute_delta(committed.version));
-        let record: Record<&State, &UnmergedChanges> = (self.cluster_id, *term, *voted_for, committed, delta, unmerged);
+        let record: Record<&State, &UnmergedChanges> =
+            (self.cluster_id, *term, *voted_for, committed, delta, unmerged, creation_time);
         Ok(self.write_row(FORMAT_VERSION, &postcard::to_stdvec(&record).expect("plain data always serializes"))?)
     }
 
     /// The cluster is `None` in formats 1 and 2.
     fn read_record(&self) -> Result<Option<(Option<ClusterId>, DurableState)>, StorageError> {
         let Some((version, bytes)) = self.read_row()? else { return Ok(None) };
+        let decode_current = |bytes: &[u8]| {
+            decode_record(bytes, self.read_creation_time()).map(|(cluster_id, state)| (Some(cluster_id), state))
+        };
         let record = match version {
             1 => migration::version_1::decode_record(&bytes).map(|state| (None, state)),
             2 => migration::version_2::decode_record(&bytes).map(|state| (None, state)),
-            FORMAT_VERSION => decode_record(&bytes).map(|(cluster_id, state)| (Some(cluster_id), state)),
+            3 => decode_current(&[&bytes, VERSION_3_SUFFIX].concat()),
+            FORMAT_VERSION => decode_current(&bytes),
             _ => return Err(StorageError::UnknownVersion(version)),
         };
         record.map(Some).ok_or(StorageError::Corrupt)
+    }
+
+    /// `None` if the file system records none.
+    fn read_creation_time(&self) -> Option<SystemTime> {
+        self.path.metadata().and_then(|metadata| metadata.created()).ok().filter(|time| *time > UNIX_EPOCH)
     }
 
     fn rename_foreign_file(&self) -> Result<(), redb::Error> {
@@ -178,15 +192,16 @@ impl Storage {
 }
 
 /// Returns `None` if `bytes` are corrupt.
-fn decode_record(bytes: &[u8]) -> Option<(ClusterId, DurableState)> {
-    let (cluster_id, term, voted_for, committed, delta, unmerged): Record<State, UnmergedChanges> =
+fn decode_record(bytes: &[u8], creation_time: Option<SystemTime>) -> Option<(ClusterId, DurableState)> {
+    let (cluster_id, term, voted_for, committed, delta, unmerged, stored_time): Record<State, UnmergedChanges> =
         postcard::from_bytes(bytes).ok()?;
     let committed = Entry::from(committed);
     let accepted = match delta {
         Some(delta) => committed.apply_delta(*delta).ok()?,
         None => committed.clone(),
     };
-    Some((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged }))
+    let is_restored = stored_time.is_some() && stored_time != creation_time;
+    Some((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged, is_restored }))
 }
 
 #[cfg(test)]
@@ -259,6 +274,23 @@ mod tests {
         assert!(matches!(storage.load_state(NODE), Err(StorageError::UnknownVersion(_))));
         storage.write_row(FORMAT_VERSION, &[1, 2, 3]).unwrap();
         assert!(matches!(storage.load_state(NODE), Err(StorageError::Corrupt)));
+    }
+
+    #[test]
+    fn format_3_is_migrated() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut storage = Storage::new(directory.path(), CLUSTER_ID);
+        let expected = DurableState::create_cluster(NODE).committed;
+        // The six fields of `UnmergedChanges` are empty, except for the cache generation.
+        let unmerged = ([0u8; 2], Some(9u64), [0u8; 3]);
+        let record = (CLUSTER_ID, 5u64, Some(NODE), &*expected, None::<Delta>, unmerged);
+        storage.write_row(3, &postcard::to_stdvec(&record).unwrap()).unwrap();
+        let loaded = storage.load_state(NODE).unwrap().unwrap();
+        assert_eq!(
+            (loaded.term, loaded.committed.get_checksum(), loaded.is_restored),
+            (5, expected.get_checksum(), false)
+        );
+        assert_eq!(crate::access::get_cache_generation(&loaded.build_enforced_state()), 9);
     }
 
     fn count_files(directory: &Path) -> usize {

@@ -80,8 +80,10 @@ impl Consensus {
         if is_confirmed {
             let is_only_voter = voters.is_only_voter(self.id);
             let nodes = &self.durable.accepted.nodes;
-            self.may_have_forked =
-                is_only_voter && nodes.iter_rows().any(|(node, record)| !record.is_removed && is_silent(&node));
+            let has_silent_member = nodes.iter_rows().any(|(node, record)| !record.is_removed && is_silent(&node));
+            // Other voters have every entry that this one has committed. Members may have been off.
+            self.durable.is_restored &= is_only_voter;
+            self.may_have_forked = is_only_voter && (has_silent_member || self.durable.is_restored);
             if self.may_have_forked || is_only_voter && confirmation.responders.is_empty() {
                 self.durable.term += self.random.random_range(0..MAX_TERM_GAP);
             }

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// A disk that is full only briefly changes no voter.
 const HANDOVER_DELAY: Duration = Duration::from_secs(10);
+/// A write that takes this long counts as failed. A disk that is only busy with shards can take several seconds.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// One member is asked for this long, which exceeds the time that it takes to miss the leader and to recover.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -31,6 +33,12 @@ impl Consensus {
     /// Whether this node is the only voter and its latest write has failed.
     pub fn is_blocked_by_disk(&self) -> bool {
         self.write_failure.is_some() && self.durable.committed.header.voters.is_only_voter(self.id)
+    }
+
+    pub(super) fn detect_stalled_write(&mut self, now: Duration) {
+        if let Some(write) = self.pending_write.as_ref().filter(|write| now >= write.start_time + WRITE_TIMEOUT) {
+            self.write_failure.get_or_insert(WriteFailure::new(write.start_time));
+        }
     }
 
     /// Whether this node may replace `voter`, which has committed `version` and asks for that.

@@ -105,6 +105,8 @@ pub struct DurableState {
     pub accepted: Entry,
     pub committed: Entry,
     pub unmerged: UnmergedChanges,
+    /// The file is a copy or was lost, and this node may have committed plans that it lacks and no other node knows.
+    pub is_restored: bool,
 }
 
 enum Role {
@@ -131,7 +133,7 @@ pub struct Consensus {
     marker: u64,
     /// A delta failed its checksum, so this node asks for complete states.
     is_diverged: bool,
-    /// This node, a sole voter, has confirmed without a member that may know plans which its disk lacks.
+    /// This node, a sole voter, has confirmed without a member, or from a restored disk, so it may lack plans.
     may_have_forked: bool,
     unix_seconds: u64,
     election_deadline: Duration,
@@ -258,6 +260,7 @@ impl Consensus {
 
     /// `live_members` are the other nodes that gossip reports alive.
     pub fn handle_tick(&mut self, now: Duration, live_members: impl Iterator<Item = NodeId>) {
+        self.detect_stalled_write(now);
         if self.confirmation.is_some() {
             return self.advance_confirmation(now, live_members);
         }

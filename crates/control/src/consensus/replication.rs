@@ -117,6 +117,7 @@ impl Consensus {
         let mut draft = State::clone(&self.durable.accepted);
         if std::mem::take(&mut self.may_have_forked) {
             draft.header.epoch = skip_epochs(draft.header.epoch, self.unix_seconds, self.random.random());
+            self.durable.is_restored = false;
         }
         self.propose_state(now, draft);
     }

@@ -28,7 +28,7 @@ impl Voter {
             voted_for: None,
             accepted: entry.clone(),
             committed: entry,
-            unmerged: Default::default(),
+            ..DurableState::default()
         };
         Self {
             consensus: Consensus::new(LOCAL, durable, is_confirmed, ChaCha8Rng::seed_from_u64(0)),

@@ -54,7 +54,7 @@ impl Cluster {
             voted_for: None,
             accepted: entry.clone(),
             committed: entry,
-            unmerged: Default::default(),
+            ..DurableState::default()
         };
         let build_machine = |index| {
             let consensus = Consensus::new(get_id(index), disk.clone(), false, ChaCha8Rng::from_rng(&mut random));

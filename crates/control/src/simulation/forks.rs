@@ -1,11 +1,12 @@
 //! Histories that a recovery or an old disk forks, and their merge. The checker refuses an epoch with two plans.
 
 use super::{
-    machine::{WIRED_LINK, get_machine_index},
+    machine::{WIRED_LINK, build_workload, get_machine_index},
     world::World,
 };
 use crate::{ControlView, access::AccessChange, commands::Request};
 use layerpool_types::{KeyId, KeyKind, KeyRecord};
+use std::time::Duration;
 
 const START_UNIX_SECONDS: u64 = 1_800_000_000;
 
@@ -317,4 +318,41 @@ fn recovered_vote_stays_with_a_spare_that_can_hold_the_model() {
     world.wait_until(40, |world| world.list_voter_machines() == [1].into());
     world.machines[0].is_disk_full = false;
     world.assert_throughout(90, |world| world.list_voter_machines() == [1].into());
+}
+
+#[test]
+fn later_request_survives_a_merge() {
+    // Whether the discarded history sets model 1 before or after the surviving one sets model 2, if that does.
+    for (order, expected) in [(&[1][..], 1), (&[1, 2], 2), (&[2, 1], 1)] {
+        let mut world = start_cluster(2, 4);
+        let recovered = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
+        let voter = (recovered + 1) % 4;
+        let shards = &mut world.machines[recovered].shards;
+        shards.insert(build_workload(2).model, shards[&build_workload(0).model].clone());
+        world.publish_facts(recovered);
+        isolate_machines(&mut world, &[recovered]);
+        recover_quorum(&mut world, recovered);
+        world.run_seconds(60);
+        for &model_index in order {
+            // With one request, the clock does not matter.
+            world.unix_seconds = if order.len() == 1 { 0 } else { world.unix_seconds + 1000 };
+            change_model(&mut world, if model_index == 1 { voter } else { recovered }, model_index);
+        }
+        world.blocked_pairs.clear();
+        world.run_seconds(20);
+        let has_model = |view: &ControlView| view.workload.as_ref().unwrap().model.0[0] == expected;
+        assert!(world.list_views().all(has_model), "{order:?}");
+        world.wait_until(200, World::has_recovered);
+    }
+}
+
+#[test]
+fn sole_voter_with_a_stalled_disk_hands_over_to_a_member() {
+    let mut world = start_cluster(3, 2);
+    let voter = get_machine_index(world.checker.newest.header.leader.unwrap());
+    world.machines[voter].write_delay = Duration::from_secs(3600);
+    world.submit_request(voter, Request::Synchronize);
+    world.assert_throughout(25, |world| world.list_voter_machines() == [voter].into());
+    world.wait_until(25, |world| world.list_voter_machines() == [1 - voter].into());
+    create_key(&mut world, 1 - voter, "alice");
 }

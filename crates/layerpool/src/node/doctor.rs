@@ -35,8 +35,8 @@ pub fn describe_discarded_histories(view: &ControlView) -> impl Iterator<Item = 
     let histories = view.discarded_histories.iter().rev().filter(move |history| is_recent(history.unix_seconds));
     histories.take(MAX_LISTED_NAME_COUNT).map(|history| {
         format!(
-            "`layerpool recover` or an old disk forked the cluster's history, and the merge discarded {}; members, \
-             keys, removals and revocations were kept",
+            "`layerpool recover` or an old or unwritable disk forked the cluster's history, and the merge discarded \
+             {}; members, keys, removals and revocations were kept",
             history.description
         )
     })

@@ -109,6 +109,27 @@ async fn only_member_that_has_lost_its_state_serves_under_a_new_epoch() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_sole_voter_repeats_no_epoch() -> Result<()> {
+    async fn change_model(cluster: &mut Cluster, layer_count: u32) -> Result<u64> {
+        let epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
+        cluster.nodes[0].run_cli(&["model", "set", &format!("synthetic:micro,layers={layer_count}")])?;
+        Ok(cluster.wait_for_status("the new plan serves", TIMEOUT, |status| status.epoch > epoch).await?.epoch)
+    }
+    let mut cluster = start_creator(1).await?;
+    let (directory, backup) = (cluster.nodes[0].data_directory.clone(), cluster.nodes[0].host_directory.join("backup"));
+    cluster.nodes[0].kill_process();
+    copy_directory(&directory, &backup)?;
+    cluster.nodes[0].start_process()?;
+    assert_eq!(change_model(&mut cluster, 3).await?, 2);
+    cluster.nodes[0].kill_process();
+    fs::remove_dir_all(&directory)?;
+    fs::rename(&backup, &directory)?;
+    cluster.nodes[0].start_process()?;
+    assert!(change_model(&mut cluster, 5).await? > 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn disk_from_before_a_removal_rejoins_the_newer_members() -> Result<()> {
     let mut cluster = start_creator(3).await?;
     let key = cluster.nodes[0].run_cli(&["keys", "create", "alice"])?;

@@ -1,0 +1,22 @@
+# A merge of histories discarded a confirmed `model set`
+
+Id: history-2 (a regression of the fix to F66), and a remainder of F14. Status: fixed.
+
+Found by a model-run test of recorded histories.
+
+**Symptom.** A pair's voter could not write, and handed over its vote. It was rebooted while the other machine was off, and `model set`
+succeeded. When the other machine returned, the former model served again. Nobody had run `recover`.
+
+**Cause.** The voter cannot record a handover, so it forks the history. The merge kept the workload of the surviving history,
+although only the discarded one had changed it.
+
+**Fix.** A node that discards a history compares the plans that introduced the two requests. If its own follows the fork, and the
+other precedes the fork or has an earlier time, it stores its request and repeats it to the leader. Any later command replaces it.
+
+**Rejected.** Letting the history with the newer plans outrank the other. Only a leader can do that, and only before a heartbeat of
+the other history deposes it.
+
+**Cost.** Storage format 4. The former model's plan is in force until the request commits. If both sides have changed the model,
+wrong clocks can select the earlier change, which status then names.
+
+**Tests.** `later_request_survives_a_merge`, `format_3_is_migrated`.
