@@ -1,15 +1,24 @@
-# One long answer blocks new requests during a change
+# One long answer blocked new requests during a change
 
-Id: KB12. Status: open.
+Id: KB12. Status: fixed for answers that precede the change. The remainder is necessary.
 
 **Found by** a model's review of the journal, after a stream of 32,000 tokens had failed in a drain.
 
-**How it shows.** If the new chain needs the old one's memory, new requests queue until the last answer ends, for up to 30
-minutes. Answers that still run then fail, as do those of any other drain after 2 hours.
+**How it showed.** If the new chain needed the old one's memory, new requests queued until the last answer ended, for up to 30
+minutes. Answers that still ran then failed, as did those of any other drain after 2 hours.
 
-**Cause.** A draining chain takes no request, and its successor cannot load beside it. See `BLOCKING_DRAIN_TIMEOUT`.
+**Cause.** A draining chain took no request, although its memory stayed taken and most of its slots were idle.
 
-**Why it is open.** No fix was built. A drain that admits requests may never end, and an answer may not continue under another plan.
+**Fix.** After 60 s of such a drain the leader makes the chain active again, until the answers from before the drain have
+ended, however long they take. Then it drains for good. A drain that blocks nothing has no timeout while an answer runs.
 
-**Test.** `new_requests_are_served_within_two_minutes_of_the_start_of_a_drain` in the simulator, which is expected to fail.
-`drain_lets_a_request_of_25_minutes_complete_and_is_bounded` shows both timeouts.
+**What remains.** An answer that starts during that reactivation blocks new requests once the earlier ones have ended, and fails
+after 30 minutes of that. Moving it to the new chain is possible with stored pages, but breaks the first promise: a request is
+computed under one epoch. The two chains do not fit together, so the change needs a moment with no answer. Where long answers
+keep overlapping, that moment comes only by refusing new ones or by ending old ones, and the length of an answer is not known when
+it is admitted. Repeating the reactivation would keep a busy cluster from ever changing, and an owner from getting the memory back.
+
+**Cost.** In a busy cluster with answers of over a minute, a change takes about two answers' time in place of one.
+
+**Test.** `new_requests_are_served_within_two_minutes_of_the_start_of_a_drain` and
+`answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again` in the simulator, which also shows the remainder.

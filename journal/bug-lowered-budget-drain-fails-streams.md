@@ -1,12 +1,19 @@
-# After `memory`, another stage's short restart fails the draining streams
+# After `memory`, another stage's short restart failed the draining streams
 
-Id: serving-5 (a gap in F75). Status: open.
+Id: serving-5 (a gap in F75). Status: fixed.
 
-**Found by** a model-run test of the fixes to changes of plan. After `layerpool memory SIZE` had started a drain, a 2 s restart of another stage failed the
-running streams with a retryable error. After `drain` they survive.
+**Found by** a model-run test of the fixes to changes of plan.
 
-**Cause.** By the tester's reading, the diagnosis takes the lowered budget for a fault that excludes waiting for the restarted stage.
+**How it showed.** After `layerpool memory SIZE` had started a drain, a 2 s restart of another stage failed the running streams
+with a retryable error. After `drain` they survived.
 
-**Not attempted yet.**
+**Cause.** The diagnosis listed the lowered budget among the refusals, and a chain with a refusal is not awaited. But that node
+keeps its layers until the drain ends. The same held before the drain, while the successor fetched.
 
-**Test.** None yet.
+**Fix.** A lowered budget is no refusal for a chain that drains or has interrupted answers, unless that node has exited or lost
+its layers: it could not load them again. The planner sees the budget in any case.
+
+**Cost.** The owner gets the memory back up to 60 s later if another stage stays away. A restart of the reduced node itself
+still fails the streams, since its new process must obey the budget.
+
+**Test.** `answers_outlast_a_restart_of_another_stage_after_a_lowered_budget` in the simulator, and the case `faults-during-memory`.

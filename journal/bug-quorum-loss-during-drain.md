@@ -1,6 +1,6 @@
 # After a quorum loss during a drain, an intact chain took no request
 
-Id: F63. Status: partly fixed.
+Id: F63. Status: fixed.
 
 **Found by** a model-run test of leads from reading the code.
 
@@ -13,8 +13,12 @@ went off. The stream ended, and the loaded, idle chain refused every request unt
 workload as active. They take requests, and drain again when a leader answers. A restarted node also confirms its state with
 the stages of a draining chain.
 
-**Cost.** Requests that start meanwhile prolong the drain. If the quorum is lost after the old chain's removal and before the
-new one's activation, no chain is active, and service still waits for the quorum.
+A first version left the time between the old chain's removal and the new one's activation, which is the whole load. If the
+state has only pending chains, a confirmed node without a leader now shows those as active whose stages are all alive, with
+their workload. Such a chain is committed, and its first stage admits nothing before every stage has loaded and linked.
 
-**Test.** `draining_chain_takes_requests_while_the_voters_have_no_quorum` in the simulator.
-`service_returns_if_the_quorum_is_lost_between_a_drain_and_the_activation` shows the remainder, and is expected to fail.
+**Cost.** Requests that start meanwhile prolong the drain. When the leader returns, a pending chain refuses new requests until
+its activation commits. Until then status gives the earlier epoch, and `model set` can return while the stages still load.
+
+**Test.** `draining_chain_takes_requests_while_the_voters_have_no_quorum` and
+`service_returns_if_the_quorum_is_lost_between_a_drain_and_the_activation` in the simulator.

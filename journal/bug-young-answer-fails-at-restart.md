@@ -1,19 +1,24 @@
-# A young answer fails at a quick restart if a spare is ready
+# A young answer failed at a quick restart if a spare was ready
 
-Id: F69. Status: open.
+Id: F69. Status: fixed for SIGTERM, which is the documented restart. Open, and necessary, for SIGKILL and crashes.
 
 **Found by** a model-run test of short outages.
 
-**How it shows.** A stage restarts within a second while the oldest answer is under 10 s old, and a spare has its layers on
-disk. The stream gets a retryable `chain_failed`. Older answers wait, and continue.
+**How it showed.** A stage got SIGTERM and restarted within a second, while the oldest answer was under 10 s old and a spare had its
+layers on disk. The stream got a retryable `chain_failed`. Older answers waited, and continued.
 
-**Cause.** `compute_repair_time` replaces the chain at once in this case, and a repair's commit ends the waiting streams.
+**Cause.** `compute_repair_time` replaces the chain at once in this case, and a repair's commit ends the waiting streams. The leader
+could not tell a restart from a kill.
 
-**Why it is open.** Three promises meet here: a spare serves within 3 s of a kill, a waiting stream gets its error within 1 s
-of a repair's commit, and a restart fails no request. The leader cannot tell a kill from a restart in those 3 s, so any two
-exclude the third. No fix was built. The two candidates each change a promise:
+**Fix.** At SIGTERM a node publishes `is_terminating`, and ends by that signal 0.3 s later. Answers of any age then get the usual
+35 s. With no answer running, the spare still takes over at once.
 
-- Resume the stream on the repaired chain. The output would be exact, but one answer would span two plans.
-- Let SIGTERM announce a restart. A machine that shuts down would then stop service for 35 s, and a crash would still fail.
+**What remains.** After a kill, a spare must serve within 3 s. It takes the memory of the surviving stages, and a stream may not
+continue under another epoch. Nothing shows in those 3 s whether the process will return; the installed service restarts it after 5 s.
+Either the takeover or those answers must yield, and a retry of an answer under 10 s old costs less than 35 s without service.
 
-**Test.** `young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare` in the simulator, which is expected to fail.
+**Cost.** SIGTERM takes 0.3 s. A machine that shuts down for good under young answers stops its chain for 35 s, as under older ones.
+If the announcement is lost, the answers fail as before.
+
+**Test.** `young_stream_outlasts_a_restart_by_sigterm_beside_a_spare`, and `young_answer_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare`
+in the simulator. `young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare` shows the remainder, and is expected to fail.

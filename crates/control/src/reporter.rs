@@ -4,6 +4,7 @@ use crate::{
     members::{Members, is_alive, list_live_peers},
     message::{Message, Outbox},
     state::{State, Version},
+    view::has_only_pending_chains,
 };
 use layerpool_transport::compute_next_tick;
 use layerpool_types::{ChainPhase, ChainReport, NodeId, WorkerReport};
@@ -149,10 +150,13 @@ impl Reporter {
         }
     }
 
-    /// Asks the stages of one live active or draining chain, preferably this node's own, whether they know a newer state. The
+    /// Asks the stages of one live chain, preferably this node's own, whether they know a newer state. The
     /// voters can commit without this node unless it is the only one, so it is no sufficient witness for itself.
     fn confirm_with_stages(&mut self, state: &State, members: &Members, outbox: &mut Outbox) {
-        let loaded_chains = state.list_chains().filter(|(_, _, status)| status.phase != ChainPhase::Pending);
+        // Pending chains serve only where there is no other.
+        let has_only_pending_chains = has_only_pending_chains(state);
+        let loaded_chains =
+            state.list_chains().filter(|(_, _, status)| status.phase != ChainPhase::Pending || has_only_pending_chains);
         let stage_sets = loaded_chains.map(|(_, chain, _)| chain.stages.iter().map(|stage| stage.node).collect());
         let live_sets = stage_sets.filter(|nodes: &BTreeSet<NodeId>| nodes.iter().all(|node| is_alive(members, node)));
         let Some(mut nodes) = live_sets.max_by_key(|nodes| nodes.contains(&self.id)) else { return };

@@ -95,7 +95,7 @@ impl WorkloadRequest {
 pub struct ChainView {
     pub id: ChainId,
     pub chain: Arc<Chain>,
-    /// The committed phase, except that a draining chain is active while there is no leader and no other can serve.
+    /// The committed phase, except that a draining or pending chain is active while there is no leader and no other can serve.
     pub phase: ChainPhase,
     /// The leader has seen a stage or a hop fail. The stages keep running, since the chain may relink.
     /// A pending chain is broken while it cannot load, such as when a shard has no source.
@@ -172,6 +172,11 @@ pub(crate) fn is_chain_for(chain: &Chain, workload: &Workload) -> bool {
     chain.model == workload.model && chain.context_tokens == workload.context_tokens
 }
 
+/// Whether a plan has served, and its chains are gone although no successor has activated.
+pub(crate) fn has_only_pending_chains(state: &State) -> bool {
+    state.header.active_epoch > 0 && state.statuses.iter_rows().all(|(_, status)| status.phase == ChainPhase::Pending)
+}
+
 pub(crate) fn build_view(
     id: NodeId,
     state: &State,
@@ -187,11 +192,17 @@ pub(crate) fn build_view(
     let suspends_drains = leader.is_none()
         && state.list_chains().all(|(_, chain, status)| status.phase != ChainPhase::Active || has_absent_stage(chain));
     let resumed_workload = state.workloads.get_row(&WorkloadRole::Served).filter(|_| suspends_drains);
+    // Once the last draining chain is gone, only the pending ones can serve. Their first stages admit when linked.
+    let is_complete = |chain: &Chain, workload: &Workload| is_chain_for(chain, workload) && !has_absent_stage(chain);
+    let pending_workload = (state.workloads.iter_rows().map(|(_, workload)| workload))
+        .filter(|_| leader.is_none() && is_confirmed && has_only_pending_chains(state))
+        .find(|workload| state.chains.iter_rows().any(|(_, chain)| is_complete(chain, workload)));
     // Without a leader the committed flags are stale, and gossip is the only evidence.
     let chains = state.list_chains().filter(|_| !is_removed).map(|(id, chain, status)| {
         let is_resumed =
             status.phase == ChainPhase::Draining && resumed_workload.is_some_and(|served| is_chain_for(chain, served));
-        let phase = if is_resumed { ChainPhase::Active } else { status.phase };
+        let is_activated = pending_workload.is_some_and(|workload| is_complete(chain, workload));
+        let phase = if is_resumed || is_activated { ChainPhase::Active } else { status.phase };
         let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage(chain) };
         let is_replaced = status.is_broken
             && status.successors.iter().any(|id| state.statuses.get_row(id).is_some_and(|other| other.is_repair));
@@ -205,7 +216,10 @@ pub(crate) fn build_view(
         voters: state.header.voters.iter_nodes().collect(),
         missing_voters: list_absent(&mut state.header.voters.iter_nodes()),
         active_epoch: state.header.active_epoch,
-        workload: state.workloads.get_row(&WorkloadRole::Served).cloned().or(requested_workload.clone()),
+        workload: pending_workload
+            .or(state.workloads.get_row(&WorkloadRole::Served))
+            .cloned()
+            .or(requested_workload.clone()),
         requested_workload,
         request_revision: get_request_revision(state),
         chains: chains.collect(),

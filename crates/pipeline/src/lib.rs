@@ -14,7 +14,7 @@ mod stage;
 pub use executor::StageResources;
 pub use executor::compute::ComputeThread;
 pub use ring::datagram_relay::HopEstimator;
-pub use routing::router::{ResumableChain, Route, Router, RoutingTable};
+pub use routing::router::{ABSENCE_TIMEOUT, RELINK_TIMEOUT, ResumableChain, Route, Router, RoutingTable};
 pub use stage::StageStatus;
 pub use stage::host::{RunningStage, StageHost, get_page_format};
 

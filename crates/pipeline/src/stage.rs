@@ -42,6 +42,8 @@ pub struct StageStatus {
     pub is_linked: bool,
     /// At the first stage: the chain is draining, and its last request has ended.
     pub is_drained: bool,
+    /// The first stage had requests when this stage last heard from it.
+    pub has_requests: bool,
     pub running_count: usize,
     /// At the first stage: the arrival of the oldest request that has been admitted.
     pub oldest_start_time: Option<Instant>,
@@ -77,6 +79,8 @@ pub struct StageDriver {
     pub cache_identity: CacheIdentity,
     /// By slot, the newest decode step of this incarnation that has arrived.
     pub decode_serials: Vec<u64>,
+    /// The latest `Frame::HasRequests` that this stage has sent or received.
+    pub request_state: Option<(Fence, bool)>,
 }
 
 /// Each link has its own channel, so that no frame of a replaced link is read later.
@@ -138,6 +142,11 @@ impl StageDriver {
                 else => return,
             }
             self.dispatch_outputs();
+            if let Some((fence, count)) =
+                self.fence.zip(self.coordinator.as_ref().and_then(Coordinator::count_requests))
+            {
+                self.forward_request_state(fence, count > 0);
+            }
             self.publish_status();
         }
     }
@@ -167,6 +176,13 @@ impl StageDriver {
                 Output::CacheHits(hits) => self.pages.get_service().record_hits(hits),
                 Output::Event(..) => unreachable!("the coordinator delivers events"),
             }
+        }
+    }
+
+    fn forward_request_state(&mut self, fence: Fence, has_requests: bool) {
+        let is_changed = self.request_state.replace((fence, has_requests)) != Some((fence, has_requests));
+        if is_changed && self.address.stage_index + 1 < self.chain.stages.len() {
+            self.outbound.send_frame(Frame::HasRequests(fence, has_requests));
         }
     }
 
@@ -248,6 +264,9 @@ impl StageDriver {
             (Frame::Work(_, work, activations), None) => {
                 self.submit_work(work, WorkInput::Activations(activations), received_at)
             }
+            (Frame::HasRequests(fence, has_requests), None) if self.fence == Some(fence) => {
+                self.forward_request_state(fence, has_requests)
+            }
             (Frame::Pages(_, message), _) => self.handle_page_message(message),
             (Frame::Completion(fence, completion), Some(coordinator)) => {
                 if let Err(error) = coordinator.scheduler.handle_completion(completion, Instant::now()) {
@@ -318,6 +337,7 @@ impl StageDriver {
         let status = StageStatus {
             is_linked: scheduler.map_or(self.fence.is_some(), |scheduler| scheduler.is_linked()),
             is_drained: self.coordinator.as_ref().is_some_and(Coordinator::is_drained),
+            has_requests: self.request_state.is_some_and(|(_, has_requests)| has_requests),
             oldest_start_time: scheduler.and_then(|scheduler| scheduler.find_oldest_start_time()),
             running_count: scheduler.map_or(0, |scheduler| scheduler.count_running()),
         };

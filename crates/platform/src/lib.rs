@@ -15,6 +15,7 @@ mod processor;
 mod reserved_file;
 mod service;
 mod swap;
+mod termination;
 mod thread_priority;
 mod throttle;
 mod worker_process;
@@ -33,6 +34,7 @@ pub use processor::read_processor_model;
 pub use reserved_file::{open_reserved_file, write_reserved_file};
 pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
+pub use termination::delay_termination;
 pub use thread_priority::{lower_process_priority, lower_thread_priority};
 pub use throttle::ComputeThrottle;
 pub use worker_process::{

@@ -116,6 +116,17 @@ impl Node {
         self.get_process()?.send_signal(Signal::SIGINT)
     }
 
+    /// Sends SIGTERM, and waits until that signal has ended the process.
+    pub async fn terminate_process(&mut self, timeout: Duration) -> Result<()> {
+        use std::os::unix::process::ExitStatusExt;
+        self.get_process()?.send_signal(Signal::SIGTERM)?;
+        let poll_status = async || self.get_process()?.poll_exit_status()?.context("the process is running");
+        let exit_status = wait_until("the node has terminated", timeout, poll_status).await?;
+        self.process = None;
+        ensure!(exit_status.signal() == Some(Signal::SIGTERM as i32), "{} ended with {exit_status}", self.name);
+        Ok(())
+    }
+
     /// Waits until the process exits by itself, and fails unless its status is success.
     pub async fn wait_for_clean_exit(&mut self, timeout: Duration) -> Result<()> {
         let poll_status = async || self.get_process()?.poll_exit_status()?.context("the process is running");

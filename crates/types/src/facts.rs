@@ -22,6 +22,10 @@ pub struct NodeFacts {
     /// An active chain has a stage on this node that is not in memory. The committed state shows that only after a
     /// delay, and not at all without a leader.
     pub has_unloaded_stage: bool,
+    /// This node keeps its chains from admitting requests, and exits once they are idle.
+    pub is_exiting: bool,
+    /// This process has received SIGTERM, which often precedes a restart.
+    pub is_terminating: bool,
     /// Verified shards that this node would also have after a restart, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
     /// Further shards that it still reads from a model file that was deleted or changed. They count as no copy.

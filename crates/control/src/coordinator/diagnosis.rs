@@ -47,8 +47,14 @@ pub(super) struct Diagnosis {
     pub silent_nodes: Vec<NodeId>,
     /// A stage's process has exited, as opposed to being suspended or cut off.
     pub has_exited_stage: bool,
+    /// A stage has announced its termination since the chain was last linked, so it may be restarting.
+    pub has_terminated_stage: bool,
     /// The age of the oldest running answer at `interruption_time`.
     pub answer_age: Option<Duration>,
+    /// When the oldest answer that runs now started.
+    pub answer_start_time: Option<Duration>,
+    /// Once a draining chain has been reactivated, the middle of its first drain, in which no answer has started.
+    pub early_answer_cutoff: Option<Duration>,
     /// The reason for each node that has refused, stalled, lowered its budget or been removed. Waiting does not help.
     pub refusals: BTreeMap<NodeId, String>,
     pub failed_hops: Vec<Hop>,
@@ -61,7 +67,8 @@ pub(super) struct Diagnosis {
     pub has_requests: bool,
     /// When this leader first saw the chain in its present phase.
     pub phase_time: Duration,
-    phase: Option<ChainPhase>,
+    /// The phase at the start of the current step.
+    pub phase: Option<ChainPhase>,
     reports: BTreeMap<NodeId, ChainReport>,
     progress_time: Duration,
     hop_faults: HopFaults,
@@ -97,7 +104,11 @@ impl Diagnoses {
             let create_diagnosis =
                 || Diagnosis { interruption_time: outages.find_start_time(&id), ..Diagnosis::default() };
             let diagnosis = self.0.entry(id).or_insert_with(create_diagnosis);
-            if diagnosis.phase.replace(status.phase) != Some(status.phase) {
+            let previous_phase = diagnosis.phase.replace(status.phase);
+            if (previous_phase, status.phase) == (Some(ChainPhase::Draining), ChainPhase::Active) {
+                diagnosis.early_answer_cutoff.get_or_insert((diagnosis.phase_time + step.now) / 2);
+            }
+            if previous_phase != Some(status.phase) {
                 (diagnosis.phase_time, diagnosis.progress_time) = (step.now, step.now);
                 if status.phase == ChainPhase::Active {
                     chain.stages.iter().for_each(|stage| health.record_activation(stage.node));
@@ -123,12 +134,13 @@ impl Diagnoses {
                 hop_faults.extend(diagnosis.silent_nodes.iter().map(|node| ((leader, *node), HopFault::Silent)));
             }
             diagnosis.update_failed_hops(step, health, &hop_faults);
+            let find_age = |time| answers.find_age(&chain.stages.first()?.node, &id, time);
+            diagnosis.answer_age = diagnosis.interruption_time.and_then(find_age);
+            diagnosis.answer_start_time = find_age(step.now).map(|age| step.now.saturating_sub(age));
             let find_refusal = |node: &NodeId| Some((*node, diagnosis.check_refusal(step, health, id, chain, *node)?));
             diagnosis.refusals = nodes.iter().filter_map(find_refusal).collect();
             diagnosis.check_progress(step, health, id, chain, &nodes);
             diagnosis.fault_time = diagnosis.is_faulty().then(|| diagnosis.fault_time.unwrap_or(step.now));
-            diagnosis.answer_age =
-                diagnosis.interruption_time.and_then(|time| answers.find_age(&chain.stages.first()?.node, &id, time));
         }
     }
 }
@@ -202,6 +214,8 @@ impl Diagnosis {
         let is_loading = |node: &NodeId| matches!(self.reports.get(node), Some(ChainReport::Loading { .. }));
         self.is_fetched = nodes.iter().all(|node| self.is_waiting(node) || is_loading(node) || self.is_loaded(node));
         self.has_exited_stage = hop_faults.values().any(|fault| *fault == HopFault::Closed);
+        let is_terminating = |node| step.members.get(node).is_some_and(|member| member.facts.is_terminating);
+        self.has_terminated_stage = !self.is_linked && (self.has_terminated_stage || nodes.iter().any(is_terminating));
 
         let is_active = self.phase == Some(ChainPhase::Active);
         for node in nodes {
@@ -226,8 +240,13 @@ impl Diagnosis {
         node: NodeId,
     ) -> Option<String> {
         let facts = step.members.get(&node).map(|member| &member.facts);
+        // A node that lowers its budget keeps its layers for the running answers, unless its own process exits.
+        let has_answers = self.phase == Some(ChainPhase::Draining) || self.answer_age.is_some();
+        let has_exited = self.has_exited_stage && self.silent_nodes.contains(&node);
+        let keeps_layers = has_answers && !has_exited && (self.is_loaded(&node) || !self.reports.contains_key(&node));
         let declared_reason = facts.and_then(|facts| match facts.availability {
             Availability::Paused | Availability::MemoryPressure => Some("it gave up its memory"),
+            _ if keeps_layers => None,
             _ => is_over_budget(&chain.stages, node, facts.budget_bytes).then_some("it lowered its memory budget"),
         });
         if let Some(ChainReport::Refused { reason }) = self.reports.get(&node) {

@@ -29,6 +29,7 @@ pub(super) fn compute_repair_time(diagnosis: &Diagnosis, cost: RepairCost) -> Op
     let answer_age = diagnosis.answer_age.filter(|_| diagnosis.refusals.is_empty());
     let wait_seconds = compute_wait_seconds(answer_age.unwrap_or_default().as_secs_f64(), cost.transfer_seconds);
     let precedes_restart = diagnosis.has_exited_stage
+        && !diagnosis.has_terminated_stage
         && !cost.is_costly
         && wait_seconds.max(cost.reload_seconds) < MIN_RESTART_DURATION.as_secs_f64();
     let min_grace = match answer_age {

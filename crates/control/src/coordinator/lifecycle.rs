@@ -19,11 +19,13 @@ use std::{
     time::Duration,
 };
 
-/// A drain ends with its last request, or after this long.
+/// A drain ends with its last request, or after this long if no answer runs.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// Where the new chain waits for the old one's memory, new requests wait too. On a 420 GB model, a prompt of 32,768
 /// tokens and its answer take up to this long.
 const BLOCKING_DRAIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+/// After blocking new requests for this long, a chain takes them again until the answers that prolong its drain have ended.
+const REACTIVATION_DELAY: Duration = Duration::from_secs(60);
 const PLAN_HISTORY_LENGTH: usize = 64;
 const RECORDED_CHAIN_COUNT: usize = 8;
 
@@ -140,6 +142,21 @@ fn is_drain_complete(now: Duration, diagnosis: &Diagnosis) -> bool {
     !diagnosis.has_requests || diagnosis.is_interrupted && !is_awaited
 }
 
+/// Whether a linked chain runs an answer that precedes its reactivation, if it had one.
+fn has_early_answer(diagnosis: &Diagnosis) -> bool {
+    let is_early = |start_time| diagnosis.early_answer_cutoff.is_none_or(|time| start_time < time);
+    diagnosis.is_linked && diagnosis.has_requests && diagnosis.answer_start_time.is_some_and(is_early)
+}
+
+/// Whether new requests need the draining `chain`, and only pending chains share its nodes.
+fn can_reactivate(state: &State, id: ChainId, chain: &Chain) -> bool {
+    let others = state.list_chains().filter(|(other, _, status)| *other != id && status.phase != ChainPhase::Pending);
+    let is_serving = |status: &ChainStatus| status.phase == ChainPhase::Active && !status.is_broken;
+    state.workloads.get_row(&WorkloadRole::Served).is_some_and(|served| is_chain_for(chain, served))
+        && !state.statuses.iter_rows().any(|(_, status)| is_serving(status))
+        && list_overlapping_chains(state, chain, &Vec::from_iter(others.map(|(id, _, _)| id))).is_empty()
+}
+
 /// The nodes on which a pending chain needs nothing more than an older chain's memory.
 fn list_waiting_nodes(state: &State, diagnoses: &Diagnoses) -> BTreeSet<NodeId> {
     let pending = state.statuses.iter_rows().filter(|(_, status)| status.phase == ChainPhase::Pending);
@@ -163,9 +180,24 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
     let waiting_nodes = list_waiting_nodes(&previous, diagnoses);
     for (id, chain, diagnosis) in list_phase(ChainPhase::Draining) {
         let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
-        let drain_timeout = if is_memory_needed { BLOCKING_DRAIN_TIMEOUT } else { DRAIN_TIMEOUT };
-        if is_drain_complete(now, diagnosis) || now >= diagnosis.phase_time + drain_timeout {
+        let drain_time = now - diagnosis.phase_time;
+        let is_overdue = match is_memory_needed {
+            true => drain_time >= BLOCKING_DRAIN_TIMEOUT,
+            false => drain_time >= DRAIN_TIMEOUT && diagnosis.answer_start_time.is_none(),
+        };
+        if is_drain_complete(now, diagnosis) || is_overdue {
             state.remove_chain(&id);
+        } else if is_memory_needed
+            && drain_time >= REACTIVATION_DELAY
+            && has_early_answer(diagnosis)
+            && can_reactivate(&previous, id, chain)
+        {
+            tracing::info!("a chain of plan {} takes requests until its long answers have ended", id.epoch);
+            let targets = Vec::from_iter(list_target_chains(&previous).map(|(id, _, _)| id));
+            let successors = list_overlapping_chains(&previous, chain, &targets);
+            state
+                .statuses
+                .update_row(id, |status| (status.phase, status.successors) = (ChainPhase::Active, successors));
         }
     }
     for (id, chain, diagnosis) in list_phase(ChainPhase::Pending) {
@@ -243,12 +275,18 @@ fn update_served_workload(state: &mut State, diagnoses: &Diagnoses) {
 
 /// A superseded chain serves until its successors have activated, or until they need nothing more than its memory.
 /// A broken one serves nobody, so it goes as soon as any chain needs nothing more than its memory.
+/// A reactivated one holds that memory for its early answers in any case, so it serves until they have ended.
 fn retire_superseded_chains(state: &mut State, diagnoses: &Diagnoses) {
     let previous = state.clone();
     let is_pending = |id: &ChainId| get_phase(&previous, id) == Some(ChainPhase::Pending);
     let waiting_nodes = list_waiting_nodes(&previous, diagnoses);
     for (id, chain, status) in previous.list_chains().filter(|(_, _, status)| !status.successors.is_empty()) {
-        let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
+        let is_reactivated = diagnoses.get_diagnosis(&id).is_some_and(|diagnosis| {
+            let has_served_again =
+                diagnosis.early_answer_cutoff.is_some() || diagnosis.phase == Some(ChainPhase::Draining);
+            has_served_again && has_early_answer(diagnosis)
+        });
+        let is_memory_needed = !is_reactivated && chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
         let is_ready = |id: &ChainId| {
             status.is_broken || diagnoses.get_diagnosis(id).is_some_and(|diagnosis| diagnosis.is_fetched)
         };

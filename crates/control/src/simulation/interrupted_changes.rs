@@ -2,17 +2,17 @@
 
 use super::{
     WIRED_LINK, World, build_workload,
-    machine::{SESSION_COUNT, compute_budget_bytes, get_machine_index},
+    machine::{LAYER_COUNT, SESSION_COUNT, compute_budget_bytes, get_machine_index},
     seeds::assert_seeds_pass,
 };
 use crate::{Workload, commands::Request};
-use layerpool_types::{Availability, ChainPhase, ChainReport};
+use layerpool_types::{Availability, ChainPhase, ChainReport, ShardKey, ShardSet};
 use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
 impl World {
     /// Machine 0 has the model files and no memory. The others have every layer of model 0, and three can serve it.
-    fn start_with_copies(seed: u64, host_count: usize) -> Self {
+    pub(super) fn start_with_copies(seed: u64, host_count: usize) -> Self {
         let fleet = Vec::from_iter([(0, WIRED_LINK)].into_iter().chain(vec![(4, WIRED_LINK); host_count]));
         let mut world = World::start_serving(seed, &fleet, false);
         let model = build_workload(0).model;
@@ -25,12 +25,12 @@ impl World {
         world
     }
 
-    fn list_phase_machines(&self, phase: ChainPhase) -> Vec<usize> {
+    pub(super) fn list_phase_machines(&self, phase: ChainPhase) -> Vec<usize> {
         let chains = self.checker.newest.list_chains().filter(|(_, _, status)| status.phase == phase);
         chains.flat_map(|(_, chain, _)| &chain.stages).map(|stage| get_machine_index(stage.node)).collect()
     }
 
-    fn has_phase(&self, phase: ChainPhase) -> bool {
+    pub(super) fn has_phase(&self, phase: ChainPhase) -> bool {
         !self.list_phase_machines(phase).is_empty()
     }
 
@@ -58,6 +58,19 @@ impl World {
         })
     }
 
+    fn list_stage_shards(&self, index: usize) -> ShardSet {
+        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
+        let own_stages = stages.filter(|stage| get_machine_index(stage.node) == index);
+        own_stages.flat_map(|stage| stage.list_shards(LAYER_COUNT)).collect()
+    }
+
+    /// Leaves a machine room for one layer less than it has.
+    pub(super) fn lower_budget(&mut self, index: usize) {
+        let layer_count = self.list_stage_shards(index).iter().filter(|key| matches!(key, ShardKey::Layer(_))).count();
+        self.machines[index].budget_bytes = compute_budget_bytes(layer_count as u32 - 1);
+        self.publish_facts(index);
+    }
+
     fn complete_change(&mut self) {
         (self.ticks_per_shard, self.request_time) = (1, Duration::from_secs(1));
         self.wait_until(90, World::has_all_slots);
@@ -65,7 +78,7 @@ impl World {
 }
 
 /// Another model with the sessions and context of model 0.
-fn build_other_workload() -> Workload {
+pub(super) fn build_other_workload() -> Workload {
     Workload { model: build_workload(1).model, ..build_workload(0) }
 }
 
@@ -263,28 +276,89 @@ fn young_answers_of_a_draining_chain_outlast_repeated_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "known bug drain-blocks-new-requests")]
 fn new_requests_are_served_within_two_minutes_of_the_start_of_a_drain() {
     let mut world = World::start_with_copies(1, 3);
     world.start_blocking_drain();
     world.ticks_per_shard = 1;
     world.run_seconds(120);
-    assert!(world.count_serving_slots() > 0, "known bug drain-blocks-new-requests");
+    assert!(world.count_serving_slots() > 0);
 }
 
 #[test]
-#[should_panic(expected = "known bug quorum-loss-during-drain")]
+fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again() {
+    // After a drain, five machines hold the old and the new chain together, and four do not.
+    for machine_count in [4, 5] {
+        let mut world = World::start_serving(13, &vec![(5, WIRED_LINK); machine_count], false);
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
+        (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
+        world.run_seconds(5);
+        world.set_availability(world.find_target(), Availability::Draining);
+        world.run_seconds(90);
+        world.assert_throughout(10_700, |world| world.is_first_chain_linked() && world.is_fully_serving());
+        world.answer_start_time = Some(world.now);
+        world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
+        world.assert_throughout(150, |world| world.has_phase(ChainPhase::Draining));
+        world.wait_until(100, World::has_all_slots);
+    }
+}
+
+#[test]
+fn answers_outlast_a_restart_of_another_stage_after_a_lowered_budget() {
+    assert_seeds_pass(8, |seed| {
+        let mut world = World::start_with_copies(seed, 7);
+        let stages = world.list_stage_machines();
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+        world.run_seconds(12);
+        // In half of the seeds, the chain is still active, since its successor cannot fetch.
+        if seed % 2 == 0 {
+            world.ticks_per_shard = u32::MAX;
+            for index in 1..8 {
+                let own_shards = world.list_stage_shards(index);
+                world.machines[index].shards = [(build_workload(0).model, own_shards)].into();
+                world.publish_facts(index);
+            }
+        }
+        world.lower_budget(stages[1]);
+        world.run_seconds(10);
+        assert_eq!(world.has_phase(ChainPhase::Draining), seed % 2 == 1, "seed {seed}");
+        let target = stages[seed as usize / 2 % 2 * 2];
+        world.kill_processes([target]);
+        world.run_seconds([2, 20][seed as usize / 4 % 2]);
+        world.start_process(target);
+        world.run_seconds(1);
+        world.wait_until(10, World::is_first_chain_linked);
+        Ok(())
+    });
+}
+
+#[test]
 fn service_returns_if_the_quorum_is_lost_between_a_drain_and_the_activation() {
-    // The voters are the three machines without memory, since the stage's is on battery.
-    let mut world =
-        World::start_serving(1, &[(0, WIRED_LINK), (0, WIRED_LINK), (0, WIRED_LINK), (12, WIRED_LINK)], false);
-    world.set_availability(3, Availability::OnBattery);
-    world.wait_until(60, |world| world.list_voter_machines() == [0, 1, 2].into());
-    world.start_blocking_drain();
-    world.load_time = Duration::from_secs(10);
-    world.wait_until(1600, |world| !world.has_phase(ChainPhase::Draining));
-    world.run_seconds(1);
-    world.kill_processes([1, 2]);
-    world.run_seconds(90);
-    assert!(world.count_serving_slots() > 0, "known bug quorum-loss-during-drain");
+    for (is_model_changed, is_restarted) in [(false, false), (false, true), (true, false)] {
+        // The voters are the three machines without memory, since the stage's is on battery.
+        let mut world =
+            World::start_serving(1, &[(0, WIRED_LINK), (0, WIRED_LINK), (0, WIRED_LINK), (12, WIRED_LINK)], false);
+        world.set_availability(3, Availability::OnBattery);
+        world.wait_until(60, |world| world.list_voter_machines() == [0, 1, 2].into());
+        world.set_availability(3, Availability::Available);
+        world.load_time = Duration::from_secs(10);
+        world.start_slow_change(match is_model_changed {
+            true => build_other_workload(),
+            false => Workload { session_count: SESSION_COUNT - 1, ..build_workload(0) },
+        });
+        world.ticks_per_shard = 1;
+        world.wait_until(60, |world| world.list_chain_ids().iter().all(|id| id.epoch == 2));
+        world.run_seconds(1);
+        assert!(world.has_phase(ChainPhase::Pending) && world.list_voter_machines() == [0, 1, 2].into());
+        world.kill_processes([1, 2]);
+        if is_restarted {
+            world.start_process(3);
+        }
+        world.wait_until(30, |world| world.count_serving_slots() > 0);
+        world.assert_throughout(60, |world| world.count_serving_slots() > 0);
+        assert!(world.list_views().all(|view| view.workload == view.requested_workload));
+
+        [1, 2].into_iter().for_each(|index| world.start_process(index));
+        world.wait_until(30, World::has_all_slots);
+        assert_eq!(world.get_epoch(), 2);
+    }
 }

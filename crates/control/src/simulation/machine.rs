@@ -92,6 +92,8 @@ pub struct Machine {
     pub name: String,
     pub budget_bytes: u64,
     pub availability: Availability,
+    /// The current process has received SIGTERM.
+    pub is_terminating: bool,
     pub cpu_share_percent: Option<u8>,
     pub link: LinkEstimate,
     /// Every control state that was synced, oldest first.
@@ -123,6 +125,7 @@ impl Machine {
             name: format!("node-{index}"),
             budget_bytes: compute_budget_bytes(layer_count),
             availability: Availability::Available,
+            is_terminating: false,
             cpu_share_percent: None,
             link,
             disks: Vec::new(),
@@ -147,6 +150,7 @@ impl Machine {
             speed: Some(SPEED),
             cpu_share_percent: self.cpu_share_percent,
             availability: self.availability,
+            is_terminating: self.is_terminating,
             holdings: self.shards.clone().into_iter().collect(),
             ..NodeFacts::default()
         })
@@ -154,6 +158,7 @@ impl Machine {
 
     pub fn start_process(&mut self, now: Duration, is_new_cluster: bool, random: &mut impl Rng) {
         self.disks.extend(is_new_cluster.then(|| DurableState::create_cluster(self.id)));
+        self.is_terminating = false;
         let start_id = (now.as_millis() as u64) << 12 | random.random_range(0..1 << 12);
         let link = AccessLink { uplink: Some(self.link), downlink: Some(self.link), ..AccessLink::default() };
         let member =

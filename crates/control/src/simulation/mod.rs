@@ -3,6 +3,8 @@
 //! It runs the shipped gossip core, control node and planner. The network, disks, clocks and workers are models.
 //! `LAYERPOOL_SEEDS=FIRST..END` selects the seeds of the randomized tests.
 
+#[cfg(test)]
+mod change_faults;
 mod checker;
 #[cfg(test)]
 mod commands;

@@ -15,6 +15,14 @@ impl World {
         world
     }
 
+    /// Ends a process as SIGTERM does.
+    pub(super) fn terminate_process(&mut self, index: usize) {
+        self.machines[index].is_terminating = true;
+        self.publish_facts(index);
+        self.run_for(Duration::from_millis(300)).unwrap();
+        self.kill_processes([index]);
+    }
+
     fn has_draining_chain(&self) -> bool {
         self.checker.newest.statuses.iter_rows().any(|(_, status)| status.phase == ChainPhase::Draining)
     }
@@ -100,6 +108,29 @@ fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
         let seconds = world.wait_until(90, |world| world.get_epoch() == 2).as_secs();
         assert!(expected_seconds.contains(&seconds), "waited {seconds} s, expected {expected_seconds:?}");
     }
+}
+
+#[test]
+fn young_answer_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare() {
+    assert_seeds_pass(27, |seed| {
+        let mut world = World::start_answering(seed, 2);
+        let target = world.list_stage_machines()[seed as usize % 3];
+        world.terminate_process(target);
+        world.run_seconds([1, 5, 30][seed as usize / 3 % 3]);
+        world.start_process(target);
+        world.wait_until(30, World::has_recovered);
+        assert_eq!(world.get_epoch(), 1, "seed {seed}");
+        Ok(())
+    });
+}
+
+#[test]
+fn spare_replaces_a_terminated_stage_at_once_if_no_answer_runs() {
+    let mut world = World::start_answering(1, 2);
+    world.answer_start_time = None;
+    world.run_seconds(1);
+    world.terminate_process(world.find_target());
+    world.wait_until(3, |world| world.get_epoch() == 2 && world.is_fully_serving());
 }
 
 #[test]

@@ -14,6 +14,8 @@ use tokio::signal::ctrl_c;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Added to the status poll interval while the cluster serves and loads nothing.
 const IDLE_POLL_DELAY: Duration = Duration::from_secs(2);
+/// Three rounds of gossip, in which the voters learn that the process has received SIGTERM.
+const TERMINATION_DELAY: Duration = Duration::from_millis(300);
 
 /// Shows what the node does, and returns when the process should exit: after Ctrl-C, `leave` or an error of
 /// `source_task`, once the open requests have ended, or at once at the second Ctrl-C.
@@ -22,6 +24,10 @@ pub async fn run_foreground(
     server: &ApiServer,
     source_task: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
+    let (membership, runtime) = (node.context.membership.clone(), tokio::runtime::Handle::current());
+    layerpool_platform::delay_termination(TERMINATION_DELAY, move || {
+        runtime.spawn(async move { membership.update_facts(|facts| facts.is_terminating = true) });
+    })?;
     let display = RefCell::new(ProgressDisplay::default());
     let print_line = |line: &str| display.borrow().print_line(&sanitize_line(line));
     let handle_interrupts = async {

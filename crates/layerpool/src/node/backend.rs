@@ -1,6 +1,10 @@
 //! Presents the node to the HTTP API.
 
-use super::{Node, admin, doctor, names::DisplayNames, status::is_chain_intact};
+use super::{
+    Node, admin, doctor,
+    names::DisplayNames,
+    status::{find_exiting_node, is_chain_intact},
+};
 use layerpool_api::{
     AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, LocalSharing, OpenRequests, PlanRecord,
     RequestSummary, ServedModel,
@@ -44,7 +48,10 @@ impl Backend for Node {
                 Some(ChainReport::Loaded { is_linked: true, .. })
             );
             let is_member = self.context.list_own_stages(&chain.chain).next().is_some();
-            chain.phase == ChainPhase::Active && is_chain_intact(chain, &members) && (is_linked || !is_member)
+            chain.phase == ChainPhase::Active
+                && is_chain_intact(chain, &members)
+                && find_exiting_node(chain, &members).is_none()
+                && (is_linked || !is_member)
         };
         view.condition == ClusterCondition::Serving && view.chains.iter().any(is_usable) && self.get_model().is_ok()
     }

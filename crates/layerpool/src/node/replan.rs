@@ -8,7 +8,7 @@ use super::{
     source::ShardSupply,
 };
 use anyhow::{Context, bail, ensure};
-use layerpool_api::AdmissionBlock;
+use departure::RequestRefusal;
 use layerpool_control::ControlView;
 use layerpool_pipeline::StageHost;
 use layerpool_types::ChainPhase;
@@ -37,7 +37,7 @@ pub struct PlanCommands {
     requests: Arc<RequestDirectory>,
     host: Arc<StageHost>,
     /// Set when the process should exit.
-    departure: SetOnce<AdmissionBlock>,
+    departure: SetOnce<RequestRefusal>,
     /// Held during `leave`, so that Ctrl-C does not end the process before its outcome is stored.
     leave_lock: Mutex<()>,
     model_changes: RunningChanges,

@@ -100,7 +100,7 @@ impl RequestDirectory {
     }
 
     /// As `StageHost::suspend_admission` on `first_node`.
-    pub async fn suspend_admission(&self, chain: ChainId, first_node: NodeId) -> anyhow::Result<usize> {
+    pub async fn suspend_admission(&self, chain: ChainId, first_node: NodeId) -> anyhow::Result<Option<usize>> {
         match first_node == self.context.get_id() {
             true => Ok(self.host.suspend_admission(chain).await),
             false => self.send_query(first_node, Query::SuspendAdmission(chain)).await,

@@ -1,10 +1,13 @@
 //! Tells the router which chains take requests, and which may still return to their streams.
 
-use super::context::NodeContext;
+use super::{
+    context::NodeContext,
+    status::{describe_exit, find_exiting_node},
+};
 use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_pipeline::{ResumableChain, Route, RoutingTable};
-use layerpool_types::{Availability, ChainPhase, Stage};
+use layerpool_types::{Availability, Chain, ChainPhase, Stage};
 use tokio::{sync::watch, time::Instant};
 
 pub async fn publish_routes(
@@ -17,24 +20,18 @@ pub async fn publish_routes(
         table.send_if_modified(|table| std::mem::replace(table, build_table(&view, &member_map, table)) != *table);
         tokio::select! {
             result = views.changed() => result?,
-            result = members.changed(), if view.leader.is_none() || view.chains.iter().any(|chain| chain.is_broken) => result?,
+            result = members.changed() => result?,
         }
     }
 }
 
 fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable) -> RoutingTable {
     let list_chains = |phase| view.chains.iter().filter(move |chain| chain.phase == phase);
-    let build_route = |ChainView { id, chain, is_broken, .. }: &ChainView| Route {
-        chain: *id,
-        model: chain.model,
-        first_node: chain.stages[0].node,
-        is_broken: *is_broken,
-    };
-    let is_absent = |stage: &Stage| {
-        members.get(&stage.node).is_none_or(|member| {
-            member.state == MemberState::Dead
-                || matches!(member.facts.availability, Availability::Paused | Availability::MemoryPressure)
-        })
+    let build_route = |chain: &ChainView| Route {
+        chain: chain.id,
+        model: chain.chain.model,
+        first_node: chain.chain.stages[0].node,
+        is_broken: chain.is_broken || find_exiting_node(chain, members).is_some(),
     };
     let build_resumable = |ChainView { id, chain, is_broken, .. }: &ChainView| {
         let earlier_time = || previous.find_resumable(*id)?.broken_since;
@@ -43,7 +40,7 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
             first_node: chain.stages[0].node,
             broken_since: is_broken.then(|| earlier_time().unwrap_or_else(Instant::now)),
             // Without a leader, nobody marks the chain of a paused stage as broken.
-            has_absent_node: (*is_broken || view.leader.is_none()) && chain.stages.iter().any(is_absent),
+            has_absent_node: (*is_broken || view.leader.is_none()) && has_absent_stage(chain, members),
         }
     };
     let is_resumable = |chain: &&ChainView| chain.phase != ChainPhase::Pending && !chain.is_replaced;
@@ -55,15 +52,26 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
             .filter(|chain| view.leader.is_some() && !chain.is_broken)
             .map(|chain| chain.chain.model)
             .collect(),
-        explanation: view.explanation.clone(),
+        explanation: describe_exit(view, members).unwrap_or_else(|| view.explanation.clone()),
     }
+}
+
+/// Whether the node of a stage is dead, or has given up its memory.
+pub fn has_absent_stage(chain: &Chain, members: &MemberMap) -> bool {
+    let is_absent = |stage: &Stage| {
+        members.get(&stage.node).is_none_or(|member| {
+            member.state == MemberState::Dead
+                || matches!(member.facts.availability, Availability::Paused | Availability::MemoryPressure)
+        })
+    };
+    chain.stages.iter().any(is_absent)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use layerpool_membership::{AccessLink, Member};
-    use layerpool_types::{Chain, ContentHash, NodeFacts, NodeId, StageMemory};
+    use layerpool_types::{ContentHash, NodeFacts, NodeId, StageMemory};
 
     #[test]
     fn paused_stage_is_absent_without_a_leader() {

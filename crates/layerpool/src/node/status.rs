@@ -45,6 +45,8 @@ impl StatusBuilder {
         let model_preparation = self.shards.find_model_preparation(&members, &names);
         let chains: Vec<_> = describe_chains(false);
         let (state, explanation) = describe_state(&view, &chains, model_preparation.as_ref());
+        let (state, explanation) =
+            describe_exit(&view, &members).map_or((state, explanation), |text| (api::ClusterState::Waiting, text));
         let member_statuses = describe_members(&view, &members, &names);
         api::ClusterStatus {
             cluster_id: self.context.transport.get_cluster_id().to_string(),
@@ -114,6 +116,7 @@ impl StatusBuilder {
         let state = match view.phase {
             ChainPhase::Pending => api::ChainState::Loading,
             ChainPhase::Active if !is_chain_intact(view, members) => api::ChainState::Broken,
+            ChainPhase::Active if find_exiting_node(view, members).is_some() => api::ChainState::Draining,
             ChainPhase::Active => api::ChainState::Serving,
             ChainPhase::Draining => api::ChainState::Draining,
         };
@@ -136,6 +139,26 @@ impl StatusBuilder {
 pub fn is_chain_intact(chain: &ChainView, members: &MemberMap) -> bool {
     let is_loaded = |stage: &Stage| members.get(&stage.node).is_some_and(|member| !member.facts.has_unloaded_stage);
     !chain.is_broken && chain.chain.stages.iter().all(is_loaded)
+}
+
+/// The node that keeps the unbroken `chain` from admitting requests until it has exited.
+pub fn find_exiting_node(chain: &ChainView, members: &MemberMap) -> Option<NodeId> {
+    let is_exiting = |node: &NodeId| {
+        members.get(node).is_some_and(|member| member.facts.is_exiting && member.state != MemberState::Dead)
+    };
+    chain.chain.stages.iter().map(|stage| stage.node).find(is_exiting).filter(|_| !chain.is_broken)
+}
+
+/// Returns the explanation if every active, unbroken chain has an exiting node.
+pub fn describe_exit(view: &ControlView, members: &MemberMap) -> Option<String> {
+    let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
+    let nodes: Vec<NodeId> = chains.map(|chain| find_exiting_node(chain, members)).collect::<Option<_>>()?;
+    let node = nodes.first()?;
+    let name = DisplayNames::new(view, members).get_name(node);
+    Some(format!(
+        "No chain takes new requests, because {name} exits once the running ones have ended: run `layerpool resume` on it, \
+         or add a machine"
+    ))
 }
 
 /// The committed state knows nothing of a model until its source has been read, nor of a restarted node's reload.

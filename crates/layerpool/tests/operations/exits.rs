@@ -13,15 +13,23 @@ use tokio::{sync::watch, task::JoinHandle};
 const CONTEXT_TOKENS: u32 = 2048;
 
 /// The model and its cache take 230 MB.
-async fn start_pair(budgets: [u64; 2]) -> Result<Cluster> {
+fn prepare_cluster(budgets: &[u64]) -> Result<Cluster> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 2, CONTEXT_TOKENS);
-    let mut cluster =
-        Cluster::prepare_nodes(&Testbed::create_uniform(2, "1 GB", Isolation::Loopback)?, &options, 0..2)?;
-    cluster.nodes.iter_mut().zip(budgets).for_each(|(node, budget_bytes)| node.budget_bytes = budget_bytes);
+    let testbed = Testbed::create_uniform(budgets.len(), "1 GB", Isolation::Loopback)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..budgets.len())?;
+    cluster.nodes.iter_mut().zip(budgets).for_each(|(node, budget_bytes)| node.budget_bytes = *budget_bytes);
+    Ok(cluster)
+}
+
+async fn start_nodes(mut cluster: Cluster) -> Result<Cluster> {
     cluster.start_creator().await?;
     cluster.start_remaining_nodes()?;
     cluster.wait_until_serving(TIMEOUT).await?;
     Ok(cluster)
+}
+
+async fn start_pair(budgets: [u64; 2]) -> Result<Cluster> {
+    start_nodes(prepare_cluster(&budgets)?).await
 }
 
 /// Node 1 holds no layers.
@@ -121,23 +129,59 @@ async fn interrupt_last_stage() -> Result<(Cluster, [usize; 2], JoinHandle<Reque
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug interrupt-during-outage")]
 async fn interrupted_stage_waits_for_a_stream_whose_first_stage_is_frozen() {
     let (mut cluster, [first_index, last_index], _stream) = interrupt_last_stage().await.unwrap();
     cluster.nodes[first_index].pause_process().unwrap();
     // A stream waits for an absent stage for a minute.
     let has_exited = cluster.nodes[last_index].wait_for_clean_exit(Duration::from_secs(55)).await.is_ok();
-    assert!(!has_exited, "known bug interrupt-during-outage");
+    assert!(!has_exited);
+    cluster.nodes[last_index].wait_for_clean_exit(TIMEOUT).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug healthy-during-interrupt")]
 async fn other_nodes_are_unhealthy_while_an_interrupted_stage_refuses_requests() {
-    let (cluster, [first_index, _], stream) = interrupt_last_stage().await.unwrap();
+    let (mut cluster, [first_index, last_index], stream) = interrupt_last_stage().await.unwrap();
     let is_unhealthy = async || {
         ensure!(cluster.nodes[first_index].endpoint.check_health().await.is_err() && !stream.is_finished());
         Ok(())
     };
     let result = wait_until("the first node is unhealthy", Duration::from_secs(12), is_unhealthy).await;
-    assert!(result.is_ok(), "known bug healthy-during-interrupt");
+    result.unwrap();
+    let name = cluster.nodes[last_index].name.clone();
+    let status = cluster.nodes[first_index].endpoint.fetch_status().await.unwrap();
+    assert!(status.explanation.contains(&format!("{name} exits")), "{}", status.explanation);
+    cluster.nodes[last_index].run_cli(&["resume"]).unwrap();
+    cluster.wait_until_serving(TIMEOUT).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interrupted_stage_finishes_a_stream_whose_first_stage_restarts() -> Result<()> {
+    let mut cluster = start_nodes(prepare_cluster(&[160_000_000, 160_000_000, 5_000_000])?).await?;
+    let status = cluster.nodes[0].endpoint.fetch_status().await?;
+    let [first_index, last_index] = [0, 1].map(|index| cluster.find_node(&status.chains[0].stages[index].node));
+    let (first_index, last_index) = (first_index?, last_index?);
+    let stream = start_long_stream(&cluster.nodes[2]).await?;
+    cluster.nodes[last_index].interrupt_process()?;
+    wait_for_refusal(&cluster.nodes[last_index]).await?;
+    cluster.nodes[first_index].kill_process();
+    cluster.nodes[first_index].start_process()?;
+    assert_eq!(stream.await?.outcome, Outcome::Completed);
+    cluster.nodes[last_index].wait_for_clean_exit(TIMEOUT).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn young_stream_outlasts_a_restart_by_sigterm_beside_a_spare() -> Result<()> {
+    let mut cluster = prepare_cluster(&[5_000_000, 160_000_000, 160_000_000, 160_000_000])?;
+    // Every node is a source of the model, so a repair transfers nothing.
+    let model_argument = format!("--model={}", cluster.options.model);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.extra_arguments.push(model_argument.clone()));
+    let mut cluster = start_nodes(cluster).await?;
+    let status = cluster.nodes[0].endpoint.fetch_status().await?;
+    let index = cluster.find_node(&status.chains[0].stages[1].node)?;
+    let stream = start_long_stream(&cluster.nodes[0]).await?;
+    cluster.nodes[index].terminate_process(TIMEOUT).await?;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.nodes[index].start_process()?;
+    assert_eq!(stream.await?.outcome, Outcome::Completed);
+    Ok(())
 }

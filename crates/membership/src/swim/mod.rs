@@ -156,6 +156,8 @@ impl Swim {
         update(&mut member);
         if member.addresses != self.local.member.addresses
             || member.facts.availability != self.local.member.facts.availability
+            || member.facts.is_exiting != self.local.member.facts.is_exiting
+            || member.facts.is_terminating != self.local.member.facts.is_terminating
         {
             self.next_publish_time = now;
         }

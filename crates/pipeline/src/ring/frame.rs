@@ -29,6 +29,8 @@ pub enum Frame {
     Cancel(Fence, u32),
     /// Follows the slot's last chunk. Each stage holds it until none of them runs, so its return frees the slot's pages.
     Cancelled(Fence, u32),
+    /// Whether the first stage has requests. Later stages keep the value through an outage of the first.
+    HasRequests(Fence, bool),
 }
 
 impl Frame {
@@ -46,6 +48,7 @@ impl Frame {
             | Self::Completion(fence, _)
             | Self::Cancel(fence, _)
             | Self::Cancelled(fence, _)
+            | Self::HasRequests(fence, _)
             | Self::Audit(fence, _) => Some(fence),
             Self::Broken { .. } => None,
         }
@@ -56,8 +59,8 @@ impl Frame {
         match self {
             Self::Work(_, work, _) => Some((work.slot, work.get_decode_serial()?)),
             Self::Completion(_, completion) => Some((completion.slot, completion.decode_serial?)),
-            Self::Begin(..) | Self::Pages(..) | Self::Broken { .. } | Self::Audit(..) => None,
             Self::Cancel(..) | Self::Cancelled(..) => None,
+            Self::Begin(..) | Self::Pages(..) | Self::Broken { .. } | Self::Audit(..) | Self::HasRequests(..) => None,
         }
     }
 

@@ -29,9 +29,9 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// minutes that must precede the loading.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(45 * 60);
 /// How long a request waits for a broken chain while one of its nodes is absent, or if it has no work to lose.
-const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long it waits otherwise. A restarted workstation needs minutes to load its layers.
-const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+pub const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// How long the other estimates of a round are awaited after the first.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How often a queued request looks for a free slot on other chains.

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 /// Work that has been in flight this long is audited, and again at this interval.
 pub const AUDIT_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A first stage that restarts while its chain drains gives the routers this long to resume their streams.
+/// A first stage that restarts gives the routers this long to resume their streams.
 const RESUMPTION_PERIOD: Duration = Duration::from_secs(5);
 
 /// How long one `SuspendAdmission` lasts, so that a chain recovers by itself if the sender is killed or resumed.
@@ -36,8 +36,8 @@ pub enum CoordinatorCommand {
         resumption_period: Duration,
     },
     ClearCache,
-    /// Refuses new requests for `SUSPENSION_PERIOD`. The reply is the number of running and queued requests.
-    SuspendAdmission(oneshot::Sender<usize>),
+    /// Refuses new requests for `SUSPENSION_PERIOD`. The reply is that of `Coordinator::count_requests`.
+    SuspendAdmission(oneshot::Sender<Option<usize>>),
 }
 
 pub struct Client {
@@ -50,8 +50,8 @@ pub struct Coordinator {
     pub scheduler: Scheduler,
     epoch: u64,
     phase: ChainPhase,
-    /// The start of this stage, until it has seen the chain active.
-    inactive_since: Option<Instant>,
+    start_time: Instant,
+    has_been_active: bool,
     suspension_end: Option<Instant>,
     clients: HashMap<RequestId, Client>,
     /// By `Client::stream_id`, until when a drain awaits each disconnected stream.
@@ -66,7 +66,8 @@ impl Coordinator {
             scheduler: Scheduler::new(config),
             epoch: config.epoch,
             phase: ChainPhase::Pending,
-            inactive_since: Some(Instant::now()),
+            start_time: Instant::now(),
+            has_been_active: false,
             suspension_end: None,
             clients: HashMap::new(),
             resumption_deadlines: HashMap::new(),
@@ -75,10 +76,14 @@ impl Coordinator {
     }
 
     pub fn is_drained(&self) -> bool {
-        self.phase == ChainPhase::Draining
-            && self.clients.is_empty()
-            && self.resumption_deadlines.values().all(|deadline| Instant::now() >= *deadline)
-            && self.inactive_since.is_none_or(|time| time.elapsed() > RESUMPTION_PERIOD)
+        self.phase == ChainPhase::Draining && self.count_requests().map_or(self.has_been_active, |count| count == 0)
+    }
+
+    /// The running, queued and disconnected requests. `None` while a new stage has none, since routers may resume theirs.
+    pub fn count_requests(&self) -> Option<usize> {
+        let resuming_count = self.resumption_deadlines.values().filter(|end| Instant::now() < **end).count();
+        let count = self.clients.len() + resuming_count;
+        (count > 0 || self.start_time.elapsed() > RESUMPTION_PERIOD).then_some(count)
     }
 
     pub fn start_audit(&self) -> Option<Audit> {
@@ -100,7 +105,7 @@ impl Coordinator {
                 self.phase = phase;
                 match phase {
                     ChainPhase::Pending => {}
-                    ChainPhase::Active => self.inactive_since = None,
+                    ChainPhase::Active => self.has_been_active = true,
                     ChainPhase::Draining => self.scheduler.handle_drain(),
                 }
             }
@@ -135,8 +140,7 @@ impl Coordinator {
             CoordinatorCommand::ClearCache => self.scheduler.clear_cache(),
             CoordinatorCommand::SuspendAdmission(reply) => {
                 self.suspension_end = Some(Instant::now() + SUSPENSION_PERIOD);
-                let resuming_count = self.resumption_deadlines.values().filter(|end| Instant::now() < **end).count();
-                _ = reply.send(self.clients.len() + resuming_count);
+                _ = reply.send(self.count_requests());
             }
         }
     }

@@ -39,6 +39,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 struct Registration {
     previous_node: NodeId,
     commands: mpsc::UnboundedSender<StageCommand>,
+    status: watch::Receiver<StageStatus>,
 }
 
 pub struct StageHost {
@@ -124,12 +125,18 @@ impl StageHost {
         }
     }
 
-    /// Makes `chain`, which begins on this node, refuse new requests for a few seconds. Returns its request count.
-    pub async fn suspend_admission(&self, chain: ChainId) -> usize {
+    /// Makes `chain`, which begins on this node, refuse new requests for a few seconds. Returns its request count, or
+    /// `None` if its first stage is not loaded or has only just started.
+    pub async fn suspend_admission(&self, chain: ChainId) -> Option<usize> {
         let (reply, request_count) = oneshot::channel();
-        let Some(stage) = self.find_stage(StageAddress { chain, stage_index: 0 }) else { return 0 };
+        let stage = self.find_stage(StageAddress { chain, stage_index: 0 })?;
         _ = stage.send(StageCommand::Coordinate(CoordinatorCommand::SuspendAdmission(reply)));
-        request_count.await.unwrap_or(0)
+        request_count.await.ok()?
+    }
+
+    /// Whether `chain` had requests when this node's stages last heard from its first stage.
+    pub fn has_requests(&self, chain: ChainId) -> bool {
+        self.stages.lock().iter().any(|(address, stage)| address.chain == chain && stage.status.borrow().has_requests)
     }
 
     /// Returns once every router has read its last event and closed its connection.
@@ -180,7 +187,8 @@ impl StageHost {
         );
         self.compute.send_command(Command::Add(executor_id, Box::new(executor)));
         let previous_node = chain.stages[(stage_index + stage_count - 1) % stage_count].node;
-        self.stages.lock().insert(address, Registration { previous_node, commands: command_sender.clone() });
+        let registration = Registration { previous_node, commands: command_sender.clone(), status: status.clone() };
+        self.stages.lock().insert(address, registration);
         let (fault, hop_fault) = watch::channel(None);
         let link = OutboundLink {
             transport: self.transport.clone(),
@@ -205,6 +213,7 @@ impl StageHost {
             pages,
             cache_identity: CacheIdentity { scheduler_id: rand::random(), digest: rand::random() },
             decode_serials: Vec::new(),
+            request_state: None,
         };
         let channels = StageChannels { commands, outbound_events, violations };
         let tasks = [tokio::spawn(link.maintain_connection()), tokio::spawn(driver.run_protocol(channels))];

@@ -1,20 +1,38 @@
 //! The order that Ctrl-C and `leave` share: drain, refuse new requests, finish the open ones, and only then exit.
 
 use super::{POLL_INTERVAL, PlanCommands};
-use crate::node::admin::{describe_shard_loss, format_loss_warning};
+use crate::node::{
+    admin::{describe_shard_loss, format_loss_warning},
+    context::NodeContext,
+    routes::has_absent_stage,
+};
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use layerpool_api::AdmissionBlock;
 use layerpool_control::{ChainView, ControlError};
+use layerpool_pipeline::{ABSENCE_TIMEOUT, RELINK_TIMEOUT};
 use layerpool_types::{KeyKind, KeyRecord};
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
-/// How long a chain's first node may fail to report its requests before they count as lost.
+/// How long the first node of a chain without known requests may fail to report them. It also covers the detection of
+/// an outage, which precedes the routers' timeouts.
 const FIRST_NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long routers get to read the last events of their requests.
 const ROUTER_TIMEOUT: Duration = Duration::from_secs(40);
 const CANCELLATION_MESSAGE: &str = "`layerpool resume` cancelled the drain";
+
+/// Until it is dropped, this node's API refuses new requests, and its facts say that its chains do.
+pub struct RequestRefusal {
+    _block: AdmissionBlock,
+    context: NodeContext,
+}
+
+impl Drop for RequestRefusal {
+    fn drop(&mut self) {
+        self.context.membership.update_facts(|facts| facts.is_exiting = false);
+    }
+}
 
 impl PlanCommands {
     /// Handles Ctrl-C, and ends in `wait_for_departure`. Returns only if a resume cancels it.
@@ -86,7 +104,7 @@ impl PlanCommands {
     async fn finish_requests_unless_cancelled(
         &self,
         is_cancelled: impl Fn() -> bool,
-    ) -> anyhow::Result<AdmissionBlock> {
+    ) -> anyhow::Result<RequestRefusal> {
         tokio::select! {
             biased;
             () = super::wait_for_cancellation(is_cancelled) => bail!(CANCELLATION_MESSAGE),
@@ -95,18 +113,19 @@ impl PlanCommands {
     }
 
     /// Refuses new requests, and returns once the responses of this node's API are written and its stages are idle.
-    pub async fn finish_requests(&self) -> AdmissionBlock {
+    pub async fn finish_requests(&self) -> RequestRefusal {
         let block = self.requests.open_requests.block_admission();
         // The chains admit until then, since an open request may not have reached one yet.
         while self.requests.open_requests.count_unaborted_requests() > 0 {
             sleep(POLL_INTERVAL).await;
         }
+        let refusal = RequestRefusal { _block: block, context: self.context.clone() };
         self.wait_for_idle_chains().await;
         tokio::select! {
             _ = timeout(ROUTER_TIMEOUT, self.host.wait_for_routers()) => {}
             () = async { loop { self.wait_for_idle_chains().await } } => {}
         }
-        block
+        refusal
     }
 
     /// Keeps the chains that have a stage on this node from admitting requests, until they have none.
@@ -114,16 +133,29 @@ impl PlanCommands {
         let mut activity_time = Instant::now();
         loop {
             sleep(POLL_INTERVAL).await;
+            self.context.membership.update_facts(|facts| facts.is_exiting = true);
             let view = self.context.get_view();
             let suspend_admission =
-                |chain: &ChainView| self.requests.suspend_admission(chain.id, chain.chain.stages[0].node);
-            let chains = self.context.list_own_chains(&view).filter(|_| !self.owner.is_paused());
-            let request_counts = join_all(Vec::from_iter(chains.map(suspend_admission))).await;
-            if request_counts.iter().flatten().any(|&count| count > 0) {
+                |chain: &&ChainView| self.requests.suspend_admission(chain.id, chain.chain.stages[0].node);
+            let chains = Vec::from_iter(self.context.list_own_chains(&view).filter(|_| !self.owner.is_paused()));
+            let replies = join_all(Vec::from_iter(chains.iter().map(suspend_admission))).await;
+            let is_awaited = |(chain, reply)| activity_time.elapsed() < self.compute_reply_timeout(chain, reply);
+            if replies.iter().flatten().flatten().any(|&count| count > 0) {
                 activity_time = Instant::now();
-            } else if request_counts.iter().all(Result::is_ok) || activity_time.elapsed() > FIRST_NODE_TIMEOUT {
+            } else if !chains.into_iter().zip(&replies).any(is_awaited) {
                 return;
             }
+        }
+    }
+
+    /// How long the request count of `chain` is awaited after `reply`. While the first stage cannot give it, the
+    /// requests that it last had are awaited as long as their routers await the chain.
+    fn compute_reply_timeout(&self, chain: &ChainView, reply: &anyhow::Result<Option<usize>>) -> Duration {
+        match (reply, self.host.has_requests(chain.id) && !chain.is_replaced) {
+            (Ok(Some(_)), _) | (Ok(None), false) => Duration::ZERO,
+            (Err(_), false) => FIRST_NODE_TIMEOUT,
+            (Ok(None), true) if !has_absent_stage(&chain.chain, &self.context.get_members()) => RELINK_TIMEOUT,
+            (_, true) => FIRST_NODE_TIMEOUT + ABSENCE_TIMEOUT,
         }
     }
 }

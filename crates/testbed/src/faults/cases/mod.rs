@@ -1,5 +1,6 @@
 //! Scripted scenarios. Each has limits of its own, on top of the promises that every history is checked against.
 
+mod change_faults;
 mod clients;
 mod disks;
 mod durability;
@@ -14,6 +15,7 @@ use super::{FaultKind, Harness, Topology};
 use crate::load::RequestRecord;
 use crate::status::{ChainStatus, ClusterStatus};
 use anyhow::{Context, Result, ensure};
+use change_faults::PlanChange;
 use paths::PathFault;
 use std::time::Duration;
 
@@ -66,6 +68,14 @@ pub enum Case {
     ClientStalls,
     /// No stream fails through drain, memory, model set, Ctrl-C, leave and remove
     PlannedChanges,
+    /// No stream fails when stages are briefly away while `drain` fetches slowly, and while its chain drains
+    FaultsDuringDrain,
+    /// The same after a lower `memory`
+    FaultsDuringMemory,
+    /// The same during `model set`
+    FaultsDuringModelSet,
+    /// The same while lost slots are restored
+    FaultsDuringRestoration,
     /// A repair starts within 30 s when the paths of a stage drop large packets
     LargePacketLoss,
     /// The same when that stage is the leader
@@ -90,6 +100,8 @@ impl Case {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
             Self::ShortPause | Self::ShortCutOff | Self::StoredPages => Topology::Triple,
             Self::ShortRestart | Self::ShortPowerLoss => Topology::Tight,
+            Self::FaultsDuringDrain | Self::FaultsDuringMemory => Topology::Tight,
+            Self::FaultsDuringModelSet | Self::FaultsDuringRestoration => Topology::Tight,
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
             Self::SpareTakeover | Self::LeaderTakeover | Self::CorruptLastCopy => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
@@ -128,6 +140,10 @@ impl Case {
             Self::ClientDisconnects => clients::disconnect_clients(harness).await,
             Self::ClientStalls => clients::stall_client(harness).await,
             Self::PlannedChanges => maintenance::run_planned_changes(harness).await,
+            Self::FaultsDuringDrain => change_faults::interrupt_change(harness, PlanChange::Drain).await,
+            Self::FaultsDuringMemory => change_faults::interrupt_change(harness, PlanChange::Memory).await,
+            Self::FaultsDuringModelSet => change_faults::interrupt_change(harness, PlanChange::ModelSet).await,
+            Self::FaultsDuringRestoration => change_faults::interrupt_change(harness, PlanChange::Restoration).await,
             Self::LargePacketLoss => paths::degrade_stage_path(harness, PathFault::DroppedLargePackets, false).await,
             Self::LeaderLargePacketLoss => {
                 paths::degrade_stage_path(harness, PathFault::DroppedLargePackets, true).await

@@ -1,0 +1,142 @@
+//! A short fault at a random moment of a random change of plan, with tight memory, slow transfers and a long answer.
+
+use super::{
+    WIRED_LINK, World, build_workload,
+    interrupted_changes::build_other_workload,
+    machine::{SESSION_COUNT, get_machine_index},
+    seeds::assert_seeds_pass,
+};
+use crate::{Workload, commands::Request};
+use layerpool_types::{Availability, ChainId, ChainPhase, ChainReport};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    Model,
+    Sessions,
+    Drain,
+    Memory,
+    Restoration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Kill,
+    Termination,
+    Freeze,
+    Partition,
+}
+
+impl World {
+    fn is_chain_linked(&self, id: ChainId) -> bool {
+        let first_process =
+            self.checker.newest.chains.get_row(&id).and_then(|chain| self.find_process(chain.stages[0].node));
+        let report = first_process.and_then(|process| process.worker.report.get(&id));
+        matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
+    }
+
+    /// Whether a router would end the waiting streams of the chain `id`.
+    fn is_chain_lost(&self, id: ChainId) -> bool {
+        let mut views = self.list_views().filter(|view| view.is_confirmed);
+        views.any(|view| view.chains.iter().all(|chain| chain.id != id || chain.is_replaced))
+    }
+
+    fn start_change(&mut self, change: Change, index: usize) {
+        let workload = match change {
+            Change::Model => build_other_workload(),
+            Change::Sessions => Workload { session_count: SESSION_COUNT - 1, ..build_workload(0) },
+            Change::Drain => return self.set_availability(index, Availability::Draining),
+            Change::Restoration => return self.set_availability(index, Availability::Available),
+            Change::Memory => return self.lower_budget(index),
+        };
+        let replaced = self.get_process(0).view.get_request();
+        self.run_request(0, Request::SetWorkload(workload.into(), replaced)).unwrap();
+    }
+
+    fn start_fault(&mut self, fault: Fault, target: usize) {
+        let others = (0..self.machines.len()).filter(|index| *index != target);
+        match fault {
+            Fault::Kill => self.kill_processes([target]),
+            Fault::Termination => self.terminate_process(target),
+            Fault::Freeze => self.get_process(target).held_inputs = Some(Vec::new()),
+            Fault::Partition => self.blocked_pairs.extend(others.flat_map(|other| [(target, other), (other, target)])),
+        }
+    }
+
+    fn end_fault(&mut self, target: usize) {
+        self.blocked_pairs.clear();
+        match self.machines[target].process {
+            Some(_) => self.resume_process(target),
+            None => self.start_process(target),
+        }
+    }
+}
+
+/// Returns a cluster with one chain, and the machine at which `change` starts.
+fn prepare_cluster(seed: u64, change: Change, random: &mut ChaCha8Rng) -> (World, usize) {
+    // Machine 0 has the model files and no memory. Three of the others hold all slots, and two of them fewer.
+    let (host_count, layer_count) =
+        if change == Change::Restoration { (3, 5) } else { (random.random_range(4..=6), 4) };
+    let mut fleet = vec![(layer_count, WIRED_LINK); host_count + 1];
+    fleet[0].0 = 0;
+    let mut world = World::start_serving(seed, &fleet, random.random());
+    let index = *world.list_stage_machines().choose(random).unwrap();
+    if change == Change::Restoration {
+        world.set_availability(index, Availability::Paused);
+        world.wait_until(60, |world| world.get_epoch() > 1 && world.has_recovered());
+        assert!(!world.is_fully_serving(), "seed {seed}: no slot is missing");
+    }
+    (world, index)
+}
+
+fn run_seed(seed: u64) -> Result<(), String> {
+    let random = &mut ChaCha8Rng::seed_from_u64(!seed);
+    let change =
+        [Change::Model, Change::Sessions, Change::Drain, Change::Memory, Change::Restoration][seed as usize % 5];
+    let fault = [Fault::Kill, Fault::Termination, Fault::Freeze, Fault::Partition][seed as usize / 5 % 4];
+    let (mut world, changed_index) = prepare_cluster(seed, change, random);
+    let chain_id = world.list_chain_ids()[0];
+    let mut candidates = world.list_stage_machines();
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+    world.ticks_per_shard = *[1, 50, 1000].choose(random).unwrap();
+    world.load_time = Duration::from_millis(*[300, 8000].choose(random).unwrap());
+    world.run_seconds(12);
+    world.start_change(change, changed_index);
+    let max_delay_ms = *[4000, 20_000, 90_000].choose(random).unwrap();
+    let delay = Duration::from_millis(random.random_range(0..max_delay_ms));
+    world.run_for(delay)?;
+
+    candidates.extend(world.list_phase_machines(ChainPhase::Pending));
+    candidates.extend(world.checker.newest.header.leader.map(get_machine_index));
+    // A restarted node cannot load layers that exceed its new budget.
+    let is_restart = matches!(fault, Fault::Kill | Fault::Termination);
+    candidates.retain(|index| !(change == Change::Memory && is_restart && *index == changed_index));
+    let target = *candidates.choose(random).unwrap();
+    let duration = Duration::from_millis(random.random_range(500..30_000));
+    let describe = |failure: &str| {
+        format!(
+            "{failure} after {fault:?} of machine {target} for {duration:?}, {delay:?} into {change:?} of machine {changed_index}"
+        )
+    };
+    world.start_fault(fault, target);
+    let is_lost = |world: &World| world.is_chain_lost(chain_id);
+    let loss_time = world.run_until(duration, is_lost)?;
+    world.end_fault(target);
+    if loss_time.or(world.run_until(Duration::from_secs(30), is_lost)?).is_some() || !world.is_chain_linked(chain_id) {
+        return Err(describe("the answer failed"));
+    }
+    let has_service = |world: &World| world.count_serving_slots() > 0;
+    world.run_until(Duration::from_secs(60), has_service)?.ok_or_else(|| describe("no service"))?;
+
+    (world.ticks_per_shard, world.request_time, world.answer_start_time) = (1, Duration::from_secs(1), None);
+    // Covers the answer, and the penalty of a node that restores slots.
+    let result = world.run_until(Duration::from_secs(900), World::has_all_slots)?;
+    result.map(drop).ok_or_else(|| describe("the change is incomplete"))
+}
+
+#[test]
+fn long_answer_and_service_outlast_a_short_fault_during_any_change() {
+    assert_seeds_pass(60, run_seed);
+}
