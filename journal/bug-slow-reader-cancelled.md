@@ -1,6 +1,6 @@
 # A slow reader was cancelled as stalled
 
-Id: F81. Status: partly fixed.
+Id: F81. Status: partly fixed; the rest cannot be fixed beside the promise to cancel a stalled client.
 
 **Found by** a model-run test of real clients.
 
@@ -13,6 +13,10 @@ Id: F81. Status: partly fixed.
 **What remains.** The client's system announces free space only in steps, which were 16 to 32 kB on loopback. A client
 that reads less than one step in 30 s sends the node nothing that a stalled one does not, and is still cancelled, with
 the explicit error. Smaller segments (`TCP_MAXSEG` of 536 to 4,096) did not make the steps reliably smaller.
+
+**Why no fix exists.** A stalled client's slot must be free 30 s after the buffers fill. Until its system opens the window, a slow client answers every probe
+with the same segments as a stalled one, so any rule that spares the first spares the second. The receiver chooses the step (RFC 9293, 3.8.6.2.2), and
+neither HTTP/1.1 nor server-sent events acknowledge reads. A longer timeout or larger buffers would only move the threshold, at the price of slots that are held for longer.
 
 **Cost.** One system call a second for each blocked connection.
 

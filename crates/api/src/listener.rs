@@ -150,6 +150,9 @@ async fn serve_connection(
             if version == Version::HTTP_10 && !response.headers().contains_key(header::CONTENT_LENGTH) {
                 enable_reset_on_close(stream)?;
             }
+            if response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+                connection.record_stream();
+            }
             // Otherwise a client could keep its connections from eviction by reusing them often.
             if table.is_full() {
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

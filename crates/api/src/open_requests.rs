@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 /// One caller may hold this many times what remains free of a limit: 80% of it alone, and never all of it.
 const MAX_SHARE_OF_FREE: u64 = 4;
@@ -54,6 +55,8 @@ struct RequestProgress {
     state: Option<RequestState>,
     /// This node has ended the generation with an error.
     is_aborted: bool,
+    /// Closes the connection. Present while the client has exceeded the write timeout.
+    eviction_token: Option<CancellationToken>,
     queue_position: Option<u32>,
     prompt_tokens: u32,
     output_tokens: u32,
@@ -104,7 +107,8 @@ impl OpenRequests {
     /// The requests whose response is not yet written to its socket in full, without those that were cancelled or have
     /// a stalled client.
     pub fn count_unaborted_requests(&self) -> usize {
-        self.list_requests().iter().filter(|request| !request.progress.lock().is_aborted).count()
+        let is_unaborted = |progress: &RequestProgress| !progress.is_aborted && progress.eviction_token.is_none();
+        self.list_requests().iter().filter(|request| is_unaborted(&request.progress.lock())).count()
     }
 
     pub(crate) fn count_requests(&self) -> usize {
@@ -138,7 +142,7 @@ impl OpenRequests {
             return Err(GenerationError::Unavailable("this node is shutting down".into()).into());
         }
         requests.retain(|request| request.strong_count() > 0);
-        check_share(&requests, caller, |_| 1, 1, max_count as u64, "open requests")?;
+        check_share(&mut requests, caller, |_| 1, 1, max_count as u64, "open requests")?;
         let request = Arc::new(OpenRequest {
             id: rand::random(),
             caller: caller.clone(),
@@ -159,10 +163,10 @@ impl OpenRequests {
         byte_count: u64,
         max_bytes: u64,
     ) -> Result<(), ApiError> {
-        let requests = self.requests.lock();
+        let mut requests = self.requests.lock();
         request.progress.lock().charged_bytes = 0;
         check_share(
-            &requests,
+            &mut requests,
             &request.caller,
             OpenRequest::count_bytes,
             byte_count,
@@ -184,20 +188,33 @@ impl OpenRequests {
 /// Checks that `caller` may add `amount` to the sum of `get_amount`. A caller that holds nothing needs only a `limit`
 /// that is not yet reached, so that the largest valid request is always possible.
 fn check_share(
-    requests: &[Weak<OpenRequest>],
+    requests: &mut Vec<Weak<OpenRequest>>,
     caller: &Caller,
     get_amount: impl Fn(&OpenRequest) -> u64,
     amount: u64,
     limit: u64,
     unit: &str,
 ) -> Result<(), ApiError> {
-    let (own_amount, total_amount) = sum_amounts(requests, caller, get_amount);
-    let free_amount = limit.saturating_sub(total_amount + amount);
-    if (own_amount == 0 && total_amount < limit) || own_amount + amount <= free_amount.saturating_mul(MAX_SHARE_OF_FREE)
-    {
-        return Ok(());
+    loop {
+        let (own_amount, total_amount) = sum_amounts(requests, caller, &get_amount);
+        let max_own_amount = limit.saturating_sub(total_amount + amount).saturating_mul(MAX_SHARE_OF_FREE);
+        if (own_amount == 0 && total_amount < limit) || own_amount + amount <= max_own_amount {
+            return Ok(());
+        }
+        if !evict_stalled_request(requests) {
+            return Err(build_limit_error(own_amount, total_amount, limit, unit));
+        }
     }
-    Err(build_limit_error(own_amount, total_amount, limit, unit))
+}
+
+/// Removes the oldest request that has an `eviction_token`, and closes its connection. Returns whether there was one.
+fn evict_stalled_request(requests: &mut Vec<Weak<OpenRequest>>) -> bool {
+    let get_token = |request: &Weak<OpenRequest>| request.upgrade()?.progress.lock().eviction_token.clone();
+    let candidate = requests.iter().enumerate().find_map(|(index, request)| Some((index, get_token(request)?)));
+    let Some((index, token)) = candidate else { return false };
+    requests.remove(index);
+    token.cancel();
+    true
 }
 
 /// Returns the sums of `get_amount` over the requests of `caller`, and over all requests.
@@ -245,12 +262,17 @@ impl OutputCharge {
         let old_bytes = self.request.progress.lock().output_bytes;
         // The table is scanned once for each `MIN_OUTPUT_BYTES`, not for each token.
         if (old_bytes + byte_count) / MIN_OUTPUT_BYTES > old_bytes / MIN_OUTPUT_BYTES {
-            let requests = self.table.requests.lock();
-            let (own_bytes, total_bytes) = sum_amounts(&requests, &self.request.caller, OpenRequest::count_bytes);
-            let free_bytes = self.max_bytes.saturating_sub(total_bytes + byte_count);
-            if own_bytes + byte_count > free_bytes.saturating_mul(MAX_OUTPUT_SHARE_OF_FREE) {
-                let unit = "bytes for open requests and their unsent output";
-                return Err(build_limit_error(own_bytes, total_bytes, self.max_bytes, unit));
+            let mut requests = self.table.requests.lock();
+            loop {
+                let (own_bytes, total_bytes) = sum_amounts(&requests, &self.request.caller, OpenRequest::count_bytes);
+                let free_bytes = self.max_bytes.saturating_sub(total_bytes + byte_count);
+                if own_bytes + byte_count <= free_bytes.saturating_mul(MAX_OUTPUT_SHARE_OF_FREE) {
+                    break;
+                }
+                if !evict_stalled_request(&mut requests) {
+                    let unit = "bytes for open requests and their unsent output";
+                    return Err(build_limit_error(own_bytes, total_bytes, self.max_bytes, unit));
+                }
             }
         }
         self.request.progress.lock().output_bytes += byte_count;
@@ -308,6 +330,11 @@ impl OpenRequest {
         (progress.state, progress.is_aborted) = (None, is_aborted);
     }
 
+    /// With a `token`, a request that would otherwise be refused cancels it and takes this request's share.
+    pub fn set_eviction_token(&self, token: Option<CancellationToken>) {
+        self.progress.lock().eviction_token = token;
+    }
+
     pub async fn wait_for_cancellation(&self) -> ApiError {
         self.cancellation.wait().await.clone()
     }
@@ -351,12 +378,31 @@ mod tests {
         assert_eq!(open_all("e").len(), 80);
     }
 
+    #[test]
+    fn stalled_request_is_evicted_only_when_another_would_be_refused() {
+        let (table, caller) = (Arc::new(OpenRequests::default()), Caller::from_personal_key("a"));
+        let open_stalled_request = || {
+            let (request, token) = (table.open_request(&caller, 10).unwrap(), CancellationToken::new());
+            table.charge_request(&request, 1, 700_000, 1_000_000).unwrap();
+            request.set_eviction_token(Some(token.clone()));
+            (request, token)
+        };
+        let (_first, first_token) = open_stalled_request();
+        let running = table.open_request(&caller, 10).unwrap();
+        assert_eq!((first_token.is_cancelled(), table.count_unaborted_requests()), (false, 1));
+        let (_second, second_token) = open_stalled_request();
+        assert_eq!([&first_token, &second_token].map(CancellationToken::is_cancelled), [true, false]);
+        OutputCharge::new(table.clone(), running.clone(), 1_000_000).add_bytes(400_000).unwrap();
+        assert!(second_token.is_cancelled());
+        running.set_eviction_token(Some(CancellationToken::new()));
+        assert!(table.open_request(&caller, 1).is_ok());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn speed_follows_the_recent_tokens() {
         let table = OpenRequests::default();
         let request = table.open_request(&Caller::from_personal_key("a"), 1).unwrap();
-        let token =
-            layerpool_types::SampledToken { id: 0, logprob: None, top_logprobs: Vec::new(), has_grammar_failed: false };
+        let token = layerpool_types::SampledToken::default();
         for (gap_milliseconds, expected) in [(125, 8.0), (1000, 1.0)] {
             for _ in 0..20 {
                 tokio::time::advance(Duration::from_millis(gap_milliseconds)).await;

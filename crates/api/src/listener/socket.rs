@@ -11,9 +11,10 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
-/// How long the socket may accept no byte. It exceeds the relay's `STALL_TIMEOUT`, so that a client which resumes
-/// reading in between finds `client_stalled`.
+/// How long the socket may accept no byte. The connection is then reset, or marked as evictable if it has a stream.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(75);
+/// The same for a stream that nothing evicts. A client that resumes reading finds its tokens and `client_stalled`.
+const STREAM_WRITE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// The system reports a full socket as writable only when a third of its buffer is free, but accepts bytes earlier.
 /// Trying at this interval tells a slow client from a stalled one.
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,13 +24,25 @@ const DISCONNECT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct ClientSocket<'a> {
     stream: &'a TcpStream,
     connection: Arc<Connection>,
-    /// While a write is blocked: the time of its timeout, and the timer of its next attempt.
+    /// While a write is blocked: its start time, and the timer of its next attempt.
     blocked_write: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
 impl<'a> ClientSocket<'a> {
     pub fn new(stream: &'a TcpStream, connection: Arc<Connection>) -> Self {
         Self { stream, connection, blocked_write: None }
+    }
+
+    fn get_blocked_duration(&self) -> Duration {
+        self.blocked_write.as_ref().map_or(Duration::ZERO, |(start_time, _)| start_time.elapsed())
+    }
+}
+
+impl Drop for ClientSocket<'_> {
+    fn drop(&mut self) {
+        if self.get_blocked_duration() >= WRITE_TIMEOUT {
+            _ = enable_reset_on_close(self.stream);
+        }
     }
 }
 
@@ -76,19 +89,24 @@ impl AsyncWrite for ClientSocket<'_> {
             let result = if stream.poll_write_ready(context)?.is_ready() {
                 stream.try_write_vectored(slices)
             } else {
-                let start_timers = || (Instant::now() + WRITE_TIMEOUT, Box::pin(sleep(WRITE_RETRY_INTERVAL)));
+                let start_timers = || (Instant::now(), Box::pin(sleep(WRITE_RETRY_INTERVAL)));
                 let (_, retry_timer) = self.blocked_write.get_or_insert_with(start_timers);
                 ready!(retry_timer.as_mut().poll(context));
                 retry_timer.set(sleep(WRITE_RETRY_INTERVAL));
                 SockRef::from(stream).send_vectored(slices)
             };
             if !result.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
-                self.blocked_write = None;
+                if self.blocked_write.take().is_some() {
+                    self.connection.set_stream_evictable(false);
+                }
                 return Poll::Ready(result);
             }
-            if self.blocked_write.as_ref().is_some_and(|(deadline, _)| Instant::now() >= *deadline) {
-                enable_reset_on_close(stream)?;
-                return Poll::Ready(Err(ErrorKind::TimedOut.into()));
+            let blocked_duration = self.get_blocked_duration();
+            if blocked_duration >= WRITE_TIMEOUT {
+                let is_expired = blocked_duration >= STREAM_WRITE_TIMEOUT || self.connection.shutdown.is_cancelled();
+                if is_expired || !self.connection.set_stream_evictable(true) {
+                    return Poll::Ready(Err(ErrorKind::TimedOut.into()));
+                }
             }
         }
     }

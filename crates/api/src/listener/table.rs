@@ -58,6 +58,8 @@ struct Usage {
     /// The time from which any new connection may evict this one, unless `is_protected`.
     eviction_time: Instant,
     is_protected: bool,
+    /// The response consists of server-sent events.
+    is_stream: bool,
     request: Option<Arc<OpenRequest>>,
 }
 
@@ -76,6 +78,7 @@ impl Usage {
             request_count,
             eviction_time: Instant::now() + exemption_time,
             is_protected: false,
+            is_stream: false,
             request: None,
         }
     }
@@ -91,6 +94,19 @@ impl Connection {
     pub fn attach_request(&self, request: Arc<OpenRequest>) {
         self.protect_response();
         self.usage.lock().request = Some(request);
+    }
+
+    pub(super) fn record_stream(&self) {
+        self.usage.lock().is_stream = true;
+    }
+
+    /// Sets whether other connections and requests may evict this one. Returns false if it has no request's stream.
+    pub(super) fn set_stream_evictable(&self, is_evictable: bool) -> bool {
+        let usage = &mut *self.usage.lock();
+        let Some(request) = usage.request.as_ref().filter(|_| usage.is_stream) else { return false };
+        request.set_eviction_token(is_evictable.then(|| self.abort.clone()));
+        usage.is_protected = !is_evictable;
+        true
     }
 
     pub(super) fn get_phase(&self) -> Phase {

@@ -38,6 +38,20 @@ impl Fixture {
         stream.peek(&mut [0]).await.unwrap();
         stream
     }
+
+    /// Returns a connection whose client has read nothing of a stream for ten minutes.
+    async fn start_stalled_stream(&mut self) -> TcpStream {
+        let fields = json!({"stream": true, "logprobs": true, "top_logprobs": 20});
+        let (job, stream) = self.start_raw_job("HTTP/1.0", fields, "").await;
+        job.send_events(job.build_answer(&"x".repeat(10_000)).into_iter().take(9_000)).await;
+        while !job.events.is_closed() {
+            advance_clock(Duration::from_secs(30)).await;
+        }
+        for _ in 0..10 {
+            advance_clock(Duration::from_secs(60)).await;
+        }
+        stream
+    }
 }
 
 async fn read_text(mut stream: TcpStream) -> io::Result<String> {
@@ -108,6 +122,30 @@ async fn unread_response_is_an_open_request_until_the_write_timeout() {
     }
     assert_eq!(fixture.server.count_open_requests(), 0);
     assert_eq!(read_text(stream).await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn client_that_resumes_after_the_write_timeout_finds_client_stalled() {
+    let mut fixture = Fixture::start_server(None).await;
+    let stream = fixture.start_stalled_stream().await;
+    assert!(read_text(stream).await.unwrap().contains("client_stalled"));
+}
+
+#[tokio::test]
+async fn stalled_stream_is_reset_after_a_day() {
+    let mut fixture = Fixture::start_server(None).await;
+    let stream = fixture.start_stalled_stream().await;
+    for _ in 0..25 {
+        advance_clock(Duration::from_secs(3600)).await;
+    }
+    assert_eq!(read_text(stream).await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn stalled_stream_does_not_delay_closing_the_connections() {
+    let mut fixture = Fixture::start_server(None).await;
+    let _stream = fixture.start_stalled_stream().await;
+    timeout(TIMEOUT, fixture.server.close_connections()).await.unwrap();
 }
 
 #[tokio::test]
