@@ -1,6 +1,6 @@
 # A disk that was briefly full ended a download and its node
 
-Id: F56. Status: partly fixed.
+Id: F56 (the download; see also `bug-full-disk-prevents-start.md`). Status: fixed.
 
 **Found by** model-run tests of model sources and of the operator's commands.
 
@@ -9,7 +9,7 @@ Id: F56. Status: partly fixed.
 **Cause.** A failed write in the model cache was final.
 
 **Fix.** Storing the file list, verifying, downloading and scanning wait for free space and then resume, for as long as they
-would wait for the hub. Status names the full disk. This entry covers the model cache only.
+would wait for the hub. Status names the full disk.
 
 **Cost.** A resumed download hashes its partial files again.
 

@@ -13,5 +13,5 @@ Id: F53. Status: fixed.
 
 **Cost.** Each such allocation now takes a system call and page faults. The effect on speed was not measured.
 
-**Test.** `large_buffer_is_mapped_after_a_larger_one_was_freed` in `crates/platform/src/heap.rs`. It covers the setting,
-not its call in `main`; the case that showed the bug covers both, and passes.
+**Test.** `large_buffer_is_mapped_after_a_larger_one_was_freed` in `crates/platform/src/heap.rs`. It covers the setting, and
+[another test](bug-ordinary-load-exceeds-overhead.md) covers its call in `main`.

@@ -1,12 +1,11 @@
 # Failures that only long runs have shown
 
-Id: KB7, KB10, KB13, KB14, KB27, KB30, KB31, KB33, KB55, KB56. Status: open.
+Id: KB10, KB13, KB14, KB27, KB30, KB31, KB33, KB55, KB56. Status: open.
 
 **Found by** model-run campaigns, benchmarks and scale tests, before the fixes in the other `bug-` files. None has a fix of its own.
 
 | Run | What it showed | Cause |
 | --- | --- | --- |
-| `testbed faults`, and other load | 32 to 49 MB beyond the budget, where 30 MB are allowed | Unknown. One campaign passed after [another fix](bug-page-buffers-stay-resident.md), with no control |
 | `testbed faults`, 28 clusters on 32 cores | 43 of 56 clusters failed. Six timed out before they formed, and the others were not read | Unknown. No campaign of 1,000 faults has completed since stored pages |
 | `slow-fetch` | After 30 s, status named only one of a slow node's two paths | Unknown; one repetition passed |
 | `client-stalls` | Another stream had a gap of 1.35 s, where 1 s is allowed | Unknown; other clusters shared the cores, and one repetition passed |

@@ -3,6 +3,7 @@
 use crate::limits::send_bytes;
 use crate::*;
 use layerpool_platform::FIXED_OVERHEAD_BYTES;
+use layerpool_testbed::load::{ChatClient, create_single_turn_request};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -155,5 +156,47 @@ async fn deeply_nested_json_fits_the_fixed_overhead() -> Result<()> {
             assert!(responses.iter().all(|(status, _)| status == expected_status), "{responses:?}");
         }
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stored_pages_stay_within_the_ordinary_overhead() -> Result<()> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=256", 6, 256);
+    let testbed = Testbed::create_uniform(1, "130 MB", Isolation::Loopback)?;
+    let mut cluster = start_nodes(Cluster::prepare_nodes(&testbed, &options, [0])?).await?;
+    let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+    // The prompts exceed the cache, so that each round reads the pages that the previous one wrote.
+    let send_rounds = async {
+        for _ in 0..3 {
+            let requests = (0..18).map(|seed| client.complete_request(create_single_turn_request(200, 2, seed)));
+            futures::future::try_join_all(requests).await?;
+        }
+        Ok(())
+    };
+    let ((), peak_bytes) = measure_peak_memory(&mut cluster.nodes[0], send_rounds).await?;
+    assert!(peak_bytes <= cluster.nodes[0].budget_bytes + 30_000_000, "the node has used {peak_bytes} bytes");
+    Ok(())
+}
+
+/// Events are encoded on the network threads, so their cost must not depend on the structure of `metadata`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn events_do_not_parse_the_parameters_that_they_repeat() -> Result<()> {
+    let mut cluster = start_small_cluster().await?;
+    let node = &mut cluster.nodes[0];
+    let value = json!({"a": vec![(1..100).fold(json!(0), |value, _| json!({"": value})); 320]});
+    let mut cpu_seconds = [0.0; 2];
+    // A request for too many tokens is parsed and then refused, so it has no events.
+    for _ in 0..40 {
+        for (index, input_bytes) in [10_000, 1].into_iter().enumerate() {
+            let body =
+                json!({"input": "a".repeat(input_bytes), "stream": true, "max_output_tokens": 1, "metadata": value});
+            let start_seconds = node.measure_resources()?.cpu_seconds;
+            let (status, mut stream) = send_bytes(&node.endpoint, &format_request("/v1/responses", &body)).await?;
+            stream.read_to_end(&mut Vec::new()).await?;
+            assert_eq!(status, ["400", "200"][index]);
+            cpu_seconds[index] += node.measure_resources()?.cpu_seconds - start_seconds;
+        }
+    }
+    assert!(cpu_seconds[1] < 2.0 * cpu_seconds[0], "refused and answered requests took {cpu_seconds:?} s");
     Ok(())
 }
