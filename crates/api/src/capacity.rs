@@ -31,6 +31,11 @@ impl Capacity {
     }
 }
 
+/// The part of `headroom_bytes` that exceeds what the most connections need of their half.
+pub fn count_spare_headroom_bytes(headroom_bytes: u64) -> u64 {
+    (CONNECTION_OVERHEAD_BYTES + headroom_bytes / 2).saturating_sub(MAX_CONNECTION_COUNT * CONNECTION_BYTES)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

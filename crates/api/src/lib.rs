@@ -30,6 +30,7 @@ mod status;
 pub use admin::*;
 pub use async_trait::async_trait;
 pub use backend::*;
+pub use capacity::count_spare_headroom_bytes;
 pub use cluster::*;
 pub use files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, WRITE_TIMEOUT, trim_value};
 pub use keys::{CreateKeyReply, CreateKeyRequest};

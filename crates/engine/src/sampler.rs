@@ -67,7 +67,11 @@ impl Sampler {
                 Some(count) => self.report_logprobs(logits, id, count.into(), workspace),
                 None => SampledToken { id, ..SampledToken::default() },
             };
-            SampledToken { has_grammar_failed: self.processor.has_grammar_failed(&self.parameters), ..token }
+            SampledToken {
+                has_grammar_failed: self.processor.has_grammar_failed(&self.parameters),
+                is_grammar_failure_transient: self.processor.is_grammar_failure_transient(),
+                ..token
+            }
         })
     }
 

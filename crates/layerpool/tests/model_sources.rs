@@ -153,7 +153,13 @@ async fn read_only_directory_with_spaces_and_accents_is_served_unchanged() -> Re
 }
 
 /// The creator only hashes and sends, and the budgets of the `stage_count` other nodes only just suffice.
-async fn serve_large_model(spec: SyntheticSpec, min_file_bytes: u64, stage_count: usize, budget: &str) -> Result<()> {
+async fn serve_large_model(
+    spec: SyntheticSpec,
+    min_file_bytes: u64,
+    stage_count: usize,
+    budget: &str,
+    max_overhead_bytes: u64,
+) -> Result<()> {
     let directory = tempfile::tempdir_in(TestbedOptions::new(Isolation::Loopback).work_directory)?;
     let path = directory.path().join("large.gguf");
     spec.write_file(&path, &|_| {})?;
@@ -170,7 +176,7 @@ async fn serve_large_model(spec: SyntheticSpec, min_file_bytes: u64, stage_count
     for node in &mut cluster.nodes {
         let peak_bytes = node.measure_resources()?.peak_resident_bytes;
         println!("{}: peak {peak_bytes} bytes, budget {}", node.name, node.budget_bytes);
-        assert!(peak_bytes <= node.budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES);
+        assert!(peak_bytes <= node.budget_bytes + max_overhead_bytes);
         node.kill_process();
     }
     verify_record(&testbed, &cluster, &record).await
@@ -181,7 +187,7 @@ async fn serve_large_model(spec: SyntheticSpec, min_file_bytes: u64, stage_count
 async fn peak_memory_stays_within_budget_for_a_model_of_21_gigabytes() -> Result<()> {
     let moe = layerpool_model::Preset::Moe.get_spec();
     let spec = SyntheticSpec { hidden_size: 2048, head_count: 16, feed_forward_size: 512, expert_count: 64, ..moe };
-    serve_large_model(spec, 21_000_000_000, 4, "5550 MB").await
+    serve_large_model(spec, 21_000_000_000, 4, "5550 MB", 30_000_000).await
 }
 
 /// Each layer exceeds 4 GiB, and the vocabulary has 151,936 tokens.
@@ -189,7 +195,7 @@ async fn peak_memory_stays_within_budget_for_a_model_of_21_gigabytes() -> Result
 #[ignore = "needs 17 GB of memory and 31 GB under TESTBED_WORK_DIR"]
 async fn three_layers_of_the_full_size_model_equal_the_reference() -> Result<()> {
     let spec = SyntheticSpec { layer_count: 3, ..layerpool_model::Preset::Studio.get_spec() };
-    serve_large_model(spec, 15_000_000_000, 3, "5800 MB").await
+    serve_large_model(spec, 15_000_000_000, 3, "5800 MB", layerpool_platform::FIXED_OVERHEAD_BYTES).await
 }
 
 /// Writes a safetensors model of one small layer. Its tokens are the shortest words, and each split of one is a merge.
@@ -228,15 +234,38 @@ fn write_model_with_vocabulary(directory: &Path, token_count: usize) -> Result<(
     Ok(fs::write(directory.join("model.safetensors"), bytes)?)
 }
 
+async fn wait_for_tokenizer(cluster: &Cluster) -> Result<()> {
+    layerpool_testbed::wait_until("the API has loaded the tokenizer", TIMEOUT, async || {
+        let models: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/v1/models").await?;
+        anyhow::ensure!(models["data"][0].is_object(), "the models are {models}");
+        Ok(())
+    })
+    .await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known bug tokenizer-memory-unbudgeted")]
+async fn last_stage_of_a_huge_vocabulary_stays_within_the_fixed_overhead_of_a_full_budget() {
+    let directory = tempfile::tempdir().unwrap();
+    write_model_with_vocabulary(directory.path(), 524_288).unwrap();
+    let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 1, "110 MB").unwrap();
+    cluster.start_creator().await.unwrap();
+    cluster.wait_until_serving(TIMEOUT).await.unwrap();
+    wait_for_tokenizer(&cluster).await.unwrap();
+    let peak_bytes = cluster.nodes[0].measure_resources().unwrap().peak_resident_bytes;
+    let max_bytes = cluster.nodes[0].budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES;
+    assert!(peak_bytes <= max_bytes, "known bug tokenizer-memory-unbudgeted: {peak_bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn source_of_a_large_vocabulary_stays_within_the_fixed_overhead() {
     let directory = tempfile::tempdir().unwrap();
     write_model_with_vocabulary(directory.path(), 262_144).unwrap();
     let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 1, "1 MB").unwrap();
     cluster.start_creator().await.unwrap();
     cluster.wait_for_status("the model is read", TIMEOUT, |status| status.shortfall_bytes > 0).await.unwrap();
+    wait_for_tokenizer(&cluster).await.unwrap();
     let peak_bytes = cluster.nodes[0].measure_resources().unwrap().peak_resident_bytes;
     let max_bytes = cluster.nodes[0].budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES;
-    assert!(peak_bytes <= max_bytes, "known bug tokenizer-memory-unbudgeted: {peak_bytes} bytes");
+    assert!(peak_bytes <= max_bytes, "the peak is {peak_bytes} bytes; the limit is {max_bytes}");
 }

@@ -10,8 +10,10 @@ mod parser;
 mod protocol;
 mod worker;
 mod worker_client;
+mod worker_table;
 
 pub use worker::run_grammar_worker;
+pub use worker_table::{count_grammar_budget_bytes, set_grammar_budget};
 
 use crate::Tokenizer;
 use parser::{GrammarParser, GrammarParserFactory, TokenList};
@@ -29,14 +31,19 @@ pub fn enable_grammar_workers(argument: &'static str) {
     WORKER_ARGUMENT.get_or_init(|| argument);
 }
 
-/// The grammar is malformed, unsatisfiable or too complex.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
-#[error("{0}")]
-pub struct GrammarError(pub String);
+pub enum GrammarError {
+    /// The grammar is malformed, unsatisfiable or too complex.
+    #[error("{0}")]
+    Invalid(String),
+    /// Retrying later can help.
+    #[error("a grammar worker cannot start: {0}")]
+    WorkerUnavailable(String),
+}
 
 /// Later lines of llguidance's messages quote the grammar.
 fn convert_error(error: impl ToString) -> GrammarError {
-    GrammarError(error.to_string().lines().next().unwrap_or_default().to_owned())
+    GrammarError::Invalid(error.to_string().lines().next().unwrap_or_default().to_owned())
 }
 
 fn encode_forced_text(tokenizer: &Tokenizer, bytes: &[u8]) -> Vec<u32> {
@@ -68,7 +75,7 @@ impl GrammarCompiler {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<GrammarMatcher, GrammarError> {
         if grammar.len() > MAX_GRAMMAR_BYTES {
-            return Err(GrammarError(format!(
+            return Err(GrammarError::Invalid(format!(
                 "the grammar has {} bytes; the limit is {MAX_GRAMMAR_BYTES}",
                 grammar.len()
             )));

@@ -40,7 +40,10 @@ pub use chat::{
 };
 pub use config::*;
 pub use error::{ModelError, Result};
-pub use grammar::{GrammarCompiler, GrammarError, GrammarMatcher, enable_grammar_workers, run_grammar_worker};
+pub use grammar::{
+    GrammarCompiler, GrammarError, GrammarMatcher, count_grammar_budget_bytes, enable_grammar_workers,
+    run_grammar_worker, set_grammar_budget,
+};
 pub use header::*;
 pub use metadata::ModelMetadata;
 pub use model_file::ModelFile;

@@ -8,6 +8,7 @@ use crate::former_defaults::{correct_former_defaults, correct_latent_epsilon, ha
 use crate::{ModelError, ModelHeader, Result, SamplingDefaults, Vocabulary};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::io::{BufReader, Read};
 
 /// The content of the metadata shard. Its `Serialize` covers the postcard record only: use `encode_bytes`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,8 +72,17 @@ impl ModelMetadata {
     }
 
     pub fn decode_bytes(bytes: &[u8]) -> Result<Self> {
+        Self::decode_stream(bytes, bytes.len())
+    }
+
+    /// Decodes the `byte_count` bytes of `reader` without a copy of the encoded vocabulary in memory.
+    pub fn decode_stream(reader: impl Read, byte_count: usize) -> Result<Self> {
         let describe_error = |error: &dyn std::error::Error| ModelError::Invalid(format!("metadata shard: {error}"));
-        let (mut metadata, json) = postcard::take_from_bytes::<Self>(bytes).map_err(|error| describe_error(&error))?;
+        // Only strings are read into this, and the rest of it never becomes resident.
+        let (mut scratch, mut json) = (vec![0; byte_count], Vec::new());
+        let (mut metadata, (mut reader, _)) = postcard::from_io::<Self, _>((BufReader::new(reader), &mut scratch))
+            .map_err(|error| describe_error(&error))?;
+        reader.read_to_end(&mut json).map_err(|error| describe_error(&error))?;
         let Extension {
             named_chat_templates,
             sampling,
@@ -81,9 +91,9 @@ impl ModelMetadata {
             declares_former_defaults,
             implies_composition,
             latent_norm_epsilon,
-        } = match json {
+        } = match json[..] {
             [] => Extension::default(),
-            _ => serde_json::from_slice(json).map_err(|error| describe_error(&error))?,
+            _ => serde_json::from_slice(&json).map_err(|error| describe_error(&error))?,
         };
         metadata.header.config.unrotated_layers = unrotated_layers;
         metadata.header.config.latent_norm_epsilon = latent_norm_epsilon;

@@ -9,10 +9,13 @@ use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest, ShardSourc
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 /// Reads a validated model's shards from where they are stored. It never writes to the model's files.
 pub struct ModelFile {
-    metadata: ModelMetadata,
+    header: ModelHeader,
+    /// Decoded from its shard on demand, so that a source does not keep a second copy of the vocabulary.
+    metadata: OnceLock<ModelMetadata>,
     shards: BTreeMap<ShardKey, Extent>,
     manifest_path: Option<PathBuf>,
     /// Set for a model that is read from a hub, which is hashed as it is opened.
@@ -27,7 +30,8 @@ pub struct ModelFile {
 impl ModelFile {
     pub(crate) fn new(metadata: ModelMetadata, shards: BTreeMap<ShardKey, Extent>) -> Self {
         Self {
-            metadata,
+            header: metadata.header.clone(),
+            metadata: metadata.into(),
             shards,
             manifest_path: None,
             remote_manifest: None,
@@ -62,8 +66,12 @@ impl ModelFile {
 
     /// Keeps the manifest under `cache_directory`. `version` changes whenever the model's files do.
     pub(crate) fn with_manifest_cache(self, cache_directory: &Path, version: ContentHash) -> Self {
-        let cache_key = ContentHash::hash_value(&(version, &self.metadata));
-        Self { manifest_path: Some(cache_directory.join("manifests").join(cache_key.to_string())), ..self }
+        let cache_key = ContentHash::hash_value(&(version, self.get_metadata()));
+        Self {
+            metadata: OnceLock::new(),
+            manifest_path: Some(cache_directory.join("manifests").join(cache_key.to_string())),
+            ..self
+        }
     }
 
     pub(crate) fn locate_chunks(&self) -> BTreeSet<FileRange> {
@@ -81,11 +89,14 @@ impl ModelFile {
     }
 
     pub fn get_metadata(&self) -> &ModelMetadata {
-        &self.metadata
+        self.metadata.get_or_init(|| {
+            let bytes = self.shards[&ShardKey::Metadata].read_all("the metadata shard", u64::MAX);
+            bytes.and_then(|bytes| ModelMetadata::decode_bytes(&bytes)).expect("the shard was encoded in memory")
+        })
     }
 
     pub fn get_header(&self) -> &ModelHeader {
-        &self.metadata.header
+        &self.header
     }
 
     /// Reads one shard from its start. A shard that the model does not have is empty.

@@ -4,19 +4,19 @@
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct TextList {
     text: String,
-    ends: Vec<usize>,
+    ends: Vec<u32>,
 }
 
 impl TextList {
     pub fn push_text(&mut self, text: &str) {
         self.text.push_str(text);
-        self.ends.push(self.text.len());
+        self.ends.push(self.text.len().try_into().expect("the limits on model files are below 4 GiB"));
     }
 
     pub fn iter_texts(&self) -> impl ExactSizeIterator<Item = &str> {
         (0..self.ends.len()).map(|index| {
             let start = index.checked_sub(1).map_or(0, |previous| self.ends[previous]);
-            &self.text[start..self.ends[index]]
+            &self.text[start as usize..self.ends[index] as usize]
         })
     }
 }

@@ -38,5 +38,6 @@ pub use termination::delay_termination;
 pub use thread_priority::{lower_process_priority, lower_thread_priority};
 pub use throttle::ComputeThrottle;
 pub use worker_process::{
-    HEAP_LIMIT_EXIT_CODE, LimitedAllocator, create_worker_command, limit_heap_growth, measure_process_cpu_time,
+    HEAP_LIMIT_EXIT_CODE, LimitedAllocator, create_worker_command, get_heap_growth, limit_heap_growth,
+    measure_process_cpu_time, set_heap_limit,
 };

@@ -10,7 +10,8 @@ use std::time::Duration;
 pub const HEAP_LIMIT_EXIT_CODE: i32 = 86;
 
 static IS_HEAP_LIMITED: AtomicBool = AtomicBool::new(false);
-static REMAINING_HEAP_BYTES: AtomicIsize = AtomicIsize::new(0);
+static HEAP_GROWTH_BYTES: AtomicIsize = AtomicIsize::new(0);
+static HEAP_LIMIT_BYTES: AtomicIsize = AtomicIsize::new(0);
 
 /// The system's allocator, which counts bytes once [`limit_heap_growth`] has been called. Unlike a limit of the
 /// operating system, that count is equal on every machine.
@@ -21,13 +22,25 @@ pub struct LimitedAllocator;
 pub fn limit_heap_growth(byte_count: usize) -> io::Result<()> {
     #[cfg(unix)]
     rlimit::Resource::CORE.set(0, 0)?;
-    REMAINING_HEAP_BYTES.store(byte_count as isize, Relaxed);
+    set_heap_limit(byte_count);
     IS_HEAP_LIMITED.store(true, Relaxed);
     Ok(())
 }
 
+/// Replaces the `byte_count` of [`limit_heap_growth`].
+pub fn set_heap_limit(byte_count: usize) {
+    HEAP_LIMIT_BYTES.store(byte_count as isize, Relaxed);
+}
+
+/// The bytes by which the heap has grown since [`limit_heap_growth`].
+pub fn get_heap_growth() -> usize {
+    HEAP_GROWTH_BYTES.load(Relaxed).max(0) as usize
+}
+
 fn record_heap_growth(byte_count: isize) {
-    if IS_HEAP_LIMITED.load(Relaxed) && REMAINING_HEAP_BYTES.fetch_sub(byte_count, Relaxed) < byte_count {
+    if IS_HEAP_LIMITED.load(Relaxed)
+        && HEAP_GROWTH_BYTES.fetch_add(byte_count, Relaxed) + byte_count > HEAP_LIMIT_BYTES.load(Relaxed)
+    {
         // Exit handlers may allocate.
         IS_HEAP_LIMITED.store(false, Relaxed);
         std::process::exit(HEAP_LIMIT_EXIT_CODE);

@@ -103,6 +103,8 @@ pub struct SampledToken {
     pub top_logprobs: Vec<(u32, f32)>,
     /// The request's grammar could not be applied to this token, so the request must end with an error.
     pub has_grammar_failed: bool,
+    /// The cause of that failure is not the grammar, so a retry can succeed.
+    pub is_grammar_failure_transient: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

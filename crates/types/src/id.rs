@@ -55,6 +55,9 @@ impl ContentHash {
 
     /// Hashes the postcard encoding of `value`.
     pub fn hash_value(value: &impl Serialize) -> Self {
-        Self::hash_bytes(&postcard::to_stdvec(value).expect("plain data always serializes"))
+        let mut hasher = blake3::Hasher::new();
+        // Dropping the writer flushes it.
+        drop(postcard::to_io(value, std::io::BufWriter::new(&mut hasher)).expect("plain data always serializes"));
+        Self(hasher.finalize().into())
     }
 }

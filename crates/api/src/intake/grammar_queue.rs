@@ -5,6 +5,8 @@ use super::body::FairSemaphore;
 use crate::error::ApiError;
 use crate::generation::{ValidRequest, build_schema_error};
 use crate::routes::convert_failure;
+use axum::http::StatusCode;
+use layerpool_model::GrammarError;
 use layerpool_types::GenerationError;
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -33,6 +35,11 @@ impl GrammarQueue {
             _ = sender.send(result);
         });
         let result = receiver.await.map_err(convert_failure)?;
-        result.map_err(|error| build_schema_error(request.schema_parameter_name, error))
+        result.map_err(|error| match error {
+            GrammarError::Invalid(_) => build_schema_error(request.schema_parameter_name, error),
+            GrammarError::WorkerUnavailable(_) => {
+                ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error.to_string())
+            }
+        })
     }
 }

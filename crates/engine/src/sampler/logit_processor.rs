@@ -1,6 +1,6 @@
 //! The changes to logits that depend on earlier tokens: penalties and the grammar's mask.
 
-use layerpool_model::{GrammarCompiler, GrammarMatcher};
+use layerpool_model::{GrammarCompiler, GrammarError, GrammarMatcher};
 use layerpool_types::SamplingParameters;
 use std::collections::BTreeMap;
 
@@ -13,12 +13,16 @@ pub struct LogitProcessor {
     history_length: u32,
     /// `None` without a grammar, and once the grammar has failed.
     matcher: Option<Box<GrammarMatcher>>,
+    grammar_error: Option<GrammarError>,
 }
 
 impl LogitProcessor {
     pub fn new(parameters: &SamplingParameters, compiler: Option<&GrammarCompiler>) -> Self {
-        let matcher = parameters.grammar.as_ref().and_then(|grammar| compiler?.compile_grammar(grammar).ok());
-        let mut processor = Self { matcher: matcher.map(Box::new), ..Self::default() };
+        let mut processor =
+            match parameters.grammar.as_ref().and_then(|grammar| Some(compiler?.compile_grammar(grammar))) {
+                Some(Ok(matcher)) => Self { matcher: Some(Box::new(matcher)), ..Self::default() },
+                result => Self { grammar_error: result.and_then(Result::err), ..Self::default() },
+            };
         for &id in parameters.repetition_penalty.iter().flat_map(|penalty| &penalty.prompt_tokens) {
             processor.extend_history(id);
         }
@@ -27,6 +31,10 @@ impl LogitProcessor {
 
     pub fn has_grammar_failed(&self, parameters: &SamplingParameters) -> bool {
         parameters.grammar.is_some() && self.matcher.is_none()
+    }
+
+    pub fn is_grammar_failure_transient(&self) -> bool {
+        matches!(self.grammar_error, Some(GrammarError::WorkerUnavailable(_)))
     }
 
     pub fn process_logits(&mut self, parameters: &SamplingParameters, logits: &mut [f32]) {
@@ -47,7 +55,7 @@ impl LogitProcessor {
                 *logit += adjustment;
             }
         }
-        self.matcher.take_if(|matcher| matcher.mask_logits(logits).is_err());
+        self.update_matcher(|matcher| matcher.mask_logits(logits));
     }
 
     pub fn accept_token(&mut self, parameters: &SamplingParameters, id: u32) {
@@ -57,7 +65,13 @@ impl LogitProcessor {
         if parameters.repetition_penalty.is_some() {
             self.extend_history(id);
         }
-        self.matcher.take_if(|matcher| matcher.accept_token(id).is_err());
+        self.update_matcher(|matcher| matcher.accept_token(id));
+    }
+
+    fn update_matcher(&mut self, update: impl FnOnce(&mut GrammarMatcher) -> Result<(), GrammarError>) {
+        if let Some(Err(error)) = self.matcher.as_deref_mut().map(update) {
+            (self.matcher, self.grammar_error) = (None, Some(error));
+        }
     }
 
     fn extend_history(&mut self, id: u32) {

@@ -1,6 +1,9 @@
 //! Charges the memory of chains against the node's budget, before it is allocated and until it is freed.
 
+use super::owner::Limits;
+use layerpool_api::count_spare_headroom_bytes;
 use layerpool_engine::LoadedShard;
+use layerpool_model::{count_grammar_budget_bytes, set_grammar_budget};
 use layerpool_planner::{get_shard_resident_bytes, get_usable_bytes};
 use layerpool_types::{ContentHash, ModelProfile, ShardKey, ShardSet};
 use parking_lot::Mutex;
@@ -55,6 +58,22 @@ impl MemoryLedger {
         self.charged_bytes.subscribe()
     }
 
+    /// Gives the part of the budget that no chain has to tokenizers and grammar workers. A reservation takes it back.
+    pub async fn update_grammar_budget(self: Arc<Self>, mut limits: watch::Receiver<Limits>) -> anyhow::Result<()> {
+        let mut charged_bytes = self.watch_charged_bytes();
+        loop {
+            let budget_bytes = limits.borrow_and_update().budget_bytes;
+            let usable_bytes = get_usable_bytes(budget_bytes);
+            let max_bytes = usable_bytes + count_spare_headroom_bytes(budget_bytes - usable_bytes);
+            let free_bytes = max_bytes.saturating_sub(*charged_bytes.borrow_and_update());
+            tokio::task::spawn_blocking(move || set_grammar_budget(free_bytes)).await?;
+            tokio::select! {
+                result = charged_bytes.changed() => result?,
+                result = limits.changed() => result?,
+            }
+        }
+    }
+
     /// Those of `keys` that are resident. Holding them keeps them so.
     pub fn find_resident_shards(&self, model: ContentHash, keys: &ShardSet) -> Vec<Arc<ResidentShard>> {
         let shards = self.shards.lock();
@@ -64,7 +83,8 @@ impl MemoryLedger {
     pub async fn lock_free_memory(&self, budget_bytes: u64) -> FreeMemoryGuard<'_> {
         let _guard = self.free_memory_lock.lock().await;
         let shards = self.shards.lock().values().filter_map(Weak::upgrade).collect();
-        let free_bytes = get_usable_bytes(budget_bytes).saturating_sub(*self.charged_bytes.borrow());
+        let grammar_bytes = count_grammar_budget_bytes();
+        let free_bytes = get_usable_bytes(budget_bytes).saturating_sub(*self.charged_bytes.borrow() + grammar_bytes);
         FreeMemoryGuard { free_bytes, shards, _guard }
     }
 

@@ -139,6 +139,7 @@ impl Node {
 
         let ledger = Arc::new(MemoryLedger::default());
         let owner = OwnerControls::start_service(context.clone(), ledger.clone(), budget_bytes);
+        tokio::spawn(ledger.clone().update_grammar_budget(owner.watch_limits()));
         let shards = ShardSupply::start_service(context.clone(), store, exchange, disk_budget_bytes);
         let page_cache = PageCache::start_service(context.clone(), pages, host.clone(), router.clone());
         let progress = LoadProgress::start_service(context.clone(), reports.subscribe());

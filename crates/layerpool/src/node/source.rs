@@ -30,7 +30,7 @@ use layerpool_platform::IdleSleepBlock;
 use layerpool_store::{Holdings, Priority, ShardExchange, Store};
 use layerpool_types::{ContentHash, ShardKey};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, io::Read, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 
 /// How long after its start a node waits for its own source, before it fetches that source's shards from peers.
@@ -176,15 +176,14 @@ impl ShardSupply {
         loop {
             self.exchange.fetch_shards(model, &[ShardKey::Metadata].into(), Priority::Foreground, |_, _| {}).await?;
             let mut reader = self.store.open_shard(model, ShardKey::Metadata)?;
-            let read_bytes = move || {
-                let mut bytes = Vec::new();
-                reader.read_to_end(&mut bytes).map(|_| bytes)
-            };
-            match tokio::task::spawn_blocking(read_bytes).await? {
+            let verify_shard = move || std::io::copy(&mut reader, &mut std::io::sink());
+            let byte_count = match tokio::task::spawn_blocking(verify_shard).await? {
                 // The store has dropped the corrupt shard.
                 Err(error) if error.kind() == std::io::ErrorKind::InvalidData => continue,
-                bytes => return Ok(ModelMetadata::decode_bytes(&bytes?)?),
-            }
+                byte_count => byte_count? as usize,
+            };
+            let reader = self.store.open_shard(model, ShardKey::Metadata)?;
+            return Ok(tokio::task::spawn_blocking(move || ModelMetadata::decode_stream(reader, byte_count)).await??);
         }
     }
 

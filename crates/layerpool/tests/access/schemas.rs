@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use layerpool_testbed::load::{ChatClient, Outcome, RequestRecord, create_single_turn_request};
 use layerpool_testbed::{Cluster, ClusterOptions, Isolation, Node, Reference, Testbed, wait_until};
 use serde_json::{Value, json};
-use std::{path::PathBuf, time::Duration};
+use std::{os::unix::fs::PermissionsExt, path::PathBuf, process::Command, time::Duration};
 
 /// A worker's heap limit, stack and program.
 const MAX_WORKER_BYTES: u64 = 120 << 20;
@@ -49,6 +49,8 @@ fn read_worker_status(process_id: u32, field: &str) -> Vec<String> {
     let child_ids: String =
         threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("children")).ok()).collect();
     let read_field = |child_id| {
+        // Until `exec`, a child shares the node's memory and reports its size.
+        std::fs::read_to_string(format!("/proc/{child_id}/cmdline")).ok()?.find("grammar-worker")?;
         let status = std::fs::read_to_string(format!("/proc/{child_id}/status")).ok()?;
         let value = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
         value.filter(|_| status.contains("RssAnon:")).map(str::to_owned)
@@ -121,7 +123,7 @@ async fn constrained_stream_equals_the_reference_after_its_workers_are_killed() 
     let kill_workers = |record: &RequestRecord| {
         if record.chunk_times.len() == 400 {
             for worker_id in read_worker_status(process_id, "Pid:") {
-                let status = std::process::Command::new("kill").args(["-KILL", &worker_id]).status();
+                let status = Command::new("kill").args(["-KILL", &worker_id]).status();
                 kill_count += usize::from(status.unwrap().success());
             }
         }
@@ -197,22 +199,69 @@ async fn integers_stay_within_bounds_beyond_2_to_the_53() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug grammar-memory-unbudgeted")]
-async fn workers_of_concurrent_sessions_stay_within_the_fixed_overhead() {
-    let mut cluster = start_node_with_slots(6, "200 MB").await.unwrap();
-    let (node, mut peak_bytes) = (&mut cluster.nodes[0], 0);
-    let client = ChatClient::new(&node.endpoint, TIMEOUT);
-    let request = create_request(json!({"type": "string", "minLength": 9000, "maxLength": 9100}), true, 32_000);
-    let requests = (0..6).map(|_| client.complete_request(request.clone()));
-    let mut answers = std::pin::pin!(futures::future::try_join_all(requests));
+/// Runs `task`, and fails as soon as the node and its workers together exceed the budget and the fixed overhead.
+async fn limit_total_memory<T>(node: &mut Node, task: impl Future<Output = T>) -> Result<T> {
     let max_bytes = node.budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES;
-    while peak_bytes <= max_bytes && tokio::time::timeout(Duration::from_millis(50), &mut answers).await.is_err() {
-        let worker_sizes = read_worker_status(node.get_process().unwrap().get_id(), "RssAnon:");
+    let mut task = std::pin::pin!(task);
+    loop {
+        if let Ok(output) = tokio::time::timeout(Duration::from_millis(10), &mut task).await {
+            return Ok(output);
+        }
+        let worker_sizes = read_worker_status(node.get_process()?.get_id(), "RssAnon:");
         let worker_bytes: u64 = worker_sizes.iter().map(|kibibytes| kibibytes.parse::<u64>().unwrap() << 10).sum();
-        peak_bytes = peak_bytes.max(node.measure_resources().unwrap().anonymous_bytes + worker_bytes);
+        let total_bytes = node.measure_resources()?.anonymous_bytes + worker_bytes;
+        ensure!(
+            total_bytes <= max_bytes,
+            "the node and its workers have {total_bytes} bytes; the limit is {max_bytes}"
+        );
     }
-    assert!(peak_bytes <= max_bytes, "known bug grammar-memory-unbudgeted: {peak_bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn workers_of_concurrent_sessions_stay_within_the_fixed_overhead() -> Result<()> {
+    // The cache takes 100 MB of this budget.
+    let mut cluster = start_node_with_slots(6, "110 MB").await?;
+    let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+    let request = create_request(json!({"type": "string", "minLength": 4000, "maxLength": 4100}), true, 32_000);
+    let answers = futures::future::try_join_all((0..6).map(|_| client.complete_request(request.clone())));
+    let records = limit_total_memory(&mut cluster.nodes[0], answers).await??;
+    assert!(records.iter().all(|record| record.text == records[0].text));
+    Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?.verify_records(&records[..1]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn worker_that_cannot_start_gives_a_retryable_error() -> Result<()> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let binary = directory.path().join("layerpool");
+    // A descriptor for writing in this process could leak into another test's child, and make the file busy.
+    ensure!(Command::new("cp").arg(env!("CARGO_BIN_EXE_layerpool")).arg(&binary).status()?.success());
+    let options = ClusterOptions::new(&binary, "synthetic:micro,layers=2", 1, 32_768);
+    let testbed = Testbed::create_uniform(1, "25 MB", Isolation::Loopback)?;
+    let mut cluster = start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await?;
+    let (node, permissions) = (&cluster.nodes[0], binary.metadata()?.permissions());
+    let prevent_starts = || std::fs::set_permissions(&binary, PermissionsExt::from_mode(0o600));
+
+    prevent_starts()?;
+    let outcome = send_schema(node, json!({"type": "null"}), true).await.outcome;
+    assert!(matches!(outcome, Outcome::Refused { status: 503, .. }), "{outcome:?}");
+
+    // The schema's check has passed, and the last stage has to replace its worker.
+    std::fs::set_permissions(&binary, permissions.clone())?;
+    let process_id = cluster.nodes[0].get_process()?.get_id();
+    let kill_workers = |record: &RequestRecord| {
+        if record.chunk_times.len() == 10 {
+            prevent_starts().unwrap();
+            Command::new("kill").arg("-KILL").args(read_worker_status(process_id, "Pid:")).status().unwrap();
+        }
+    };
+    let request = create_request(json!({"type": "string", "minLength": 30_000}), true, 32_000);
+    let record = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT).observe_request(request, kill_workers).await;
+    let outcome = &record.outcome;
+    assert!(matches!(outcome, Outcome::ErrorEvent(message) if message.contains("the chain failed")), "{outcome:?}");
+
+    std::fs::set_permissions(&binary, permissions)?;
+    assert_eq!(send_schema(&cluster.nodes[0], json!({"type": "null"}), true).await.text, "null");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

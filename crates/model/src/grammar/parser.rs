@@ -16,7 +16,7 @@ const UNLIMITED_LEXER_FUEL: u64 = u64::MAX / 4;
 /// For the same reason, more than fit into the heap of a worker.
 const MAX_LEXER_STATE_COUNT: usize = 1_000_000;
 /// llguidance recurses along chains of references, which overflows a default stack well within `MAX_GRAMMAR_BYTES`.
-const STACK_BYTES: usize = 32 << 20;
+pub const STACK_BYTES: usize = 32 << 20;
 /// A node of the token trie counts its parents in ten bits.
 const MAX_TRIE_TOKEN_BYTES: usize = 1023;
 /// Most tokens are valid inside a JSON string. They are allowed as one set, without a walk of the token trie. The
@@ -38,8 +38,10 @@ pub fn run_on_large_stack<T: Send>(task: impl FnOnce() -> Result<T, GrammarError
 /// What llguidance needs of a vocabulary.
 #[derive(Serialize, Deserialize)]
 pub struct TokenList {
-    /// Empty for a token that no grammar allows as text.
-    words: Vec<Vec<u8>>,
+    /// The bytes of all tokens in order.
+    bytes: Vec<u8>,
+    /// Zero for a token that no grammar allows as text.
+    lengths: Vec<u16>,
     stop_tokens: Vec<u32>,
 }
 
@@ -47,10 +49,12 @@ impl TokenList {
     pub fn new(tokenizer: &Tokenizer) -> Self {
         let stop_tokens = tokenizer.get_stop_tokens().to_vec();
         let get_trie_bytes = |id| match tokenizer.get_output_bytes(id) {
-            bytes if bytes.len() <= MAX_TRIE_TOKEN_BYTES && !stop_tokens.contains(&id) => bytes.to_vec(),
-            _ => Vec::new(),
+            bytes if bytes.len() <= MAX_TRIE_TOKEN_BYTES && !stop_tokens.contains(&id) => bytes,
+            _ => &[],
         };
-        Self { words: (0..tokenizer.get_token_count() as u32).map(get_trie_bytes).collect(), stop_tokens }
+        let words = (0..tokenizer.get_token_count() as u32).map(get_trie_bytes);
+        let bytes = words.clone().flatten().copied().collect();
+        Self { bytes, lengths: words.map(|word| word.len() as u16).collect(), stop_tokens }
     }
 }
 
@@ -58,11 +62,13 @@ pub struct GrammarParserFactory(ParserFactory);
 
 impl GrammarParserFactory {
     pub fn new(tokens: TokenList, encode_text: TextEncoder) -> Result<Self, GrammarError> {
-        let TokenList { words, stop_tokens } = tokens;
+        let TokenList { bytes, lengths, stop_tokens } = tokens;
+        let mut bytes = bytes.into_iter();
+        let words: Vec<Vec<u8>> = lengths.iter().map(|&length| bytes.by_ref().take(length.into()).collect()).collect();
         let &first_stop_token = stop_tokens.first().ok_or_else(|| convert_error("the model has no stop token"))?;
         let info = TokRxInfo::new(words.len() as u32, first_stop_token);
         let trie = TokTrie::from(&info, &words).with_eos_tokens(&stop_tokens);
-        drop(words);
+        drop((words, bytes, lengths));
         let environment: TokEnv = Arc::new(TokenizerAdapter { trie, encode_text });
         let slices = [STRING_TOKEN_PATTERN.to_owned()];
         let mut factory =

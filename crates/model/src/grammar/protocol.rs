@@ -20,6 +20,8 @@ pub enum WorkerRequest {
     ComputeMask {
         grammar: Option<String>,
         tokens: Vec<u32>,
+        /// At most [`MAX_HEAP_BYTES`].
+        heap_limit_bytes: usize,
     },
     /// Answers [`WorkerReply::EncodeText`].
     EncodedText(Vec<u32>),
@@ -28,7 +30,12 @@ pub enum WorkerRequest {
 
 #[derive(Serialize, Deserialize)]
 pub enum WorkerReply {
-    Mask(Result<TokenMask, GrammarError>),
+    /// The token tries are built. An exit before this is not caused by a grammar.
+    Ready,
+    Mask {
+        mask: Result<TokenMask, GrammarError>,
+        heap_bytes: usize,
+    },
     /// The node has the tokenizer, so that no worker needs a copy.
     EncodeText(Vec<u8>),
     /// Repeated during a long step, so that the node can cancel it.

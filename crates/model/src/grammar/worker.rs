@@ -5,7 +5,10 @@ use super::protocol::{
     CPU_LIMIT_EXIT_CODE, MAX_HEAP_BYTES, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
 };
 use super::{GrammarError, convert_error};
-use layerpool_platform::{limit_heap_growth, lower_process_priority, measure_process_cpu_time, release_free_heap};
+use layerpool_platform::{
+    get_heap_growth, limit_heap_growth, lower_process_priority, measure_process_cpu_time, release_free_heap,
+    set_heap_limit,
+};
 use parking_lot::Mutex;
 use std::process::exit;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -51,13 +54,21 @@ fn serve_requests(requests: Arc<Mutex<mpsc::Receiver<WorkerRequest>>>) -> Result
     let factory = GrammarParserFactory::new(tokens, Box::new(encode_text));
     release_free_heap();
     limit_heap_growth(MAX_HEAP_BYTES).map_err(convert_error)?;
+    send_reply(&WorkerReply::Ready);
     let mut parser = None;
     loop {
         match receive_request() {
-            WorkerRequest::ComputeMask { grammar, tokens } => {
+            WorkerRequest::ComputeMask { grammar, tokens, heap_limit_bytes } => {
+                set_heap_limit(heap_limit_bytes);
+                let is_new_text = grammar.is_some();
                 let factory = factory.as_ref().map_err(Clone::clone);
                 let mask = factory.and_then(|factory| compute_mask(factory, &mut parser, grammar, &tokens));
-                send_reply(&WorkerReply::Mask(mask));
+                // The next request is read before its limit is known.
+                set_heap_limit(MAX_HEAP_BYTES);
+                if is_new_text {
+                    release_free_heap();
+                }
+                send_reply(&WorkerReply::Mask { mask, heap_bytes: get_heap_growth() });
             }
             _ if IS_PRIORITY_LOWERED.load(Relaxed) => exit(0),
             _ => {

@@ -1,94 +1,113 @@
 //! The node's side of grammar workers.
 //!
 //! Masks fill a cache of lexer states that llguidance never trims. A worker that reaches its heap limit is therefore
-//! replaced by one that replays the text, and a grammar fails only if that worker reaches a limit too. This is also how
-//! a resumed stream starts, so an interruption does not change the result.
+//! replaced by one that replays the text, and a grammar fails only if that worker reaches the highest possible limit. This
+//! is also how a resumed stream starts, so neither an interruption nor an eviction changes the result.
 
-use super::parser::{TokenList, TokenMask};
+use super::parser::{STACK_BYTES, TokenList, TokenMask};
 use super::protocol::{
-    CPU_LIMIT_EXIT_CODE, MAX_HEAP_BYTES, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
+    CPU_LIMIT_EXIT_CODE, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
 };
-use super::{GrammarError, convert_error, encode_forced_text};
+use super::worker_table::{MemoryDemand, WorkerTable};
+use super::{GrammarError, MAX_GRAMMAR_BYTES, convert_error, encode_forced_text};
 use crate::Tokenizer;
 use layerpool_platform::{HEAP_LIMIT_EXIT_CODE, create_worker_command};
-use parking_lot::Mutex;
 use std::io::{self, BufReader};
 use std::process::{Child, ChildStdin, ChildStdout, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-const MAX_IDLE_WORKER_COUNT: usize = 2;
 /// Of new workers, per mask. A grammar that crashes its worker cannot be told from a worker that something else has killed.
 const MAX_CRASH_COUNT: usize = 2;
+/// Measured: a worker without a grammar has this, plus `TRIE_BYTES_PER_TOKEN`.
+const PROCESS_BYTES: usize = 3 << 20;
+const TRIE_BYTES_PER_TOKEN: usize = 116;
 
-/// Keeps idle workers, since building the token tries takes up to a second.
+/// The workers of all vocabularies share the memory of this process.
+pub(super) static WORKERS: WorkerTable<Worker> = WorkerTable::new();
+/// Of pools and sessions.
+static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+
+/// The workers of one vocabulary.
 pub struct WorkerPool {
+    id: u64,
     argument: &'static str,
     tokenizer: Arc<Tokenizer>,
-    idle_workers: Mutex<Vec<Worker>>,
 }
 
 impl WorkerPool {
     pub fn new(argument: &'static str, tokenizer: Arc<Tokenizer>) -> Self {
-        Self { argument, tokenizer, idle_workers: Mutex::default() }
+        let id = NEXT_ID.fetch_add(1, Relaxed);
+        WORKERS.insert_pool(id, tokenizer.count_heap_bytes());
+        Self { id, argument, tokenizer }
     }
 
-    fn acquire_worker(&self) -> io::Result<Worker> {
-        if let Some(worker) = self.idle_workers.lock().pop() {
-            return Ok(worker);
-        }
+    fn start_worker(&self) -> io::Result<Worker> {
         let mut command = create_worker_command()?;
         let mut process =
             command.arg(self.argument).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let (input, output) = process.stdin.take().zip(process.stdout.take()).expect("both streams are piped");
-        Ok(Worker { process, input, output: BufReader::new(output), has_vocabulary: false, token_count: None })
-    }
-
-    fn release_worker(&self, mut worker: Worker) {
-        worker.token_count = None;
-        let is_running = write_message(&mut worker.input, &WorkerRequest::ReleaseGrammar).is_ok();
-        let mut idle_workers = self.idle_workers.lock();
-        if is_running && idle_workers.len() < MAX_IDLE_WORKER_COUNT {
-            idle_workers.push(worker);
+        let mut worker = Worker { process, input, output: BufReader::new(output), token_count: None };
+        write_message(&mut worker.input, &WorkerRequest::SetVocabulary(TokenList::new(&self.tokenizer)))?;
+        loop {
+            if let WorkerReply::Ready = read_message(&mut worker.output)? {
+                return Ok(worker);
+            }
         }
     }
 }
 
-struct Worker {
+impl Drop for WorkerPool {
+    fn drop(&mut self) {
+        WORKERS.remove_pool(self.id);
+    }
+}
+
+pub(super) struct Worker {
     process: Child,
     input: ChildStdin,
     output: BufReader<ChildStdout>,
-    has_vocabulary: bool,
     /// The tokens that its parser has accepted. `None` without a parser.
     token_count: Option<usize>,
 }
 
 impl Worker {
-    /// `None` after a cancellation. The outer error means that the process has ended.
+    /// Returns the mask and the size of the worker's heap, or `None` after a cancellation. The outer error means that
+    /// the process has ended.
     fn request_mask(
         &mut self,
         session: &WorkerSession,
+        heap_limit_bytes: usize,
         is_cancelled: &dyn Fn() -> bool,
-    ) -> io::Result<Option<Result<TokenMask, GrammarError>>> {
+    ) -> io::Result<Option<(Result<TokenMask, GrammarError>, usize)>> {
         let tokenizer = &session.pool.tokenizer;
-        if !std::mem::replace(&mut self.has_vocabulary, true) {
-            write_message(&mut self.input, &WorkerRequest::SetVocabulary(TokenList::new(tokenizer)))?;
-        }
         let token_count = self.token_count.replace(session.tokens.len());
         let request = WorkerRequest::ComputeMask {
             grammar: token_count.is_none().then(|| session.grammar.clone()),
             tokens: session.tokens[token_count.unwrap_or(0)..].to_vec(),
+            heap_limit_bytes,
         };
         write_message(&mut self.input, &request)?;
         while !is_cancelled() {
             match read_message(&mut self.output)? {
-                WorkerReply::Mask(mask) => return Ok(Some(mask)),
+                WorkerReply::Mask { mask, heap_bytes } => return Ok(Some((mask, heap_bytes))),
                 WorkerReply::EncodeText(bytes) => {
                     write_message(&mut self.input, &WorkerRequest::EncodedText(encode_forced_text(tokenizer, &bytes)))?;
                 }
-                WorkerReply::Busy => {}
+                WorkerReply::Busy | WorkerReply::Ready => {}
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether the process is still running.
+    fn release_grammar(&mut self) -> bool {
+        self.token_count = None;
+        write_message(&mut self.input, &WorkerRequest::ReleaseGrammar).is_ok()
+    }
+
+    pub(super) fn is_running(&mut self) -> bool {
+        matches!(self.process.try_wait(), Ok(None))
     }
 
     /// Returns the exit code of a process that had already exited.
@@ -109,20 +128,30 @@ pub struct WorkerSession {
     pool: Arc<WorkerPool>,
     grammar: String,
     tokens: Vec<u32>,
-    worker: Option<Worker>,
+    demand: MemoryDemand,
     /// Of the token after `tokens`.
     mask: Option<TokenMask>,
 }
 
 impl WorkerSession {
     pub fn new(pool: Arc<WorkerPool>, grammar: &str) -> Self {
-        Self { pool, grammar: grammar.to_owned(), tokens: Vec::new(), worker: None, mask: None }
+        let token_count = pool.tokenizer.get_token_count();
+        let demand = MemoryDemand {
+            pool_id: pool.id,
+            session_id: NEXT_ID.fetch_add(1, Relaxed),
+            // The depth of llguidance's recursion grows with the grammar's length.
+            fixed_bytes: PROCESS_BYTES
+                + TRIE_BYTES_PER_TOKEN * token_count
+                + STACK_BYTES / MAX_GRAMMAR_BYTES * grammar.len(),
+            replay_bytes: 0,
+        };
+        Self { pool, grammar: grammar.to_owned(), tokens: Vec::new(), demand, mask: None }
     }
 
     pub fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
         let (word_index, bit_index) = ((id / u32::BITS) as usize, id % u32::BITS);
         if self.mask.take().is_some_and(|mask| mask.get(word_index).is_none_or(|word| word >> bit_index & 1 == 0)) {
-            return Err(GrammarError(format!("token {id} cannot follow")));
+            return Err(GrammarError::Invalid(format!("token {id} cannot follow")));
         }
         self.tokens.push(id);
         Ok(())
@@ -134,25 +163,32 @@ impl WorkerSession {
     }
 
     fn request_mask(&mut self, is_cancelled: &dyn Fn() -> bool) -> Result<TokenMask, GrammarError> {
+        let build_cancellation = || convert_error("the request was cancelled");
         let mut crash_count = 0;
         while crash_count < MAX_CRASH_COUNT {
-            let has_cached_states = self.worker.is_some();
-            let mut worker = self.worker.take().map_or_else(|| self.pool.acquire_worker(), Ok).map_err(|error| {
+            let (grant, worker) = WORKERS.acquire_grant(&self.demand, is_cancelled).ok_or_else(build_cancellation)?;
+            let is_new = worker.is_none();
+            let mut worker = worker.map_or_else(|| self.pool.start_worker(), Ok).map_err(|error| {
                 tracing::warn!(%error, "a grammar worker cannot start");
-                GrammarError(format!("a grammar worker cannot start: {error}"))
+                GrammarError::WorkerUnavailable(error.to_string())
             })?;
-            let is_new = !worker.has_vocabulary;
-            if let Ok(reply) = worker.request_mask(self, is_cancelled) {
-                let mask = reply.ok_or_else(|| convert_error("the request was cancelled"))?;
-                self.worker = Some(worker);
+            let has_cached_states = worker.token_count.is_some();
+            if let Ok(reply) = worker.request_mask(self, grant.heap_limit_bytes, is_cancelled) {
+                let (mask, heap_bytes) = reply.ok_or_else(build_cancellation)?;
+                grant.suspend_worker(worker, heap_bytes);
                 return mask;
             }
             match worker.stop_process() {
+                Some(HEAP_LIMIT_EXIT_CODE) if !has_cached_states && grant.is_highest_limit => {
+                    let mebibytes = grant.heap_limit_bytes >> 20;
+                    return Err(GrammarError::Invalid(format!("it needs more than {mebibytes} MiB of memory")));
+                }
                 Some(HEAP_LIMIT_EXIT_CODE) if !has_cached_states => {
-                    return Err(GrammarError(format!("it needs more than {} MiB of memory", MAX_HEAP_BYTES >> 20)));
+                    self.demand.replay_bytes = 2 * grant.heap_limit_bytes
                 }
                 Some(CPU_LIMIT_EXIT_CODE) => {
-                    return Err(GrammarError(format!("one step needs more than {MAX_STEP_CPU_TIME:?} of CPU time")));
+                    let message = format!("one step needs more than {MAX_STEP_CPU_TIME:?} of CPU time");
+                    return Err(GrammarError::Invalid(message));
                 }
                 // A worker exits with 0 when it has been idle.
                 Some(HEAP_LIMIT_EXIT_CODE | 0) => {}
@@ -165,8 +201,6 @@ impl WorkerSession {
 
 impl Drop for WorkerSession {
     fn drop(&mut self) {
-        if let Some(worker) = self.worker.take() {
-            self.pool.release_worker(worker);
-        }
+        WORKERS.release_session(self.demand.session_id, Worker::release_grammar);
     }
 }

@@ -13,6 +13,7 @@ use crate::{ModelError, Result, SamplingDefaults};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader};
 
 const WEIGHTS_NAME: &str = "model.safetensors";
 const INDEX_NAME: &str = "model.safetensors.index.json";
@@ -20,6 +21,8 @@ pub const TEMPLATE_DIRECTORY: &str = "additional_chat_templates/";
 const TEMPLATE_NAME: &str = "chat_template.jinja";
 /// The largest real `tokenizer.json` has about 35 MB.
 const MAX_JSON_BYTES: u64 = 128 << 20;
+const JSON_BUFFER_BYTES: usize = 1 << 20;
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 #[derive(serde::Deserialize)]
 struct Index {
@@ -103,9 +106,23 @@ fn read_templates(
 fn read_text(name: &str, opener: FileOpener) -> Result<String> {
     let text = String::from_utf8(opener(name)?.read_all(name, MAX_JSON_BYTES)?)
         .map_err(|error| invalid!("{name}: {error}"))?;
-    Ok(text.strip_prefix('\u{feff}').map(String::from).unwrap_or(text))
+    Ok(text.strip_prefix(BYTE_ORDER_MARK).map(String::from).unwrap_or(text))
 }
 
+/// Parses while it reads, since the text of a `tokenizer.json` alone can exceed the fixed overhead.
 fn read_json<T: DeserializeOwned>(name: &str, opener: FileOpener) -> Result<T> {
-    serde_json::from_str(&read_text(name, opener)?).map_err(|error| invalid!("{name}: {error}"))
+    let file = opener(name)?;
+    require!(
+        file.get_length() <= MAX_JSON_BYTES,
+        "{name} has {} bytes; the limit is {MAX_JSON_BYTES}",
+        file.get_length()
+    );
+    let mut reader = BufReader::with_capacity(JSON_BUFFER_BYTES, file);
+    if reader.fill_buf().map_err(ModelError::attach_path(name))?.starts_with(BYTE_ORDER_MARK.as_bytes()) {
+        reader.consume(BYTE_ORDER_MARK.len());
+    }
+    serde_json::from_reader(reader).map_err(|error| match error.is_io() {
+        true => ModelError::attach_path(name)(error.into()),
+        false => invalid!("{name}: {error}"),
+    })
 }

@@ -5,9 +5,12 @@ use crate::text_list::TextList;
 use crate::tokenizer::*;
 use crate::{ModelError, Result};
 use rustc_hash::FxHashMap;
-use serde::de::{Error, SeqAccess, Visitor};
+use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
+
+/// Large enough that the allocator returns a freed chunk to the system.
+const MERGES_PER_CHUNK: usize = 1 << 16;
 
 #[derive(Deserialize)]
 pub struct TokenizerFile {
@@ -35,12 +38,47 @@ struct AddedToken {
 
 #[derive(Deserialize)]
 struct BpeModel {
-    vocab: FxHashMap<Box<str>, usize>,
+    vocab: LearnedTokens,
     merges: MergeList,
     #[serde(default)]
     byte_fallback: bool,
     #[serde(default)]
     ignore_merges: bool,
+}
+
+/// The text and the id of each token, in the order of the file.
+#[derive(Default)]
+struct LearnedTokens {
+    texts: TextList,
+    ids: Vec<usize>,
+}
+
+impl LearnedTokens {
+    fn iter_tokens(&self) -> impl Iterator<Item = (&str, usize)> {
+        self.texts.iter_texts().zip(self.ids.iter().copied())
+    }
+}
+
+impl<'de> Deserialize<'de> for LearnedTokens {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for LearnedTokens {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a map from tokens to ids")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Self, A::Error> {
+        while let Some((text, id)) = entries.next_entry::<String, usize>()? {
+            self.texts.push_text(&text);
+            self.ids.push(id);
+        }
+        Ok(self)
+    }
 }
 
 #[derive(Deserialize)]
@@ -50,12 +88,9 @@ enum MergeEntry {
     Pair(String, String),
 }
 
-/// The two tokens of each merge.
+/// The left and the right token of each merge, in chunks of `MERGES_PER_CHUNK`.
 #[derive(Default)]
-struct MergeList {
-    left_tokens: TextList,
-    right_tokens: TextList,
-}
+struct MergeList(Vec<[TextList; 2]>);
 
 impl<'de> Deserialize<'de> for MergeList {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -76,8 +111,12 @@ impl<'de> Visitor<'de> for MergeList {
                 MergeEntry::Pair(left, right) => (left.as_str(), right.as_str()),
                 MergeEntry::Joined(text) => split_merge(text).map_err(A::Error::custom)?,
             };
-            self.left_tokens.push_text(left);
-            self.right_tokens.push_text(right);
+            if self.0.last().is_none_or(|[tokens, _]| tokens.iter_texts().len() == MERGES_PER_CHUNK) {
+                self.0.push(Default::default());
+            }
+            let [left_tokens, right_tokens] = self.0.last_mut().expect("there is a chunk");
+            left_tokens.push_text(left);
+            right_tokens.push_text(right);
         }
         Ok(self)
     }
@@ -93,7 +132,9 @@ pub fn read_vocabulary(
     add_configured_tokens(&mut file, tokenizer_config, row_count)?;
     let mut options = TokenizerOptions { prefers_whole_words: file.model.ignore_merges, ..Default::default() };
     configure_steps(&file, &mut options)?;
-    let tokens = list_tokens(&file)?;
+    let MergeList(merge_chunks) = std::mem::take(&mut file.model.merges);
+    let learned_ids = std::mem::take(&mut file.model.vocab.ids);
+    let tokens = list_tokens(&file, learned_ids)?;
     let find_token = |token: &Value| {
         let text = token.as_str().or(token["content"].as_str())?;
         tokens.iter().position(|(token_text, _)| *token_text == text).map(|id| id as u32)
@@ -106,9 +147,7 @@ pub fn read_vocabulary(
             .any(|step| step.pointer("/single/0/SpecialToken").is_some());
     let stop_ids = stop_ids.as_array().map_or(std::slice::from_ref(stop_ids), Vec::as_slice);
     options.stop_tokens.extend(stop_ids.iter().filter_map(|id| u32::try_from(id.as_u64()?).ok()));
-    let MergeList { left_tokens, right_tokens } = &file.model.merges;
-    let pairs = left_tokens.iter_texts().zip(right_tokens.iter_texts());
-    Vocabulary::new(&tokens, MergeSource::Pairs(Box::new(pairs.map(Ok))), options)
+    Vocabulary::new(&tokens, MergeSource::Chunks(merge_chunks), options)
 }
 
 /// Adds the tokens that only `tokenizer_config.json` has. As in Transformers, each gets the next free id.
@@ -125,7 +164,7 @@ fn add_configured_tokens(file: &mut TokenizerFile, config: &Value, row_count: us
     let tokens = listed.into_iter().map(|(_, token)| (token, true)).chain(named.map(|token| (token, false)));
 
     let mut indexes: FxHashMap<_, _> = file.added_tokens.iter().map(|token| token.content.clone()).zip(0..).collect();
-    let ids = file.model.vocab.values().chain(file.added_tokens.iter().map(|token| &token.id));
+    let ids = file.model.vocab.ids.iter().chain(file.added_tokens.iter().map(|token| &token.id));
     let mut next_id = ids.max().map_or(0, |id| id.saturating_add(1));
     for (token, is_listed) in tokens.filter(|(token, _)| token.is_string() || token.is_object()) {
         let mut token = parse_token(token)?;
@@ -135,7 +174,8 @@ fn add_configured_tokens(file: &mut TokenizerFile, config: &Value, row_count: us
             known.lstrip |= is_listed && (token.lstrip || token.rstrip || token.single_word);
             continue;
         }
-        let learned_id = file.model.vocab.get(&token.content).copied();
+        let learned_id =
+            file.model.vocab.iter_tokens().filter(|&(text, _)| text == &*token.content).last().map(|(_, id)| id);
         // Users' text must still encode to an ordinary word that also pads batches.
         token.special |=
             !is_listed && (learned_id.is_none() || token.content.len() > 2 && token.content.starts_with(['<', '[']));
@@ -150,29 +190,31 @@ fn add_configured_tokens(file: &mut TokenizerFile, config: &Value, row_count: us
     Ok(())
 }
 
-fn list_tokens(file: &TokenizerFile) -> Result<Vec<(&str, TokenKind)>> {
+fn list_tokens(file: &TokenizerFile, learned_ids: Vec<usize>) -> Result<Vec<(&str, TokenKind)>> {
     if let Some(token) = file.added_tokens.iter().find(|token| token.lstrip || token.rstrip || token.single_word) {
         return Err(ModelError::refuse_feature(
             "lstrip, rstrip or single_word option of the added token",
             &*token.content,
         ));
     }
+    let id_limit = 2 * (learned_ids.len() + file.added_tokens.len());
     let is_byte = |text: &str| file.model.byte_fallback && parse_byte_token(text).is_some();
     let learned = file
         .model
         .vocab
-        .iter()
-        .map(|(text, &id)| (id, text, if is_byte(text) { TokenKind::Byte } else { TokenKind::Normal }));
+        .texts
+        .iter_texts()
+        .zip(learned_ids)
+        .map(|(text, id)| (id, text, if is_byte(text) { TokenKind::Byte } else { TokenKind::Normal }));
     let added = file
         .added_tokens
         .iter()
-        .map(|token| (token.id, &token.content, if token.special { TokenKind::Control } else { TokenKind::Added }));
-    let id_limit = 2 * (file.model.vocab.len() + file.added_tokens.len());
+        .map(|token| (token.id, &*token.content, if token.special { TokenKind::Control } else { TokenKind::Added }));
     let mut tokens = Vec::new();
     for (id, text, kind) in learned.chain(added) {
         require!(id < id_limit, "tokenizer.json: the token {text:?} has the id {id}; expected less than {id_limit}");
         tokens.resize(tokens.len().max(id + 1), ("", TokenKind::Unused));
-        tokens[id] = (&**text, kind);
+        tokens[id] = (text, kind);
     }
     Ok(tokens)
 }

@@ -1,20 +1,44 @@
 //! Byte-pair merging in O(n log n) for a word of n symbols.
 
 use super::vocabulary::Merge;
-use rustc_hash::FxHashMap;
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
 
 /// Marks the ends of the list of symbols.
 const NO_INDEX: u32 = u32::MAX;
 
-/// The rank and the result of each pair.
-pub struct MergeTable(FxHashMap<(u32, u32), (u32, u32)>);
+/// Finds a merge by its pair.
+pub struct MergeTable {
+    merges: Arc<Vec<Merge>>,
+    indexes: HashTable<u32>,
+}
 
 impl MergeTable {
     /// Of repeated pairs, the first counts.
-    pub(super) fn new(merges: &[Merge]) -> Self {
-        Self(merges.iter().rev().map(|merge| (merge.pair, (merge.rank, merge.result))).collect())
+    pub(super) fn new(merges: Arc<Vec<Merge>>) -> Self {
+        let mut indexes = HashTable::with_capacity(merges.len());
+        let hash_pair = |&index: &u32| FxBuildHasher.hash_one(merges[index as usize].pair);
+        for (index, merge) in (0..).zip(merges.iter()) {
+            let is_equal = |&other: &u32| merges[other as usize].pair == merge.pair;
+            indexes.entry(hash_pair(&index), is_equal, hash_pair).or_insert(index);
+        }
+        Self { merges, indexes }
+    }
+
+    /// Returns the rank and the result.
+    fn find_pair(&self, pair: (u32, u32)) -> Option<(u32, u32)> {
+        let &index =
+            self.indexes.find(FxBuildHasher.hash_one(pair), |&index| self.merges[index as usize].pair == pair)?;
+        let Merge { rank, result, .. } = self.merges[index as usize];
+        Some((rank, result))
+    }
+
+    pub(super) fn count_heap_bytes(&self) -> usize {
+        size_of_val(&self.merges[..]) + self.indexes.allocation_size()
     }
 }
 
@@ -68,7 +92,7 @@ impl Merger {
 
     fn find_merge(&self, table: &MergeTable, index: u32) -> Option<(u32, u32)> {
         let left = self.symbols.get(index as usize)?;
-        table.0.get(&(left.id, self.symbols.get(left.next as usize)?.id)).copied()
+        table.find_pair((left.id, self.symbols.get(left.next as usize)?.id))
     }
 
     fn add_candidate(&mut self, table: &MergeTable, index: u32) {
@@ -87,7 +111,8 @@ mod tests {
     fn merge_naively(table: &MergeTable, mut tokens: Vec<u32>) -> Vec<u32> {
         loop {
             let find_merge = |index: usize| {
-                table.0.get(&(tokens[index - 1], tokens[index])).map(|&(rank, result)| (rank, index, result))
+                let merge = table.merges.iter().find(|merge| merge.pair == (tokens[index - 1], tokens[index]))?;
+                Some((merge.rank, index, merge.result))
             };
             let Some((_, index, result)) = (1..tokens.len()).filter_map(find_merge).min() else { return tokens };
             tokens.splice(index - 1..=index, [result]);
@@ -98,7 +123,7 @@ mod tests {
         #[test]
         fn heap_merging_equals_the_definition(rules in vec((0..5u32, 0..5u32, 0..5u32, 0..6u32), 0..20), word in vec(0..5u32, 0..30)) {
             let merges: Vec<Merge> = rules.into_iter().map(|(left, right, result, rank)| Merge { pair: (left, right), result, rank }).collect();
-            let table = MergeTable::new(&merges);
+            let table = MergeTable::new(merges.into());
             let mut tokens = word.clone();
             Merger::default().merge_tail(&table, &mut tokens, 0);
             prop_assert_eq!(tokens, merge_naively(&table, word));

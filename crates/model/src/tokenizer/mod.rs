@@ -28,11 +28,12 @@ use splitter::Splitter;
 use std::borrow::Cow;
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 use unicode_normalization::UnicodeNormalization;
 use vocabulary::{SPACE_MARKER, TokenTable};
 
 pub struct Tokenizer {
-    tokens: TokenTable,
+    tokens: Arc<TokenTable>,
     options: TokenizerOptions,
     merges: MergeTable,
     splitter: Splitter,
@@ -65,7 +66,7 @@ impl Tokenizer {
         Ok(Self {
             tokens: tokens.clone(),
             options: options.clone(),
-            merges: MergeTable::new(merges),
+            merges: MergeTable::new(merges.clone()),
             splitter: Splitter::new(&options.split_patterns)?,
             ids_by_text,
             byte_ids,
@@ -105,6 +106,11 @@ impl Tokenizer {
 
     pub fn get_token_count(&self) -> usize {
         self.tokens.get_count()
+    }
+
+    /// The size of the tables that grow with the vocabulary.
+    pub(crate) fn count_heap_bytes(&self) -> usize {
+        self.tokens.count_heap_bytes() + self.merges.count_heap_bytes() + self.ids_by_text.allocation_size()
     }
 
     /// The texts of BOS and EOS, empty where the model has none.

@@ -4,8 +4,12 @@ use super::byte_level::decode_byte_level;
 use super::splitter::Splitter;
 use crate::Result;
 use crate::error::{invalid, require};
-use rustc_hash::FxHashMap;
+use crate::text_list::TextList;
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use std::hash::BuildHasher;
+use std::sync::Arc;
 
 const MAX_TOKEN_COUNT: usize = 1 << 21;
 /// Deriving merges from scores is quadratic in the length of a token.
@@ -68,6 +72,8 @@ pub struct TokenizerOptions {
 pub enum MergeSource<'a> {
     /// The texts of the two tokens, highest priority first.
     Pairs(Box<dyn Iterator<Item = Result<(&'a str, &'a str)>> + 'a>),
+    /// The same as lists of left and of right tokens. Each chunk is freed as soon as it is converted.
+    Chunks(Vec<[TextList; 2]>),
     /// One per token. Any two tokens whose concatenation is a token merge, highest score first.
     Scores(Vec<f64>),
 }
@@ -82,8 +88,9 @@ pub(super) struct Merge {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vocabulary {
-    pub(super) tokens: TokenTable,
-    pub(super) merges: Vec<Merge>,
+    /// Tokenizers share this and `merges`.
+    pub(super) tokens: Arc<TokenTable>,
+    pub(super) merges: Arc<Vec<Merge>>,
     pub(super) options: TokenizerOptions,
 }
 
@@ -98,6 +105,10 @@ pub(super) struct TokenTable {
 impl TokenTable {
     pub fn get_count(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn count_heap_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.entries[..])
     }
 
     pub fn get_kind(&self, id: u32) -> Option<TokenKind> {
@@ -153,7 +164,7 @@ impl Vocabulary {
         // A pattern that cannot be compiled is refused here, before any weights move.
         Splitter::new(&options.split_patterns)?;
         let mut table = TokenTable::default();
-        let mut ids = FxHashMap::with_capacity_and_hasher(tokens.len(), Default::default());
+        let mut ids = TokenIndex { tokens, ids: HashTable::with_capacity(tokens.len()) };
         for (id, &(text, mut kind)) in (0u32..).zip(tokens) {
             require!(
                 text.len() <= MAX_TOKEN_BYTES,
@@ -170,7 +181,7 @@ impl Vocabulary {
                 options.stop_tokens.push(id);
             }
             if matches!(kind, TokenKind::Normal | TokenKind::Added) {
-                ids.insert(text, id);
+                ids.insert_id(id);
             }
             table.push_token(text, kind, options.alphabet);
         }
@@ -185,13 +196,22 @@ impl Vocabulary {
             );
         }
         let merges = match merges {
-            MergeSource::Pairs(pairs) => resolve_pairs(pairs, &ids)?,
+            MergeSource::Pairs(pairs) => resolve_pairs(pairs, 0, &ids)?,
+            MergeSource::Chunks(chunks) => {
+                let (mut merges, mut rank) = (Vec::new(), 0);
+                for [left_tokens, right_tokens] in chunks {
+                    let pairs = left_tokens.iter_texts().zip(right_tokens.iter_texts());
+                    merges.extend(resolve_pairs(pairs.map(Ok), rank, &ids)?);
+                    rank += left_tokens.iter_texts().len() as u32;
+                }
+                merges
+            }
             MergeSource::Scores(scores) => {
                 require!(scores.len() == tokens.len(), "there are {} scores for {} tokens", scores.len(), tokens.len());
                 derive_merges(&scores, &ids)
             }
         };
-        Ok(Self { tokens: table, merges, options })
+        Ok(Self { tokens: table.into(), merges: merges.into(), options })
     }
 
     pub(crate) fn get_implied_composition(&self) -> bool {
@@ -218,34 +238,57 @@ impl Vocabulary {
             (token_count..=MAX_TOKEN_COUNT).contains(&row_count),
             "the embedding has {row_count} rows for {token_count} tokens"
         );
-        (token_count..row_count).for_each(|_| self.tokens.push_token("", TokenKind::Unused, Alphabet::Bytes));
+        (token_count..row_count)
+            .for_each(|_| Arc::make_mut(&mut self.tokens).push_token("", TokenKind::Unused, Alphabet::Bytes));
         Ok(())
+    }
+}
+
+/// Finds ids by their text, in a fifth of the memory of a map whose keys are texts.
+struct TokenIndex<'a> {
+    tokens: &'a [(&'a str, TokenKind)],
+    ids: HashTable<u32>,
+}
+
+impl TokenIndex<'_> {
+    /// Replaces an id with the same text.
+    fn insert_id(&mut self, id: u32) {
+        let get_text = |id: u32| self.tokens[id as usize].0;
+        let hash_text = |&id: &u32| FxBuildHasher.hash_one(get_text(id));
+        self.ids.entry(hash_text(&id), |&other| get_text(other) == get_text(id), hash_text).insert(id);
+    }
+
+    fn find_id(&self, text: &str) -> Option<u32> {
+        self.ids.find(FxBuildHasher.hash_one(text), |&id| self.tokens[id as usize].0 == text).copied()
     }
 }
 
 /// Omits merges that name no token, since they can never apply.
 fn resolve_pairs<'a>(
     pairs: impl Iterator<Item = Result<(&'a str, &'a str)>>,
-    ids: &FxHashMap<&str, u32>,
+    first_rank: u32,
+    ids: &TokenIndex,
 ) -> Result<Vec<Merge>> {
     let resolve_pair = |rank, (left, right): (&str, &str)| {
         Some(Merge {
-            pair: (*ids.get(left)?, *ids.get(right)?),
-            result: *ids.get([left, right].concat().as_str())?,
+            pair: (ids.find_id(left)?, ids.find_id(right)?),
+            result: ids.find_id(&[left, right].concat())?,
             rank,
         })
     };
-    (0..).zip(pairs).filter_map(|(rank, pair)| pair.map(|pair| resolve_pair(rank, pair)).transpose()).collect()
+    (first_rank..).zip(pairs).filter_map(|(rank, pair)| pair.map(|pair| resolve_pair(rank, pair)).transpose()).collect()
 }
 
-fn derive_merges(scores: &[f64], ids: &FxHashMap<&str, u32>) -> Vec<Merge> {
+fn derive_merges(scores: &[f64], ids: &TokenIndex) -> Vec<Merge> {
     let mut descending_scores = scores.to_vec();
     descending_scores.sort_unstable_by(|left, right| right.total_cmp(left));
     let mut merges = Vec::new();
-    for (text, &result) in ids {
+    for &result in &ids.ids {
+        let (text, _) = ids.tokens[result as usize];
         let rank = descending_scores.partition_point(|&score| score > scores[result as usize]) as u32;
-        let pairs =
-            text.char_indices().filter_map(|(index, _)| Some((*ids.get(&text[..index])?, *ids.get(&text[index..])?)));
+        let pairs = text
+            .char_indices()
+            .filter_map(|(index, _)| Some((ids.find_id(&text[..index])?, ids.find_id(&text[index..])?)));
         merges.extend(pairs.map(|pair| Merge { pair, result, rank }));
     }
     // The manifest hashes this list, so it must not depend on the order of a hash map.

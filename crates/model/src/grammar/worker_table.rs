@@ -1,0 +1,281 @@
+//! Divides a memory budget among the grammar workers of this process.
+//!
+//! A worker is charged its heap limit during a step, and the size of its heap between steps. Between steps it is in
+//! this table, where a session that lacks memory can evict it. Its own session then replays its text in another worker.
+
+use super::protocol::MAX_HEAP_BYTES;
+use super::worker_client::{WORKERS, Worker};
+use parking_lot::{Condvar, Mutex};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+/// The part of the process's fixed overhead that tokenizers and workers may use.
+const OVERHEAD_BYTES: usize = 32 << 20;
+/// The only worker may have this heap with any budget, so that ordinary grammars are never refused.
+const GUARANTEED_HEAP_BYTES: usize = 24 << 20;
+/// A step starts only if its worker's heap may grow by this.
+const MIN_STEP_BYTES: usize = 1 << 20;
+/// After its first mask, a session's worker is exempt from eviction for this time.
+const TIME_SLICE: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Of each pool. Building the token tries takes up to a second.
+const MAX_IDLE_WORKER_COUNT: usize = 2;
+
+/// Sets what tokenizers and grammar workers may use beyond the fixed overhead, and ends the workers that exceed it.
+/// There is no limit before the first call.
+pub fn set_grammar_budget(byte_count: u64) {
+    WORKERS.set_budget(byte_count.try_into().unwrap_or(usize::MAX));
+}
+
+/// The part of that budget which is in use.
+pub fn count_grammar_budget_bytes() -> u64 {
+    let mut state = WORKERS.state.lock();
+    state.entries.retain_mut(|entry| Worker::is_running(&mut entry.worker));
+    state.count_charged_bytes().saturating_sub(OVERHEAD_BYTES) as u64
+}
+
+/// What the worker of one session needs.
+pub struct MemoryDemand {
+    pub pool_id: u64,
+    pub session_id: u64,
+    /// The process, its token tries and its stack.
+    pub fixed_bytes: usize,
+    /// The lowest heap limit for a worker that has to replay the session's text.
+    pub replay_bytes: usize,
+}
+
+/// Dropping a `W` frees its memory.
+pub struct WorkerTable<W> {
+    state: Mutex<TableState<W>>,
+    changes: Condvar,
+}
+
+struct TableState<W> {
+    capacity_bytes: usize,
+    /// By pool.
+    tokenizer_bytes: BTreeMap<u64, usize>,
+    /// The sum of all grants.
+    granted_bytes: usize,
+    /// The workers that are between steps, least recently used first.
+    entries: Vec<Entry<W>>,
+    /// The sessions that wait for a grant, oldest first.
+    queue: VecDeque<u64>,
+}
+
+struct Entry<W> {
+    worker: W,
+    pool_id: u64,
+    /// `None` for an idle worker.
+    session_id: Option<u64>,
+    fixed_bytes: usize,
+    heap_bytes: usize,
+    eviction_time: Instant,
+}
+
+/// The memory for one step of one worker. Drop the worker first.
+pub struct Grant<'a, W> {
+    table: &'a WorkerTable<W>,
+    pool_id: u64,
+    session_id: u64,
+    fixed_bytes: usize,
+    /// `None` if the step is the worker's first for this session.
+    eviction_time: Option<Instant>,
+    pub heap_limit_bytes: usize,
+    /// Waiting for other workers cannot raise `heap_limit_bytes`.
+    pub is_highest_limit: bool,
+}
+
+impl<W> TableState<W> {
+    fn count_charged_bytes(&self) -> usize {
+        let entry_bytes: usize = self.entries.iter().map(|entry| entry.fixed_bytes + entry.heap_bytes).sum();
+        self.tokenizer_bytes.values().sum::<usize>() + self.granted_bytes + entry_bytes
+    }
+
+    /// Prefers idle workers, and spares the one at `exempt_index`. Returns whether a worker was evicted.
+    fn evict_worker(&mut self, exempt_index: Option<usize>, now: Instant) -> bool {
+        let candidates = (0..self.entries.len()).filter(|&index| {
+            let entry = &self.entries[index];
+            Some(index) != exempt_index && (entry.session_id.is_none() || entry.eviction_time <= now)
+        });
+        let index = candidates.min_by_key(|&index| self.entries[index].session_id.is_some());
+        index.map(|index| self.entries.remove(index)).is_some()
+    }
+}
+
+impl<W> WorkerTable<W> {
+    pub const fn new() -> Self {
+        let state = TableState {
+            capacity_bytes: usize::MAX,
+            tokenizer_bytes: BTreeMap::new(),
+            granted_bytes: 0,
+            entries: Vec::new(),
+            queue: VecDeque::new(),
+        };
+        Self { state: Mutex::new(state), changes: Condvar::new() }
+    }
+
+    fn set_budget(&self, byte_count: usize) {
+        let mut state = self.state.lock();
+        state.capacity_bytes = byte_count.saturating_add(OVERHEAD_BYTES);
+        while state.count_charged_bytes() > state.capacity_bytes
+            && state.evict_worker(None, Instant::now() + TIME_SLICE)
+        {}
+    }
+
+    pub fn insert_pool(&self, pool_id: u64, tokenizer_bytes: usize) {
+        self.state.lock().tokenizer_bytes.insert(pool_id, tokenizer_bytes);
+    }
+
+    pub fn remove_pool(&self, pool_id: u64) {
+        let mut state = self.state.lock();
+        state.tokenizer_bytes.remove(&pool_id);
+        state.entries.retain(|entry| entry.pool_id != pool_id);
+    }
+
+    /// Waits for the memory of one step. Returns it with the session's worker or an idle one, if there is one.
+    /// Returns `None` soon after `is_cancelled` returns true.
+    pub fn acquire_grant(
+        &self,
+        demand: &MemoryDemand,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Option<(Grant<'_, W>, Option<W>)> {
+        let mut state = self.state.lock();
+        state.queue.push_back(demand.session_id);
+        let mut result = self.try_grant(&mut state, demand);
+        while result.is_none() && !is_cancelled() {
+            self.changes.wait_for(&mut state, POLL_INTERVAL);
+            result = self.try_grant(&mut state, demand);
+        }
+        state.queue.retain(|&id| id != demand.session_id);
+        self.changes.notify_all();
+        result
+    }
+
+    fn try_grant(&self, state: &mut TableState<W>, demand: &MemoryDemand) -> Option<(Grant<'_, W>, Option<W>)> {
+        let &MemoryDemand { pool_id, session_id, .. } = demand;
+        let (now, is_first) = (Instant::now(), state.queue.front() == Some(&session_id));
+        loop {
+            let find_index =
+                |id| state.entries.iter().rposition(|each| each.pool_id == pool_id && each.session_id == id);
+            let index = find_index(Some(session_id)).or_else(|| find_index(None));
+            let entry = index.map(|index| &state.entries[index]);
+            let eviction_time = entry.and_then(|entry| entry.session_id.and(Some(entry.eviction_time)));
+            if !is_first && eviction_time.is_none_or(|time| time <= now) {
+                return None;
+            }
+            let min_heap_bytes = match entry {
+                Some(entry) if entry.session_id.is_some() => entry.heap_bytes + MIN_STEP_BYTES,
+                _ => demand.replay_bytes.max(MIN_STEP_BYTES),
+            };
+            // The stack of an earlier grammar stays resident.
+            let fixed_bytes = demand.fixed_bytes.max(entry.map_or(0, |entry| entry.fixed_bytes));
+            let other_bytes =
+                state.count_charged_bytes() - entry.map_or(0, |entry| entry.fixed_bytes + entry.heap_bytes);
+            let free_bytes = state.capacity_bytes.saturating_sub(other_bytes + fixed_bytes);
+            let is_alone = state.granted_bytes == 0 && state.entries.len() == usize::from(index.is_some());
+            if !is_alone && free_bytes < min_heap_bytes.min(MAX_HEAP_BYTES) {
+                if is_first && state.evict_worker(index, now) {
+                    continue;
+                }
+                return None;
+            }
+            // The other half remains for the steps of other sessions, since this one can take seconds.
+            let free_bytes = if is_alone { free_bytes.max(GUARANTEED_HEAP_BYTES) } else { free_bytes };
+            let heap_limit_bytes = min_heap_bytes.midpoint(free_bytes).min(free_bytes).min(MAX_HEAP_BYTES);
+            let is_highest_limit = heap_limit_bytes == MAX_HEAP_BYTES || (is_alone && heap_limit_bytes == free_bytes);
+            state.granted_bytes += fixed_bytes + heap_limit_bytes;
+            let grant = Grant {
+                table: self,
+                pool_id,
+                session_id,
+                fixed_bytes,
+                eviction_time,
+                heap_limit_bytes,
+                is_highest_limit,
+            };
+            return Some((grant, index.map(|index| state.entries.remove(index).worker)));
+        }
+    }
+
+    /// Keeps the session's worker as an idle one if `reset_worker` returns true.
+    pub fn release_session(&self, session_id: u64, reset_worker: impl FnOnce(&mut W) -> bool) {
+        let mut state = self.state.lock();
+        let Some(index) = state.entries.iter().position(|entry| entry.session_id == Some(session_id)) else { return };
+        let mut entry = state.entries.remove(index);
+        let idle_entries =
+            state.entries.iter().filter(|each| each.pool_id == entry.pool_id && each.session_id.is_none());
+        if idle_entries.count() < MAX_IDLE_WORKER_COUNT && reset_worker(&mut entry.worker) {
+            state.entries.push(Entry { session_id: None, heap_bytes: 0, ..entry });
+        }
+        self.changes.notify_all();
+    }
+}
+
+impl<W> Grant<'_, W> {
+    /// Puts `worker` into the table until its next step.
+    pub fn suspend_worker(self, worker: W, heap_bytes: usize) {
+        let Self { table, pool_id, session_id, fixed_bytes, .. } = self;
+        let eviction_time = self.eviction_time.unwrap_or_else(|| Instant::now() + TIME_SLICE);
+        let entry = Entry { worker, pool_id, session_id: Some(session_id), fixed_bytes, heap_bytes, eviction_time };
+        let mut state = table.state.lock();
+        state.entries.push(entry);
+        // Under one lock, so that no other session sees the worker charged twice.
+        state.granted_bytes -= fixed_bytes + self.heap_limit_bytes;
+        table.changes.notify_all();
+        std::mem::forget(self);
+    }
+}
+
+impl<W> Drop for Grant<'_, W> {
+    fn drop(&mut self) {
+        self.table.state.lock().granted_bytes -= self.fixed_bytes + self.heap_limit_bytes;
+        self.table.changes.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_demand(session_id: u64, replay_bytes: usize) -> MemoryDemand {
+        MemoryDemand { pool_id: 0, session_id, fixed_bytes: 12 << 20, replay_bytes }
+    }
+
+    /// Returns whether the session still had a worker.
+    fn run_step(table: &WorkerTable<()>, session_id: u64) -> bool {
+        let (grant, worker) = table.acquire_grant(&create_demand(session_id, 0), &|| false).unwrap();
+        grant.suspend_worker((), 1 << 20);
+        worker.is_some()
+    }
+
+    #[test]
+    fn session_without_memory_evicts_the_least_recently_used_worker_after_its_time_slice() {
+        let (table, start_time) = (WorkerTable::new(), Instant::now());
+        table.set_budget(0);
+        assert_eq!([1, 2, 1, 2].map(|id| run_step(&table, id)), [false, false, true, true]);
+        assert!(table.acquire_grant(&create_demand(3, 0), &|| true).is_none() || start_time.elapsed() >= TIME_SLICE);
+        assert_eq!([3, 2, 1].map(|id| run_step(&table, id)), [false, true, false]);
+        assert!(start_time.elapsed() >= TIME_SLICE);
+    }
+
+    #[test]
+    fn heap_limit_follows_the_budget_less_the_tokenizers() {
+        let table = WorkerTable::<()>::new();
+        table.insert_pool(0, 20 << 20);
+        let limits = [0, 40, 500].map(|mebibytes| {
+            table.set_budget(mebibytes << 20);
+            let (grant, _) = table.acquire_grant(&create_demand(1, MAX_HEAP_BYTES), &|| false).unwrap();
+            assert!(grant.is_highest_limit);
+            grant.heap_limit_bytes >> 20
+        });
+        assert_eq!(limits, [24, 40, 64]);
+    }
+
+    #[test]
+    fn lower_budget_evicts_workers() {
+        let table = WorkerTable::new();
+        (0..6).for_each(|id| _ = run_step(&table, id));
+        table.set_budget(10 << 20);
+        assert_eq!(table.state.lock().entries.len(), 3);
+    }
+}
