@@ -1,19 +1,27 @@
-# Programs in the node's session stall every stream
+# Programs in the node's session stalled every stream
 
-Id: F68. Status: open.
+Id: F68, KB9. Status: fixed on Linux, for up to five busy threads a core.
 
 **Found by** a placement run (`busy-owner.md`), and again by a model-run test of recorded histories.
 
-**How it shows.** While programs in the node's own session or cgroup fill its cores, its chain delivers about 1% of its tokens,
-until they end or the layers have moved.
+**How it showed.** While programs in the node's own session or cgroup filled its cores, its chain delivered under 1% of its tokens.
 
-**Cause.** Compute threads run at nice 19, which has the weight 15 against 1,024. The throttle's floor of 6% only limits a thread,
+**Cause.** Compute threads ran at nice 19, which has the weight 15 against 1,024. The throttle's floor of 6% only limits a thread,
 and cannot get it more than the scheduler gives.
 
-**Fix.** None was tried. An unprivileged thread cannot raise its priority again, so a fix has to start at a milder nice value or
-replace starved threads. Both take time from the owner's programs, and need measurements.
+**Fix.** They run at nice 5, with the weight 335, and the throttle protects the owner as it does in other sessions. Loading, stored pages and slow grammars
+get the same value, or computation would starve them. A node that was started with a higher nice value keeps it. Beside two loops a core, the chain of the
+first case now keeps 4.6% of its rate instead of 0.33%.
 
-**Avoid it** by running the node as a service, or in a session of its own.
+**The remaining limit.** Beyond five busy threads a core, the share falls in proportion. Some such limit is necessary, since even normal priority gets under 6% beside 16.
+Replacing starved threads by ones at normal priority was not built: the step that is running would still have to end first. Windows and macOS are unchanged and were not measured.
 
-**Test.** `lowered_thread_keeps_a_share_beside_busy_threads_of_its_session` is expected to fail. It shows the scheduler's share,
-not a stream.
+**Cost.** Compute no longer has the lowest priority. What the throttle does not cover, namely loading, a job's first 250 ms and the rest of a running step, can take a quarter of a core from a program
+in the node's session. One run each on three cores, with three compute threads, gave these shares of the loops' CPU time, and in parentheses the tokens in 6 s:
+
+| Busy loops in the node's session | 0 | 1 | 2 | 3 | 12 |
+| --- | --- | --- | --- | --- | --- |
+| Nice 19 | (466) | 100% (351) | 91% (118) | 88% (69) | 100% (2) |
+| Nice 5 | (505) | 100% (363) | 99% (66) | 95% (25) | 99% (12) |
+
+**Tests.** `lowered_thread_keeps_a_share_beside_busy_threads_of_its_session`, which was the expected failure, and `higher_nice_value_is_kept`.

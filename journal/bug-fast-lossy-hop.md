@@ -12,6 +12,8 @@ the absence of measured loss, although a loss of a percent takes many pings to s
 **Fix.** Measured loss now selects datagrams at any rate. A hop that seems lossless is measured while it is used: at most every 20 ms, a decode frame is accompanied by a
 numbered probe. A gap between two replies selects datagrams for 60 s. A slow peer leaves no gap, and neither does one that no datagram reaches.
 
+With `tiny`, two users and 0.5% loss on one of three links of 10 Gbit/s, one run each, the longest gap fell from 208 to 76 ms, and the p99 from 83 to 62 ms.
+
 **Cost.** Two new datagram messages, up to 50 a second each way on a hop that decodes. A wired hop uses datagrams for a minute after one lost probe, or while lost pings are on record,
 as after a peer's restart. Six sessions once decoded at 0.89 of their rate that way (`waiting.md`). The first loss on a hop can still meet TCP.
 
