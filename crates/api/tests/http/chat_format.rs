@@ -110,6 +110,7 @@ async fn values_in_the_text_of_arguments_are_limited() {
 async fn result_loses_only_binary_content() {
     let mut fixture = Fixture::start_server(None).await;
     let text_part = json!({"type": "text", "text": "a"});
+    let image_part = json!({"type": "image", "source": {"type": "base64", "data": "BINARY"}});
     for content in [
         json!([{"type": "document", "source": {"type": "text", "media_type": "text/plain", "data": "KEPT"}}]),
         json!([{"type": "document", "source": {"type": "content", "content": [{"type": "text", "text": "KEPT"}]}}]),
@@ -120,6 +121,11 @@ async fn result_loses_only_binary_content() {
         json!([{"type": "text", "text": "KEPT"}, {"type": "image", "source": {"type": "base64", "data": "BINARY"}}]),
         json!([{"type": "image_url", "image_url": {"url": "BINARY"}}, {"type": "json", "json": "KEPT"}]),
         json!([{"type": "audio", "mimeType": "audio/wav", "data": "BINARY"}, {"type": "file", "data": "KEPT"}]),
+        json!([{"type": "image", "mime_type": "image/png", "data": "BINARY"}, {"type": "file", "url": "https://KEPT"}]),
+        json!([{"type": "image", "base64": "BINARY"}, {"type": "image", "url": "data:image/png;base64,BINARY"}, "KEPT"]),
+        json!([{"type": "image", "data": "BINARY"}, {"type": "file", "mime_type": "text/plain", "name": "KEPT"}]),
+        json!([{"type": "document", "title": "KEPT", "source": {"type": "content", "content": [image_part]}}]),
+        json!([{"type": "tool_result", "content": [image_part, {"type": "text", "text": "KEPT"}]}]),
     ] {
         let body = json!({"messages": [{"role": "tool", "content": content}]});
         let prompt = fixture.start_job(CHAT_PATH, body).await.0.get_prompt_text();
