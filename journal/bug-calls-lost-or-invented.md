@@ -1,6 +1,6 @@
 # Calls were lost in reasoning and prose, and invented from examples
 
-Id: F32. Status: fixed.
+Id: F32, connectors-4. Status: fixed.
 
 Found by a model-run check of failures that users of other servers have reported. A call without a preceding `</think>`
 stayed in the reasoning. A start marker named in prose turned the next valid call into text. An example in a code fence
@@ -16,6 +16,8 @@ without arguments needs a known name. With a response schema, markers inside the
 **Regression.** A model-run test of this fix found that a call which text follows was lost after a stray backtick, a
 closing fence at the end of a line of code, or `~~~ Plan ~~~`. A block is now an example only if later text closes its
 span or fence, or if the token limit ends the output first. Those two lines leave no fence open.
+A second test found a call lost after a nested fence of the same length, since any later three backticks counted as closing
+the stray fence. A fence with a language now nests, and neither a later block of code nor a later call's argument closes one.
 
 **Under a grammar,** the stop token was masked until `</think>`, so such a call stayed in the reasoning. Now a start
 marker and the head of a call, in the template's syntax and with an allowed name, are followed by valid arguments. The
@@ -31,5 +33,5 @@ reasoning gets valid arguments too, and in the formats without an end marker it 
 
 **Test.** `call_that_ends_the_output_also_ends_the_reasoning`, `marker_in_prose_does_not_hide_a_later_call`,
 `example_in_markdown_code_is_text`, `call_after_a_delimiter_that_starts_no_code_is_a_call`,
-`call_syntax_in_a_json_answer_is_text`, `constrained_call_can_end_the_reasoning` and
+`fences_around_calls_do_not_make_them_examples`, `call_syntax_in_a_json_answer_is_text`, `constrained_call_can_end_the_reasoning` and
 `every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls` in crates/model/tests/chat/calls.rs.

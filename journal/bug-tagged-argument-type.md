@@ -12,6 +12,8 @@ and saw no alternative behind `allOf` or beside another keyword.
 references and combinations. JSON wins if both match, unless a client would change its digits. Under a grammar it wins
 only if every keyword was checked, so the result is always valid.
 
+Under a grammar, an alternative with a bound such as `minimum` or `minItems` at first lost to a string alternative. Bounds are now checked.
+
 **Cost.** For `["string", "integer"]`, the text 5 is now a number.
 
 **Test.** `tagged_argument_has_a_type_of_its_schema` in crates/model/tests/chat/calls.rs.

@@ -8,7 +8,7 @@ use std::cell::Cell;
 /// Bound the walk of a schema whose references form a cycle.
 const MAX_VISITED_SCHEMA_COUNT: usize = 1 << 18;
 const MAX_SCHEMA_DEPTH: usize = 64;
-const CHECKED_KEYWORDS: [&str; 11] = [
+const CHECKED_KEYWORDS: [&str; 19] = [
     "type",
     "enum",
     "const",
@@ -20,6 +20,14 @@ const CHECKED_KEYWORDS: [&str; 11] = [
     "properties",
     "required",
     "additionalProperties",
+    "minimum",
+    "maximum",
+    "exclusiveMinimum",
+    "exclusiveMaximum",
+    "minItems",
+    "maxItems",
+    "minLength",
+    "maxLength",
 ];
 
 /// The schema of one argument of a function.
@@ -133,6 +141,7 @@ impl<'a> ArgumentSchema<'a> {
         };
         let mut required_names = schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
         matches_type_and_constants(value, schema)
+            && (!self.is_constrained || matches_bounds(value, schema))
             && schema::find_target(schema, self.parameters).is_none_or(matches_member)
             && schema["allOf"].as_array().into_iter().flatten().all(matches_member)
             && matches_any("anyOf")
@@ -154,6 +163,22 @@ pub fn list_unquoted_constants(schema: &Value) -> impl Iterator<Item = &str> {
             && lengths.contains(&(text.chars().count() as f64))
             && matches_type_and_constants(&text.into(), schema)
     })
+}
+
+fn matches_bounds(value: &Value, schema: &Value) -> bool {
+    let (size, [minimum, maximum]) = match value {
+        Value::Array(items) => (Some(items.len() as f64), ["minItems", "maxItems"]),
+        Value::String(text) => (Some(text.chars().count() as f64), ["minLength", "maxLength"]),
+        _ => (value.as_f64(), ["minimum", "maximum"]),
+    };
+    let check_bound = |keyword: &str, size: Option<f64>, compare: fn(&f64, &f64) -> bool| {
+        size.zip(schema.get(keyword))
+            .is_none_or(|(size, bound)| bound.as_f64().is_some_and(|bound| compare(&size, &bound)))
+    };
+    check_bound(minimum, size, f64::ge)
+        && check_bound(maximum, size, f64::le)
+        && check_bound("exclusiveMinimum", value.as_f64(), f64::gt)
+        && check_bound("exclusiveMaximum", value.as_f64(), f64::lt)
 }
 
 fn matches_type_and_constants(value: &Value, schema: &Value) -> bool {

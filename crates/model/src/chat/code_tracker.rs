@@ -4,16 +4,49 @@ const MIN_FENCE_LENGTH: usize = 3;
 
 #[derive(Clone, Debug, Default)]
 pub struct CodeTracker {
-    /// The backticks or tildes of the fence that is open before `last_line`.
-    open_fence: Option<String>,
+    /// The fence that is open before `last_line`.
+    open_fence: Option<Fence>,
     last_line: String,
+}
+
+#[derive(Clone, Debug)]
+struct Fence {
+    /// Backticks or tildes.
+    delimiter: String,
+    /// Models nest fences of one length, and name the language of the inner one.
+    depth: usize,
+}
+
+impl Fence {
+    /// The fence that `line` opens, which can follow the marker of a list item or a quotation.
+    fn parse_opening_line(line: &str) -> Option<Self> {
+        let is_marker = |character: char| character.is_ascii_digit() || "-*+>.) ".contains(character);
+        let line = line.trim().trim_start_matches(is_marker);
+        let symbol = line.chars().next().filter(|character| "`~".contains(*character))?;
+        let (delimiter, language) = line.split_at(line.len() - line.trim_start_matches(symbol).len());
+        (delimiter.len() >= MIN_FENCE_LENGTH && !language.contains(['`', symbol]))
+            .then(|| Self { delimiter: delimiter.to_owned(), depth: 1 })
+    }
+
+    /// What remains open after `line`.
+    fn apply_line(self, line: &str) -> Option<Self> {
+        let line = line.trim();
+        let depth = match line.strip_prefix(&self.delimiter) {
+            // Models also append the closing fence to the last line of code, or text to that fence.
+            _ if line.ends_with(&self.delimiter) => self.depth - 1,
+            Some(rest) if rest.starts_with(char::is_alphabetic) && !rest.contains(' ') => self.depth + 1,
+            Some(_) => self.depth - 1,
+            None => self.depth,
+        };
+        (depth > 0).then_some(Self { depth, ..self })
+    }
 }
 
 impl CodeTracker {
     pub fn push_text(&mut self, text: &str) {
         for (index, line) in text.split('\n').enumerate() {
             if index > 0 {
-                self.open_fence = self.find_open_fence().map(str::to_owned);
+                self.open_fence = self.find_open_fence();
                 self.last_line.clear();
             }
             self.last_line += line;
@@ -27,10 +60,12 @@ impl CodeTracker {
             || (self.open_fence.is_none() && !starts_line && self.find_open_span().is_some())
     }
 
-    /// Whether `later_text` closes the open fence or span. `None` if more text still could.
-    pub fn is_code_closed_by(&self, later_text: &str) -> Option<bool> {
+    /// Whether `later_text` closes the open fence or span. `None` if more text still could. Its last line counts for a
+    /// fence only if `is_final`.
+    pub fn is_code_closed_by(&self, later_text: &str, is_final: bool) -> Option<bool> {
         if let Some(fence) = self.find_open_fence() {
-            return later_text.contains(fence).then_some(true);
+            let mut lines = later_text.split_inclusive('\n').filter(|line| is_final || line.ends_with('\n'));
+            return lines.try_fold(Fence { depth: 1, ..fence }, Fence::apply_line).is_none().then_some(true);
         }
         let line_end = later_text.find('\n');
         let is_closed = later_text[..line_end.unwrap_or(later_text.len())].contains(self.find_open_span()?);
@@ -38,18 +73,11 @@ impl CodeTracker {
     }
 
     /// The fence that is open after `last_line`.
-    fn find_open_fence(&self) -> Option<&str> {
-        let line = self.last_line.trim();
-        if let Some(fence) = &self.open_fence {
-            // Models also append the closing fence to the last line of code.
-            return (!line.ends_with(fence)).then_some(fence);
+    fn find_open_fence(&self) -> Option<Fence> {
+        match self.open_fence.clone() {
+            Some(fence) => fence.apply_line(&self.last_line),
+            None => Fence::parse_opening_line(&self.last_line),
         }
-        // A fence can follow the marker of a list item or a quotation.
-        let line =
-            line.trim_start_matches(|character: char| character.is_ascii_digit() || "-*+>.) ".contains(character));
-        let symbol = line.chars().next().filter(|character| "`~".contains(*character))?;
-        let (fence, language) = line.split_at(line.len() - line.trim_start_matches(symbol).len());
-        (fence.len() >= MIN_FENCE_LENGTH && !language.contains(['`', symbol])).then_some(fence)
     }
 
     /// A span ends at a run of as many backticks as have opened it.

@@ -241,15 +241,19 @@ impl OutputParser {
     /// Whether a block in open code is an example, given the text `rest` after it. A delimiter that nothing closes has
     /// started no code. `None` if more output is needed.
     fn is_example(&self, mut rest: &str, progress: Progress) -> Option<bool> {
-        loop {
-            match self.tool_parser.as_ref()?.parse_block(rest, progress != Progress::Running) {
-                Ok((_, text)) => rest = text,
-                Err(Mismatch::Unfinished) if progress == Progress::Running => return None,
-                Err(_) => break,
-            }
+        let (parser, is_final) = (self.tool_parser.as_ref()?, progress != Progress::Running);
+        // The delimiters in the arguments of later blocks close nothing.
+        let mut text = String::new();
+        while let Some(index) = parser.list_block_starts().into_iter().filter_map(|marker| rest.find(marker)).min() {
+            text += &rest[..index];
+            rest = match parser.parse_block(&rest[index..], is_final) {
+                Ok((_, later_text)) => later_text,
+                Err(Mismatch::Unfinished) if !is_final => "",
+                Err(_) => &rest[index + 1..],
+            };
         }
-        let final_result = (progress != Progress::Running).then_some(progress == Progress::Truncated);
-        self.code_tracker.as_ref()?.is_code_closed_by(rest).or(final_result)
+        let final_result = is_final.then_some(progress == Progress::Truncated);
+        self.code_tracker.as_ref()?.is_code_closed_by(&(text + rest), is_final).or(final_result)
     }
 
     /// Takes the buffer if it consists of blocks with which the model has ended its output, and returns whether it

@@ -321,6 +321,26 @@ fn call_after_a_delimiter_that_starts_no_code_is_a_call() {
 }
 
 #[test]
+fn fences_around_calls_do_not_make_them_examples() {
+    let readme = "# Tool\n```sh\nmake\n```\n";
+    let json_call = JSON_CALL.replace(r#""days": 2"#, &format!(r#""code": {readme:?}"#));
+    let tagged_call = write_tagged_call(QWEN_CODER, &[("code", readme)]);
+    for (source, first, second) in [(HERMES, JSON_CALL, json_call), (QWEN_CODER, TAGGED_CALL, tagged_call)] {
+        for before in [&format!("```markdown\n{readme}```"), "```sh\nls\n``` done", "```sh\nls", "```a\n```b\n```"] {
+            for after in ["", "\nRun:\n```sh\nls\n```"] {
+                let output = format!("{before}\nFirst.\n{first}\nSecond.\n{second}{after}");
+                let mut events = parse_output(source, &build_input(), &output);
+                events.retain(|event| matches!(event, ToolCall { .. }));
+                assert_eq!(events, [json!({"days": 2}), json!({"code": readme})].map(build_call), "{output}");
+            }
+        }
+        for text in [format!("```markdown\n{readme}{first}\n```"), format!("```\n{first}\nor\n{second}\n```\nDone.")] {
+            assert_eq!(parse_output(source, &build_input(), &text), [Text(text)]);
+        }
+    }
+}
+
+#[test]
 fn call_syntax_in_a_json_answer_is_text() {
     let response_schema = Some(ResponseSchema { schema: json!({"type": "array"}), is_strict: true });
     let (input, output) =
@@ -362,6 +382,9 @@ fn tagged_argument_has_a_type_of_its_schema() {
         (json!({"anyOf": [list, string]}), r#"["a", "b"]"#, json!(["a", "b"]), true),
         (json!({"anyOf": [list, string]}), "[1]", json!("[1]"), false),
         (json!({"anyOf": [{"type": "array", "minItems": 2}, string]}), "[1]", json!("[1]"), true),
+        (json!({"anyOf": [{"type": "array", "minItems": 1}, string]}), "[1]", json!([1]), true),
+        (json!({"anyOf": [{"type": "integer", "minimum": 1}, string]}), "1", json!(1), true),
+        (json!({"anyOf": [{"type": "integer", "exclusiveMinimum": 1}, string]}), "1", json!("1"), true),
         (json!({"anyOf": [string, {"type": "null"}], "example": "1"}), "90210", json!("90210"), false),
         (json!({"allOf": [string]}), "3.10", json!("3.10"), false),
         (json!({"$ref": "#/properties/text", "minLength": 1}), "true", json!("true"), false),
