@@ -110,7 +110,7 @@ def create_pydantic_agent(model_class: Any, url: str, **options: Any) -> pydanti
 
 @pytest.mark.parametrize("model_class", [OpenAIChatModel, OpenAIResponsesModel])
 def test_pydantic_ai_returns_structured_output(model_class: Any) -> None:
-    agent = create_pydantic_agent(model_class, REAL_URL, output_type=Person, model_settings={"temperature": 0})
+    agent = create_pydantic_agent(model_class, REAL_URL, output_type=Person)
     assert isinstance(agent.run_sync(QUESTION).output, Person)
 
 
