@@ -25,6 +25,7 @@ pub struct ModelFile {
     /// The files which say that a hub's files on this disk match their checksums.
     verification_records: Vec<PathBuf>,
     is_verified: bool,
+    has_unpinned_revision: bool,
 }
 
 impl ModelFile {
@@ -38,6 +39,7 @@ impl ModelFile {
             file_versions: Vec::new(),
             verification_records: Vec::new(),
             is_verified: false,
+            has_unpinned_revision: false,
         }
     }
 
@@ -57,6 +59,15 @@ impl ModelFile {
     /// earlier verification does not count, since a disk may have damaged the file afterwards.
     pub fn is_verified(&self) -> bool {
         self.is_verified
+    }
+
+    pub(crate) fn with_unpinned_revision(self, has_unpinned_revision: bool) -> Self {
+        Self { has_unpinned_revision, ..self }
+    }
+
+    /// Whether the commit is that of the Hugging Face cache, which may be any older one, and is not pinned.
+    pub fn has_unpinned_revision(&self) -> bool {
+        self.has_unpinned_revision
     }
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.

@@ -9,7 +9,7 @@ use crate::{
     exchange::ConnectionCache,
     partial::{PartialShard, Reservation, ReservationOutcome},
     protocol::{Request, Response, get_confirmation_timeout, run_blocking},
-    store::{FileState, Index, Shard, ShardData},
+    store::{FileState, Index, Shard, ShardData, ShardFile},
     verify::ChunkVerifier,
 };
 use layerpool_transport::Clock;
@@ -86,6 +86,10 @@ impl Store {
                     index.files.remove(&hash);
                 }
                 index.loss_count += 1;
+                if !is_corruption(&error) {
+                    index.missing_files.insert(hash);
+                    return None;
+                }
                 let file = File::open(&path).ok();
                 _ = fs::remove_file(&path);
                 file
@@ -97,9 +101,10 @@ impl Store {
         });
     }
 
-    /// Notices deleted shard files, detached sources and files that are readable again. Blocks.
+    /// Notices deleted and returned shard files, detached sources and files that are readable again. Blocks.
     pub fn check_copies(&self) {
         self.check_sources();
+        self.restore_missing_files();
         let is_missing = |hash| matches!(self.get_path(hash, FileState::Complete).try_exists(), Ok(false));
         let index = self.lock_index();
         let hashes = Vec::from_iter(index.files.keys().copied().filter(|&hash| index.has_file(hash)));
@@ -110,6 +115,7 @@ impl Store {
             self.update_index(|index| {
                 if index.has_file(hash) && is_missing(hash) {
                     index.files.remove(&hash);
+                    index.missing_files.insert(hash);
                     index.loss_count += 1;
                 }
             });
@@ -117,12 +123,33 @@ impl Store {
         due_shards.iter().for_each(|shard| self.reread_file(shard));
     }
 
+    /// Like a start, this does not read the files.
+    fn restore_missing_files(&self) {
+        let hashes = self.lock_index().missing_files.clone();
+        for hash in hashes {
+            let Ok(metadata) = self.get_path(hash, FileState::Complete).metadata() else { continue };
+            let _partial_file = self.update_index(|index| {
+                if index.files.get(&hash).is_some_and(|file| file.state != FileState::Partial) {
+                    return None;
+                }
+                let partial_file = self.remove_file(index, hash);
+                let file = ShardFile { byte_count: metadata.len(), state: FileState::Complete, verified_bytes: 0 };
+                index.files.insert(hash, file);
+                index.missing_files.remove(&hash);
+                partial_file
+            });
+        }
+    }
+
     fn check_sources(&self) {
         let sources = Vec::from_iter(
-            self.lock_index().sources.iter().map(|(&model, entry)| (model, entry.reader.clone(), entry.is_detached)),
+            self.lock_index()
+                .sources
+                .iter()
+                .map(|(&model, entry)| (model, entry.reader.clone(), entry.is_detached, entry.is_transient)),
         );
-        for (model, reader, was_detached) in sources {
-            let is_detached = !reader.is_persistent();
+        for (model, reader, was_detached, is_transient) in sources {
+            let is_detached = is_transient || !reader.is_persistent();
             if is_detached != was_detached {
                 self.update_index(|index| {
                     if let Some(entry) =

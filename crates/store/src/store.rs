@@ -52,6 +52,8 @@ pub(crate) struct Index {
     pub sources: BTreeMap<ContentHash, Source>,
     pub files: BTreeMap<ContentHash, ShardFile>,
     pub unreadable_files: BTreeMap<ContentHash, UnreadableFile>,
+    /// Complete files that have disappeared. They count again if they return, as when a drive is reconnected.
+    pub missing_files: BTreeSet<ContentHash>,
     /// How often a copy has been lost other than by eviction.
     pub loss_count: u64,
     /// Nodes that are being removed, and until when their copies justify no eviction.
@@ -65,8 +67,10 @@ pub(crate) struct Source {
     pub reader: Arc<dyn ShardSource>,
     /// The shards that the source has not failed to deliver, by shard hash.
     pub keys: BTreeMap<ContentHash, ShardKey>,
-    /// The source's files have been deleted or changed since they were opened.
+    /// The source's files have been deleted or changed since they were opened, or it is transient.
     pub is_detached: bool,
+    /// The node would not open this source again after a restart.
+    pub is_transient: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -146,11 +150,17 @@ impl Store {
         index.models.values().filter(|model| model.list_shards().all(is_supplied)).map(|model| model.hash).collect()
     }
 
-    /// Whether a shard of `model` has a source that is detached, and no other.
+    /// Whether a shard of `model` has a source whose files were deleted or changed, and no other.
     pub fn has_detached_source(&self, model: ContentHash) -> bool {
         let index = self.lock_index();
         let mut shards = index.models.get(&model).into_iter().flat_map(Model::list_shards);
-        shards.any(|shard| index.find_source(&shard).is_some_and(|source| source.is_detached))
+        shards.any(|shard| index.find_source(&shard).is_some_and(|source| source.is_detached && !source.is_transient))
+    }
+
+    /// Names the sources that a restart would not open, each by the model that it was added for. The next check of the
+    /// copies detaches them.
+    pub fn set_transient_sources(&self, models: &BTreeSet<ContentHash>) {
+        self.lock_index().sources.iter_mut().for_each(|(model, source)| source.is_transient = models.contains(model));
     }
 
     /// Serves all shards of `manifest` from `source`, without copying them. Other models that have one of these shards
@@ -159,7 +169,7 @@ impl Store {
         let model = self.add_manifest(manifest)?;
         let keys = model.list_shards().map(|shard| (shard.get_hash(), shard.get_key())).collect();
         self.update_index(|index| {
-            index.sources.insert(model.hash, Source { reader: source, keys, is_detached: false })
+            index.sources.insert(model.hash, Source { reader: source, keys, is_detached: false, is_transient: false })
         });
         Ok(())
     }
@@ -305,6 +315,7 @@ impl Index {
         let byte_count = shard.get_manifest().byte_count;
         self.files.insert(shard.get_hash(), ShardFile { byte_count, state: FileState::Complete, verified_bytes: 0 });
         self.unreadable_files.remove(&shard.get_hash());
+        self.missing_files.remove(&shard.get_hash());
     }
 
     /// Prefers a source that is not detached.

@@ -106,7 +106,8 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
         directory.get_path().display()
     );
     let settings = directory.get_settings();
-    let last_request = settings.replaced_model.as_ref().or(settings.model.as_ref());
+    let has_cluster = ClusterCredentials::load_from_directory(directory.get_path())?.is_some();
+    let last_request = settings.replaced_model.as_ref().or(settings.model.as_ref()).filter(|_| has_cluster);
     let adds_session_count = settings.is_session_count_omitted && options.sessions.is_some();
     let request = request.filter(|request| Some(request) != last_request || adds_session_count);
     if let Some(request) = &request {
@@ -117,7 +118,7 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
         settings.disk_bytes = disk_bytes.or(settings.disk_bytes);
         options.node.override_settings(settings);
         // Naming any model, also the former one, withdraws a change that was interrupted.
-        settings.unfinished_change.take_if(|_| options.model.is_some());
+        settings.unfinished_change.take_if(|_| options.model.is_some() || !has_cluster);
     });
     // A member whose disk is full must still restart and serve.
     if let Err(error) = result {

@@ -5,7 +5,7 @@ mod last_copies;
 pub use last_copies::describe_shard_loss;
 
 use super::{MIN_ID_PREFIX_LENGTH, context::NodeContext, names::DisplayNames};
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use last_copies::verify_shard_loss;
 use layerpool_control::{ControlError, ControlView};
 use layerpool_store::ShardExchange;
@@ -13,7 +13,10 @@ use layerpool_types::NodeId;
 
 pub async fn approve_machine(context: &NodeContext, code: &str) -> anyhow::Result<String> {
     ensure!(!context.get_view().is_removed, "this machine was removed from the cluster; run the command on a member");
-    Ok(format!("Admitted {}.", context.membership.approve_pairing(code.parse()?).await?))
+    let code = code.parse()?;
+    // A removal that this node has missed has replaced the secret that it would send.
+    context.control.synchronize_view().await.context("no machine was admitted")?;
+    Ok(format!("Admitted {}.", context.membership.approve_pairing(code).await?))
 }
 
 pub async fn remove_member(

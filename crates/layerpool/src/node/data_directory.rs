@@ -48,6 +48,8 @@ pub struct Settings {
     pub is_model_copy: bool,
     /// `model` is from a release that did not record `is_model_copy`, on a node that did not create the cluster.
     pub may_be_model_copy: bool,
+    /// A copy that `layerpool up` named while the cluster depended on `model`.
+    pub additional_copy: Option<ModelRequest>,
     /// The hashes that the source of `model` has had since the cluster last agreed with it.
     pub source_models: Vec<ContentHash>,
     /// Sources that were requested through this node, oldest first. Each replaces `model` once it is served.

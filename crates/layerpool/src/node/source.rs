@@ -11,6 +11,7 @@ mod reattachment;
 mod startup;
 mod storage_facts;
 mod stored_copy;
+mod transient_sources;
 
 use super::{
     context::NodeContext,
@@ -32,6 +33,7 @@ use layerpool_types::{ContentHash, ShardKey};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
+use transient_sources::OpenSources;
 
 /// How long after its start a node waits for its own source, before it fetches that source's shards from peers.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -98,8 +100,13 @@ pub fn apply_options(
     })
 }
 
+/// Only a command that names a source pins it without the hub. The cache of a stored source may have been cleared.
+fn build_reopening_cache() -> anyhow::Result<ModelCache> {
+    Ok(ModelCache { allows_offline_pin: false, ..ModelCache::new(resolve_cache_directory()?) })
+}
+
 fn build_unattended_cache() -> anyhow::Result<ModelCache> {
-    Ok(ModelCache { hub_outage_timeout: HUB_OUTAGE_TIMEOUT, ..ModelCache::new(resolve_cache_directory()?) })
+    Ok(ModelCache { hub_outage_timeout: HUB_OUTAGE_TIMEOUT, ..build_reopening_cache()? })
 }
 
 /// The text under which `source` is found again from any working directory.
@@ -135,6 +142,9 @@ pub struct ShardSupply {
     source_mismatch: Mutex<Option<String>>,
     /// The sources for which `ModelFile::is_verified` was true when they were last opened.
     verified_sources: Mutex<BTreeSet<String>>,
+    /// The same for `ModelFile::has_unpinned_revision`.
+    unpinned_sources: Mutex<BTreeSet<String>>,
+    open_sources: Mutex<OpenSources>,
 }
 
 impl ShardSupply {
@@ -154,6 +164,8 @@ impl ShardSupply {
             download_shortfall: Mutex::default(),
             source_mismatch: Mutex::default(),
             verified_sources: Mutex::default(),
+            unpinned_sources: Mutex::default(),
+            open_sources: Mutex::default(),
         });
         tokio::spawn(supply.clone().publish_holdings());
         tokio::spawn(supply.clone().publish_storage_facts());
@@ -230,7 +242,7 @@ impl ShardSupply {
             let manifest = Arc::new(model.compute_manifest(report_progress)?);
             // Unlike the header that `inspect_model` read from a hub, this one is verified.
             let workload = Workload { model: manifest.compute_hash(), ..request.build_workload(model.get_header())? };
-            supply.store.add_source(manifest, Arc::new(model))?;
+            supply.add_source(&request, manifest, model)?;
             Ok(workload)
         })
         .await
@@ -251,10 +263,15 @@ impl ShardSupply {
                 IdleSleepBlock::acquire_block().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
             });
             let model = open_model(&source, &cache, &report_progress)?;
-            match model.is_verified() {
-                true => supply.verified_sources.lock().insert(source.to_string()),
-                false => supply.verified_sources.lock().remove(&source.to_string()),
-            };
+            for (sources, is_member) in [
+                (&supply.verified_sources, model.is_verified()),
+                (&supply.unpinned_sources, model.has_unpinned_revision()),
+            ] {
+                match is_member {
+                    true => sources.lock().insert(source.to_string()),
+                    false => sources.lock().remove(&source.to_string()),
+                };
+            }
             read(&supply, model, &report_progress)
         };
         let result = tokio::task::spawn_blocking(open_blocking).await?;

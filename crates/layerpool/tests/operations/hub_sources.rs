@@ -1,12 +1,14 @@
 //! A model on a hub whose commit changes, or whose download is damaged.
 
 use super::model_changes::{
-    prepare_file_cluster, start_serving, wait_for_reference_answer, wait_for_setting, write_model,
+    prepare_file_cluster, start_serving, wait_for_reference_answer, wait_for_setting, wait_for_warning, write_model,
+    write_role,
 };
+use super::{TIMEOUT, check_answer};
 use anyhow::{Context, Result};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
-use layerpool_testbed::Cluster;
+use layerpool_testbed::{Cluster, Node, wait_until};
 use sha2::{Digest, Sha256};
 use std::{
     fs,
@@ -101,16 +103,22 @@ async fn prepare_downloaded_model() -> Result<(Cluster, Vec<u8>, PathBuf)> {
     Ok((cluster, content, download_path))
 }
 
+/// Runs `edit_file` so that the record of the file's verification stays valid.
+fn damage_download(path: &Path, edit_file: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    let modification_time = path.metadata()?.modified()?;
+    edit_file(path)?;
+    fs::File::options().write(true).open(path)?.set_modified(modification_time)?;
+    // The record of an earlier release has only the first line.
+    let record_path = path.parent().context("no parent")?.with_extension("state").join("model.gguf.verified");
+    Ok(fs::write(&record_path, fs::read_to_string(&record_path)?.lines().next().context("the record is empty")?)?)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn damaged_download_with_a_valid_record_does_not_become_the_model() -> Result<()> {
     let (mut cluster, expected, download_path) = prepare_downloaded_model().await?;
-    let (mut damaged, modification_time) = (expected.clone(), download_path.metadata()?.modified()?);
+    let mut damaged = expected.clone();
     damaged[expected.len() / 2..][..65536].fill(0);
-    fs::write(&download_path, damaged)?;
-    fs::File::options().write(true).open(&download_path)?.set_modified(modification_time)?;
-    // The record of an earlier release has only the first line.
-    let record_path = download_path.parent().context("no parent")?.with_extension("state").join("model.gguf.verified");
-    fs::write(&record_path, fs::read_to_string(&record_path)?.lines().next().context("the record is empty")?)?;
+    damage_download(&download_path, |path| Ok(fs::write(path, damaged)?))?;
     cluster.nodes[0].start_process()?;
     wait_for_reference_answer(&cluster).await?;
     assert!(fs::read(download_path)? == expected, "the download is still damaged");
@@ -151,4 +159,85 @@ async fn interrupted_change_is_resumed_unless_the_former_model_is_named() -> Res
         wait_for_setting(node, "/model/source", if is_withdrawn { "synthetic:micro" } else { SOURCE }.into()).await?;
     }
     wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_header_with_a_valid_record_does_not_become_the_model() -> Result<()> {
+    let (mut cluster, expected, download_path) = prepare_downloaded_model().await?;
+    damage_download(&download_path, |path| write_role(path, b"ASSISTANT"))?;
+    cluster.nodes[0].start_process()?;
+    wait_for_reference_answer(&cluster).await?;
+    assert!(fs::read(download_path)? == expected, "the download is still damaged");
+    Ok(())
+}
+
+/// Stores `content` as the commit of `main` in a Hugging Face cache without symbolic links, and makes the hub
+/// unreachable for that node. Returns the node's earlier environment.
+fn start_offline_use(node: &mut Node, commit: &str, content: &[u8]) -> Result<Vec<(String, String)>> {
+    let directory = node.host_directory.join("empty/hub/models--studio--model");
+    for (name, bytes) in [("refs/main".into(), commit.as_bytes()), (format!("snapshots/{commit}/model.gguf"), content)]
+    {
+        let path = directory.join(name);
+        fs::create_dir_all(path.parent().context("no parent")?)?;
+        fs::write(path, bytes)?;
+    }
+    let environment = node.environment.clone();
+    let closed_address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    node.environment.push(("HF_ENDPOINT".into(), format!("http://{closed_address}")));
+    Ok(environment)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cleared_cache_does_not_restore_an_older_commit_without_the_hub() -> Result<()> {
+    let (mut cluster, _, _) = prepare_downloaded_model().await?;
+    let older_path = cluster.testbed.get_directory().join("older.gguf");
+    write_model(&older_path, 2)?;
+    fs::remove_dir_all(get_repository_directory(&cluster, 0))?;
+    let (node, content) = (&mut cluster.nodes[0], fs::read(&older_path)?);
+    let environment = start_offline_use(node, &compute_checksum(&content)[..40], &content)?;
+    node.start_process()?;
+    wait_for_warning(&mut cluster, "has another commit").await?;
+    cluster.nodes[0].kill_process();
+    cluster.nodes[0].environment = environment;
+    cluster.nodes[0].start_process()?;
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_follows_a_member_whose_unverified_weights_the_hub_has_replaced() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    start_hub(&mut cluster, &path).await?;
+    cluster.nodes[0].role_arguments[1] = "--model=synthetic:micro".into();
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    // The comparison of samples does not read this byte.
+    let mut content = fs::read(&path)?;
+    let (commit, index) = (compute_checksum(&content), content.len() - 100);
+    content[index] ^= 1;
+    let environment = start_offline_use(&mut cluster.nodes[1], &commit[..40], &content)?;
+    start_serving(&mut cluster).await?;
+    cluster.nodes[1].run_cli(&["model", "set", SOURCE])?;
+    let epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
+    cluster.nodes[1].kill_process();
+    cluster.nodes[1].environment = environment;
+    cluster.nodes[1].start_process()?;
+    cluster.wait_for_status("the model changes", TIMEOUT / 3, |status| status.epoch > epoch).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn superseded_model_is_not_downloaded_again() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    start_hub(&mut cluster, &path).await?;
+    cluster.nodes[0].role_arguments[1] = format!("--model={SOURCE}");
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    start_serving(&mut cluster).await?;
+    cluster.nodes[1].run_cli(&["model", "set", "synthetic:micro"])?;
+    cluster.wait_for_status("the old chain ends", TIMEOUT, |status| status.chains.len() == 1).await?;
+    cluster.nodes[0].kill_process();
+    let directory = get_repository_directory(&cluster, 0).join(&compute_checksum(&fs::read(&path)?)[..40]);
+    fs::remove_dir_all(&directory)?;
+    cluster.nodes[0].start_process()?;
+    // The node loads its stage only after it has dealt with its source.
+    wait_until("the node answers", TIMEOUT, async || check_answer(&cluster.nodes[0]).await).await?;
+    assert!(!directory.exists(), "the former model was downloaded");
+    Ok(())
 }

@@ -39,7 +39,7 @@ pub(super) fn write_model(path: &Path, seed: u64) -> Result<()> {
 }
 
 /// Overwrites the assistant's role in the chat template of the file at `path` with `role`, which is as long.
-fn write_role(path: &Path, role: &[u8; 9]) -> Result<()> {
+pub(super) fn write_role(path: &Path, role: &[u8; 9]) -> Result<()> {
     let mut bytes = fs::read(path)?;
     let find_text = |start: usize, text: &[u8]| {
         let index = bytes[start..].windows(text.len()).position(|window| window.eq_ignore_ascii_case(text));
@@ -74,7 +74,7 @@ pub(super) async fn wait_for_reference_answer(cluster: &Cluster) -> Result<()> {
     wait_until("the cluster answers as the reference", TIMEOUT / 3, compare_answer).await
 }
 
-async fn wait_for_warning(cluster: &mut Cluster, text: &str) -> Result<ClusterStatus> {
+pub(super) async fn wait_for_warning(cluster: &mut Cluster, text: &str) -> Result<ClusterStatus> {
     let has_warning = |status: &ClusterStatus| status.warnings.iter().any(|warning| warning.contains(text));
     cluster.wait_for_status(text, TIMEOUT / 3, has_warning).await
 }
@@ -479,4 +479,29 @@ async fn only_source_of_a_requested_model_is_not_removed() -> Result<()> {
     cluster.wait_for_status("gossip arrives", TIMEOUT, has_budget).await?;
     expect_error(&cluster.nodes[0], &["remove", "node-1"], "of the shards of synthetic-sparse");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_command_creates_the_cluster_again_after_its_files_are_deleted() -> Result<()> {
+    let (mut cluster, _) = prepare_file_cluster(1)?;
+    start_serving(&mut cluster).await?;
+    let node = &mut cluster.nodes[0];
+    node.kill_process();
+    ["cluster", "control.redb"].iter().try_for_each(|name| fs::remove_file(node.data_directory.join(name)))?;
+    node.start_process()?;
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn source_that_a_restart_would_forget_counts_as_no_copy() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    start_serving(&mut cluster).await?;
+    cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro"])?;
+    cluster.nodes[1].run_cli(&["model", "set", &path.display().to_string()])?;
+    let remove_member = async || cluster.nodes[0].run_cli(&["remove", "node-1"]);
+    wait_until("the first node has its own copies", TIMEOUT, remove_member).await?;
+    cluster.nodes.iter_mut().for_each(Node::kill_process);
+    cluster.nodes[0].start_process()?;
+    wait_for_reference_answer(&cluster).await
 }

@@ -119,3 +119,13 @@ async fn member_restarts_with_changed_options_that_cannot_be_stored() -> Result<
     assert!(node.read_log()?.contains("may not remember"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn member_without_a_leader_approves_no_machine() -> Result<()> {
+    let (mut cluster, _) = super::model_changes::prepare_file_cluster(2)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    super::model_changes::start_serving(&mut cluster).await?;
+    cluster.nodes[0].kill_process();
+    super::expect_error(&cluster.nodes[1], &["approve", "12345678"], "no machine was admitted");
+    Ok(())
+}

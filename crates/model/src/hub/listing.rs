@@ -17,7 +17,7 @@ pub struct Listing {
 pub struct ListedFile {
     #[serde(rename = "rfilename")]
     pub name: String,
-    #[serde(default = "get_unknown_size")]
+    #[serde(default = "get_unknown_size", deserialize_with = "deserialize_size")]
     pub size: u64,
     pub lfs: Option<LargeFile>,
     /// For a large file, this is the id of its pointer file and not of its content. Without `lfs`, it may also be the
@@ -33,6 +33,10 @@ pub struct LargeFile {
 
 fn get_unknown_size() -> u64 {
     ListedFile::UNKNOWN_SIZE
+}
+
+fn deserialize_size<'de, D: serde::Deserializer<'de>>(deserializer: D) -> std::result::Result<u64, D::Error> {
+    Ok(Option::deserialize(deserializer)?.unwrap_or(ListedFile::UNKNOWN_SIZE))
 }
 
 impl ListedFile {

@@ -108,7 +108,7 @@ impl Repository {
         let commit = listing.commit;
         let build_file = |(index, listed): (usize, ListedFile)| HubFile {
             index,
-            remote: RemoteFile::new(client.clone(), name, &commit, &listed.name),
+            remote: RemoteFile::new(client.clone(), name, &commit, &listed),
             download_path: directory.join(&commit).join(&listed.name),
             hugging_face_path: hugging_face_directory
                 .as_ref()
@@ -207,7 +207,7 @@ impl Repository {
                 result = remote_result;
             }
         }
-        if let Some(path) = self.commit_path.as_ref().filter(|_| result.is_ok()) {
+        if let Some(path) = self.commit_path.as_ref().filter(|_| result.is_ok() && self.cache.allows_offline_pin) {
             write_file_atomically(path, self.commit.as_bytes())?;
         }
         result
@@ -230,6 +230,7 @@ impl Repository {
         };
         let (model, files) = self.read_model(quantization, open_verified_file)?;
         let records = files.into_iter().map(HubFile::get_record_path).collect();
+        let model = model.with_unpinned_revision(self.commit_path.is_some() && !self.cache.allows_offline_pin);
         Ok(model.with_file_versions(versions).with_verification_records(records))
     }
 

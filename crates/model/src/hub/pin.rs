@@ -14,6 +14,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// Most listed files are not used. A download asks again for a checksum that the list lacks.
+const CHECKSUM_OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
 pub struct RevisionPin<'a> {
     pub client: &'a Arc<HubClient>,
     /// `OWNER/REPO`.
@@ -54,22 +57,27 @@ impl RevisionPin<'_> {
         }
     }
 
-    /// Some mirrors list no sizes or no checksums, and send them only with the files.
+    /// Some mirrors list no sizes or no checksums, and send them only with the files. Lowers the client's outage timeout.
     fn fetch_listing(&self, revision: &str) -> Result<Listing> {
         let mut listing = parse_listing(self.name, &self.client.fetch_listing(self.name, revision)?)?;
-        let complete_file = |file: &ListedFile| {
-            let (mut file, remote) =
-                (file.clone(), RemoteFile::new(self.client.clone(), self.name, &listing.commit, &file.name));
-            if file.size == ListedFile::UNKNOWN_SIZE && may_belong_to_model(&file.name) {
-                file.size = remote.fetch_size().map_err(ModelError::attach_path(&file.name))?;
+        let open_file = |file: &ListedFile| RemoteFile::new(self.client.clone(), self.name, &listing.commit, file);
+        listing.files.retain(|file| file.size != ListedFile::UNKNOWN_SIZE || may_belong_to_model(&file.name));
+        listing.files = map_in_parallel(&listing.files, |file| match file.size {
+            ListedFile::UNKNOWN_SIZE => {
+                let size = open_file(file).fetch_size().map_err(ModelError::attach_path(&file.name))?;
+                Ok(ListedFile { size, ..file.clone() })
             }
+            _ => Ok(file.clone()),
+        })?;
+        self.client.set_outage_timeout(CHECKSUM_OUTAGE_TIMEOUT.min(self.client.get_outage_timeout()));
+        listing.files = map_in_parallel(&listing.files, |file| {
+            let mut file = file.clone();
             if file.find_checksum().is_none() && file.size > 0 && may_belong_to_model(&file.name) {
-                file.blob_id = remote.fetch_checksum().ok().flatten().map(|checksum| checksum.get_hex().to_owned());
+                file.blob_id =
+                    open_file(&file).fetch_checksum().ok().flatten().map(|checksum| checksum.get_hex().to_owned());
             }
             Ok(file)
-        };
-        listing.files = map_in_parallel(&listing.files, complete_file)?;
-        listing.files.retain(|file| file.size != ListedFile::UNKNOWN_SIZE);
+        })?;
         Ok(listing)
     }
 }

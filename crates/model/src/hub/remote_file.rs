@@ -2,11 +2,12 @@
 
 use super::checksum::Checksum;
 use super::client::{HubClient, Redirects};
+use super::listing::ListedFile;
 use super::retry::{Failure, FailureKind, retry_request};
 use crate::bytes::ReadAt;
 use parking_lot::Mutex;
-use reqwest::Url;
 use reqwest::blocking::Response;
+use reqwest::{StatusCode, Url};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,14 +16,16 @@ use std::sync::Arc;
 pub struct RemoteFile {
     client: Arc<HubClient>,
     url: Url,
+    /// `ListedFile::size`.
+    size: u64,
     /// The hub's last redirect. Using it directly saves a round trip and the hub's request quota.
     signed_url: Arc<Mutex<Option<Url>>>,
 }
 
 impl RemoteFile {
-    pub fn new(client: Arc<HubClient>, repository: &str, commit: &str, name: &str) -> Self {
-        let url = client.build_url(&format!("{repository}/resolve/{commit}/{name}"));
-        Self { client, url, signed_url: Arc::default() }
+    pub fn new(client: Arc<HubClient>, repository: &str, commit: &str, file: &ListedFile) -> Self {
+        let url = client.build_url(&format!("{repository}/resolve/{commit}/{}", file.name));
+        Self { client, url, size: file.size, signed_url: Arc::default() }
     }
 
     /// The request is sent by the first read.
@@ -40,9 +43,18 @@ impl RemoteFile {
         Ok(tag.and_then(|tag| Checksum::parse_hex(tag.trim_start_matches("W/").trim_matches('"'))))
     }
 
-    /// For a mirror whose file list has no sizes. The file is not empty.
+    /// For a mirror whose file list has no sizes. A file that it lists and does not have counts as empty.
     pub fn fetch_size(&self) -> io::Result<u64> {
-        let response = self.retry_request(&|| {}, || self.request_range(&(0..1)))?;
+        let mut is_empty = false;
+        let result = self.retry_request(&|| {}, || {
+            let statuses = [StatusCode::NOT_FOUND, StatusCode::RANGE_NOT_SATISFIABLE];
+            self.request_range(&(0..1))
+                .inspect_err(|failure| is_empty = statuses.into_iter().any(|status| failure.has_status(status)))
+        });
+        let response = match result {
+            Err(_) if is_empty => return Ok(0),
+            result => result?,
+        };
         let size = match find_header(&response, "content-range") {
             Some(range) => range.rsplit('/').next().and_then(|text| text.parse().ok()),
             None => response.content_length(),
@@ -66,7 +78,7 @@ impl RemoteFile {
             Some(Err(Failure { kind: FailureKind::Refusal, .. })) => self.resolve_url().and_then(|url| request(&url)),
             Some(result) => result,
         };
-        let result = result.and_then(|response| check_response(response, offset, &range));
+        let result = result.and_then(|response| check_response(response, offset, &range, self.size));
         *self.signed_url.lock() = result.as_ref().ok().map(Response::url).filter(|url| **url != self.url).cloned();
         result
     }
@@ -79,12 +91,13 @@ impl RemoteFile {
     }
 }
 
-/// Fails unless `response` starts with the bytes of `range`, which begins at `offset`.
-fn check_response(response: Response, offset: u64, range: &str) -> Result<Response, Failure> {
+/// Fails unless `response` starts with the bytes of `range`, which begins at `offset` in a file of `size`.
+fn check_response(response: Response, offset: u64, range: &str, size: u64) -> Result<Response, Failure> {
     let content_range = find_header(&response, "content-range");
-    if content_range.is_none()
-        && find_header(&response, "content-type").is_some_and(|kind| kind.starts_with("text/html"))
-    {
+    let has_other_size =
+        size != ListedFile::UNKNOWN_SIZE && response.content_length().is_some_and(|length| length != size);
+    let is_html = find_header(&response, "content-type").is_some_and(|kind| kind.starts_with("text/html"));
+    if content_range.is_none() && (is_html || has_other_size && response.status() == StatusCode::OK) {
         // A maintenance page, or the login page of a network.
         return Err(Failure { message: "the response is a web page".to_owned(), kind: FailureKind::OUTAGE });
     }

@@ -37,6 +37,10 @@ impl Failure {
         Self { message: causes.map(ToString::to_string).collect::<Vec<_>>().join(": "), kind }
     }
 
+    pub fn has_status(&self, status: StatusCode) -> bool {
+        self.message.starts_with(&format!("HTTP {status}"))
+    }
+
     pub fn from_status(status: StatusCode, headers: &HeaderMap) -> Self {
         let advice = match status.as_u16() {
             401 | 403 => "; check the name, and run `hf auth login` or set HF_TOKEN if the model is private or gated",

@@ -206,3 +206,28 @@ fn download_waits_while_the_disk_is_full() {
     };
     assert_weights(open_model(&SOURCE.parse().unwrap(), &fixture.cache, &free_space), 0);
 }
+
+#[test]
+fn maintenance_page_in_plain_text_is_not_taken_for_a_file() {
+    let fixture = start_fixture(u64::MAX);
+    fixture.hub.lock_state().has_plain_maintenance_page = true;
+    fixture.hub.lock_state().maintenance_redirect_count = 4;
+    assert_weights(fixture.open_model(SOURCE), 0);
+}
+
+#[test]
+fn mirror_that_fails_for_an_unused_file_supplies_the_model() {
+    for (omits_listed_sizes, status) in [(false, 502), (true, 404), (true, 416)] {
+        let mut fixture = start_fixture(u64::MAX);
+        fixture.cache.hub_outage_timeout = Duration::from_secs(60);
+        {
+            let state = &mut *fixture.hub.lock_state();
+            state.commits[0].1.insert("unused.json".to_owned(), b"{}".to_vec());
+            state.failing_file = Some(("unused.json".to_owned(), status));
+            (state.omits_listed_sizes, state.omits_listed_checksums) = (omits_listed_sizes, true);
+        }
+        let start_time = Instant::now();
+        assert_weights(fixture.open_model(SOURCE), 0);
+        assert!(start_time.elapsed() < fixture.cache.hub_outage_timeout / 2);
+    }
+}

@@ -27,6 +27,9 @@ pub struct HubState {
     pub omits_listed_sizes: bool,
     /// The hub redirects this many more requests for files to a maintenance page, which always has the status 200.
     pub maintenance_redirect_count: usize,
+    pub has_plain_maintenance_page: bool,
+    /// The name of a file, and the status with which every request for it fails.
+    pub failing_file: Option<(String, u16)>,
     /// Until this time the hub answers 429 with a `RateLimit` header.
     pub rate_limit_end: Option<Instant>,
     pub rate_limited_count: usize,
@@ -132,6 +135,9 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
             return build_empty_reply(302)
                 .with_header(build_header("Location", &format!("{storage_endpoint}/maintenance")));
         }
+        if let Some((_, status)) = state.failing_file.as_ref().filter(|(name, _)| path.ends_with(name)) {
+            return build_empty_reply(*status);
+        }
         state.redirect_count += 1;
         let range = find_header(request, "Range").filter(|_| state.binds_signature_to_range).unwrap_or("any");
         let (commit, name) = path.split_once('/').unwrap();
@@ -165,7 +171,8 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
 fn answer_storage_request(state: &mut HubState, request: &Request) -> Reply {
     assert_eq!(find_header(request, "Authorization"), None, "the token reached another origin");
     if request.url() == "/maintenance" {
-        return Response::from_data("<p>Back soon</p>").with_header(build_header("Content-Type", "text/html"));
+        let content_type = if state.has_plain_maintenance_page { "text/plain" } else { "text/html" };
+        return Response::from_data("<p>Back soon</p>").with_header(build_header("Content-Type", content_type));
     }
     let Some(path) = request.url().strip_prefix(&format!("/{}/", state.signature)) else {
         return build_empty_reply(403);

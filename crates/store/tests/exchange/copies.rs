@@ -116,3 +116,18 @@ async fn a_lowered_budget_evicts_all_but_pins_and_last_copies() {
     assert!(nodes[1].exchange.enforce_budget().await.unwrap());
     assert_eq!(list_keys(&nodes[1].store, model.get_hash()), to_keys(&[0]));
 }
+
+#[tokio::test]
+async fn files_count_again_when_their_directory_returns() {
+    let model = TestModel::generate_random(30, 2);
+    let nodes = start_nodes(2, &model).await;
+    nodes[1].fetch_layers(&model, &[0, 1]).await.unwrap();
+    let directory = nodes[1].get_layer_path(&model, 0).parent().unwrap().to_owned();
+    fs::rename(&directory, directory.with_extension("moved")).unwrap();
+    assert!(nodes[1].store.open_shard(model.get_hash(), ShardKey::Layer(0)).is_err());
+    wait_for_keys(&nodes[1].store, &model, &[]).await;
+    nodes[1].store.check_copies();
+    fs::rename(directory.with_extension("moved"), &directory).unwrap();
+    wait_for_keys(&nodes[1].store, &model, &[0, 1]).await;
+    assert_eq!(nodes[1].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+}

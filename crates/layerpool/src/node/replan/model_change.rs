@@ -22,13 +22,15 @@ impl PlanCommands {
         session_count: Option<u32>,
         context_tokens: Option<u32>,
     ) -> anyhow::Result<String> {
-        let mut id = 0;
+        let (mut id, source_guard) = (0, self.shards.retain_open_sources());
         self.model_changes.send_modify(|ids| {
             id = ids.last().map_or(0, |last| last + 1);
             ids.insert(id);
         });
         let result = self.run_change(id, source, session_count, context_tokens).await;
         self.model_changes.send_modify(|ids| _ = ids.remove(&id));
+        drop(source_guard);
+        self.shards.mark_transient_sources();
         result
     }
 

@@ -129,12 +129,13 @@ impl ShardSupply {
         model: ContentHash,
     ) -> anyhow::Result<Option<ContentHash>> {
         let Some(manifest) = self.store.list_manifests().remove(&model) else { return Ok(None) };
+        let request = request.clone();
         self.read_source(request.source.parse()?, move |supply, model, _| {
             let manifest = Arc::new(model.replace_metadata_shard(Arc::unwrap_or_clone(manifest))?);
             if !model.matches_manifest(&manifest)? {
                 return Ok(None);
             }
-            supply.store.add_source(manifest.clone(), Arc::new(model))?;
+            supply.add_source(&request, manifest.clone(), model)?;
             Ok(Some(manifest.compute_hash()))
         })
         .await

@@ -49,7 +49,7 @@ impl ShardSupply {
         });
     }
 
-    /// Opens a hub source without its records of verification, if `opened` has other weights than the source had. That
+    /// Opens a hub source without its records of verification, if `opened` has another hash than the source had. That
     /// replaces damaged files. Otherwise it returns `opened`.
     pub(super) async fn verify_changed_weights(
         self: &Arc<Self>,
@@ -57,11 +57,15 @@ impl ShardSupply {
         opened: Workload,
     ) -> anyhow::Result<Workload> {
         let (source, settings) = (request.source.parse()?, self.context.data_directory.get_settings());
-        let is_unchanged = settings.source_models.iter().all(|&model| self.has_same_weights(model, opened.model));
-        if is_unchanged || !matches!(source, ModelSource::Hub { .. }) || self.is_source_verified(&source) {
+        let is_unchanged = settings.source_models.iter().all(|&model| model == opened.model);
+        if is_unchanged
+            || !matches!(source, ModelSource::Hub { .. })
+            || self.is_source_verified(&source)
+            || self.is_source_unpinned(&source)
+        {
             return Ok(opened);
         }
-        tracing::warn!("the cached weights of {source} have changed, so its files are verified again");
+        tracing::warn!("the hash of {source} has changed, so its files are verified again");
         self.read_source(source, |_, model, _| {
             model.report_corruption();
             Ok(())
@@ -70,7 +74,11 @@ impl ShardSupply {
         self.serve_source(request.clone()).await
     }
 
-    fn is_source_verified(&self, source: &ModelSource) -> bool {
+    fn is_source_unpinned(&self, source: &ModelSource) -> bool {
+        self.unpinned_sources.lock().contains(&source.to_string())
+    }
+
+    pub(super) fn is_source_verified(&self, source: &ModelSource) -> bool {
         self.verified_sources.lock().contains(&source.to_string())
     }
 
@@ -96,6 +104,13 @@ impl ShardSupply {
         loop {
             let replaced = self.context.control.watch_view().wait_for(is_decided).await?.get_request();
             let Some(current) = replaced.workload.clone().filter(|current| is_earlier_content(current)) else { break };
+            if self.is_source_unpinned(&request.source.parse()?) {
+                let source = &request.source;
+                self.report_mismatch(Some(format!(
+                    "{source} is not used, since the Hugging Face cache has another commit; restart this node when the hub is reachable"
+                )));
+                return Ok(());
+            }
             if !self.is_source_verified(&request.source.parse()?)
                 && !self.has_same_weights(current.model, reopened.model)
             {

@@ -38,7 +38,7 @@ impl ShardSupply {
         self.read_source(source, move |supply, file, report_progress| {
             let manifest = file.compute_manifest(report_progress)?;
             anyhow::ensure!(compare_weights(&manifest, &expected), "{} has other weights", request.source);
-            supply.store.add_source(Arc::new(manifest), Arc::new(file))?;
+            supply.add_source(&request, Arc::new(manifest), file)?;
             tracing::info!("{} has unchanged weights, and counts as a copy of the model again", request.source);
             Ok(())
         })

@@ -1,13 +1,9 @@
 //! What `layerpool up` does with its `--model`, or with the stored one.
 
-use super::{REOPEN_TIMEOUT, RETRY_DELAY, ShardSupply, apply_options, build_unattended_cache};
-use crate::node::{
-    data_directory::{ModelRequest, StartRequest},
-    defaults::resolve_cache_directory,
-};
+use super::{REOPEN_TIMEOUT, RETRY_DELAY, ShardSupply, apply_options, build_reopening_cache, build_unattended_cache};
+use crate::node::data_directory::{ModelRequest, StartRequest};
 use anyhow::{Context, anyhow};
 use layerpool_control::{ControlError, ControlView, WorkloadRequest};
-use layerpool_model::ModelCache;
 use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, SourceState};
 use std::sync::Arc;
@@ -25,13 +21,19 @@ impl ShardSupply {
                     Err(error) => tracing::warn!("the change to {} is abandoned: {error:#}", start.request.source),
                 }
             }
-            return self.supply_stored_source().await;
+            return match self.context.data_directory.get_settings().additional_copy {
+                Some(copy) => tokio::try_join!(self.supply_stored_source(), self.supply_copy(&copy)).map(drop),
+                None => self.supply_stored_source().await,
+            };
         };
         if !start.is_copy {
             return self.run_change(&start, None).await;
         }
         match self.clone().reopen_used_source().await {
-            Some(stored) => tokio::try_join!(self.supply_source(&stored), self.supply_copy(&start.request)).map(drop),
+            Some(stored) => {
+                self.record_source(|settings| settings.additional_copy = Some(start.request.clone()));
+                tokio::try_join!(self.supply_source(&stored), self.supply_copy(&start.request)).map(drop)
+            }
             None => {
                 self.store_request(&start);
                 self.publish_source_state(SourceState::Absent);
@@ -44,12 +46,13 @@ impl ShardSupply {
         let settings = self.context.data_directory.get_settings();
         match settings.model {
             Some(request) if settings.is_model_copy => self.supply_copy(&request).await,
-            Some(request) => {
+            Some(request) if !self.is_superseded(&settings.source_models) || self.can_reopen_source(&request).await => {
                 self.supply_source(&request).await?;
                 if settings.may_be_model_copy { self.detect_stored_copy(&request).await } else { Ok(()) }
             }
-            None => {
+            _ => {
                 self.source_deadline.send_replace(None);
+                self.publish_source_state(SourceState::Absent);
                 Ok(())
             }
         }
@@ -57,17 +60,25 @@ impl ShardSupply {
 
     /// Opens and returns the stored source if the cluster may depend on it, whatever becomes of a new one.
     async fn reopen_used_source(self: Arc<Self>) -> Option<ModelRequest> {
-        let (settings, view) = (self.context.data_directory.get_settings(), self.context.get_view());
-        let is_in_use = |&model: &ContentHash| {
-            view.find_workload(model).is_some() || view.chains.iter().any(|chain| chain.chain.model == model)
-        };
-        let stored = settings.model.filter(|_| settings.source_models.iter().any(is_in_use))?;
+        let settings = self.context.data_directory.get_settings();
+        let stored = settings.model.filter(|_| self.is_in_use(&settings.source_models))?;
         (self.can_reopen_source(&stored).await && self.reopen_or_warn(&stored).await).then_some(stored)
+    }
+
+    fn is_in_use(&self, models: &[ContentHash]) -> bool {
+        let view = self.context.get_view();
+        let has_chain = |model| view.chains.iter().any(|chain| chain.chain.model == model);
+        models.iter().any(|&model| view.find_workload(model).is_some() || has_chain(model))
+    }
+
+    /// Whether the cluster has changed to another model since a source had the hashes `models`.
+    fn is_superseded(&self, models: &[ContentHash]) -> bool {
+        !models.is_empty() && self.context.get_view().requested_workload.is_some() && !self.is_in_use(models)
     }
 
     /// Whether the files of `request` are present or relayed. A download that the user has deleted is not repeated.
     pub(super) async fn can_reopen_source(&self, request: &ModelRequest) -> bool {
-        let inspect_source = async { request.clone().read_workload(ModelCache::new(resolve_cache_directory()?)).await };
+        let inspect_source = async { request.clone().read_workload(build_reopening_cache()?).await };
         let result =
             inspect_source.await.inspect_err(|error| tracing::warn!("cannot open {}: {error:#}", request.source));
         let Ok((workload, is_remote)) = result else { return false };
@@ -80,7 +91,7 @@ impl ShardSupply {
             (settings.model, settings.replaced_model) = (Some(request.clone()), None);
             (settings.is_model_copy, settings.may_be_model_copy) = (*is_copy, false);
             (settings.source_models, settings.unfinished_change) = (Vec::new(), None);
-            settings.is_session_count_omitted = session_count.is_none();
+            (settings.is_session_count_omitted, settings.additional_copy) = (session_count.is_none(), None);
         });
         self.context.membership.update_facts(|facts| facts.has_model_request = !is_copy);
     }
@@ -166,6 +177,8 @@ impl ShardSupply {
             if !is_remote
                 && let Some(model) = self.find_member_model(request).filter(|_| replaced.is_none())
                 && let Some(model) = self.serve_local_copy(request, model).await?
+                // The hub may just have replaced damaged bytes that the samples do not read.
+                && !self.is_source_verified(&request.source.parse()?)
             {
                 return Ok(Workload { model, ..workload });
             }
@@ -174,12 +187,11 @@ impl ShardSupply {
         open_source.await.with_context(|| format!("cannot open {}", request.source))
     }
 
-    /// The hash that `request` last had, if it is the stored source of a node other than the creator. An earlier release
-    /// did not record whether such a source is a copy, which must not be hashed whole.
+    /// The hash that `request` last had, if it is the stored source and may be a copy, which must not be hashed whole.
     fn find_member_model(&self, request: &ModelRequest) -> Option<ContentHash> {
         let settings = self.context.data_directory.get_settings();
         let requested_model = self.context.get_view().requested_workload.as_ref().map(|workload| workload.model);
-        let is_stored = !settings.is_creator && settings.model.as_ref() == Some(request);
+        let is_stored = settings.may_be_model_copy && settings.model.as_ref() == Some(request);
         settings.source_models.last().copied().or(requested_model).filter(|_| is_stored)
     }
 

@@ -18,6 +18,7 @@ impl ShardSupply {
     pub(super) async fn publish_storage_facts(self: Arc<Self>) {
         let mut published = None;
         loop {
+            self.mark_transient_sources();
             if self.store.get_disk_budget().capacity_bytes.is_some() {
                 let store = self.store.clone();
                 _ = tokio::task::spawn_blocking(move || store.measure_capacity()).await;
