@@ -1,7 +1,8 @@
 //! Which requests hold the slots. Each reserves the pages of its worst case.
 //!
 //! `slot_count` sessions always fit. Beyond them, a request waits, unless another user holds at least two sessions more
-//! than its own. It then runs in unreserved pages, or else one of that user's sessions is preempted.
+//! than its own. It then runs in unreserved pages, or else one of that user's sessions is preempted. If that
+//! frees too few pages for its worst case, it runs until it has filled them, and then counts as preempted itself.
 
 use super::{
     Output, QUEUE_CAPACITY, RequestId, Scheduler, SchedulerConfig,
@@ -9,7 +10,9 @@ use super::{
     speculation::Drafter,
 };
 use crate::ring::frame::PageMessage;
-use layerpool_types::{CacheScope, GenerationError, GenerationEvent, GenerationRequest, WaitReason, count_pages};
+use layerpool_types::{
+    CacheScope, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, WaitReason, count_pages,
+};
 use std::{cmp::Reverse, time::Instant};
 
 /// Part of the process's fixed overhead. It holds `QUEUE_CAPACITY` prompts of 40,000 tokens.
@@ -164,15 +167,16 @@ impl Scheduler {
     /// Takes the next request if it fits, or else starts a preemption for it.
     fn select_request(&mut self) -> Option<WaitingRequest> {
         if self.urgent_requests.is_empty() {
-            let mut candidates = self.preempted_requests.iter().chain(self.queue.list_items()).peekable();
-            let next_id =
-                candidates.peek().filter(|waiting| self.fits_request(waiting)).map(|waiting| waiting.stream.id);
-            let entitled_id = candidates
-                .find(|waiting| self.find_preemptible_slot(waiting).is_some())
-                .map(|waiting| waiting.stream.id);
+            let mut candidates = self.preempted_requests.iter().chain(self.queue.list_oldest_items()).peekable();
+            let next = candidates.peek().filter(|waiting| self.fits_request(waiting));
+            let next = next.map(|waiting| (waiting.stream.id, waiting.request.max_tokens));
+            let entitled =
+                candidates.find_map(|waiting| Some((waiting.stream.id, self.find_entitled_tokens(waiting)?)));
             drop(candidates);
-            let id = entitled_id.or(next_id.filter(|_| self.count_running() < self.config.slot_count as usize))?;
-            let waiting = self.remove_waiting(id)?;
+            let (id, max_tokens) =
+                entitled.or(next.filter(|_| self.count_running() < self.config.slot_count as usize))?;
+            let mut waiting = self.remove_waiting(id)?;
+            waiting.limit_output(max_tokens);
             self.urgent_requests.push_back(waiting);
         }
         let waiting = self.urgent_requests.front()?;
@@ -210,15 +214,32 @@ impl Scheduler {
 
     /// The first of the sessions that `waiting` may preempt one after another, if together they free enough pages.
     fn find_preemptible_slot(&self, waiting: &WaitingRequest) -> Option<usize> {
+        self.plan_preemptions(waiting).filter(|&(_, missing_count)| missing_count == 0).map(|(slot, _)| slot)
+    }
+
+    /// The output tokens for which `waiting` can get pages by preemption, if those are all or at least one page's.
+    fn find_entitled_tokens(&self, waiting: &WaitingRequest) -> Option<u32> {
+        let (request, (_, missing_count)) = (&waiting.request, self.plan_preemptions(waiting)?);
+        if missing_count == 0 {
+            return Some(request.max_tokens);
+        }
+        // One page is for the source of a page copy.
+        let page_count = count_reserved_pages(request, &self.config).checked_sub(missing_count + 1)?;
+        (page_count * PAGE_TOKENS).checked_sub(request.prompt.len() as u32).filter(|&count| count >= PAGE_TOKENS)
+    }
+
+    /// The first of the sessions that `waiting` may preempt one after another, and the pages that it lacks after the last.
+    fn plan_preemptions(&self, waiting: &WaitingRequest) -> Option<(usize, u32)> {
         let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
         let mut sessions = Vec::from_iter(sessions.filter(|(_, session)| session.exit_reason.is_none()));
         let mut first_slot = None;
         loop {
             let missing_count = self.count_missing_pages(waiting, sessions.iter().map(|&(_, session)| session));
-            if missing_count == 0 && first_slot.is_some() {
-                return first_slot;
-            }
-            let slot = Self::select_excess_slot(&sessions, waiting, missing_count)?;
+            let needs_slot = missing_count > 0 || first_slot.is_none();
+            let Some(slot) = needs_slot.then(|| Self::select_excess_slot(&sessions, waiting, missing_count)).flatten()
+            else {
+                return Some((first_slot?, missing_count));
+            };
             sessions.retain(|&(other_slot, _)| other_slot != slot);
             first_slot.get_or_insert(slot);
         }

@@ -93,6 +93,13 @@ impl<T> FairQueue<T> {
         std::iter::from_fn(move || references.pop_item())
     }
 
+    /// Those of `list_items` that are the oldest of their scope, which `take_item` can serve.
+    pub fn list_oldest_items(&self) -> impl Iterator<Item = &T> {
+        let scopes = self.users.iter().flat_map(|(_, scopes)| scopes);
+        let oldest_items = Vec::from_iter(scopes.map(|(_, items)| &items[0].item));
+        self.list_items().filter(move |&item| oldest_items.iter().any(|&oldest| std::ptr::eq(oldest, item)))
+    }
+
     fn remove_empty_queues(&mut self) {
         self.users.retain_mut(|(_, scopes)| {
             scopes.retain(|(_, items)| !items.is_empty());

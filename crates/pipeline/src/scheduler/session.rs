@@ -25,6 +25,8 @@ pub(super) struct Stream {
     pub output_start: usize,
     /// How many tokens before `output_start` belong in the repetition penalty, which keeps no copy of them meanwhile.
     penalized_token_count: usize,
+    /// The part of the client's `max_tokens` for which no pages are reserved. It is added back at a preemption.
+    deferred_token_count: u32,
     /// The expected next tokens.
     pub draft_tokens: VecDeque<u32>,
     pub start_time: Instant,
@@ -54,12 +56,19 @@ impl WaitingRequest {
                 id,
                 output_start,
                 penalized_token_count,
+                deferred_token_count: 0,
                 draft_tokens,
                 start_time: now,
                 segments: Vec::new(),
             },
             request,
         }
+    }
+
+    /// Defers the output beyond `max_tokens` to a later session.
+    pub fn limit_output(&mut self, max_tokens: u32) {
+        self.stream.deferred_token_count += std::mem::replace(&mut self.request.max_tokens, max_tokens) - max_tokens;
+        self.stream.draft_tokens.truncate(max_tokens as usize - 1);
     }
 
     /// The memory whose size the client controls.
@@ -221,14 +230,24 @@ impl Session {
             }
         }
         emit_event(GenerationEvent::Token(token));
-        if let Some(reason) = find_finish_reason(&self.request, &self.request.prompt[self.prompt_length..]) {
-            emit_event(GenerationEvent::Finished(reason));
-            self.exit_reason = Some(ExitReason::Ended);
+        match find_finish_reason(&self.request, &self.request.prompt[self.prompt_length..]) {
+            Some(FinishReason::Length) if self.stream.deferred_token_count > 0 => {
+                self.exit_reason = Some(ExitReason::Preempted);
+            }
+            Some(reason) => {
+                emit_event(GenerationEvent::Finished(reason));
+                self.exit_reason = Some(ExitReason::Ended);
+            }
+            None => {}
         }
     }
 
     pub fn into_waiting(mut self) -> WaitingRequest {
         self.request.max_tokens -= (self.request.prompt.len() - self.prompt_length) as u32;
+        // After an outage, the interrupted streams must fit together as they did before.
+        if self.exit_reason == Some(ExitReason::Preempted) {
+            self.request.max_tokens += std::mem::take(&mut self.stream.deferred_token_count);
+        }
         self.stream.segments.extend(self.deleted_segments);
         WaitingRequest { stream: self.stream, request: self.request }
     }

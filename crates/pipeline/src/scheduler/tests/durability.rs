@@ -255,16 +255,20 @@ fn draft_of_a_model_with_a_larger_vocabulary_is_dropped() {
 #[test]
 fn session_is_preempted_only_if_that_frees_enough_pages() {
     // Each request is its user and its `max_tokens`. Of 15 pages, 300 tokens reserve five and 100 reserve three.
-    for (running, expected_preempted_ids) in [
-        (&[(0, 300), (0, 40), (1, 300), (2, 100)][..], &[0][..]),
-        (&[(0, 40), (0, 300), (1, 300), (2, 100)], &[1]),
-        (&[(0, 40), (0, 40), (1, 300), (2, 300)], &[]),
+    for (running, prompt_length, expected_preempted_ids) in [
+        (&[(0, 300), (0, 40), (1, 300), (2, 100)][..], 20, &[0][..]),
+        (&[(0, 40), (0, 300), (1, 300), (2, 100)], 20, &[1]),
+        (&[(0, 40), (0, 40), (1, 300), (2, 300)], 20, &[1]),
+        (&[(0, 40), (0, 40), (1, 300), (2, 300)], 65, &[]),
     ] {
         let (mut chain, mut random) =
             (MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG }), ChaCha8Rng::seed_from_u64(0));
-        let requests = Vec::from_iter([running, &[(3, 300)]].concat().into_iter().map(|(user_key, max_tokens)| {
-            GenerationRequest { user_key, ..create_request(&mut random, &[], 20, max_tokens) }
-        }));
+        let requests = Vec::from_iter([running, &[(3, 320 - prompt_length)]].concat().into_iter().map(
+            |(user_key, max_tokens)| {
+                let length = if user_key == 3 { prompt_length as usize } else { 20 };
+                GenerationRequest { user_key, ..create_request(&mut random, &[], length, max_tokens) }
+            },
+        ));
         for (request, id) in requests.iter().zip(0..) {
             chain.submit_request(id, request.clone());
             chain.collect_outputs();
@@ -279,4 +283,47 @@ fn session_is_preempted_only_if_that_frees_enough_pages() {
         chain.run_until_idle();
         requests.iter().zip(0..).for_each(|(request, id)| chain.check_output(id, request));
     }
+}
+
+#[test]
+fn entitled_request_starts_in_fewer_pages_than_its_worst_case_and_completes() {
+    for seed in 0..200 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: seed % 2 == 0, ..CONFIG });
+        let requests = [(0, 40), (0, 40), (1, 300), (2, 300), (3, 300)].map(|(user_key, max_tokens)| {
+            GenerationRequest { user_key, ..create_request(&mut random, &[], 20, max_tokens) }
+        });
+        requests[..4].iter().zip(0..).for_each(|(request, id)| chain.submit_request(id, request.clone()));
+        let mut draft_tokens = generate_expected(&requests[4]);
+        draft_tokens.truncate(random.random_range(0..600usize).saturating_sub(300));
+        let earlier = EarlierOutput { delivered_tokens: Vec::new(), draft_tokens };
+        chain.scheduler.handle_request(4, requests[4].clone(), earlier, Instant::now());
+        chain.collect_outputs();
+        while chain.list_tokens(4).is_empty() {
+            assert!(chain.run_step(&mut random));
+            chain.collect_outputs();
+        }
+        assert!((0..4).all(|id| !chain.events[&id].iter().any(GenerationEvent::is_final)), "seed {seed}");
+        (0..random.random_range(0..400)).for_each(|_| _ = chain.run_step(&mut random));
+        if seed % 3 == 0 {
+            chain.break_chain(Outage::LaterStage);
+        }
+        chain.run_until_idle();
+        requests.iter().zip(0..).for_each(|(request, id)| chain.check_output(id, request));
+        assert!(chain.has_waited(4, WaitReason::Preempted) || chain.has_waited(4, WaitReason::StageUnavailable));
+    }
+}
+
+#[test]
+fn request_behind_another_of_its_scope_hides_no_entitled_request() {
+    let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
+    // Each request is its user, its scope, its prompt length and its `max_tokens`.
+    let running = [(0, 0, 20, 40), (0, 0, 20, 40), (1, 0, 20, 300), (2, 0, 20, 300)];
+    let waiting = [(3, 0, 300, 20), (3, 0, 20, 5), (4, 0, 300, 20), (4, 1, 20, 5)];
+    for ((user_key, scope_byte, length, max_tokens), id) in running.into_iter().chain(waiting).zip(0..) {
+        let request = create_request(&mut random, &[], length, max_tokens);
+        chain.submit_request(id, GenerationRequest { user_key, cache_scope: CacheScope([scope_byte; 32]), ..request });
+    }
+    (0..20).for_each(|_| _ = chain.run_step(&mut random));
+    assert!(!chain.list_tokens(7).is_empty() && chain.list_tokens(4).is_empty());
 }
