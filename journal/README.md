@@ -103,6 +103,8 @@ the day; `docs/` has the current ones.
 - [Speed at 1/100 scale](scaled-performance.md)
 - [Checking the promises on real processes](fault-checks.md)
 - [Mutation tests of the prefix cache and of memory accounting](mutation-tests.md)
+- [The commits and runs behind the manual's figures](documented-runs.md)
+- [Twelve contradictions in the manual](manual-contradictions.md)
 - [The time of CI](continuous-integration.md)
 
 ## Bugs

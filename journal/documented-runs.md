@@ -1,0 +1,23 @@
+# The commits and runs behind the manual's figures
+
+`docs/` describes the product and cites no commits. Its "first release" is `4ac58ba`, which needs `fde9e87` on top to serve `synthetic:studio`.
+Its "baseline" is `3bcd3d8`. All of these commits precede the fixes in the `bug-` files; see [cost-of-fixes.md](cost-of-fixes.md).
+
+| Page | Figures | Commit |
+| --- | --- | --- |
+| [Performance](../docs/performance.md) | Twelve layers on six machines; 420 GB on 20; against llama.cpp RPC | `b1b20ef` |
+| | The DeepSeek row | `1f8cbc2` |
+| | The lone prompts of 30,000 and 4,096 tokens | `46a95a4` |
+| | One stage | `e85218b` |
+| [Scale](../docs/scale.md) | Costs | `af1be67` |
+| [Limits](../docs/limits.md) | Response times | `55df319` |
+
+## 1,000 nodes
+
+The request rate at `af1be67` was under half that of `4ac58ba`, [above all because pages are stored](scale-runs.md#why-a-later-run-looked-slower).
+When a tenth of the nodes got almost no CPU time while the cluster formed, live nodes were reported dead and gossip filled every core.
+
+## Fault campaigns
+
+The campaigns of over a thousand faults in [fault-runs.md](fault-runs.md) predate stored pages. In the later one of
+[independent-check.md](independent-check.md), of 247 faults, one node exceeded the memory allowance by 2 MB.
