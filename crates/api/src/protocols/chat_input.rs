@@ -177,6 +177,9 @@ pub fn take_tool_call(fields: &mut Fields, id: Option<String>, arguments_name: &
     Ok(call)
 }
 
+/// What a call counts as besides its arguments. Its name and delimiters take at least as many tokens.
+const CALL_VALUE_COUNT: usize = 3;
+
 /// Rendering makes several trees of the arguments, and the body's limit on values has not counted those in JSON text.
 pub fn check_argument_size(messages: &[Value], messages_name: &str, model: &ServedModel) -> Result<(), ApiError> {
     let calls = messages.iter().filter_map(|message| message["tool_calls"].as_array()).flatten();
@@ -184,11 +187,11 @@ pub fn check_argument_size(messages: &[Value], messages_name: &str, model: &Serv
     texts.try_for_each(|text| refuse_reserved_key(text.as_bytes()))?;
     let count_arguments =
         |value: &Value| value.as_str().map_or_else(|| count_nested_values(value), |text| count_values(text.as_bytes()));
-    let value_count: usize = calls.map(|call| count_arguments(&call["function"]["arguments"])).sum();
+    let value_count: usize = calls.map(|call| CALL_VALUE_COUNT + count_arguments(&call["function"]["arguments"])).sum();
     let max_value_count = MIN_ARGUMENT_VALUE_LIMIT.max(model.context_tokens as usize);
     if value_count > max_value_count {
         let message = format!(
-            "the calls in {messages_name} have {value_count} JSON values in their arguments, and the limit is {max_value_count}"
+            "the calls in {messages_name} have {value_count} JSON values with their arguments, and the limit is {max_value_count}"
         );
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message));
     }

@@ -160,3 +160,12 @@ async fn texts_around_a_call_are_sent_back_as_one_turn() {
     let expected = fixture.start_job("/v1/responses", whole_items).await.0.get_prompt_text();
     assert_eq!(fixture.start_job("/v1/responses", streamed_items).await.0.get_prompt_text(), expected);
 }
+
+#[tokio::test]
+async fn calls_without_arguments_count_against_the_limit_on_values() {
+    let fixture = Fixture::start_server(None).await;
+    let calls = vec![json!({"function": {"name": "f"}}); 20_000];
+    let body = json!({"messages": [{"role": "user", "content": "a"}, {"role": "assistant", "tool_calls": calls}]});
+    let response = fixture.build_request(Method::POST, CHAT_PATH).json(&body).send().await.unwrap();
+    assert_eq!(response.status(), 413);
+}
