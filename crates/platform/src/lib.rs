@@ -18,6 +18,7 @@ mod swap;
 mod termination;
 mod thread_priority;
 mod throttle;
+mod type_ahead;
 mod worker_process;
 
 pub use change_time::{format_change_time, get_change_time};
@@ -31,12 +32,13 @@ pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
 pub use private_file::{is_exclusive_file, read_optional_file, restrict_permissions, write_private_file};
 pub use processor::read_processor_model;
-pub use reserved_file::{open_reserved_file, write_reserved_file};
+pub use reserved_file::{migrate_spare_file, open_reserved_file, write_reserved_file};
 pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
 pub use termination::delay_termination;
 pub use thread_priority::{lower_process_priority, lower_thread_priority};
 pub use throttle::ComputeThrottle;
+pub use type_ahead::TypeAheadMode;
 pub use worker_process::{
     HEAP_LIMIT_EXIT_CODE, LimitedAllocator, create_worker_command, get_heap_growth, limit_heap_growth,
     measure_process_cpu_time, set_heap_limit,

@@ -21,6 +21,14 @@ pub fn open_reserved_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     Ok(content)
 }
 
+/// Makes `NAME.spare`, which reserved the space in earlier releases, the spare of an existing `path` that has none.
+pub fn migrate_spare_file(path: &Path) {
+    let (former_path, [spare_path, _]) = (path.with_added_extension("spare"), build_hidden_paths(path));
+    if path.exists() && !spare_path.exists() && is_exclusive_file(&former_path) {
+        _ = fs::rename(former_path, spare_path);
+    }
+}
+
 /// Replaces `path` durably. After a crash, it has either the old or the new content. If `path` is a symbolic or hard
 /// link, the linked file is unchanged.
 pub fn write_reserved_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -109,6 +117,19 @@ mod tests {
             assert_eq!(open_reserved_file(&path).unwrap().unwrap(), expected.as_bytes());
             assert_writes_succeed(&path);
         }
+    }
+
+    #[test]
+    fn spare_of_an_earlier_release_is_reused_only_beside_its_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, former_path] = ["value", "value.spare"].map(|name| directory.path().join(name));
+        fs::write(&former_path, "spare").unwrap();
+        migrate_spare_file(&path);
+        assert!(former_path.exists());
+        fs::write(&path, "old").unwrap();
+        migrate_spare_file(&path);
+        assert_eq!(fs::read_to_string(&build_hidden_paths(&path)[0]).unwrap(), "spare");
+        assert_eq!(open_reserved_file(&path).unwrap().unwrap(), b"old");
     }
 
     #[test]

@@ -4,13 +4,19 @@ use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
 use super::terminal::{check_output, sanitize_line, sanitize_text, write_notice, write_output};
 use anyhow::anyhow;
 use console::style;
-use rustyline::DefaultEditor;
+use layerpool_platform::TypeAheadMode;
 use rustyline::error::ReadlineError;
+use rustyline::{Behavior, Config, DefaultEditor};
 use serde_json::{Value, json};
-use std::io::IsTerminal;
+use std::io::{ErrorKind, IsTerminal};
 
 const HELP_TEXT: &str = "/retry asks again, /trim drops the older half of the conversation, /new starts another, \
                          /quit exits. Ctrl-C stops an answer.";
+
+/// A terminal then marks pasted text, which the editor takes as one line, with its tabs and line ends.
+const ENABLE_BRACKETED_PASTE: &str = "\x1b[?2004h";
+/// The values of `TERM` for which rustyline reads plain lines.
+const PLAIN_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
 
 /// For a model that has no sampling settings of its own.
 const DEFAULT_TEMPERATURE: f64 = 0.7;
@@ -53,12 +59,21 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         client.fetch_json::<Value>("/v1/models").await?;
         write_notice(style(format!("{HELP_TEXT}\n")).for_stderr().dim());
     }
-    let mut editor = DefaultEditor::new()?;
+    let is_plain_terminal = std::env::var("TERM").is_ok_and(|name| PLAIN_TERMINALS.contains(&name.as_str()));
+    let (has_editor, is_redirected) = (is_interactive && !is_plain_terminal, !std::io::stdout().is_terminal());
+    let behavior = if has_editor && is_redirected { Behavior::PreferTerm } else { Behavior::Stdio };
+    let mut editor = DefaultEditor::with_config(Config::builder().behavior(behavior).build())?;
+    // The editor returns to this mode after each line.
+    let _type_ahead = has_editor.then(TypeAheadMode::enable_mode).transpose()?;
     loop {
         let result;
-        (editor, result) = read_line(editor, is_interactive).await?;
+        (editor, result) = read_line(editor, has_editor).await?;
         let line = match result {
             Err(ReadlineError::Eof | ReadlineError::Interrupted) => return Ok(()),
+            Err(ReadlineError::Io(error)) if is_interactive && error.kind() == ErrorKind::InvalidData => {
+                write_notice(style("The line is not UTF-8, and was not sent.\n").for_stderr().red());
+                continue;
+            }
             line => line?,
         };
         editor.add_history_entry(&line)?;
@@ -78,6 +93,9 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         }
         if messages.len() % 2 == 0 {
             continue;
+        }
+        if has_editor && cfg!(unix) && !is_redirected {
+            write_output(ENABLE_BRACKETED_PASTE);
         }
         let mut answer = String::new();
         let result = stream_answer(&client, &options, &messages, &mut answer).await;
@@ -100,7 +118,7 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
 /// and notices when the node closes an idle one.
 async fn read_line(
     mut editor: DefaultEditor,
-    is_interactive: bool,
+    has_editor: bool,
 ) -> anyhow::Result<(DefaultEditor, rustyline::Result<String>)> {
     let reader = tokio::task::spawn_blocking(move || {
         let result = editor.readline("> ");
@@ -108,8 +126,8 @@ async fn read_line(
     });
     tokio::select! {
         result = reader => Ok(result?),
-        // In a terminal, the editor receives Ctrl-C as a key.
-        _ = tokio::signal::ctrl_c(), if !is_interactive => Err(anyhow!("the conversation was interrupted")),
+        // The editor receives Ctrl-C as a key.
+        _ = tokio::signal::ctrl_c(), if !has_editor => Err(anyhow!("the conversation was interrupted")),
     }
 }
 

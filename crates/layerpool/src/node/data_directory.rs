@@ -191,6 +191,7 @@ pub async fn wait_for_write(write: impl Future<Output = anyhow::Result<()>>) -> 
 }
 
 fn read_settings(path: &Path) -> anyhow::Result<Settings> {
+    layerpool_platform::migrate_spare_file(path);
     let Some(bytes) = open_reserved_file(path)? else { return Ok(Settings::default()) };
     let describe_error = || format!("{SETTINGS_FILE_NAME} is corrupt");
     let Versioned { format_version, content } =

@@ -174,3 +174,25 @@ fn interrupt_ends_a_chat_that_waits_for_a_pipe() {
     chat.wait_for_output("interrupted");
     assert_eq!(chat.process.wait().unwrap().code(), Some(1));
 }
+
+#[test]
+fn long_paste_during_an_answer_is_sent_whole() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    chat.wait_for_output(PROMPT_START);
+    let connection = chat.start_answer(&["Q1"], "A1");
+    let text = format!("name\tvalue\n{}", "東".repeat(1500));
+    chat.input.write_all(format!("\x1b[200~{text}\x1b[201~\r").as_bytes()).unwrap();
+    finish_answer(connection);
+    chat.start_answer(&["Q1", "A1", &text], "A2");
+}
+
+#[test]
+fn line_that_is_not_utf8_does_not_end_the_conversation() {
+    let mut chat = Chat::start_process(true);
+    chat.wait_for_output(PROMPT_START);
+    chat.input.write_all(b"\xff").unwrap();
+    chat.wait_for_output("not UTF-8");
+    chat.enter_line("Q1");
+    chat.start_answer(&["Q1"], "A1");
+}

@@ -6,7 +6,7 @@ use crate::node::names::{DisplayNames, is_removed};
 use layerpool_api::{AccessPolicy, KeyStatus, KeyType, SharingStatus};
 use layerpool_control::{ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_types::{ClusterId, KeyId, KeyKind, NodeId};
+use layerpool_types::{Availability, ClusterId, KeyId, KeyKind, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -54,8 +54,10 @@ impl PolicyInputs<'_> {
     /// The order in which this node answers for the host name; `None` unless its gateway is open.
     pub fn compute_name_rank(&self) -> Option<u32> {
         let (_, gateways) = self.gateway_port.and_then(|_| self.select_gateways())?;
-        // A gateway that has lost its cluster answers only if no other does.
-        let offset = if self.view.condition == ClusterCondition::Serving { 0 } else { gateways.len() };
+        // A gateway that has lost its cluster, or may be about to exit, answers only if no other does.
+        let may_exit = (self.members.get(&self.node))
+            .is_some_and(|member| matches!(member.facts.availability, Availability::Draining | Availability::Paused));
+        let offset = if self.view.condition == ClusterCondition::Serving && !may_exit { 0 } else { gateways.len() };
         Some((offset + gateways.iter().position(|node| *node == self.node)?) as u32)
     }
 
@@ -181,6 +183,16 @@ mod tests {
         assert_eq!(list_gateways(&inputs), [5, 9, 0]);
         Arc::make_mut(&mut inputs.members).get_mut(&ORIGIN).unwrap().state = MemberState::Dead;
         assert_eq!(list_gateways(&inputs), [5, 0, 1]);
+    }
+
+    #[test]
+    fn departing_gateway_answers_for_the_name_last() {
+        let mut inputs = build_inputs();
+        (Arc::make_mut(&mut inputs.view).condition, inputs.gateway_port) = (ClusterCondition::Serving, Some(7182));
+        assert_eq!(inputs.compute_name_rank(), Some(0));
+        let member = Arc::make_mut(&mut inputs.members).get_mut(&inputs.node).unwrap();
+        Arc::make_mut(&mut member.facts).availability = Availability::Draining;
+        assert_eq!(inputs.compute_name_rank(), Some(3));
     }
 
     #[test]

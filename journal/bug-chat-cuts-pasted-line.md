@@ -1,0 +1,17 @@
+# `layerpool chat` cut a line that was pasted during an answer
+
+Id: connectors-2. Status: fixed.
+
+Found by a model-run test of the clients.
+
+**Symptom.** Of 5,014 pasted characters, 4,094 were sent, without their tabs. A cut inside a character ended the program.
+
+**Cause.** Between two prompts the terminal was in canonical mode, which limits a line, and did not mark pastes. Any decoding
+error was fatal.
+
+**Fix.** The terminal stays out of canonical mode, and marks pastes during an answer too. Invalid input gets a notice. With
+redirected output the editor uses the terminal, and with `TERM=dumb` Ctrl-C ends the prompt; these two have no test.
+
+**Cost.** A backspace during an answer takes effect, but shows only at the next prompt.
+
+**Tests.** `long_paste_during_an_answer_is_sent_whole`, `line_that_is_not_utf8_does_not_end_the_conversation`.
