@@ -137,9 +137,10 @@ fn find_sole_stage_node(state: &State) -> Option<NodeId> {
     nodes.next().filter(|first| nodes.all(|node| node == *first))
 }
 
-/// Whether the budget of another member holds a chain that `stage_node` runs alone.
+/// Whether the budget of another available member holds a chain that `stage_node` runs alone.
 fn has_spare(step: &Step, stage_node: NodeId) -> bool {
-    let others = || step.members.iter().filter(|(node, _)| **node != stage_node);
+    let is_available = |member: &Member| member.facts.availability == Availability::Available;
+    let others = || step.members.iter().filter(|(node, member)| **node != stage_node && is_available(member));
     let is_held = |chain: &Chain| {
         others().any(|(_, member)| !is_over_budget(&chain.stages, stage_node, member.facts.budget_bytes))
     };

@@ -5,7 +5,7 @@ use super::{
     world::World,
 };
 use crate::{ControlView, access::AccessChange, commands::Request};
-use layerpool_types::{KeyId, KeyKind, KeyRecord};
+use layerpool_types::{Availability, KeyId, KeyKind, KeyRecord};
 use std::time::Duration;
 
 const START_UNIX_SECONDS: u64 = 1_800_000_000;
@@ -318,6 +318,9 @@ fn recovered_vote_stays_with_a_spare_that_can_hold_the_model() {
     world.wait_until(40, |world| world.list_voter_machines() == [1].into());
     world.machines[0].is_disk_full = false;
     world.assert_throughout(90, |world| world.list_voter_machines() == [1].into());
+    world.machines[1].availability = Availability::Paused;
+    world.publish_facts(1);
+    world.wait_until(20, |world| world.list_voter_machines() == [0].into());
 }
 
 #[test]
