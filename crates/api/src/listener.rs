@@ -155,6 +155,7 @@ async fn serve_connection(
             }
             // Otherwise a client could keep its connections from eviction by reusing them often.
             if table.is_full() {
+                table.record_closing_response();
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
             io::Result::Ok(response.map(|body| ResponseBody { body, request_number, connection: connection.clone() }))

@@ -158,7 +158,7 @@ async fn serve_large_model(
     min_file_bytes: u64,
     stage_count: usize,
     budget: &str,
-    max_overhead_bytes: u64,
+    max_anonymous_overhead_bytes: u64,
 ) -> Result<()> {
     let directory = tempfile::tempdir_in(TestbedOptions::new(Isolation::Loopback).work_directory)?;
     let path = directory.path().join("large.gguf");
@@ -176,7 +176,14 @@ async fn serve_large_model(
     for node in &mut cluster.nodes {
         let peak_bytes = node.measure_resources()?.peak_resident_bytes;
         println!("{}: peak {peak_bytes} bytes, budget {}", node.name, node.budget_bytes);
-        assert!(peak_bytes <= node.budget_bytes + max_overhead_bytes);
+        assert!(peak_bytes <= node.budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES);
+        let status = fs::read_to_string(format!("/proc/{}/status", node.get_process()?.get_id()))?;
+        let file_kibibytes = status.lines().find_map(|line| line.strip_prefix("RssFile:")?.split_whitespace().next());
+        let anonymous_bytes = peak_bytes - (file_kibibytes.expect("Linux reports RssFile").parse::<u64>()? << 10);
+        assert!(
+            anonymous_bytes <= node.budget_bytes + max_anonymous_overhead_bytes,
+            "{anonymous_bytes} anonymous bytes"
+        );
         node.kill_process();
     }
     verify_record(&testbed, &cluster, &record).await

@@ -17,12 +17,16 @@ const MIN_REQUEST_TIME: Duration = Duration::from_secs(3);
 /// Clients do not retry on a new connection, so it gets this time for each entry of the table to send its request.
 /// A table of any size that is full of silent connections then admits 125 new ones a second.
 const FIRST_REQUEST_TIME_PER_ENTRY: Duration = Duration::from_millis(8);
+/// For this time after a response that closes its connection, further entries are expected to become free unprompted.
+const TURNOVER_TIME: Duration = Duration::from_millis(100);
 pub const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 pub struct ConnectionTable {
     permits: Arc<Semaphore>,
     max_connection_count: usize,
     connections: Mutex<Vec<Weak<Connection>>>,
+    /// Of the latest response that closes its connection because the table is full.
+    closing_response_time: Mutex<Option<Instant>>,
 }
 
 /// What is known of a client before it presents a key.
@@ -142,6 +146,7 @@ impl ConnectionTable {
             permits: Arc::new(Semaphore::new(max_connection_count)),
             max_connection_count,
             connections: Mutex::default(),
+            closing_response_time: Mutex::default(),
         }
     }
 
@@ -151,6 +156,10 @@ impl ConnectionTable {
 
     pub(super) fn is_full(&self) -> bool {
         self.permits.available_permits() == 0
+    }
+
+    pub(super) fn record_closing_response(&self) {
+        *self.closing_response_time.lock() = Some(Instant::now());
     }
 
     /// Waits while the table is full of connections that `peer` cannot evict.
@@ -165,6 +174,8 @@ impl ConnectionTable {
     ) -> Option<Arc<Connection>> {
         // One future for all attempts, so that it keeps its position ahead of other listeners.
         let mut acquisition = pin!(self.permits.clone().acquire_owned());
+        // A client may be about to reuse an idle connection, and would get an error if that is evicted.
+        let mut defers_eviction = self.closing_response_time.lock().is_some_and(|time| time.elapsed() < TURNOVER_TIME);
         let _permit = loop {
             if let std::task::Poll::Ready(permit) = futures::poll!(&mut acquisition) {
                 break permit.ok()?;
@@ -173,7 +184,8 @@ impl ConnectionTable {
                 let own_count = self.list_connections().iter().filter(|each| each.peer == peer).count();
                 !peer.address.is_loopback() && own_count > self.max_connection_count / 2
             };
-            if self.is_full()
+            if !std::mem::take(&mut defers_eviction)
+                && self.is_full()
                 && !(self.evict_expired_connection() || self.evict_for_peer(peer))
                 && Instant::now() >= refusal_time
                 && is_refusable()
@@ -255,6 +267,23 @@ mod tests {
         assert!(connect_peer(&table, [192, 0, 2, 2], Exposure::Shared).await.is_some());
         assert!(start_time.elapsed() <= RETRY_DELAY);
         assert_eq!([0, 1, 2].map(|index| connections[index].strong_count()), [1, 0, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connection_is_spared_while_responses_free_entries() {
+        let (table, peer) = (ConnectionTable::new(2), Peer::new([127, 0, 0, 1].into(), Exposure::Loopback));
+        let insert_connection = || table.insert_connection(peer, Instant::now(), CancellationToken::new());
+        let (idle, closing) = (insert_connection().await.unwrap(), insert_connection().await.unwrap());
+        tokio::time::sleep(MIN_IDLE_TIME).await;
+        closing.protect_response();
+        table.record_closing_response();
+        let finish_response = async {
+            tokio::time::sleep(RETRY_DELAY / 2).await;
+            drop(closing);
+        };
+        let (_new, ()) = tokio::join!(insert_connection(), finish_response);
+        assert!(!idle.shutdown.is_cancelled());
+        assert!(timeout(2 * RETRY_DELAY, insert_connection()).await.is_err() && idle.shutdown.is_cancelled());
     }
 
     #[tokio::test(start_paused = true)]
