@@ -4,6 +4,7 @@ use super::{
     Step,
     health::{Health, MAX_REPORT_AGE},
     hop_faults::HopFaults,
+    lifecycle::REACTIVATION_DELAY,
     paths::Paths,
 };
 use crate::{
@@ -53,7 +54,7 @@ pub(super) struct Diagnosis {
     pub answer_age: Option<Duration>,
     /// When the oldest answer that runs now started.
     pub answer_start_time: Option<Duration>,
-    /// Once a draining chain has been reactivated, the middle of its first drain, in which no answer has started.
+    /// Once a draining chain has been reactivated, the middle of its first long drain, in which no answer has started.
     pub early_answer_cutoff: Option<Duration>,
     /// The reason for each node that has refused, stalled, lowered its budget or been removed. Waiting does not help.
     pub refusals: BTreeMap<NodeId, String>,
@@ -62,6 +63,8 @@ pub(super) struct Diagnosis {
     pub hop_fault_time: Option<Duration>,
     /// Every stage has its shards on disk.
     pub is_fetched: bool,
+    /// When `is_fetched` last held, or else `phase_time`.
+    pub fetched_time: Duration,
     /// Nodes whose memory an older chain still holds.
     pub waiting_nodes: Vec<NodeId>,
     pub has_requests: bool,
@@ -105,7 +108,9 @@ impl Diagnoses {
                 || Diagnosis { interruption_time: outages.find_start_time(&id), ..Diagnosis::default() };
             let diagnosis = self.0.entry(id).or_insert_with(create_diagnosis);
             let previous_phase = diagnosis.phase.replace(status.phase);
-            if (previous_phase, status.phase) == (Some(ChainPhase::Draining), ChainPhase::Active) {
+            if (previous_phase, status.phase) == (Some(ChainPhase::Draining), ChainPhase::Active)
+                && step.now >= diagnosis.phase_time + REACTIVATION_DELAY
+            {
                 diagnosis.early_answer_cutoff.get_or_insert((diagnosis.phase_time + step.now) / 2);
             }
             if previous_phase != Some(status.phase) {
@@ -213,6 +218,7 @@ impl Diagnosis {
         self.waiting_nodes = nodes.iter().filter(|node| self.is_waiting(node)).copied().collect();
         let is_loading = |node: &NodeId| matches!(self.reports.get(node), Some(ChainReport::Loading { .. }));
         self.is_fetched = nodes.iter().all(|node| self.is_waiting(node) || is_loading(node) || self.is_loaded(node));
+        self.fetched_time = if self.is_fetched { now } else { self.fetched_time.max(self.phase_time) };
         self.has_exited_stage = hop_faults.values().any(|fault| *fault == HopFault::Closed);
         let is_terminating = |node| step.members.get(node).is_some_and(|member| member.facts.is_terminating);
         self.has_terminated_stage = !self.is_linked && (self.has_terminated_stage || nodes.iter().any(is_terminating));

@@ -25,7 +25,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// tokens and its answer take up to this long.
 const BLOCKING_DRAIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 /// After blocking new requests for this long, a chain takes them again until the answers that prolong its drain have ended.
-const REACTIVATION_DELAY: Duration = Duration::from_secs(60);
+pub(super) const REACTIVATION_DELAY: Duration = Duration::from_secs(60);
+/// It also takes them again once no pending chain has had all its shards for this long, as when a fault has changed the plan.
+const FETCH_REACTIVATION_DELAY: Duration = Duration::from_secs(10);
 const PLAN_HISTORY_LENGTH: usize = 64;
 const RECORDED_CHAIN_COUNT: usize = 8;
 
@@ -148,12 +150,11 @@ fn has_early_answer(diagnosis: &Diagnosis) -> bool {
     diagnosis.is_linked && diagnosis.has_requests && diagnosis.answer_start_time.is_some_and(is_early)
 }
 
-/// Whether new requests need the draining `chain`, and only pending chains share its nodes.
+/// Whether the draining `chain` has the served workload, no chain of the newest plan is active, and only pending chains share its nodes.
 fn can_reactivate(state: &State, id: ChainId, chain: &Chain) -> bool {
     let others = state.list_chains().filter(|(other, _, status)| *other != id && status.phase != ChainPhase::Pending);
-    let is_serving = |status: &ChainStatus| status.phase == ChainPhase::Active && !status.is_broken;
     state.workloads.get_row(&WorkloadRole::Served).is_some_and(|served| is_chain_for(chain, served))
-        && !state.statuses.iter_rows().any(|(_, status)| is_serving(status))
+        && list_target_chains(state).all(|(_, _, status)| status.phase == ChainPhase::Pending)
         && list_overlapping_chains(state, chain, &Vec::from_iter(others.map(|(id, _, _)| id))).is_empty()
 }
 
@@ -178,26 +179,28 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
         });
     }
     let waiting_nodes = list_waiting_nodes(&previous, diagnoses);
+    let has_serving_chain =
+        previous.statuses.iter_rows().any(|(_, status)| status.phase == ChainPhase::Active && !status.is_broken);
+    let fetched_time = list_phase(ChainPhase::Pending).map(|(_, _, diagnosis)| diagnosis.fetched_time).max();
     for (id, chain, diagnosis) in list_phase(ChainPhase::Draining) {
         let is_memory_needed = chain.stages.iter().any(|stage| waiting_nodes.contains(&stage.node));
         let drain_time = now - diagnosis.phase_time;
-        let is_overdue = match is_memory_needed {
+        let is_overdue = match is_memory_needed && !has_serving_chain {
             true => drain_time >= BLOCKING_DRAIN_TIMEOUT,
             false => drain_time >= DRAIN_TIMEOUT && diagnosis.answer_start_time.is_none(),
         };
+        let has_long_answer = is_memory_needed && drain_time >= REACTIVATION_DELAY && has_early_answer(diagnosis);
+        let lacks_successor = diagnosis.is_linked
+            && now >= fetched_time.unwrap_or_default().max(diagnosis.phase_time) + FETCH_REACTIVATION_DELAY;
         if is_drain_complete(now, diagnosis) || is_overdue {
             state.remove_chain(&id);
-        } else if is_memory_needed
-            && drain_time >= REACTIVATION_DELAY
-            && has_early_answer(diagnosis)
-            && can_reactivate(&previous, id, chain)
-        {
-            tracing::info!("a chain of plan {} takes requests until its long answers have ended", id.epoch);
-            let targets = Vec::from_iter(list_target_chains(&previous).map(|(id, _, _)| id));
-            let successors = list_overlapping_chains(&previous, chain, &targets);
-            state
-                .statuses
-                .update_row(id, |status| (status.phase, status.successors) = (ChainPhase::Active, successors));
+        } else if (has_long_answer || lacks_successor) && can_reactivate(&previous, id, chain) {
+            tracing::info!(
+                "a draining chain of plan {} takes requests again, since its successor cannot load yet",
+                id.epoch
+            );
+            state.statuses.update_row(id, |status| status.phase = ChainPhase::Active);
+            supersede_chain(state, id, &Vec::from_iter(list_target_chains(&previous).map(|(id, _, _)| id)));
         }
     }
     for (id, chain, diagnosis) in list_phase(ChainPhase::Pending) {

@@ -1,4 +1,4 @@
-//! A short fault at a random moment of a random change of plan, with tight memory, slow transfers and a long answer.
+//! A fault at a random moment of a random change of plan, with tight memory, slow transfers and a long answer.
 
 use super::{
     WIRED_LINK, World, build_workload,
@@ -10,7 +10,9 @@ use crate::{Workload, commands::Request};
 use layerpool_types::{Availability, ChainId, ChainPhase, ChainReport};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
+
+const CHANGES: [Change; 5] = [Change::Model, Change::Sessions, Change::Drain, Change::Memory, Change::Restoration];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Change {
@@ -75,10 +77,10 @@ impl World {
 }
 
 /// Returns a cluster with one chain, and the machine at which `change` starts.
-fn prepare_cluster(seed: u64, change: Change, random: &mut ChaCha8Rng) -> (World, usize) {
+fn prepare_cluster(seed: u64, change: Change, min_host_count: usize, random: &mut ChaCha8Rng) -> (World, usize) {
     // Machine 0 has the model files and no memory. Three of the others hold all slots, and two of them fewer.
     let (host_count, layer_count) =
-        if change == Change::Restoration { (3, 5) } else { (random.random_range(4..=6), 4) };
+        if change == Change::Restoration { (3, 5) } else { (random.random_range(min_host_count..=6), 4) };
     let mut fleet = vec![(layer_count, WIRED_LINK); host_count + 1];
     fleet[0].0 = 0;
     let mut world = World::start_serving(seed, &fleet, random.random());
@@ -91,52 +93,88 @@ fn prepare_cluster(seed: u64, change: Change, random: &mut ChaCha8Rng) -> (World
     (world, index)
 }
 
-fn run_seed(seed: u64) -> Result<(), String> {
-    let random = &mut ChaCha8Rng::seed_from_u64(!seed);
-    let change =
-        [Change::Model, Change::Sessions, Change::Drain, Change::Memory, Change::Restoration][seed as usize % 5];
-    let fault = [Fault::Kill, Fault::Termination, Fault::Freeze, Fault::Partition][seed as usize / 5 % 4];
-    let (mut world, changed_index) = prepare_cluster(seed, change, random);
-    let chain_id = world.list_chain_ids()[0];
-    let mut candidates = world.list_stage_machines();
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
-    world.ticks_per_shard = *[1, 50, 1000].choose(random).unwrap();
-    world.load_time = Duration::from_millis(*[300, 8000].choose(random).unwrap());
-    world.run_seconds(12);
-    world.start_change(change, changed_index);
-    let max_delay_ms = *[4000, 20_000, 90_000].choose(random).unwrap();
-    let delay = Duration::from_millis(random.random_range(0..max_delay_ms));
-    world.run_for(delay)?;
+/// A cluster at the moment of a fault of `target`.
+struct Scenario {
+    world: World,
+    chain_id: ChainId,
+    target: usize,
+    duration: Duration,
+    description: String,
+}
 
-    candidates.extend(world.list_phase_machines(ChainPhase::Pending));
-    candidates.extend(world.checker.newest.header.leader.map(get_machine_index));
-    // A restarted node cannot load layers that exceed its new budget.
-    let is_restart = matches!(fault, Fault::Kill | Fault::Termination);
-    candidates.retain(|index| !(change == Change::Memory && is_restart && *index == changed_index));
-    let target = *candidates.choose(random).unwrap();
-    let duration = Duration::from_millis(random.random_range(500..30_000));
-    let describe = |failure: &str| {
-        format!(
-            "{failure} after {fault:?} of machine {target} for {duration:?}, {delay:?} into {change:?} of machine {changed_index}"
-        )
-    };
-    world.start_fault(fault, target);
-    let is_lost = |world: &World| world.is_chain_lost(chain_id);
-    let loss_time = world.run_until(duration, is_lost)?;
-    world.end_fault(target);
-    if loss_time.or(world.run_until(Duration::from_secs(30), is_lost)?).is_some() || !world.is_chain_linked(chain_id) {
-        return Err(describe("the answer failed"));
+impl Scenario {
+    fn start_fault(seed: u64, min_host_count: usize) -> Result<Self, String> {
+        let random = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let change = CHANGES[seed as usize % CHANGES.len()];
+        let fault =
+            [Fault::Kill, Fault::Termination, Fault::Freeze, Fault::Partition][seed as usize / CHANGES.len() % 4];
+        let (mut world, changed_index) = prepare_cluster(seed, change, min_host_count, random);
+        let chain_id = world.list_chain_ids()[0];
+        let mut candidates = world.list_stage_machines();
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+        world.ticks_per_shard = *[1, 50, 1000].choose(random).unwrap();
+        world.load_time = Duration::from_millis(*[300, 8000].choose(random).unwrap());
+        world.run_seconds(12);
+        world.start_change(change, changed_index);
+        let max_delay_ms = *[4000, 20_000, 90_000].choose(random).unwrap();
+        let delay = Duration::from_millis(random.random_range(0..max_delay_ms));
+        world.run_for(delay)?;
+
+        candidates.extend(world.list_phase_machines(ChainPhase::Pending));
+        candidates.extend(world.checker.newest.header.leader.map(get_machine_index));
+        // A restarted node cannot load layers that exceed its new budget.
+        let is_restart = matches!(fault, Fault::Kill | Fault::Termination);
+        candidates.retain(|index| !(change == Change::Memory && is_restart && *index == changed_index));
+        let target = *candidates.choose(random).unwrap();
+        let duration = Duration::from_millis(random.random_range(500..30_000));
+        world.start_fault(fault, target);
+        let description =
+            format!("{fault:?} of machine {target}, {delay:?} into {change:?} of machine {changed_index}");
+        Ok(Self { world, chain_id, target, duration, description })
     }
-    let has_service = |world: &World| world.count_serving_slots() > 0;
-    world.run_until(Duration::from_secs(60), has_service)?.ok_or_else(|| describe("no service"))?;
 
-    (world.ticks_per_shard, world.request_time, world.answer_start_time) = (1, Duration::from_secs(1), None);
-    // Covers the answer, and the penalty of a node that restores slots.
-    let result = world.run_until(Duration::from_secs(900), World::has_all_slots)?;
-    result.map(drop).ok_or_else(|| describe("the change is incomplete"))
+    fn require_condition(&mut self, name: &str, seconds: u64, condition: fn(&World) -> bool) -> Result<(), String> {
+        let time = self.world.run_until(Duration::from_secs(seconds), condition)?;
+        let explanations = BTreeSet::from_iter(self.world.list_views().map(|view| &view.explanation));
+        time.map(drop).ok_or_else(|| format!("no {name} after {}: {explanations:?}", self.description))
+    }
+
+    fn complete_change(&mut self) -> Result<(), String> {
+        let world = &mut self.world;
+        (world.ticks_per_shard, world.request_time, world.answer_start_time) = (1, Duration::from_secs(1), None);
+        // Covers the answer, and the penalty of a node that restores slots.
+        self.require_condition("completion", 900, World::has_all_slots)
+    }
 }
 
 #[test]
 fn long_answer_and_service_outlast_a_short_fault_during_any_change() {
-    assert_seeds_pass(60, run_seed);
+    assert_seeds_pass(60, |seed| {
+        let mut scenario = Scenario::start_fault(seed, 4)?;
+        let Scenario { world, chain_id, target, duration, description } = &mut scenario;
+        let is_lost = |world: &World| world.is_chain_lost(*chain_id);
+        let loss_time = world.run_until(*duration, is_lost)?;
+        world.end_fault(*target);
+        let loss_time = loss_time.or(world.run_until(Duration::from_secs(30), is_lost)?);
+        if loss_time.is_some() || !world.is_chain_linked(*chain_id) {
+            return Err(format!("the answer failed after {duration:?} of {description}"));
+        }
+        scenario.require_condition("service", 60, |world| world.count_serving_slots() > 0)?;
+        scenario.complete_change()
+    });
+}
+
+#[test]
+fn service_returns_within_ninety_seconds_of_a_lasting_fault_during_any_change() {
+    assert_seeds_pass(40, |seed| {
+        // A repair does not use a drained machine, so three others must remain.
+        let mut scenario = Scenario::start_fault(seed, 5)?;
+        // Machine 0 may have the only copy of a shard.
+        (0..scenario.world.machines.len()).for_each(|index| scenario.world.install_model_files(index));
+        // The fault has been detected by then.
+        scenario.world.run_seconds(6);
+        scenario.require_condition("service", 84, |world| world.count_serving_slots() > 0)?;
+        scenario.world.end_fault(scenario.target);
+        scenario.complete_change()
+    });
 }

@@ -288,7 +288,7 @@ fn new_requests_are_served_within_two_minutes_of_the_start_of_a_drain() {
 fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again() {
     // After a drain, five machines hold the old and the new chain together, and four do not.
     for machine_count in [4, 5] {
-        let mut world = World::start_serving(13, &vec![(5, WIRED_LINK); machine_count], false);
+        let mut world = World::start_serving(13, &vec![(4, WIRED_LINK); machine_count], false);
         (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
         (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
         world.run_seconds(5);
@@ -361,4 +361,17 @@ fn service_returns_if_the_quorum_is_lost_between_a_drain_and_the_activation() {
         world.wait_until(30, World::has_all_slots);
         assert_eq!(world.get_epoch(), 2);
     }
+}
+
+#[test]
+fn draining_chain_takes_requests_while_the_replacement_of_its_successor_fetches() {
+    let mut world = World::start_serving(1, &[(4, WIRED_LINK); 3], false);
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+    world.start_slow_change(Workload { session_count: SESSION_COUNT - 1, ..build_workload(0) });
+    world.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
+    world.start_slow_change(build_other_workload());
+    world.wait_until(20, World::is_fully_serving);
+    world.assert_throughout(120, World::is_fully_serving);
+    (world.ticks_per_shard, world.answer_start_time) = (1, None);
+    world.wait_until(1600, World::has_all_slots);
 }
