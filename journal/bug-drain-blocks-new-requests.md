@@ -11,6 +11,7 @@ minutes. Answers that still ran then failed, as did those of any other drain aft
 
 **Fix.** After 60 s of such a drain the leader makes the chain active again, until the answers from before the drain have
 ended, however long they take. Then it drains for good. A drain that blocks nothing has no timeout while an answer runs.
+In a first version a new leader began the 60 s again, which the simulation found; every node now records when a drain starts.
 
 **What remains.** An answer that starts during that reactivation blocks new requests once the earlier ones have ended, and fails
 after 30 minutes of that. Moving it to the new chain is possible with stored pages, but breaks the first promise: a request is

@@ -1,20 +1,29 @@
-//! Since when each chain has been broken. Every node tracks this, so that a new leader continues its predecessor's wait.
+//! Since when each chain has been broken or draining. Every node tracks this, so that a new leader continues its predecessor's wait.
 
 use crate::state::State;
 use layerpool_types::{ChainId, ChainPhase};
 use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Default)]
-pub struct Outages(BTreeMap<ChainId, Duration>);
+pub struct Outages {
+    start_times: BTreeMap<ChainId, Duration>,
+    drain_times: BTreeMap<ChainId, Duration>,
+}
 
 impl Outages {
     pub fn record_state(&mut self, now: Duration, committed: &State) {
         let statuses = committed.statuses.iter_rows();
         let broken = statuses.filter(|(_, status)| status.is_broken && status.phase == ChainPhase::Active);
-        self.0 = broken.map(|(id, _)| (id, self.find_start_time(&id).unwrap_or(now))).collect();
+        self.start_times = broken.map(|(id, _)| (id, self.find_start_time(&id).unwrap_or(now))).collect();
+        let draining = committed.statuses.iter_rows().filter(|(_, status)| status.phase == ChainPhase::Draining);
+        self.drain_times = draining.map(|(id, _)| (id, self.find_drain_time(&id).unwrap_or(now))).collect();
     }
 
     pub fn find_start_time(&self, chain: &ChainId) -> Option<Duration> {
-        self.0.get(chain).copied()
+        self.start_times.get(chain).copied()
+    }
+
+    pub fn find_drain_time(&self, chain: &ChainId) -> Option<Duration> {
+        self.drain_times.get(chain).copied()
     }
 }

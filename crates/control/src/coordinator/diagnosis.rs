@@ -68,7 +68,7 @@ pub(super) struct Diagnosis {
     /// Nodes whose memory an older chain still holds.
     pub waiting_nodes: Vec<NodeId>,
     pub has_requests: bool,
-    /// When this leader first saw the chain in its present phase.
+    /// When this leader first saw the chain in its present phase; for a drain, also as a follower.
     pub phase_time: Duration,
     /// The phase at the start of the current step.
     pub phase: Option<ChainPhase>,
@@ -114,7 +114,8 @@ impl Diagnoses {
                 diagnosis.early_answer_cutoff.get_or_insert((diagnosis.phase_time + step.now) / 2);
             }
             if previous_phase != Some(status.phase) {
-                (diagnosis.phase_time, diagnosis.progress_time) = (step.now, step.now);
+                diagnosis.phase_time = outages.find_drain_time(&id).unwrap_or(step.now);
+                diagnosis.progress_time = step.now;
                 if status.phase == ChainPhase::Active {
                     chain.stages.iter().for_each(|stage| health.record_activation(stage.node));
                 }

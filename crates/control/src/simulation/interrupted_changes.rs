@@ -375,3 +375,17 @@ fn draining_chain_takes_requests_while_the_replacement_of_its_successor_fetches(
     (world.ticks_per_shard, world.answer_start_time) = (1, None);
     world.wait_until(1600, World::has_all_slots);
 }
+
+#[test]
+fn new_leader_continues_the_delay_before_a_reactivation() {
+    let mut world = World::start_with_copies(1, 3);
+    world.start_blocking_drain();
+    world.run_seconds(40);
+    let leader = world.checker.newest.header.leader;
+    let leader_index = get_machine_index(leader.unwrap());
+    world.get_process(leader_index).held_inputs = Some(Vec::new());
+    world.run_seconds(3);
+    world.resume_process(leader_index);
+    assert_ne!(world.checker.newest.header.leader, leader);
+    world.wait_until(25, World::is_fully_serving);
+}
