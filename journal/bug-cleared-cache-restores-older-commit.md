@@ -1,6 +1,6 @@
 # A cleared cache rolled the cluster back to an older commit
 
-Id: upgrade-3 (a regression). Status: fixed.
+Id: upgrade-3, connectors-5 (a regression). Status: fixed.
 
 **Found by** a model-run test of upgrades, hubs and removals.
 

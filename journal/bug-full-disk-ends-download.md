@@ -14,3 +14,6 @@ would wait for the hub. Status names the full disk.
 **Cost.** A resumed download hashes its partial files again.
 
 **Tests.** `download_waits_while_the_disk_is_full` in crates/model/src/tests/hub_faults.rs.
+
+A later model-run test found that a first start without the hub still exited, when it stored the Hugging Face cache's commit. That write now waits too:
+`hub_sources::first_start_without_the_hub_waits_while_the_disk_of_the_cache_is_full`.

@@ -241,3 +241,26 @@ async fn superseded_model_is_not_downloaded_again() -> Result<()> {
     assert!(!directory.exists(), "the former model was downloaded");
     Ok(())
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_start_without_the_hub_waits_while_the_disk_of_the_cache_is_full() -> Result<()> {
+    if layerpool_testbed::skip_unless_root("first_start_without_the_hub_waits_while_the_disk_of_the_cache_is_full") {
+        return Ok(());
+    }
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    start_hub(&mut cluster, &path).await?;
+    let node = &mut cluster.nodes[0];
+    node.role_arguments[1] = format!("--model={SOURCE}");
+    start_offline_use(node, "aa", &fs::read(&path)?)?;
+    let disk = layerpool_testbed::faults::Disk::mount_new_image(&node.host_directory.join("cache"), 64 << 20)?;
+    disk.fill_space()?;
+    node.start_process()?;
+    let is_waiting = async || {
+        anyhow::ensure!(node.read_log()?.contains("waiting for free disk space"), "{}", node.read_log()?);
+        Ok(())
+    };
+    wait_until("the node waits for disk space", TIMEOUT / 6, is_waiting).await?;
+    disk.free_space()?;
+    wait_for_reference_answer(&cluster).await
+}

@@ -208,7 +208,8 @@ impl Repository {
             }
         }
         if let Some(path) = self.commit_path.as_ref().filter(|_| result.is_ok() && self.cache.allows_offline_pin) {
-            write_file_atomically(path, self.commit.as_bytes())?;
+            let write_commit = || write_file_atomically(path, self.commit.as_bytes());
+            retry_on_full_disk(self.cache.hub_outage_timeout, &|_| {}, || true, write_commit)?;
         }
         result
     }
