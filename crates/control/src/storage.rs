@@ -86,6 +86,7 @@ impl Storage {
     /// Returns once `state` is synced.
     pub fn save_state(&mut self, state: &DurableState) -> Result<(), StorageError> {
         let DurableState { term, voted_for, accepted, committed, unmerged, is_restored } = state;
+        self.unshare_file()?;
         self.database = Some(self.take_database()?);
         let creation_time = if *is_restored { Some(UNIX_EPOCH) } else { self.read_creation_time() };
         let delta = (accepted.version != committed.version).then(|| accepted.compute_delta(committed.version));
@@ -110,9 +111,32 @@ impl Storage {
         record.map(Some).ok_or(StorageError::Corrupt)
     }
 
-    /// `None` if the file system records none.
+    /// `None` if the file system records none. A backup of hard links has the same file, but a newer directory.
     fn read_creation_time(&self) -> Option<SystemTime> {
-        self.path.metadata().and_then(|metadata| metadata.created()).ok().filter(|time| *time > UNIX_EPOCH)
+        let read_time = |path: &Path| path.metadata().and_then(|metadata| metadata.created()).ok();
+        read_time(&self.path).max(self.path.parent().and_then(read_time)).filter(|time| *time > UNIX_EPOCH)
+    }
+
+    /// Replaces the file with a copy if it has another hard link, such as in a backup, since redb writes in place.
+    fn unshare_file(&mut self) -> Result<(), redb::Error> {
+        let is_shared = |path: &Path| {
+            path.symlink_metadata().is_ok_and(|metadata| metadata.is_file())
+                && !layerpool_platform::is_exclusive_file(path)
+        };
+        if !is_shared(&self.path) {
+            return Ok(());
+        }
+        match std::fs::read(&self.path).and_then(|bytes| layerpool_platform::write_private_file(&self.path, &bytes)) {
+            // A disk without space for the copy must not prevent a commit.
+            Err(error) if is_shared(&self.path) => {
+                tracing::warn!("the other hard links of {} change with it: {error}", self.path.display());
+                Ok(())
+            }
+            result => {
+                self.database = None;
+                Ok(result?)
+            }
+        }
     }
 
     fn rename_foreign_file(&self) -> Result<(), redb::Error> {
@@ -291,6 +315,33 @@ mod tests {
             (5, expected.get_checksum(), false)
         );
         assert_eq!(crate::access::get_cache_generation(&loaded.build_enforced_state()), 9);
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn hard_linked_backup_keeps_its_state_and_counts_as_restored() {
+        for is_reopened in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let (mut storage, mut state) =
+                (Storage::new(directory.path(), CLUSTER_ID), DurableState::create_cluster(NODE));
+            state.term = 5;
+            storage.save_state(&state).unwrap();
+            if is_reopened {
+                storage = Storage::new(directory.path(), CLUSTER_ID);
+            }
+            let creation_time = storage.read_creation_time();
+            let is_newer = |backup: &tempfile::TempDir| {
+                creation_time.is_none() || backup.path().metadata().unwrap().created().ok() > creation_time
+            };
+            let backup = std::iter::repeat_with(|| tempfile::tempdir().unwrap()).find(is_newer).unwrap();
+            std::fs::hard_link(storage.get_path(), backup.path().join(FILE_NAME)).unwrap();
+            state.term = 6;
+            storage.save_state(&state).unwrap();
+            for (directory, expected) in [(&directory, (6, false)), (&backup, (5, creation_time.is_some()))] {
+                let loaded = Storage::new(directory.path(), CLUSTER_ID).load_state(NODE).unwrap().unwrap();
+                assert_eq!((loaded.term, loaded.is_restored), expected);
+            }
+        }
     }
 
     fn count_files(directory: &Path) -> usize {

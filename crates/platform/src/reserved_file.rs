@@ -17,7 +17,14 @@ const BLOCK_BYTES: usize = 4096;
 /// Returns the content of `path`, if it exists, and reserves space for `write_reserved_file` if the disk has any.
 pub fn open_reserved_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     let content = read_optional_file(path)?;
-    _ = reserve_space(path, content.as_ref().map_or(0, Vec::len));
+    let byte_count = content.as_ref().map_or(0, Vec::len);
+    _ = reserve_space(path, byte_count);
+    // Btrfs overwrites in place only a file from `create_spare`, not a restored one, and either file can become the spare.
+    if replace_spare(path, byte_count).is_ok()
+        && let Some(bytes) = content.as_ref().filter(|_| is_exclusive_file(path))
+    {
+        _ = write_reserved_file(path, bytes);
+    }
     Ok(content)
 }
 
@@ -74,6 +81,14 @@ fn reserve_space(path: &Path, byte_count: usize) -> io::Result<()> {
         }
     }
     _ = fs::remove_file(&previous_path);
+    result
+}
+
+/// Keeps the present spare if the disk has no space for another.
+fn replace_spare(path: &Path, byte_count: usize) -> io::Result<()> {
+    let [spare_path, previous_path] = build_hidden_paths(path);
+    let result = create_spare(&previous_path, byte_count).and_then(|()| fs::rename(&previous_path, spare_path));
+    _ = fs::remove_file(previous_path);
     result
 }
 

@@ -3,7 +3,7 @@
 use anyhow::{Context, anyhow, bail, ensure};
 use layerpool_api::WRITE_TIMEOUT;
 use layerpool_planner::ForcedStage;
-use layerpool_platform::{is_exclusive_file, open_reserved_file, restrict_permissions, write_reserved_file};
+use layerpool_platform::{open_reserved_file, restrict_permissions, write_reserved_file};
 use layerpool_types::{ContentHash, KeyId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -200,10 +200,6 @@ fn read_settings(path: &Path) -> anyhow::Result<Settings> {
         format_version == FORMAT_VERSION,
         "it has format version {format_version} and this release reads version {FORMAT_VERSION}; install a newer release"
     );
-    // On a full disk this file becomes the spare, which works on Btrfs only if `write_reserved_file` created it.
-    if is_exclusive_file(path) {
-        _ = write_reserved_file(path, &bytes);
-    }
     let is_role_unknown = content.get("is_model_copy").is_none();
     let mut settings: Settings = serde_json::from_value(content).with_context(describe_error)?;
     // `replaced_model` shows that `model` is from `layerpool model set`.

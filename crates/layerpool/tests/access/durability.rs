@@ -197,6 +197,29 @@ async fn commands_on_a_full_btrfs_disk_survive_a_restart() -> Result<()> {
     wait_for_error_code(&Endpoint { api_key: link.api_key, ..node.endpoint.clone() }, Some("sharing_ended")).await
 }
 
+#[test]
+fn restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk() -> Result<()> {
+    let test_name = "restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk";
+    let has_btrfs = fs::read_to_string("/proc/filesystems")?.contains("btrfs");
+    if skip_unless_root(test_name) || skip_unless(has_btrfs, test_name, "a kernel with Btrfs") {
+        return Ok(());
+    }
+    let cluster = prepare_cluster(1, Isolation::Loopback)?;
+    let directory = cluster.nodes[0].data_directory.parent().unwrap();
+    let disk = Disk::mount_new_btrfs_image(directory, 160 << 20)?;
+    // A restore writes ordinary files, which Btrfs copies on write. Smaller ones would be stored in its metadata.
+    for name in ["value", ".value.layerpool-spare"] {
+        fs::write(directory.join(name), [0; 4096])?;
+    }
+    let path = directory.join("value");
+    layerpool_platform::open_reserved_file(&path)?;
+    for byte in 1..4 {
+        disk.fill_space()?;
+        layerpool_platform::write_reserved_file(&path, &[byte; 4096])?;
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commands_on_a_stalled_disk_take_effect_and_leave_the_node_responsive() -> Result<()> {
     if skip_unless_root("commands_on_a_stalled_disk_take_effect_and_leave_the_node_responsive") {
