@@ -91,9 +91,13 @@ fn read_templates(properties: &Properties, vocabulary: &Vocabulary) -> Result<BT
 
 /// llama.cpp adds BOS to a chat prompt as to any other, so a GGUF file's template need not write it.
 fn add_bos(template: String, vocabulary: &Vocabulary) -> String {
+    let pieces = template.split_inclusive("#}");
+    let code: String = pieces
+        .map(|piece| piece.find("{#").filter(|_| piece.ends_with("#}")).map_or(piece, |start| &piece[..start]))
+        .collect();
     match vocabulary.get_added_bos_text() {
         // Jinja drops the line feed after a comment, and the template still starts on a line of its own.
-        Some(bos_text) if !template.contains("bos_token") && !template.contains(bos_text) => {
+        Some(bos_text) if !code.contains("bos_token") && !code.contains(bos_text) => {
             ["{{ bos_token }}{# #}\n", &template].concat()
         }
         _ => template,

@@ -129,9 +129,18 @@ pub fn read_vocabulary(
     row_count: usize,
     stop_ids: &Value,
 ) -> Result<Vocabulary> {
+    if tokenizer_config["split_special_tokens"] == true {
+        return Err(ModelError::refuse_feature("tokenizer setting", "split_special_tokens"));
+    }
     add_configured_tokens(&mut file, tokenizer_config, row_count)?;
     let mut options = TokenizerOptions { prefers_whole_words: file.model.ignore_merges, ..Default::default() };
     configure_steps(&file, &mut options)?;
+    let class_name = tokenizer_config["tokenizer_class"].as_str().unwrap_or_default().trim_end_matches("Fast");
+    // This class of Transformers takes only the tokens, the merges and the post-processor from the file.
+    if class_name == "Qwen2Tokenizer" && options.alphabet == Alphabet::Bytes {
+        options.split_patterns = vec![QWEN2_PATTERN.into()];
+        (options.composes_characters, options.prefers_whole_words) = (true, false);
+    }
     let MergeList(merge_chunks) = std::mem::take(&mut file.model.merges);
     let learned_ids = std::mem::take(&mut file.model.vocab.ids);
     let tokens = list_tokens(&file, learned_ids)?;
@@ -141,7 +150,8 @@ pub fn read_vocabulary(
     };
     options.bos_token = find_token(&tokenizer_config["bos_token"]);
     options.eos_token = find_token(&tokenizer_config["eos_token"]);
-    options.adds_bos = tokenizer_config["add_bos_token"] == true
+    // Transformers 5 ignores `add_bos_token`. Version 4 applies it for this class, and DeepSeek's models depend on that.
+    options.adds_bos = class_name == "LlamaTokenizer" && tokenizer_config["add_bos_token"] == true
         || list_steps(&file.post_processor, "processors")
             .iter()
             .any(|step| step.pointer("/single/0/SpecialToken").is_some());
@@ -159,8 +169,15 @@ fn add_configured_tokens(file: &mut TokenizerFile, config: &Value, row_count: us
     let mut listed = Vec::from_iter(config["added_tokens_decoder"].as_object().into_iter().flatten());
     listed.sort_by_key(|(id, _)| id.parse::<u64>().ok());
     let roles = ["bos_token", "eos_token", "unk_token", "sep_token", "pad_token", "cls_token", "mask_token"];
+    let entries = config.as_object().into_iter().flatten();
+    let other_roles = entries.filter(|(key, _)| key.ends_with("_token") && !roles.contains(&key.as_str()));
+    let other_roles = other_roles.map(|(_, token)| token);
     let lists = ["extra_special_tokens", "additional_special_tokens"].map(|key| config[key].as_array());
-    let named = roles.map(|role| &config[role]).into_iter().chain(lists.into_iter().flatten().flatten());
+    let named = (roles.map(|role| &config[role]).into_iter())
+        .chain(other_roles.clone().filter(|token| token["__type"] == "AddedToken"))
+        .chain(other_roles.filter(|token| token.is_string()))
+        .chain(config["extra_special_tokens"].as_object().into_iter().flatten().map(|(_, token)| token))
+        .chain(lists.into_iter().flatten().find(|list| !list.is_empty()).into_iter().flatten());
     let tokens = listed.into_iter().map(|(_, token)| (token, true)).chain(named.map(|token| (token, false)));
 
     let mut indexes: FxHashMap<_, _> = file.added_tokens.iter().map(|token| token.content.clone()).zip(0..).collect();

@@ -238,6 +238,8 @@ fn chat_prompt_has_one_bos_if_the_file_asks_for_it() {
         (true, "  {% if true %}a{% endif %}", "<|endoftext|>a"),
         (true, "{{ bos_token }}a", "<|endoftext|>a"),
         (true, "<|endoftext|>a", "<|endoftext|>a"),
+        (true, "{# no bos_token #}a{#- nor <|endoftext|> #}", "<|endoftext|>a"),
+        (true, "{# b #}{{ bos_token }}a{# c #}", "<|endoftext|>a"),
         (false, "a", "a"),
     ] {
         let edit = |keys: &mut Properties, _: &mut NamedTensors| {

@@ -181,6 +181,42 @@ fn tokens_of_the_tokenizer_configuration_are_added() {
     }
 }
 
+#[test]
+fn tokenizer_configuration_gives_the_ids_of_transformers() {
+    let open_configured = |config: Value| {
+        let mut files = build_directory();
+        files.insert("tokenizer_config.json".to_owned(), config.to_string().into_bytes());
+        open_files(&files)
+    };
+    let lists = json!({"extra_special_tokens": ["<x>"], "additional_special_tokens": ["ab"]});
+    let named = json!({"extra_special_tokens": {"boi_token": "<x>"}, "image_token": "<y>", "pad_token": "<z>"});
+    let build_bos_config = |class| json!({"tokenizer_class": class, "bos_token": "<end>", "add_bos_token": true});
+    for (config, text, expected_ids) in [
+        (named, "<x>a<y><z>", &[7, 0, 6, 5][..]),
+        (lists, "<x>ab", &[5, 0, 3]),
+        (build_bos_config("PreTrainedTokenizerFast"), "a", &[0]),
+        (build_bos_config("LlamaTokenizerFast"), "a", &[4, 0]),
+    ] {
+        let model = open_configured(config).unwrap();
+        assert_eq!(Tokenizer::new(&model.get_metadata().vocabulary).unwrap().encode_prompt(text), expected_ids);
+    }
+    assert_error(open_configured(json!({"split_special_tokens": true})), "split_special_tokens");
+}
+
+#[test]
+fn qwen_tokenizer_class_replaces_the_normalizer_and_the_pre_tokenizer() {
+    let model = open_with_setting("tokenizer_config.json", "tokenizer_class", json!("Qwen2TokenizerFast")).unwrap();
+    let mut files = build_directory();
+    let mut tokenizer: Value = serde_json::from_slice(&files["tokenizer.json"]).unwrap();
+    tokenizer["normalizer"] = json!({"type": "NFC"});
+    tokenizer["pre_tokenizer"] = json!({"type": "Sequence", "pretokenizers": [
+        {"type": "Split", "pattern": {"Regex": crate::tokenizer::QWEN2_PATTERN}, "behavior": "Isolated"},
+        {"type": "ByteLevel", "add_prefix_space": false, "use_regex": false},
+    ]});
+    files.insert("tokenizer.json".to_owned(), tokenizer.to_string().into_bytes());
+    assert!(compute_manifest(&model) == compute_manifest(&open_files(&files).unwrap()));
+}
+
 proptest! {
     #[test]
     fn mutated_directory_is_refused_or_usable(file_index in 0..7usize, index: prop::sample::Index, byte in prop_oneof![b'0'..=b'9', any::<u8>()]) {
