@@ -2,7 +2,7 @@
 
 use super::body::{count_nested_values, refuse_reserved_key};
 use super::fields::Fields;
-use super::result_parts::convert_result_array;
+use super::result_parts::{convert_result_array, omit_serialized_media};
 use crate::ServedModel;
 use crate::error::ApiError;
 use crate::generation::Input;
@@ -153,7 +153,7 @@ pub fn take_text(fields: &mut Fields, name: &str) -> Result<Option<String>, ApiE
 pub fn take_result_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
     Ok(match fields.take_optional(name)? {
         None => String::new(),
-        Some(Value::String(text)) => text,
+        Some(Value::String(text)) => omit_serialized_media(&text).unwrap_or(text),
         Some(Value::Array(elements)) => convert_result_array(elements),
         Some(value) => value.to_string(),
     })

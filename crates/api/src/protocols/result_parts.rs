@@ -1,5 +1,7 @@
 //! The text of a tool's result that is an array. It may hold content parts, or records that merely resemble them.
 
+use super::body::refuse_reserved_key;
+use crate::intake::count_values;
 use serde_json::Value;
 
 const MEDIA_TYPES: [&str; 9] =
@@ -25,6 +27,29 @@ const MEDIA_TYPE_FIELDS: [&str; 4] = ["mimeType", "mime_type", "mediaType", "med
 /// Where a part holds further parts.
 const CONTENT_POINTERS: [&str; 2] = ["/content", "/source/content"];
 const TEXT_PART_FIELDS: [&str; 7] = ["type", "text", "cache_control", "citations", "annotations", "logprobs", "_meta"];
+/// Bounds the memory for parsing a result that is a string.
+const MAX_SERIALIZED_VALUE_COUNT: usize = 4096;
+const MIN_SERIALIZED_MEDIA_BYTES: usize = 256;
+
+/// Vercel's AI SDK sends the parts as JSON text. `None` unless `text` is such an array, with a part of base64 data.
+pub fn omit_serialized_media(text: &str) -> Option<String> {
+    let is_candidate = text.starts_with("[{") && count_values(text.as_bytes()) <= MAX_SERIALIZED_VALUE_COUNT;
+    if !is_candidate || refuse_reserved_key(text.as_bytes()).is_err() {
+        return None;
+    }
+    let is_base64 = |data: &Value| {
+        let data = data.as_str().unwrap_or_default();
+        let data = data.strip_prefix("data:").and_then(|url| url.split_once(";base64,")).map_or(data, |(_, data)| data);
+        data.len() >= MIN_SERIALIZED_MEDIA_BYTES
+            && data.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"+/=".contains(&byte))
+    };
+    let has_media = |part: &Value| {
+        is_binary_part(part) && [&part["data"], &part["data"]["data"], &part["url"]].into_iter().any(is_base64)
+    };
+    let mut parts: Vec<Value> = serde_json::from_str(text).ok().filter(|parts: &Vec<_>| parts.iter().any(has_media))?;
+    parts.iter_mut().filter(|part| has_media(part)).for_each(|part| *part = format_omission(part).into());
+    Some(Value::Array(parts).to_string())
+}
 
 /// Text parts become their text, binary parts a notice, and everything else JSON.
 pub fn convert_result_array(mut elements: Vec<Value>) -> String {

@@ -107,6 +107,23 @@ async fn values_in_the_text_of_arguments_are_limited() {
 }
 
 #[tokio::test]
+async fn result_that_is_json_text_loses_only_base64_parts() {
+    let mut fixture = Fixture::start_server(None).await;
+    let (data, record) = ("BINARY".repeat(50), json!({"type": "note", "mimeType": "text/plain", "data": "KEPT"}));
+    for part in [
+        json!({"type": "image-data", "data": data, "mediaType": "image/png"}),
+        json!({"type": "file", "data": {"type": "data", "data": data}, "mediaType": "image/png"}),
+    ] {
+        let body = json!({"messages": [{"role": "tool", "content": json!([record, part]).to_string()}]});
+        let prompt = fixture.start_job(CHAT_PATH, body).await.0.get_prompt_text();
+        assert!(prompt.contains(&record.to_string()) && !prompt.contains("BINARY"), "{prompt}");
+    }
+    let text = r#"[{"type": "file", "file_id": 1.50}]"#;
+    let body = json!({"messages": [{"role": "tool", "content": text}]});
+    assert!(fixture.start_job(CHAT_PATH, body).await.0.get_prompt_text().contains(text));
+}
+
+#[tokio::test]
 async fn result_loses_only_binary_content() {
     let mut fixture = Fixture::start_server(None).await;
     let text_part = json!({"type": "text", "text": "a"});
