@@ -8,7 +8,7 @@ use super::{TIMEOUT, check_answer};
 use anyhow::{Context, Result};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
-use layerpool_testbed::{Cluster, Node, wait_until};
+use layerpool_testbed::{Cluster, Node, faults::Disk, skip_unless_root, wait_until};
 use sha2::{Digest, Sha256};
 use std::{
     fs,
@@ -65,6 +65,58 @@ async fn cluster_follows_the_new_commit_once_the_cached_repository_is_deleted() 
     fs::remove_dir_all(get_repository_directory(&cluster, 0))?;
     cluster.nodes[0].start_process()?;
     wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_commit_is_downloaded_only_once_the_pool_can_hold_it() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    start_hub(&mut cluster, &path).await?;
+    cluster.nodes[0].role_arguments[1] = format!("--model={SOURCE}");
+    start_serving(&mut cluster).await?;
+    cluster.nodes[0].kill_process();
+    layerpool_model::SyntheticSpec { layer_count: 6, ..layerpool_model::Preset::Tiny.get_spec() }
+        .write_file(&path, &|_| {})?;
+    let directory = get_repository_directory(&cluster, 0);
+    fs::remove_dir_all(&directory)?;
+    cluster.nodes[0].budget_bytes = 1_000_000;
+    cluster.nodes[0].start_process()?;
+    wait_for_warning(&mut cluster, "is not downloaded").await?;
+    assert!(!directory.join(&compute_checksum(&fs::read(&path)?)[..40]).exists());
+    cluster.nodes[0].run_cli(&["memory", "100MB"])?;
+    wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_start_without_the_hub_waits_for_space_in_the_cache() -> Result<()> {
+    if skip_unless_root("first_start_without_the_hub_waits_for_space_in_the_cache") {
+        return Ok(());
+    }
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    let node = &mut cluster.nodes[0];
+    let (home, commit) = (node.host_directory.join("huggingface"), "a".repeat(40));
+    let repository = home.join("hub/models--studio--model");
+    for (name, content) in
+        [("refs/main", commit.clone().into_bytes()), (&format!("snapshots/{commit}/model.gguf"), fs::read(path)?)]
+    {
+        fs::create_dir_all(repository.join(name).parent().context("no parent")?)?;
+        fs::write(repository.join(name), content)?;
+    }
+    // This hub answers every request with 404.
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    node.environment.push(("HF_ENDPOINT".into(), format!("http://{}", listener.local_addr()?)));
+    tokio::spawn(axum::serve(listener, axum::Router::new()).into_future());
+    node.environment.push(("HF_HOME".into(), home.display().to_string()));
+    node.role_arguments[1] = format!("--model={SOURCE}");
+    let disk = Disk::mount_new_image(&node.host_directory.join("cache"), 32 << 20)?;
+    disk.fill_space()?;
+    node.start_process()?;
+    let is_waiting = async || {
+        anyhow::ensure!(node.read_log()?.contains("waiting for free disk space"), "the log has no such line");
+        Ok(())
+    };
+    wait_until("the node waits for space", TIMEOUT, is_waiting).await?;
+    disk.free_space()?;
+    cluster.wait_until_serving(TIMEOUT).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,7 +1,7 @@
 //! Checks that the pool can hold a workload before it is requested, or any of its weights are downloaded.
 
-use super::ShardSupply;
-use crate::node::names::is_removed;
+use super::{ShardSupply, apply_options};
+use crate::node::{data_directory::ModelRequest, names::is_removed};
 use layerpool_control::WorkloadRequest;
 use layerpool_membership::{Member, MemberState};
 use layerpool_planner::{Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode, Workload};
@@ -35,6 +35,33 @@ impl ShardSupply {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Like `wait_for_capacity`, if `request` has supplied the cluster's model and now has the larger `workload`.
+    pub(super) async fn wait_for_update_capacity(
+        &self,
+        request: &ModelRequest,
+        workload: &Workload,
+    ) -> anyhow::Result<()> {
+        let (settings, replaced) = (self.context.data_directory.get_settings(), self.context.get_view().get_request());
+        let sum_layer_bytes =
+            |workload: &Workload| workload.profile.layers.iter().map(|layer| layer.disk_bytes).sum::<u64>();
+        let Some(current) = replaced.workload.as_deref().filter(|current| {
+            settings.model.as_ref() == Some(request)
+                && settings.source_models.contains(&current.model)
+                && sum_layer_bytes(workload) > sum_layer_bytes(current)
+        }) else {
+            return Ok(());
+        };
+        let workload = apply_options(workload.clone(), Some(current), None, None)?;
+        if let Some(shortfall) = self.find_download_shortfall(&workload).await {
+            self.report_mismatch(Some(format!("the new commit of {}", shortfall.explanation)));
+            // The cluster must not wait for this source meanwhile.
+            self.source_deadline.send_replace(None);
+        }
+        let result = self.wait_for_capacity(&workload, &replaced).await;
+        self.report_mismatch(None);
+        result
     }
 
     pub(super) async fn find_download_shortfall(&self, workload: &Workload) -> Option<DownloadShortfall> {

@@ -173,6 +173,8 @@ impl ShardSupply {
                 let (inherited, session_count) = (replaced.workload.as_deref(), Some(request.session_count));
                 let workload = apply_options(workload.clone(), inherited, session_count, request.context_tokens)?;
                 self.wait_for_capacity(&workload, replaced).await?;
+            } else if is_remote {
+                self.wait_for_update_capacity(request, &workload).await?;
             }
             if !is_remote
                 && let Some(model) = self.find_member_model(request).filter(|_| replaced.is_none())
