@@ -4,7 +4,7 @@ mod commands;
 mod node;
 
 use clap::Parser;
-use commands::terminal::{sanitize_text, write_notice};
+use commands::terminal::{check_output, record_output_result, sanitize_text, write_notice};
 use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
 
@@ -36,7 +36,15 @@ fn main() -> ExitCode {
     layerpool_platform::fix_mmap_threshold();
     abort_on_panic();
     layerpool_model::enable_grammar_workers(commands::GRAMMAR_WORKER_COMMAND);
-    let arguments = Arguments::parse();
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() => error.exit(),
+        // `exit` would ignore a failed write of the help or the version.
+        Err(help) => {
+            record_output_result(help.print());
+            return report_result(check_output());
+        }
+    };
     let filter = EnvFilter::try_from_env("LAYERPOOL_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     let has_colors = console::colors_enabled_stderr();
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(has_colors);
@@ -48,7 +56,11 @@ fn main() -> ExitCode {
             std::process::exit(1);
         });
     }
-    match commands::run_command(arguments.command) {
+    report_result(commands::run_command(arguments.command))
+}
+
+fn report_result(result: anyhow::Result<()>) -> ExitCode {
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             write_notice(sanitize_text(&format!("error: {error:#}\n")));

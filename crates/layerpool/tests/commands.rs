@@ -107,6 +107,8 @@ fn output_that_cannot_be_written_is_an_error_unless_its_reader_has_exited() {
     for arguments in [
         &["chat", "--api", url, "--max-tokens=2", "Hello"][..],
         &["model", "synth", "micro,layers=1", "--output=a.gguf"],
+        &["--help"],
+        &["--version"],
     ] {
         let run_with_output = |output: Stdio| {
             create_command(directory.path(), arguments).current_dir(&directory).stdout(output).output().unwrap()

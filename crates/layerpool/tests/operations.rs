@@ -182,6 +182,8 @@ async fn removed_node_and_the_old_join_code_are_refused() -> Result<()> {
         Ok(())
     };
     wait_until("the removed node explains its removal", TIMEOUT, explains_removal).await?;
+    expect_error(&cluster.nodes[2], &["invite"], "was removed");
+    expect_error(&cluster.nodes[2], &["share", "--listen=127.0.0.1:0"], "was removed");
     assert_eq!(cluster.nodes[0].endpoint.fetch_status().await?.members.len(), 2);
 
     cluster.nodes[3].kill_process();

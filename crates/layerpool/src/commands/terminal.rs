@@ -20,8 +20,12 @@ pub fn sanitize_line(text: &str) -> String {
 /// Writes to standard output at once. A reader that has exited, as `head` does, is not an error.
 /// `check_output` reports any other failure.
 pub fn write_output(text: &str) {
-    let mut output = std::io::stdout().lock();
-    if let Err(error) = output.write_all(text.as_bytes()).and_then(|()| output.flush())
+    record_output_result(std::io::stdout().write_all(text.as_bytes()));
+}
+
+/// Flushes standard output after a write that returned `result`, and keeps a failure for `check_output`.
+pub fn record_output_result(result: std::io::Result<()>) {
+    if let Err(error) = result.and_then(|()| std::io::stdout().flush())
         && error.kind() != ErrorKind::BrokenPipe
     {
         OUTPUT_ERROR.get_or_init(|| error);

@@ -66,7 +66,9 @@ impl Backend for Node {
 
     async fn run_command(&self, command: AdminCommand) -> Result<String, AdminError> {
         let result = match command {
-            AdminCommand::Invite => Ok(self.context.transport.create_join_code().to_string()),
+            AdminCommand::Invite => {
+                self.require_membership().map(|()| self.context.transport.create_join_code().to_string())
+            }
             AdminCommand::SetModel { source, sessions, context_tokens } => {
                 self.plan_commands.change_model(source, sessions, context_tokens).await
             }
@@ -114,6 +116,7 @@ impl Cluster for Node {
     }
 
     async fn register_link(&self) -> Result<(), AdminError> {
+        self.require_membership().map_err(convert_error)?;
         self.access.register_link().await.map_err(convert_error)
     }
 
@@ -134,6 +137,15 @@ impl Cluster for Node {
     fn get_headroom_bytes(&self) -> u64 {
         let budget_bytes = self.owner.watch_limits().borrow().budget_bytes;
         budget_bytes - layerpool_planner::get_usable_bytes(budget_bytes)
+    }
+}
+
+impl Node {
+    /// The join code and the links of a removed node no longer work.
+    fn require_membership(&self) -> anyhow::Result<()> {
+        let is_removed = self.context.get_view().is_removed;
+        anyhow::ensure!(!is_removed, "this machine was removed from the cluster; run the command on a member");
+        Ok(())
     }
 }
 

@@ -170,7 +170,7 @@ fn describe_state(
     let mut explanation = view.explanation.clone();
     let state = match view.condition {
         ClusterCondition::Serving if chains.iter().all(|chain| chain.state != api::ChainState::Serving) => {
-            explanation = format!("Waiting for the machines of plan {} to load their layers", view.active_epoch);
+            explanation = describe_unloaded_chains(view, chains);
             api::ClusterState::Waiting
         }
         ClusterCondition::Waiting => api::ClusterState::Waiting,
@@ -199,6 +199,21 @@ fn describe_state(
 }
 
 /// `node` is what gossip says about the stage's node. Without a leader, that is newer than `chain_state`.
+/// The committed state has not yet recorded that none of `chains` serves, which takes a leader.
+fn describe_unloaded_chains(view: &ControlView, chains: &[api::ChainStatus]) -> String {
+    let describe_stage = |stage: &api::StageStatus| match stage.state {
+        api::StageState::Paused => Some(format!("{} is paused: run `layerpool resume` on it", stage.node)),
+        api::StageState::MemoryPressure => Some(format!("{} is short of memory", stage.node)),
+        _ => None,
+    };
+    let causes: Option<Vec<_>> = chains.iter().map(|chain| chain.stages.iter().find_map(describe_stage)).collect();
+    match causes.as_deref() {
+        Some([cause, ..]) if view.leader.is_none() => format!("Waiting for a leader to make a new plan, since {cause}"),
+        Some([cause, ..]) => format!("No chain is complete, since {cause}"),
+        _ => format!("Waiting for the machines of plan {} to load their layers", view.active_epoch),
+    }
+}
+
 fn describe_stage_state(
     chain_state: api::ChainState,
     node: Option<(MemberState, Availability)>,
@@ -304,4 +319,20 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
     let mut statuses: Vec<_> = ids.into_iter().map(describe_member).collect();
     statuses.sort_by(|a, b| a.name.cmp(&b.name));
     statuses
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paused_stage_is_named_while_no_leader_records_it() {
+        let view = ControlView { condition: ClusterCondition::Serving, ..ControlView::default() };
+        for (state, expected) in [(api::StageState::Paused, "laptop is paused"), (api::StageState::Idle, "to load")] {
+            let stages = vec![api::StageStatus { node: "laptop".into(), state, ..Default::default() }];
+            let chain = api::ChainStatus { state: api::ChainState::Broken, stages, ..Default::default() };
+            let (_, explanation) = describe_state(&view, &[chain], None);
+            assert!(explanation.contains(expected), "{explanation}");
+        }
+    }
 }

@@ -49,6 +49,7 @@ async fn verify_model_loss(
     id: NodeId,
 ) -> Option<String> {
     let mut unconfirmed = list_other_holders(context, view, workload, id);
+    add_stage_nodes(&mut unconfirmed, view, workload, id);
     while !unconfirmed.is_empty() {
         let lost_count = unconfirmed.values().filter(|holders| holders.is_empty()).count();
         if lost_count > 0 {
@@ -90,6 +91,19 @@ fn list_other_holders(
     list_weight_shards(&workload.profile).filter(is_held).map(list_holders).collect()
 }
 
+/// Appends the nodes, other than `id`, whose stages use each shard. They announce a new copy only seconds after loading it.
+fn add_stage_nodes(holders: &mut BTreeMap<ShardKey, Vec<NodeId>>, view: &ControlView, workload: &Workload, id: NodeId) {
+    let chains = view.chains.iter().filter(|chain| !chain.is_broken && chain.chain.model == workload.model);
+    let stages = chains.flat_map(|chain| &chain.chain.stages);
+    for stage in stages.filter(|stage| stage.node != id && !is_removed(view, &stage.node)) {
+        for key in stage.list_shards(workload.profile.layers.len() as u32) {
+            if let Some(nodes) = holders.get_mut(&key).filter(|nodes| !nodes.contains(&stage.node)) {
+                nodes.push(stage.node);
+            }
+        }
+    }
+}
+
 fn format_loss(workload: &Workload, shard_count: usize) -> Option<String> {
     let name = &workload.profile.name;
     (shard_count > 0).then(|| format!("no other running machine has {shard_count} of the shards of {name}"))
@@ -98,8 +112,24 @@ fn format_loss(workload: &Workload, shard_count: usize) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use layerpool_types::ContentHash;
+    use layerpool_control::ChainView;
+    use layerpool_types::{Chain, ChainPhase, ContentHash, Stage};
     use std::sync::Arc;
+
+    #[test]
+    fn stage_is_asked_for_a_shard_that_it_has_not_announced() {
+        let (model, profile, [departing, other]) =
+            (ContentHash([1; 32]), Arc::default(), [1, 2].map(|byte| NodeId([byte; 32])));
+        let workload = Workload { model, profile, session_count: 1, context_tokens: 64, forced_placement: None };
+        let build_stage = |node, first_layer| Stage { node, first_layer, layer_count: 1, memory: Default::default() };
+        let stages = vec![build_stage(departing, 0), build_stage(other, 1)];
+        let chain = Arc::new(Chain { epoch: 1, model, slot_count: 1, context_tokens: 64, stages });
+        let (id, phase) = (chain.compute_id(), ChainPhase::Active);
+        let chains = vec![ChainView { id, chain, phase, is_broken: false, is_replaced: false, hops: Vec::new() }];
+        let mut holders = BTreeMap::from([0, 1].map(|layer| (ShardKey::Layer(layer), Vec::new())));
+        add_stage_nodes(&mut holders, &ControlView { chains, ..ControlView::default() }, &workload, departing);
+        assert_eq!(Vec::from_iter(holders.into_values()), [vec![], vec![other]]);
+    }
 
     #[test]
     fn requested_model_is_checked_beside_the_served_one() {

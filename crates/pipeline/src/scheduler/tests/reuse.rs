@@ -239,3 +239,15 @@ fn resumed_stream_deletes_the_segments_of_each_page_once_that_page_is_confirmed(
     // The first decode row follows the confirmation of all 230 tokens, and the second page ends at 256.
     assert_eq!(deletion_positions, [[230], [256]]);
 }
+
+#[test]
+#[should_panic(expected = "known bug shortened-answer-recomputes-page")]
+fn follow_up_that_omits_the_end_of_the_answer_reuses_the_stored_rows() {
+    let (mut chain, first) = (MockChain::new(CONFIG), GenerationRequest::new(vec![1; 200], 20));
+    chain.run_request(0, &first);
+    chain.break_chain(Outage::FirstStage);
+    let prompt = [&first.prompt[..], &generate_expected(&first)[..15], &[2; 30]].concat();
+    let computed_count = chain.run_request(1, &GenerationRequest::new(prompt, 1));
+    assert!(computed_count < 30 + PAGE_LENGTH as u32);
+    assert!(computed_count <= 30, "known bug shortened-answer-recomputes-page");
+}
