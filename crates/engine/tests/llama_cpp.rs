@@ -6,7 +6,7 @@
 
 use layerpool_engine::{Isa, Reference};
 use layerpool_kernels::TensorType;
-use layerpool_model::{ModelFile, Preset, SyntheticSpec, Tokenizer};
+use layerpool_model::{LatentShape, ModelFile, Preset, SyntheticSpec, Tokenizer};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use std::io::Write;
@@ -15,6 +15,9 @@ use std::process::Command;
 
 const CONTEXT_TOKENS: usize = 512;
 const THREAD_COUNT: usize = 4;
+
+/// The peer's default cache is F16, whose rounding selects other experts more often than the engine's.
+const FLOAT_CACHE_OPTIONS: [&str; 6] = ["-ctk", "f32", "-ctv", "f32", "-fa", "off"];
 
 /// The peer's file raises logits to at most this far below the largest, so both perplexities use that floor.
 const LOGIT_RANGE: f32 = 16.0;
@@ -27,6 +30,8 @@ struct Comparison {
     mean_divergence: f64,
     /// Unlike the mean, this ignores the few positions at which rounding selects another expert.
     median_divergence: f64,
+    /// The standard error of the logarithm of `perplexity / peer_perplexity`, from its spread over positions.
+    standard_error: f64,
 }
 
 fn get_variable_or_skip(name: &str) -> Option<PathBuf> {
@@ -49,7 +54,13 @@ fn write_random_text(path: &Path) {
 }
 
 /// Returns the peer's log-probability file.
-fn run_peer(peer_directory: &Path, model_path: &Path, text_path: &Path, chunk_count: usize) -> Vec<u8> {
+fn run_peer(
+    peer_directory: &Path,
+    model_path: &Path,
+    text_path: &Path,
+    chunk_count: usize,
+    options: &[&str],
+) -> Vec<u8> {
     let logprob_file = tempfile::NamedTempFile::new().unwrap();
     let mut command = Command::new(peer_directory.join("llama-perplexity"));
     for (option, value) in
@@ -58,14 +69,17 @@ fn run_peer(peer_directory: &Path, model_path: &Path, text_path: &Path, chunk_co
         command.args([option, &value.to_string()]);
     }
     command.arg("-m").arg(model_path).arg("-f").arg(text_path).arg("--kl-divergence-base").arg(logprob_file.path());
-    run_command(&mut command);
+    run_command(command.args(options));
     std::fs::read(logprob_file.path()).unwrap()
+}
+
+fn compare_with_peer(peer_directory: &Path, model_path: &Path, text_path: &Path, chunk_count: usize) -> Comparison {
+    compare_with_file(&run_peer(peer_directory, model_path, text_path, chunk_count, &[]), model_path, chunk_count)
 }
 
 /// The file holds 8 magic bytes, the context, vocabulary and chunk sizes, and all tokens. For the second half of each
 /// chunk it then has one row per token: a scale and a minimum as `f32`, and 16-bit codes padded to an even count.
-fn compare_with_peer(peer_directory: &Path, model_path: &Path, text_path: &Path, chunk_count: usize) -> Comparison {
-    let file = run_peer(peer_directory, model_path, text_path, chunk_count);
+fn compare_with_file(file: &[u8], model_path: &Path, chunk_count: usize) -> Comparison {
     let model = ModelFile::open_path(model_path).unwrap();
     let vocabulary_size = model.get_header().config.vocabulary_size;
     let (words, rows) = file[8..].split_at(4 * (3 + chunk_count * CONTEXT_TOKENS));
@@ -76,7 +90,7 @@ fn compare_with_peer(peer_directory: &Path, model_path: &Path, text_path: &Path,
 
     let start_tokens = Tokenizer::new(&model.get_metadata().vocabulary).unwrap().encode_prompt("");
     let mut reference = Reference::load_model(&model, CONTEXT_TOKENS as u32, THREAD_COUNT, Isa::detect_best()).unwrap();
-    let (mut loss, mut peer_loss, mut divergences) = (0.0, 0.0, Vec::new());
+    let (mut loss, mut peer_loss, mut difference_squares, mut divergences) = (0.0, 0.0, 0.0, Vec::new());
     for tokens in words[3..].chunks_exact_mut(CONTEXT_TOKENS) {
         tokens[..start_tokens.len()].copy_from_slice(&start_tokens);
         let compare_row = |position: usize, logits: &[f32]| {
@@ -93,6 +107,7 @@ fn compare_with_peer(peer_directory: &Path, model_path: &Path, text_path: &Path,
             };
             let (actual, expected) = get_logprobs(tokens[position + 1] as usize);
             (loss, peer_loss) = (loss - actual, peer_loss - expected);
+            difference_squares += (actual - expected).powi(2);
             // This form of the divergence has no negative terms, so the file's rounding cannot cancel an error.
             let get_term = |(actual, expected): (f64, f64)| actual.exp() - expected.exp() * (1.0 + actual - expected);
             divergences.push((0..vocabulary_size).map(get_logprobs).map(get_term).sum::<f64>());
@@ -106,7 +121,19 @@ fn compare_with_peer(peer_directory: &Path, model_path: &Path, text_path: &Path,
         peer_perplexity: (peer_loss / row_count).exp(),
         mean_divergence: divergences.iter().sum::<f64>() / row_count,
         median_divergence: divergences[divergences.len() / 2],
+        standard_error: (difference_squares - (loss - peer_loss).powi(2) / row_count).sqrt() / row_count,
     }
+}
+
+fn activate_all_experts(spec: &SyntheticSpec) -> SyntheticSpec {
+    let latent_shape = LatentShape {
+        query_rank: spec.head_size,
+        kv_rank: 2 * spec.head_size,
+        dense_layer_count: 1,
+        dense_feed_forward_size: spec.feed_forward_size,
+        expert_group_count: 1,
+    };
+    SyntheticSpec { active_expert_count: spec.expert_count, latent_shape: Some(latent_shape), ..spec.clone() }
 }
 
 #[test]
@@ -123,14 +150,21 @@ fn synthetic_models_agree_with_llama_cpp() {
             // llama.cpp loads no other head size for this architecture.
             spec.head_size = spec.hidden_size / spec.head_count;
         }
-        // F32 checks the architecture. With Q8_0 each program rounds the activations to 8 bits in its own way.
-        // In about one chunk of four, rounding selects another expert, which raises the mean but not the median.
-        for (tensor_type, median_limit, mean_limit) in [(TensorType::F32, 3e-6, 3e-3), (TensorType::Q8_0, 2e-2, 5e-2)] {
+        // F32 checks the architecture, and Q8_0 the rounding of activations to 8 bits. That rounding also selects other
+        // experts, so a mixture of experts has the limits of a dense model only while it uses all of them.
+        let mut cases = vec![(TensorType::F32, spec.clone(), 3e-6, 1e-3)];
+        cases.push((TensorType::Q8_0, activate_all_experts(&spec), 5e-3, 2e-2));
+        if spec.architecture.ends_with("moe") || ["deepseek2", "minimax-m2"].contains(&spec.architecture.as_str()) {
+            cases.push((TensorType::Q8_0, spec, 2e-2, 5e-2));
+        }
+        for (tensor_type, spec, median_limit, mean_limit) in cases {
+            let active_expert_count = spec.active_expert_count;
             SyntheticSpec { tensor_type, ..spec.clone() }.write_file(&model_path, &|_| {}).unwrap();
-            let comparison = compare_with_peer(&peer_directory, &model_path, &text_path, 8);
-            println!("{} {tensor_type}: {comparison:?}", spec.name);
+            let file = run_peer(&peer_directory, &model_path, &text_path, 8, &FLOAT_CACHE_OPTIONS);
+            let comparison = compare_with_file(&file, &model_path, 8);
+            println!("{} {tensor_type}, {active_expert_count} active experts: {comparison:?}", spec.name);
             if !(comparison.median_divergence < median_limit && comparison.mean_divergence < mean_limit) {
-                failures.push((spec.name.clone(), tensor_type, comparison));
+                failures.push((spec.name.clone(), tensor_type, active_expert_count, comparison));
             }
         }
     }
@@ -169,8 +203,8 @@ fn real_models_are_within_one_percent_of_the_perplexity_of_llama_cpp() {
     let compare_model = |model_path: PathBuf| {
         let comparison = compare_with_peer(&peer_directory, &model_path, &text_path, 48);
         println!("{}: {comparison:?}", model_path.display());
-        comparison.perplexity / comparison.peer_perplexity
+        (comparison.perplexity / comparison.peer_perplexity, comparison.standard_error)
     };
-    let ratios: Vec<f64> = std::env::split_paths(&model_paths).map(compare_model).collect();
-    assert!(ratios.iter().all(|ratio| (0.99..1.01).contains(ratio)), "{ratios:?}");
+    let ratios: Vec<(f64, f64)> = std::env::split_paths(&model_paths).map(compare_model).collect();
+    assert!(ratios.iter().all(|(ratio, _)| (0.99..1.01).contains(ratio)), "ratios and standard errors: {ratios:?}");
 }

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all};
 use layerpool_engine::Isa;
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Reference, Testbed,
-    load::{ChatClient, Outcome, RequestRecord, create_single_turn_request},
+    load::{ChatClient, Outcome, RequestRecord, create_single_turn_request, get_unix_time},
 };
 use rand::{
     Rng, SeedableRng,
@@ -111,6 +111,70 @@ async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Res
     let after = cluster.wait_for_status("a new plan serves", TIMEOUT, is_repaired).await?;
     assert!(after.list_serving_chains().flat_map(|chain| &chain.stages).all(|stage| stage.node != target));
     records.extend(run_requests(&cluster, 6, 1).await);
+    verify_records(&testbed, &records).await
+}
+
+/// Freezes or restarts `nodes[stage_index]` once one of six answers of 60 tokens has `chunk_count` chunks. Returns the
+/// records, and whether any stream was open throughout the outage.
+async fn interrupt_short_answers(
+    cluster: &mut Cluster,
+    (stage_index, is_freeze, chunk_count): (usize, bool, usize),
+    seed: u32,
+) -> Result<(Vec<RequestRecord>, bool)> {
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let client = ChatClient::new(&cluster.nodes[1 - stage_index].endpoint, TIMEOUT);
+    let (sender, mut is_due) = tokio::sync::watch::channel(false);
+    let run_stream = |index| {
+        let (client, sender) = (client.clone(), sender.clone());
+        let observe_chunk = move |record: &RequestRecord| {
+            sender.send_modify(|is_due| *is_due |= record.chunk_times.len() >= chunk_count)
+        };
+        async move { client.observe_request(create_single_turn_request(100, 60, 6 * seed + index), observe_chunk).await }
+    };
+    let streams = tokio::task::JoinSet::from_iter((0..6).map(run_stream));
+    drop(sender);
+    is_due.wait_for(|&is_due| is_due).await?;
+    let node = &mut cluster.nodes[stage_index];
+    if is_freeze {
+        node.pause_process()?
+    } else {
+        node.kill_process()
+    }
+    // A freeze breaks the links after 4.5 s.
+    tokio::time::sleep(Duration::from_secs(if is_freeze { 6 } else { 1 })).await;
+    let return_time = get_unix_time();
+    if is_freeze {
+        node.resume_process()?
+    } else {
+        node.start_process()?
+    }
+    let records = streams.join_all().await;
+    let is_interrupted = records.iter().any(|record| record.end_time > return_time);
+    Ok((records, is_interrupted))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn short_answers_outlast_an_outage_of_each_stage_at_their_start_and_near_their_end() -> Result<()> {
+    let testbed = Testbed::create_uniform(2, "220 MB", Isolation::Loopback)?;
+    let mut options = create_options();
+    options.creator_arguments.push(testbed.write_placement([("node-0", 48), ("node-1", 48)])?);
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+    let (mut records, mut seeds) = (Vec::new(), 0..40);
+    for stage_index in [0, 1] {
+        for outage in
+            [(true, 1), (true, 50), (false, 1), (false, 50)].map(|(is_freeze, count)| (stage_index, is_freeze, count))
+        {
+            // If all answers end before the fault, they are checked too, and the fault is repeated.
+            let mut is_interrupted = false;
+            while !is_interrupted {
+                let seed = seeds.next().expect("the answers keep ending before the fault");
+                let round_records;
+                (round_records, is_interrupted) = interrupt_short_answers(&mut cluster, outage, seed).await?;
+                round_records.iter().for_each(|record| assert_eq!(record.outcome, Outcome::Completed, "{outage:?}"));
+                records.extend(round_records);
+            }
+        }
+    }
     verify_records(&testbed, &records).await
 }
 

@@ -4,6 +4,7 @@ use layerpool_kernels::samples::SampleGenerator;
 use layerpool_kernels::*;
 use proptest::prelude::*;
 
+use crate::attention_rounding::RoundedCache;
 use crate::{assert_close, compute_dot, create_config, get_bits};
 
 /// A sequence whose last `row_count` positions have queries.
@@ -104,6 +105,40 @@ impl Sequence {
         }
         (error_squares / result_squares).sqrt()
     }
+
+    /// Bounds the relative error against a reference with the same 8-bit operands by `max_arithmetic_error`.
+    /// Also requires that `relative_error`, which is against exact operands, is what their rounding predicts.
+    fn assert_only_rounding_errors(&self, relative_error: f64, max_arithmetic_error: f64) {
+        let (key_width, value_width) = (self.shape.get_key_width(), self.shape.get_value_width());
+        let cache = RoundedCache::new(&self.keys, &self.values, key_width == value_width + 64);
+        let results = self.attend_all(Isa::detect_best());
+        let (mut error_squares, mut result_squares, mut variance_sum) = (0.0, 0.0, 0.0);
+        for (index, (query, results)) in self.queries.chunks(key_width).zip(results.chunks(value_width)).enumerate() {
+            let position_count = self.keys.len() - self.row_count + index / self.head_count + 1;
+            for (&result, expected) in
+                results.iter().zip(cache.compute_results(query, self.get_scale().into(), position_count))
+            {
+                assert_close(result, expected.value, 3e-3);
+                error_squares += (f64::from(result) - expected.value) * (f64::from(result) - expected.value);
+                result_squares += expected.value * expected.value;
+                variance_sum += expected.variance;
+            }
+        }
+        let [arithmetic_error, predicted_error] =
+            [error_squares, variance_sum].map(|sum| (sum / result_squares).sqrt());
+        println!(
+            "{arithmetic_error:.2e} against rounded operands, {relative_error:.2e} against exact ones, {predicted_error:.2e} predicted"
+        );
+        assert!(
+            arithmetic_error < max_arithmetic_error,
+            "the relative error against rounded operands is {arithmetic_error}"
+        );
+        // At worst each query has one independent error. The sum of their squares is then chi-squared, and this is its
+        // mean plus three standard deviations.
+        let max_variance_ratio = 1.0 + 3.0 * (2.0 / (self.row_count * self.head_count) as f64).sqrt();
+        let max_error = predicted_error * max_variance_ratio.sqrt();
+        assert!(relative_error < max_error, "relative_error {relative_error} exceeds the {max_error} of rounding");
+    }
 }
 
 #[test]
@@ -115,8 +150,12 @@ fn attention_matches_double_precision() {
         ((128, 128), 3000, 4e-2),
         ((576, 512), 900, 4e-2),
     ] {
-        let relative_error = Sequence::generate_random(widths, position_count, 4, 3).assert_accurate(3.0 * max_error);
+        let sequence = Sequence::generate_random(widths, position_count, 4, 3);
+        let relative_error = sequence.assert_accurate(3.0 * max_error);
         assert!(relative_error < max_error, "widths {widths:?} have relative error {relative_error}");
+        if position_count > 2 * CHUNK_POSITIONS {
+            sequence.assert_only_rounding_errors(relative_error, 1e-3);
+        }
     }
 }
 
@@ -147,7 +186,9 @@ fn outlier_channels_and_a_dominant_position_stay_accurate() {
     sequence.queries.chunks_mut(128).for_each(|query| query[3] = 10.0);
     sequence.keys[0][3] += 12.0;
     sequence.values[0].iter_mut().for_each(|value| *value *= 0.01);
-    assert!(sequence.assert_accurate(1e-2) < 2e-2);
+    let relative_error = sequence.assert_accurate(1e-2);
+    assert!(relative_error < 2e-2);
+    sequence.assert_only_rounding_errors(relative_error, 5e-3);
 }
 
 #[test]

@@ -34,13 +34,49 @@ impl Product {
         results
     }
 
+    /// The inputs after their quantization. Checks that it rounds to nearest, with the documented scale.
+    fn round_inputs(&self, isa: Isa) -> Vec<f32> {
+        if !self.shape.get_tensor_type().is_quantized() {
+            return self.values.clone();
+        }
+        let mut rounded = Vec::new();
+        for values in self.values.chunks(INPUT_BLOCK_COLUMNS) {
+            let mut blocks = [InputBlock::default()];
+            quantize_input(isa, values, &mut blocks);
+            let (codes, fields) = bytemuck::bytes_of(&blocks[0]).split_at(INPUT_BLOCK_COLUMNS);
+            let scale: f32 = bytemuck::pod_read_unaligned(&fields[..4]);
+            let mut octet_sums = [0.0; 4];
+            values.iter().zip(0..).for_each(|(value, index)| octet_sums[index / 16 * 2 + index / 2 % 2] += value.abs());
+            let pair_sums = values.chunks(2).map(|pair| pair[0] + pair[1]);
+            let bounds = values.iter().copied().chain(pair_sums).map(|value| value.abs() / 127.0);
+            let expected_scale =
+                f64::from(bounds.chain(octet_sums.map(|sum: f32| sum / 248.0)).fold(1e-30 / 127.0, f32::max));
+            assert_close(scale, expected_scale, 1e-6 * expected_scale);
+            for (&code, &value) in codes.iter().zip(values) {
+                let rounded_value = f32::from(code as i8) * scale;
+                assert_close(rounded_value, value.into(), 0.5001 * expected_scale);
+                rounded.push(rounded_value);
+            }
+        }
+        rounded
+    }
+
     /// Checks each result within `relative_tolerance` of the product of the two vectors' norms.
     fn assert_accurate(&self, isa: Isa, relative_tolerance: f64) {
+        self.assert_products(isa, &self.values, relative_tolerance);
+    }
+
+    /// The same against the quantized inputs, which leaves only the rounding of the sums.
+    fn assert_accurate_after_rounding(&self, isa: Isa, relative_tolerance: f64) {
+        self.assert_products(isa, &self.round_inputs(isa), relative_tolerance);
+    }
+
+    fn assert_products(&self, isa: Isa, inputs: &[f32], relative_tolerance: f64) {
         let results = self.multiply_groups(isa, 0..self.shape.get_group_count(), None);
         let mut weights = vec![0.0; self.shape.get_column_count()];
         for (row, source) in self.source_rows.chunks(self.shape.get_source_row_bytes()).enumerate() {
             self.shape.get_tensor_type().dequantize_row(source, &mut weights);
-            for (input, results) in self.values.chunks(weights.len()).zip(results.chunks(self.shape.get_row_count())) {
+            for (input, results) in inputs.chunks(weights.len()).zip(results.chunks(self.shape.get_row_count())) {
                 let norm_product = (compute_dot(&weights, &weights) * compute_dot(input, input)).sqrt();
                 assert_close(results[row], compute_dot(&weights, input), relative_tolerance * norm_product);
             }
@@ -54,6 +90,7 @@ fn products_match_dequantized_weights() {
         let mut product = Product::generate_random(tensor_type, 37, 1024, 3);
         // Over four standard deviations of the rounding noise of these inputs.
         product.assert_accurate(Isa::Scalar, 1.5e-3);
+        product.assert_accurate_after_rounding(Isa::Scalar, 1e-6);
         // These integers quantize exactly, which leaves only the rounding of the sums.
         for block in product.values.chunks_mut(INPUT_BLOCK_COLUMNS) {
             block.iter_mut().for_each(|value| *value = (*value * 9.0).round());
@@ -94,6 +131,7 @@ fn extreme_codes_do_not_overflow() {
                 let expected = product.multiply_groups(Isa::Scalar, 0..1, None);
                 for isa in Isa::list_supported() {
                     assert_eq!(product.multiply_groups(isa, 0..1, None), expected, "{isa}, {tensor_type}, {octet:?}");
+                    product.assert_accurate_after_rounding(isa, 1e-5);
                 }
             }
         }

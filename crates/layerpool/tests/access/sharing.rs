@@ -2,7 +2,8 @@
 
 use crate::*;
 use layerpool_api::SharingStatus;
-use layerpool_testbed::{Namespace, Network, bench::wait_for_backups, faults::Disk, skip_unless_root};
+use layerpool_testbed::load::Outcome;
+use layerpool_testbed::{Namespace, Network, TestbedOptions, bench::wait_for_backups, faults::Disk, skip_unless_root};
 use simple_dns::{CLASS, Name, Packet, Question, TYPE, rdata::RData};
 use std::net::{Ipv4Addr, UdpSocket};
 use std::time::Instant;
@@ -33,6 +34,62 @@ fn resolve_name(namespace: &Namespace, source: Ipv4Addr, source_port: u16, name:
     anyhow::bail!("no packet answers for {name}")
 }
 
+/// The first three hosts are the cluster, and `client` has the link's key.
+async fn wait_for_gateways(client: &Endpoint) -> Result<()> {
+    for index in 0..3 {
+        let gateway = Endpoint { address: (Network::get_address(index, 0), SHARE_PORT).into(), ..client.clone() };
+        let check_gateways = async || {
+            let sharing: SharingStatus = gateway.fetch_json("/cluster/sharing").await?;
+            ensure!(sharing.urls.len() == 3, "{sharing:?}");
+            Ok(())
+        };
+        wait_until("every voter is a gateway", TIMEOUT, check_gateways).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_names_the_cause_while_the_only_copy_is_away_and_serves_after_its_return() -> Result<()> {
+    if skip_unless_root("gateway_names_the_cause_while_the_only_copy_is_away_and_serves_after_its_return") {
+        return Ok(());
+    }
+    // At a fifth of this rate, a second copy of the model's 127 MB takes over four minutes.
+    let fleet = "[[switch]]\nname = 'core'\n[[machine]]\nname = 'node'\ncount = 4\nbudget = '1 GB'\ncores = 1\n\
+                 links = [{ to = 'core', rate = '20 Mbit/s' }]";
+    let testbed = Testbed::create_for_fleet(fleet.parse()?, &TestbedOptions::new(Isolation::Namespaces))?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 512);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..4)?;
+    let client = cluster.nodes.pop().unwrap().endpoint;
+    let mut cluster = start_nodes(cluster).await?;
+    cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    let (address, key) = start_sharing(&cluster.nodes[0], "0.0.0.0:7182")?;
+    let client = attach_key(&client, &key);
+    wait_for_gateways(&client).await?;
+    let expected = request_answer(&cluster.nodes[0].endpoint).await?;
+
+    cluster.nodes[0].pause_process()?;
+    let name = address.strip_suffix(":7182").context(address.clone())?;
+    let (address, _) = resolve_name(client.namespace.as_ref().unwrap(), Network::get_address(3, 0), MDNS_PORT, name)?;
+    assert_ne!(address, Network::get_address(0, 0));
+    let gateway = Endpoint { address: (address, SHARE_PORT).into(), ..client };
+    check_error_code(&gateway, None).await?;
+    let check_cause = async || {
+        let record = ChatClient::new(&gateway, TIMEOUT).record_request(expected.request.clone()).await;
+        let (Outcome::Refused { status: 503, message } | Outcome::ErrorEvent(message)) = record.outcome else {
+            panic!("the request ended with {:?}", record.outcome);
+        };
+        ensure!(message.contains("no present node has"), message);
+        Ok(())
+    };
+    wait_until("the error names the missing shard", TIMEOUT, check_cause).await?;
+    assert!(gateway.check_health().await.is_err());
+
+    cluster.nodes[0].resume_process()?;
+    let answer = wait_until("the gateway serves a chat", TIMEOUT, async || request_answer(&gateway).await).await?;
+    assert_eq!(answer.text, expected.text);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn name_moves_to_another_gateway_and_sharing_stops_everywhere() -> Result<()> {
     if skip_unless_root("name_moves_to_another_gateway_and_sharing_stops_everywhere") {
@@ -48,14 +105,7 @@ async fn name_moves_to_another_gateway_and_sharing_stops_everywhere() -> Result<
     let build_endpoint =
         |address: Ipv4Addr| Endpoint { address: (address, SHARE_PORT).into(), ..attach_key(&client, &key) };
     let addresses = [0, 1, 2].map(|index| Network::get_address(index, 0));
-    for address in addresses {
-        let check_gateways = async || {
-            let sharing: SharingStatus = build_endpoint(address).fetch_json("/cluster/sharing").await?;
-            ensure!(sharing.urls.len() == 3, "{sharing:?}");
-            Ok(())
-        };
-        wait_until("every voter is a gateway", TIMEOUT, check_gateways).await?;
-    }
+    wait_for_gateways(&attach_key(&client, &key)).await?;
     // The gateway that is paused may be the creator, which at first has the only copy of the model.
     let endpoints = Vec::from_iter(cluster.nodes.iter().map(|node| node.endpoint.clone()));
     wait_for_backups(&endpoints, 0, TIMEOUT).await?;
