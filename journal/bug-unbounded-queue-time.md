@@ -21,4 +21,5 @@ batches that complete today, and whose retry would queue last. A client that has
 **Cost.** Beside another scope's backlog, a key's other scopes get two thirds of its turns at least, instead of all but one in each round.
 
 **Tests.** In `unlabelled_requests_start_within_three_turns_each_beside_scopes_that_always_have_a_request`, the last of 13 started as the 79th without the fix, and must now be among the first 39.
-It replaces an expected failure that required a token or an error within 120 s. `oldest_item_gets_every_third_turn_of_its_user_and_none_of_other_users` checks the order and the reported positions.
+`queued_request_gets_a_token_or_an_error_within_two_minutes` remains an expected failure.
+`oldest_item_gets_every_third_turn_of_its_user_and_none_of_other_users` checks the order and the reported positions.

@@ -510,3 +510,17 @@ fn unlabelled_requests_start_within_three_turns_each_beside_scopes_that_always_h
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug unbounded-queue-time")]
+fn queued_request_gets_a_token_or_an_error_within_two_minutes() {
+    let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
+    (chain.clock, chain.step_duration) = (Instant::now(), Duration::from_secs(1));
+    let ids = 0..13;
+    ids.clone().for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0; 10], 300)));
+    (0..120).for_each(|_| assert!(chain.run_step(&mut random)));
+    chain.collect_outputs();
+    let has_output = |id| !chain.list_tokens(id).is_empty() || chain.events[&id].iter().any(GenerationEvent::is_final);
+    assert!(has_output(0));
+    assert!(ids.into_iter().all(has_output), "known bug unbounded-queue-time");
+}
