@@ -15,6 +15,10 @@ use std::time::{Duration, Instant};
 
 /// An idle thread notices within this time that the network was dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A longer iteration is reported, since it cuts off the segment's hosts as no test intended.
+const STALL_THRESHOLD: Duration = Duration::from_secs(1);
+/// A real access point does not compete with the hosts for their cores.
+const RELAY_NICE_VALUE: i32 = -20;
 const MAX_FRAME_BYTES: usize = 2048;
 /// Frames read from one device before the others get their turn.
 const MAX_BURST_FRAMES: usize = 64;
@@ -55,9 +59,18 @@ pub fn create_tap_device(namespace: &Namespace, name: &str) -> Result<File> {
 }
 
 fn relay_frames(devices: &[File], channels: &Weak<Mutex<Vec<Channel>>>, mut airtime: Option<Airtime>) {
+    // SAFETY: setpriority takes no pointer. On Linux it changes the calling thread alone.
+    if unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, RELAY_NICE_VALUE) } != 0 {
+        eprintln!("cannot raise the priority of a relay: {}", std::io::Error::last_os_error());
+    }
     let mut descriptors: Vec<_> = devices.iter().map(|device| PollFd::new(device.as_fd(), PollFlags::POLLIN)).collect();
     let mut buffer = [0; MAX_FRAME_BYTES];
+    let mut iteration_time = Instant::now();
     while let Some(channels) = channels.upgrade() {
+        let gap = std::mem::replace(&mut iteration_time, Instant::now()).elapsed();
+        if gap > STALL_THRESHOLD {
+            println!("  the relay of {} emulated links forwarded nothing for {gap:.1?}", devices.len() / 2);
+        }
         let mut wake_at = Instant::now() + IDLE_TIMEOUT;
         for (index, channel) in channels.lock().iter_mut().enumerate() {
             let now = Instant::now();

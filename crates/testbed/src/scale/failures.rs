@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 const CUT_TIME: Duration = Duration::from_secs(30);
 const CHURN_TIME: Duration = Duration::from_secs(60);
+/// How long after the recovery a killed node may still be listed as live.
+const DEATH_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long after its return a node may still be listed as dead.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -46,6 +48,9 @@ pub async fn run_failure_phase(
         Phase::MassDeath => run.kill_many_nodes(&before).await?,
         Phase::SwitchCut => run.cut_switch().await?,
         _ => run.churn_nodes().await?,
+    }
+    if phase != Phase::SwitchCut {
+        run.wait_for_deaths().await?;
     }
     run.restart_nodes()?;
     let return_time = Instant::now();
@@ -105,6 +110,17 @@ impl FailureRun<'_> {
             }
             let slot_count = self.count_intact_slots(&status);
             ensure!(start.elapsed() < TIMEOUT, "no recovery, with {slot_count} slots: {}", status.describe_state());
+        }
+    }
+
+    /// Waits until an untouched node lists every absent one as dead. A repair can finish before gossip's verdict.
+    async fn wait_for_deaths(&mut self) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let members = self.observe_cluster().await?.members;
+            let listed = members.iter().find(|member| member.state != "dead" && self.absent.contains(&member.name));
+            let Some(member) = listed else { return Ok(()) };
+            ensure!(start.elapsed() < DEATH_TIMEOUT, "{} is killed, but listed as {}", member.name, member.state);
         }
     }
 
