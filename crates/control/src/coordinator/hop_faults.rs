@@ -4,7 +4,7 @@
 //! signs only now and then, so one is enough.
 
 use super::{Step, health::Health};
-use layerpool_membership::MemberState;
+use layerpool_membership::{MemberState, SMALL_CLUSTER_SIZE, swim::SLOW_MEMBER_FACTOR};
 use layerpool_planner::Hop;
 use layerpool_types::HopFault;
 use std::{collections::BTreeMap, time::Duration};
@@ -47,11 +47,12 @@ impl HopFaults {
         let has_exited = |hop: &Hop| faults.get(hop) == Some(&HopFault::Closed) && health.is_silent(now, &hop.1);
         self.records.retain(|hop, record| now < record.report_time + RECURRENCE_PERIOD && !has_exited(hop));
         let inherited_paths = self.inherited_paths.get_or_insert_with(|| step.draft.list_failed_paths().collect());
+        let gossip_factor = if step.members.len() > SMALL_CLUSTER_SIZE { SLOW_MEMBER_FACTOR } else { 1 };
         let mut failed_hops = BTreeMap::new();
         for (&hop, &fault) in faults {
             let record =
                 self.records.entry(hop).or_insert(FaultRecord { start_time: now, report_time: now, alive_time: None });
-            let is_unsuspected = now >= record.start_time + SUSPICION_DELAY * factor
+            let is_unsuspected = now >= record.start_time + SUSPICION_DELAY * factor.max(gossip_factor)
                 && step.members.get(&hop.1).is_some_and(|member| member.state == MemberState::Alive);
             if fault == HopFault::Degraded || is_unsuspected || health.has_reported_since(&hop.1, record.start_time) {
                 let is_inherited = inherited_paths.contains(&hop) || inherited_paths.contains(&(hop.1, hop.0));

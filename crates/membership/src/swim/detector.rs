@@ -25,6 +25,8 @@ const EXTRA_PROBE_PAUSE: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// The retries of a probe after which its target is suspect.
 const SUSPICION_RETRY_COUNT: u32 = 2;
+/// More than one lost ping explains, also at the retry interval of a slow member.
+const LATE_ANSWER_DELAY: Duration = Duration::from_millis(3600);
 const HELPER_COUNT: usize = 2;
 const MAX_PROBE_COUNT: usize = 96;
 const MAX_RELAY_COUNT: usize = 64;
@@ -36,6 +38,8 @@ const MIN_SUSPICION_TIME: Duration = Duration::from_millis(3200);
 /// A timer that fires this late shows that the process was not running, so silence proves nothing.
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 const MAX_IMPAIRMENT: u32 = 6;
+/// The suspicion timeout grows by this multiple of the delay with which other members' answers arrive.
+const ANSWER_DELAY_FACTOR: u32 = 4;
 
 /// 4.2 s at 14 members and 6.6 s at 1,000, where more members stall at any time.
 fn compute_suspicion_timeout(live_count: usize) -> Duration {
@@ -77,6 +81,8 @@ pub(super) struct Detector {
     earliest_extra_probe_time: Duration,
     /// Evidence that the fault is local (Lifeguard's local health). It lengthens the suspicion timeout.
     impairment: u32,
+    /// How long the last two answered probes took. If both took long, this node probably receives late.
+    answer_delays: [Duration; 2],
 }
 
 impl Detector {
@@ -90,6 +96,7 @@ impl Detector {
             last_receive_time: now,
             earliest_extra_probe_time: now,
             impairment: 0,
+            answer_delays: Default::default(),
         }
     }
 
@@ -98,11 +105,17 @@ impl Detector {
     }
 
     /// False during a stall, since a rumor may then have waited in the socket for any time.
-    pub fn has_heard_accusation(&self, now: Duration, node: NodeId, accusation_id: AccusationId) -> bool {
+    pub fn has_heard_accusation(
+        &self,
+        now: Duration,
+        node: NodeId,
+        accusation_id: AccusationId,
+        timeout_factor: u32,
+    ) -> bool {
         !self.has_stalled(now)
             && self
                 .get_accusation(node)
-                .is_some_and(|(id, time)| id == accusation_id && now >= time + MIN_SUSPICION_TIME)
+                .is_some_and(|(id, time)| id == accusation_id && now >= time + MIN_SUSPICION_TIME * timeout_factor)
     }
 
     fn has_stalled(&self, now: Duration) -> bool {
@@ -129,10 +142,15 @@ impl Detector {
 }
 
 impl Swim {
+    pub(super) fn get_timeout_factor(&self, now: Duration, node: NodeId) -> u32 {
+        self.overload.get_timeout_factor(now, node, self.count_live())
+    }
+
     /// Called for every new record of `node`.
     pub(super) fn track_suspicion(&mut self, now: Duration, node: NodeId, state: MemberState) {
         if state == MemberState::Suspect {
-            let delay = compute_suspicion_timeout(self.count_live()).mul_f64(self.rng.random_range(2.0..4.0));
+            let timeout = compute_suspicion_timeout(self.count_live()) * self.get_timeout_factor(now, node);
+            let delay = timeout.mul_f64(self.rng.random_range(2.0..4.0));
             self.detector.suspicions.insert(
                 node,
                 Suspicion { start_time: now, verify_time: now + delay, accusation: None, is_reported_dead: false },
@@ -204,6 +222,10 @@ impl Swim {
         if let Some((&peer, probe)) = detector.probes.iter().find(|(_, probe)| probe.sequence == sequence & !1) {
             let round_trip = (probe.sequence == sequence).then(|| now - probe.start_time);
             self.outputs.push_back(Output::ProbeAnswered { peer, round_trip });
+            if now > probe.start_time + LATE_ANSWER_DELAY {
+                self.overload.record_late_answer(now, peer);
+            }
+            detector.answer_delays = [now - probe.start_time, detector.answer_delays[0]];
             detector.probes.remove(&peer);
             detector.impairment = detector.impairment.saturating_sub(1);
         } else if let Some(index) = detector.relays.iter().position(|relay| relay.sequence == sequence)
@@ -249,24 +271,29 @@ impl Swim {
     fn start_probe(&mut self, now: Duration, target: NodeId) {
         if self.detector.probes.len() < MAX_PROBE_COUNT && !self.detector.probes.contains_key(&target) {
             let sequence = self.send_ping(target, Route::BestPath);
-            let probe = Probe { sequence, start_time: now, retry_time: now + RETRY_INTERVAL, retry_count: 0 };
+            let retry_time = now + RETRY_INTERVAL * self.get_timeout_factor(now, target);
+            let probe = Probe { sequence, start_time: now, retry_time, retry_count: 0 };
             self.detector.probes.insert(target, probe);
         }
     }
 
     fn retry_probe(&mut self, now: Duration, target: NodeId) {
+        let timeout_factor = self.get_timeout_factor(now, target);
         let (Some(probe), Some(record)) = (self.detector.probes.get_mut(&target), self.table.get_record(target)) else {
             return;
         };
         let (start_time, sequence, retry_count) = (probe.start_time, probe.sequence + 1, probe.retry_count);
         probe.retry_count += 1;
-        probe.retry_time = now + RETRY_INTERVAL;
+        probe.retry_time = now + RETRY_INTERVAL * timeout_factor;
         if retry_count == SUSPICION_RETRY_COUNT && self.detector.last_receive_time <= start_time {
             self.detector.raise_impairment();
         }
-        let timeout = compute_suspicion_timeout(self.count_live()) * (4 + self.detector.impairment) / 4;
+        let answer_delay = self.detector.answer_delays[0].min(self.detector.answer_delays[1]);
+        let timeout = compute_suspicion_timeout(self.count_live()) * timeout_factor * (4 + self.detector.impairment)
+            / 4
+            + answer_delay * ANSWER_DELAY_FACTOR;
         match self.detector.suspicions.get(&target) {
-            None if retry_count >= SUSPICION_RETRY_COUNT => {
+            None if retry_count >= SUSPICION_RETRY_COUNT * timeout_factor => {
                 let accusation_id = self.rng.random();
                 self.merge_accusation(now, record.clone_with_state(MemberState::Suspect), accusation_id);
             }

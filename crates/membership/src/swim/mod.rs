@@ -7,12 +7,14 @@
 mod detector;
 mod message;
 mod neighbors;
+mod overload;
 #[cfg(test)]
 mod restart_tests;
 mod sync;
 mod table;
 
 pub use message::Message;
+pub use overload::SLOW_MEMBER_FACTOR;
 pub use sync::SyncMessage;
 
 use crate::{Beacon, Member, MemberMap, MemberState};
@@ -20,6 +22,7 @@ use detector::Detector;
 use layerpool_types::NodeId;
 use message::{AccusationId, MessageKind, Rumor, RumorQueue};
 use neighbors::{FULL_MESH_SIZE, Neighbors};
+use overload::Overload;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeSet, VecDeque};
@@ -98,6 +101,7 @@ pub struct Swim {
     remaining_beacon_sends: usize,
     next_gossip_time: Duration,
     detector: Detector,
+    overload: Overload,
     sync_schedule: SyncSchedule,
     rng: ChaCha8Rng,
     outputs: VecDeque<Output>,
@@ -126,6 +130,7 @@ impl Swim {
             remaining_beacon_sends: 0,
             next_gossip_time: now,
             detector: Detector::new(now, &mut rng),
+            overload: Overload::default(),
             sync_schedule: SyncSchedule::default(),
             rng,
             outputs: VecDeque::new(),
@@ -294,7 +299,7 @@ impl Swim {
         match (stamp.state, accusation_id) {
             (MemberState::Suspect, Some(accusation_id)) => self.merge_accusation(now, record, accusation_id),
             (MemberState::Dead, Some(accusation_id))
-                if self.detector.has_heard_accusation(now, node, accusation_id) =>
+                if self.detector.has_heard_accusation(now, node, accusation_id, self.get_timeout_factor(now, node)) =>
             {
                 self.store_death(now, record, DeathEvidence::Rumor);
             }
@@ -333,6 +338,13 @@ impl Swim {
 
     fn store_record(&mut self, now: Duration, record: Arc<Record>) {
         let (node, live_count) = (record.node, self.count_live());
+        match self.table.get_record(node).map(|held| &held.member) {
+            Some(held) if held.start_id != record.member.start_id => self.overload.forget_process(node),
+            Some(held) if held.state != MemberState::Alive && record.member.state == MemberState::Alive => {
+                self.overload.record_refutation(now, node);
+            }
+            _ => {}
+        }
         self.track_suspicion(now, node, record.member.state);
         self.table.insert_record(record);
         self.outputs.push_back(Output::MemberChanged(node));
@@ -349,6 +361,7 @@ impl Swim {
     fn remove_member(&mut self, node: NodeId) {
         self.table.remove_record(node);
         self.detector.forget_member(node);
+        self.overload.forget_process(node);
         self.invalidate_neighbors();
         self.outputs.push_back(Output::MemberChanged(node));
     }

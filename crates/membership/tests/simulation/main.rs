@@ -1,5 +1,6 @@
 //! Gossip in simulated time.
 
+mod overload;
 mod world;
 
 use layerpool_membership::Beacon;

@@ -28,6 +28,8 @@ pub struct Machine {
     pub side: u8,
     /// Events wait until then, as for a process that is not scheduled.
     pub stalled_until: Duration,
+    /// Added to the delay of each message to this machine, whose timers still fire on time.
+    pub receive_delay: Duration,
     timeout_time: Option<Duration>,
     earliest_sync_time: Duration,
     /// The node's clock starts at zero then.
@@ -223,7 +225,7 @@ impl World {
     fn deliver_event(&mut self, from: usize, to: usize, event: Event) {
         if self.machines[from].side == self.machines[to].side {
             let time = self.now + self.rng.random_range(Duration::from_micros(200)..self.load.max_delay);
-            self.schedule_event(time, to, event);
+            self.schedule_event(time + self.machines[to].receive_delay, to, event);
         }
     }
 
