@@ -22,13 +22,16 @@ const SUSPICION_INTERVAL: Duration = Duration::from_secs(60);
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(4);
 /// A node with this many failed paths gets no layers, since its unchecked paths are likely to fail too.
 const MAX_FAILED_PATH_COUNT: usize = 12;
-/// A node behind a saturated link is declared dead again and again. For this long after a return, its paths stay failed.
+/// A node behind a saturated link is declared dead again and again. For this long after a death or a return, its paths
+/// stay failed.
 const FLAPPING_PERIOD: Duration = Duration::from_secs(30);
 const MAX_PUBLISHED_PATH_COUNT: usize = 32;
 
 struct Path {
     /// The first node connects to the second in a check.
     hop: Hop,
+    /// Whether the ends of `hop` were swapped, since the first did not run the check.
+    is_reversed: bool,
     /// Consecutive failures.
     failure_count: u32,
     /// When the first of them was seen.
@@ -45,8 +48,8 @@ pub(super) struct Paths {
     running: BTreeSet<Hop>,
     new_suspects: BTreeSet<NodeId>,
     suspicion_times: BTreeMap<NodeId, Duration>,
-    /// The start id of each member that is dead in gossip.
-    dead_processes: BTreeMap<NodeId, u64>,
+    /// The start id of each member that is dead in gossip, and since when.
+    dead_processes: BTreeMap<NodeId, (u64, Duration)>,
     /// When members refuted their death, within `FLAPPING_PERIOD`.
     return_times: BTreeMap<NodeId, Duration>,
 }
@@ -81,9 +84,15 @@ impl Paths {
             }
         }
         let is_flapping = [hop.0, hop.1].iter().any(|node| self.return_times.contains_key(node));
+        let is_suspect = self.suspicion_times.contains_key(&hop.0);
         match (result, self.paths.get_mut(&key)) {
             (Err(HopError::Blocked(_)), Some(path)) => path.failure_count += 1,
-            (Err(HopError::NotMeasured(_)), Some(path)) if path.failure_count > 0 || is_flapping => {}
+            (Err(HopError::NotMeasured(_)), Some(path)) if path.failure_count > 0 => {}
+            // The request for the check may itself have met the suspect's failed path, so the other end runs it.
+            (Err(HopError::NotMeasured(_)), Some(path)) if is_suspect && !path.is_reversed => {
+                (path.hop, path.is_reversed, path.check_due) = ((hop.1, hop.0), true, Duration::ZERO);
+            }
+            (Err(HopError::NotMeasured(_)), Some(_)) if is_flapping => {}
             _ => _ = self.paths.remove(&key),
         }
     }
@@ -149,9 +158,9 @@ impl Paths {
             let (ends, failure_time) = ([path.hop.0, path.hop.1], *path.failure_time.get_or_insert(step.now));
             let is_confirmed =
                 ends.iter().all(|id| path.checked_ends.contains(id) || health.has_reported_since(id, failure_time))
-                    || step.now >= failure_time + CHECK_INTERVAL
-                    || step.draft.list_failed_paths().any(|hop| hop == path.hop);
-            (is_confirmed && ends.iter().all(is_running)).then_some(path.hop)
+                    || step.now >= failure_time + CHECK_INTERVAL;
+            let is_published = step.draft.list_failed_paths().any(|hop| hop == path.hop);
+            (is_published || is_confirmed && ends.iter().all(is_running)).then_some(path.hop)
         });
         let published = Vec::from_iter(failed_paths.take(MAX_PUBLISHED_PATH_COUNT));
         step.draft.failed_paths.insert_row((), published);
@@ -179,8 +188,8 @@ impl Paths {
         self.return_times.retain(|_, time| step.now < *time + FLAPPING_PERIOD);
         for (id, member) in step.members.iter().filter(|_| step.members.len() <= SMALL_CLUSTER_SIZE) {
             if member.state == MemberState::Dead {
-                self.dead_processes.insert(*id, member.start_id);
-            } else if self.dead_processes.remove(id) == Some(member.start_id) {
+                self.dead_processes.entry(*id).or_insert((member.start_id, step.now)).0 = member.start_id;
+            } else if self.dead_processes.remove(id).is_some_and(|(start_id, _)| start_id == member.start_id) {
                 // Checks that ran meanwhile had no result.
                 self.suspicion_times.remove(id);
                 self.new_suspects.insert(*id);
@@ -188,7 +197,11 @@ impl Paths {
             }
         }
         let is_present = |id: &NodeId| is_alive(step.members, id) || self.return_times.contains_key(id);
-        self.paths.retain(|(first, second), _| is_present(first) && is_present(second));
+        let may_return = |id| self.dead_processes.get(&id).is_some_and(|(_, time)| step.now < *time + FLAPPING_PERIOD);
+        self.paths.retain(|&(first, second), path| {
+            let is_published = || step.draft.list_failed_paths().any(|hop| hop == path.hop);
+            [first, second].iter().all(|id| is_present(id) || may_return(*id) && is_published())
+        });
     }
 
     fn schedule_suspect_checks(&mut self, step: &Step, health: &Health) {
@@ -200,7 +213,7 @@ impl Paths {
                 for peer in step.members.keys().filter(is_peer).take(CHECKED_PEER_COUNT) {
                     let path = self.schedule_check((*peer, node), step.now);
                     if path.failure_count == 0 {
-                        path.check_due = step.now;
+                        (path.hop, path.check_due) = ((*peer, node), step.now);
                     }
                 }
             }
@@ -210,6 +223,7 @@ impl Paths {
     fn schedule_check(&mut self, hop: Hop, check_due: Duration) -> &mut Path {
         self.paths.entry(sort_hop(hop)).or_insert(Path {
             hop,
+            is_reversed: false,
             failure_count: 0,
             failure_time: None,
             checked_ends: BTreeSet::new(),

@@ -118,6 +118,33 @@ fn stage_that_drops_large_packets_is_replaced_by_one_plan_within_thirty_seconds(
 }
 
 #[test]
+fn every_path_of_a_stage_that_cannot_fetch_is_published() {
+    assert_seeds_pass(10, |seed| {
+        let mut world = World::new(seed, &WIRED_FLEET, None);
+        world.ticks_per_shard = u32::MAX;
+        world.wait_until(10, |world| world.get_epoch() == 1);
+        world.run_seconds(1 + seed);
+        let targets = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));
+        let target = &mut world.machines[targets[seed as usize % targets.len()]];
+        // The simulated worker refuses a fetch only for a full disk, and the real one also for a failed path.
+        (target.drops_large_packets, target.is_disk_full) = (true, true);
+        world.wait_until(30, |world| world.checker.newest.list_failed_paths().count() == WIRED_FLEET.len() - 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn failed_paths_stay_published_while_their_node_is_briefly_dead_in_gossip() {
+    let mut world = World::start_serving(1, &WIRED_FLEET, true);
+    let (target, count_paths) = (world.find_target(), |world: &World| world.checker.newest.list_failed_paths().count());
+    world.machines[target].drops_large_packets = true;
+    world.wait_until(40, |world| count_paths(world) == WIRED_FLEET.len() - 1);
+    world.blocked_pairs.extend((0..WIRED_FLEET.len()).flat_map(|index| [(index, target), (target, index)]));
+    world.assert_throughout(25, |world| count_paths(world) == WIRED_FLEET.len() - 1);
+    world.wait_until(25, |world| count_paths(world) == 0);
+}
+
+#[test]
 fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
     assert_seeds_pass(10, |seed| {
         let mut world = World::start_serving(seed, &WIRED_FLEET, true);

@@ -12,13 +12,16 @@ use tokio::{
 /// In each direction. A path at `MIN_PATH_BITS_PER_SECOND` passes with a second to spare.
 const CHECK_BYTES: usize = 50_000;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds a check that another node runs, whose own path may be too slow for the request and its reply.
+const REMOTE_CHECK_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Prober {
     pub async fn check_path(&self, from: NodeId, to: NodeId) -> Result<(), HopError> {
         if from == self.driver.transport.get_node_id() {
             return self.check_own_path(to).await;
         }
-        self.call_peer(from, Request::CheckPath(to)).await.map_err(|error| HopError::NotMeasured(error.to_string()))?
+        let call = async { timeout(REMOTE_CHECK_TIMEOUT, self.call_peer(from, Request::CheckPath(to))).await? };
+        call.await.map_err(|error| HopError::NotMeasured(error.to_string()))?
     }
 
     pub(super) async fn check_own_path(&self, peer: NodeId) -> Result<(), HopError> {
