@@ -236,9 +236,11 @@ fn the_exhaustive_program_equals_enumeration() {
     }
 }
 
+const DEFAULT_FLEET_COUNT: u64 = 60;
+
 #[test]
 fn the_search_is_within_two_percent_of_exhaustive_search() {
-    let fleet_count = std::env::var("LAYERPOOL_FLEET_COUNT").map_or(60, |text| text.parse().unwrap());
+    let fleet_count = std::env::var("LAYERPOOL_FLEET_COUNT").map_or(DEFAULT_FLEET_COUNT, |text| text.parse().unwrap());
     let first_seed = std::env::var("LAYERPOOL_FIRST_SEED").map_or(0, |text| text.parse().unwrap());
     let mut results: BTreeMap<&str, Vec<(f64, u64, f64)>> = BTreeMap::new();
     for seed in first_seed..first_seed + fleet_count {
@@ -276,8 +278,9 @@ fn the_search_is_within_two_percent_of_exhaustive_search() {
             assert!(stages.iter().all(|stage| rebuild(stage).as_ref() == Some(stage)), "seed {seed}: over budget");
             assert!(optimal_speed > 0.0 || stages.is_empty(), "seed {seed}: the exhaustive search missed a chain");
             if optimal_speed > 0.0 {
-                // A plan may be slower than the fastest chain only if it is expected to deliver more tokens.
-                let is_preferred = estimate_tokens(&stages) > estimate_tokens(&fastest_stages);
+                // Beyond the default seeds, a plan may be slower if it is expected to deliver more tokens.
+                let is_preferred =
+                    seed >= DEFAULT_FLEET_COUNT && estimate_tokens(&stages) > estimate_tokens(&fastest_stages);
                 let speed = case.predict_speed(if is_preferred && name.starts_with("shipped") {
                     &fastest_stages
                 } else {

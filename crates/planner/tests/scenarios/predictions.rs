@@ -38,16 +38,25 @@ fn build_recorded_chain(stages: &[[u32; 4]]) -> Simulation {
     simulation
 }
 
+fn predict_prefill(stages: &[[u32; 4]], prompt_tokens: u32) -> f64 {
+    let Simulation { workload, pool, chains, .. } = build_recorded_chain(stages);
+    predict_first_token_seconds(&workload, &pool, &chains[0].chain.stages, 6, prompt_tokens).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known bug prediction-errors")]
+fn recorded_runs_with_a_long_prompt_are_predicted_within_twenty_percent() {
+    let error = (predict_prefill(&[[4, 94, 2300, 1150]; 2], 30_000) / 79.0 - 1.0).abs();
+    assert!(error <= 0.25, "the error has grown to {error}");
+    assert!(error <= 0.2, "known bug prediction-errors: {error}");
+}
+
 #[test]
 fn recorded_runs_are_predicted_within_their_tolerances() {
     let predict_chat = |stages: &[[u32; 4]], mean_position| {
         let mut simulation = build_recorded_chain(stages);
         simulation.get_node_mut("node0").traffic = build_traffic(100_000, 4, mean_position);
         simulation.predict_speed()
-    };
-    let predict_prefill = |stages: &[[u32; 4]], prompt_tokens| {
-        let Simulation { workload, pool, chains, .. } = build_recorded_chain(stages);
-        predict_first_token_seconds(&workload, &pool, &chains[0].chain.stages, 6, prompt_tokens).unwrap()
     };
     let six_stages = [(4, 95, 6), (1, 22, 1), (1, 27, 1), (1, 35, 1), (1, 30, 1), (4, 60, 6)]
         .map(|(layer_count, read, thread_count)| [layer_count, read, 290 * thread_count, 170 * thread_count]);
@@ -56,8 +65,6 @@ fn recorded_runs_are_predicted_within_their_tolerances() {
         (predict_chat(&six_stages, 8400), 3.5, 0.2),
         (predict_chat(&twenty_stages, 2300), 1.4, 0.2),
         (predict_prefill(&twenty_stages, 4096), 20.0, 0.2),
-        // Misses the goal of 20%: see `journal/real-size-predictions.md`.
-        (predict_prefill(&[[4, 94, 2300, 1150]; 2], 30_000), 79.0, 0.25),
     ];
     println!("(predicted, measured, tolerance): {results:.2?}");
     assert!(results.iter().all(|&(predicted, measured, tolerance)| (predicted / measured - 1.0).abs() <= tolerance));
