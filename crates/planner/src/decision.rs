@@ -77,7 +77,7 @@ pub enum PlacementError {
     NoSource { shard: ShardKey, helpful_nodes: Vec<NodeId> },
     #[error("the pool has enough memory, but every chain needs a connection that failed")]
     Unreachable,
-    #[error("the pool has enough memory only if three or more intact chains are rebuilt")]
+    #[error("the pool has enough memory, but no chain with more slots was found on its stable machines")]
     Fragmented,
     /// The nodes that keep failing, or the ends of the hops that do.
     #[error("more slots need machines or links that failed repeatedly, and return once these have been stable")]

@@ -19,7 +19,7 @@ pub(crate) const IMPROVEMENT_PENALTY_LIMIT: f64 = 0.7;
 /// At or above this penalty a node joins no chain for the sake of more slots. One failure stays below it.
 pub(crate) const RESTORATION_PENALTY_LIMIT: f64 = 1.05;
 
-/// Changes only when a failure is recorded.
+/// Changes only when a failure is recorded or cleared.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PolicyState {
     node_penalties: BTreeMap<NodeId, Penalty>,
@@ -40,6 +40,12 @@ impl PolicyState {
 
     pub fn record_hop_failure(&mut self, hop: Hop, now_ms: u64) {
         record_failure(&mut self.hop_penalties, hop, now_ms);
+    }
+
+    /// Clears the penalties of `node` and of its hops.
+    pub fn clear_penalties(&mut self, node: NodeId) {
+        self.node_penalties.remove(&node);
+        self.hop_penalties.retain(|&(from, to), _| from != node && to != node);
     }
 
     /// One directly after a first failure, and halved every five minutes.

@@ -38,10 +38,14 @@ pub(crate) fn propose_restoration(
         };
     }
     let has_failed_hop = inputs.pool.hops.values().any(|measurement| measurement.link.is_none());
-    Err(match find_shortfall(&unrestricted) {
-        PlacementError::Unreachable if !has_failed_hop => PlacementError::Fragmented,
-        error => error,
-    })
+    match find_shortfall(&unrestricted) {
+        PlacementError::Unreachable => rebuild_many_chains(&stable, inputs, healths).ok_or(if has_failed_hop {
+            PlacementError::Unreachable
+        } else {
+            PlacementError::Fragmented
+        }),
+        error => Err(error),
+    }
 }
 
 fn check_gain(context: &Context, inputs: Inputs, proposal: Proposal) -> Result<Proposal, PlacementError> {
@@ -80,13 +84,28 @@ fn list_unstable_nodes(stable: &Context, layouts: &[ChainLayout]) -> Vec<NodeId>
 /// Places the missing slots on the spares and the nodes of the chains that cannot be repaired. If that gains nothing,
 /// one intact chain is replaced too, those with few slots first; and then the first of them together with another.
 fn search_more_slots(context: &Context, inputs: Inputs, healths: &[Health]) -> Option<Proposal> {
-    let list_indexes = |health| Vec::from_iter((0..healths.len()).filter(|&index| healths[index] == health));
-    let (broken, mut intact) = (list_indexes(Health::Broken), list_indexes(Health::Intact));
-    intact.sort_by_key(|&index| inputs.chains[index].chain.slot_count);
+    let (broken, intact) = partition_chains(inputs, healths);
     let singles = intact.iter().map(|&index| vec![index]);
     let pairs = intact.iter().skip(1).map(|&index| vec![intact[0], index]);
     let mut scopes = (inputs.chains.len() > 1).then(Vec::new).into_iter().chain(singles).chain(pairs);
     scopes.find_map(|serving| replace_chains(context, inputs, &broken, &serving))
+}
+
+/// Replaces the 3, 6, 12, ... intact chains with the fewest slots, and at last all. Each loses its cached pages,
+/// so none is replaced for the slots of a broken chain, which return with its machines.
+fn rebuild_many_chains(context: &Context, inputs: Inputs, healths: &[Health]) -> Option<Proposal> {
+    let (broken, intact) = partition_chains(inputs, healths);
+    let first_count = Some(3).filter(|&count| count <= intact.len() && broken.is_empty());
+    std::iter::successors(first_count, |&count| (count < intact.len()).then(|| intact.len().min(2 * count)))
+        .find_map(|count| replace_chains(context, inputs, &broken, &intact[..count]))
+}
+
+/// The indexes of the broken chains, and those of the intact ones in ascending order of their slots.
+fn partition_chains(inputs: Inputs, healths: &[Health]) -> (Vec<usize>, Vec<usize>) {
+    let list_indexes = |health| Vec::from_iter((0..healths.len()).filter(|&index| healths[index] == health));
+    let (broken, mut intact) = (list_indexes(Health::Broken), list_indexes(Health::Intact));
+    intact.sort_by_key(|&index| inputs.chains[index].chain.slot_count);
+    (broken, intact)
 }
 
 /// Returns chains with more slots than those at the indexes `serving`, on their nodes, those of `broken` and the spares.

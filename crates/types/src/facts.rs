@@ -15,6 +15,8 @@ pub struct NodeFacts {
     /// The part of `speed` that is left while the owner's programs keep the cores busy.
     pub cpu_share_percent: Option<u8>,
     pub availability: Availability,
+    /// How often `layerpool resume` has run in this process. Each run clears the node's failure penalty.
+    pub resume_count: u64,
     pub model_preparation: Option<ModelPreparation>,
     /// This node will request a model if the cluster has none, so other members do not request their copies.
     pub has_model_request: bool,

@@ -65,6 +65,8 @@ struct NodeHealth {
     /// The start id under which gossip reported the node alive at the previous step.
     live_start_id: Option<u64>,
     availability: Availability,
+    /// The start id and `NodeFacts::resume_count` at the previous step.
+    resume_id: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -101,6 +103,7 @@ impl Health {
     }
 
     /// Repeats pings, and records a penalty for each death, restart and memory shortage that gossip shows.
+    /// A resume clears it.
     pub fn update_nodes(&mut self, step: &mut Step) {
         for (id, member) in step.members.iter() {
             let node = self.nodes.entry(*id).or_default();
@@ -112,6 +115,10 @@ impl Health {
             let has_failed = was_running && node.live_start_id != live_start_id && !was_stopping;
             if has_failed || availability == Availability::MemoryPressure && node.availability != availability {
                 step.update_policy(|policy, clock_ms| policy.record_node_failure(*id, clock_ms));
+            }
+            let resume_id = (member.start_id, member.facts.resume_count);
+            if node.resume_id.replace(resume_id).is_some_and(|known| known != resume_id) && resume_id.1 > 0 {
+                step.update_policy(|policy, _| policy.clear_penalties(*id));
             }
             (node.live_start_id, node.availability) = (live_start_id, availability);
             let declaration = get_declaration(&member.facts);

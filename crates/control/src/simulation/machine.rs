@@ -92,6 +92,7 @@ pub struct Machine {
     pub name: String,
     pub budget_bytes: u64,
     pub availability: Availability,
+    pub resume_count: u64,
     /// The current process has received SIGTERM.
     pub is_terminating: bool,
     pub cpu_share_percent: Option<u8>,
@@ -125,6 +126,7 @@ impl Machine {
             name: format!("node-{index}"),
             budget_bytes: compute_budget_bytes(layer_count),
             availability: Availability::Available,
+            resume_count: 0,
             is_terminating: false,
             cpu_share_percent: None,
             link,
@@ -150,6 +152,7 @@ impl Machine {
             speed: Some(SPEED),
             cpu_share_percent: self.cpu_share_percent,
             availability: self.availability,
+            resume_count: self.resume_count,
             is_terminating: self.is_terminating,
             holdings: self.shards.clone().into_iter().collect(),
             ..NodeFacts::default()

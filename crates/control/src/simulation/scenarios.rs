@@ -275,6 +275,25 @@ fn small_pool_continues_with_fewer_slots_until_the_machine_returns() {
 }
 
 #[test]
+fn resume_returns_the_slots_of_a_machine_that_has_failed_repeatedly() {
+    let mut world = World::start_serving(8, &[(5, WIRED_LINK), (5, WIRED_LINK), (2, WIRED_LINK)], true);
+    // One resume clears no later failure, and the next process counts from zero.
+    for resume_delay_seconds in [30, 0] {
+        for _ in 0..3 {
+            world.kill_processes([2]);
+            world.run_seconds(25);
+            world.machines[2].resume_count = 0;
+            world.start_process(2);
+            world.run_seconds(resume_delay_seconds.max(3));
+        }
+        assert!(!world.is_fully_serving());
+        world.machines[2].resume_count = 1;
+        world.publish_facts(2);
+        world.wait_until(20, World::is_fully_serving);
+    }
+}
+
+#[test]
 fn status_names_a_machine_that_keeps_failing_until_its_slots_return() {
     let mut world = World::start_serving(8, &[(5, WIRED_LINK), (5, WIRED_LINK), (2, WIRED_LINK)], true);
     let has_explanation = |world: &World, text| world.list_views().all(|view| view.explanation.ends_with(text));

@@ -224,6 +224,7 @@ impl OwnerControls {
             self.context.data_directory.apply_settings(|settings| settings.pause_end_unix_seconds = None);
             Ok(())
         })?;
+        self.context.membership.update_facts(|facts| facts.resume_count += 1);
         self.store_change().await.map(|()| "Resumed. The cluster may use this machine again.".to_owned())
     }
 

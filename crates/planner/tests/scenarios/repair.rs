@@ -19,8 +19,12 @@ pub fn fetch_backups(simulation: &mut Simulation) {
 /// An active chain whose layers are divided equally between two nodes.
 fn build_chain(simulation: &Simulation, slot_count: u32, [first, second]: [usize; 2]) -> CurrentChain {
     let stages = [(first, 0), (second, 48)].map(|(index, first_layer)| {
-        let memory =
-            compute_stage_memory(&simulation.workload.profile, first_layer..first_layer + 48, slot_count, 4096);
+        let memory = compute_stage_memory(
+            &simulation.workload.profile,
+            first_layer..first_layer + 48,
+            slot_count,
+            simulation.workload.context_tokens,
+        );
         Stage { node: build_node_id(index), first_layer, layer_count: 48, memory }
     });
     let chain = ChainLayout { slot_count, stages: stages.into() }.into_chain(1, &simulation.workload);
@@ -175,6 +179,24 @@ fn a_slot_that_its_own_chain_cannot_hold_returns_on_another_chain_or_on_both_tog
         assert_eq!(simulation.count_slots(), 8, "{:?}", simulation.error);
         assert_eq!(simulation.history[0].1.replaced, expected_replaced);
     }
+}
+
+#[test]
+fn a_slot_returns_if_three_intact_chains_must_be_rebuilt_for_it() {
+    let mut simulation = build_simulation(&["node 6 2.6 50 CABLE"]);
+    simulation.workload.session_count = 13;
+    // A slot's cache is larger than the one copy of the weights that merging two chains saves.
+    let profile = &simulation.workload.profile;
+    let kv_bytes_per_token: u64 = profile.layers.iter().map(|layer| layer.kv_bytes_per_token).sum();
+    simulation.workload.context_tokens = (sum_model_disk_bytes(profile) * 5 / 4 / kv_bytes_per_token) as u32;
+    simulation.chains = [[0, 1], [2, 3], [4, 5]].map(|indexes| build_chain(&simulation, 4, indexes)).into();
+    for stage in simulation.chains.iter().flat_map(|current| &current.chain.stages) {
+        let node = simulation.pool.nodes.get_mut(&stage.node).unwrap();
+        node.budget_bytes = get_required_budget_bytes(stage.memory.get_total_bytes());
+    }
+    simulation.run_seconds(30);
+    assert_eq!(simulation.count_slots(), 13, "{:?}", simulation.error);
+    assert_eq!(simulation.history[0].1.replaced, [0, 1, 2]);
 }
 
 #[test]
