@@ -10,8 +10,8 @@ and `add_bos_token` added a BOS that Transformers omits. A GGUF template with `b
 
 **Cause.** The reader knew seven roles and two lists, and took every step from `tokenizer.json`.
 
-**Fix.** All named tokens are added in Transformers' order. `Qwen2Tokenizer` sets its own normalizer and pattern, which equal
-those of published Qwen files. `split_special_tokens: true` is refused, since it would also split a chat template's tokens.
+**Fix.** All named tokens are added in Transformers' order. `Qwen2Tokenizer` sets its own normalizer, pattern and default tokens, which
+equal those of published Qwen files. `split_special_tokens: true` is refused, since it would also split a chat template's tokens.
 The search for BOS skips a template's comments.
 
 **Kept difference.** `add_bos_token` still applies to `LlamaTokenizer`, as in Transformers 4 and llama.cpp. DeepSeek's

@@ -132,10 +132,16 @@ pub fn read_vocabulary(
     if tokenizer_config["split_special_tokens"] == true {
         return Err(ModelError::refuse_feature("tokenizer setting", "split_special_tokens"));
     }
-    add_configured_tokens(&mut file, tokenizer_config, row_count)?;
+    let class_name = tokenizer_config["tokenizer_class"].as_str().unwrap_or_default().trim_end_matches("Fast");
+    let mut tokenizer_config = tokenizer_config.clone();
+    if let Some(entries) = tokenizer_config.as_object_mut().filter(|_| class_name == "Qwen2Tokenizer") {
+        for role in ["unk_token", "eos_token", "pad_token"] {
+            entries.entry(role).or_insert("<|endoftext|>".into());
+        }
+    }
+    add_configured_tokens(&mut file, &tokenizer_config, row_count)?;
     let mut options = TokenizerOptions { prefers_whole_words: file.model.ignore_merges, ..Default::default() };
     configure_steps(&file, &mut options)?;
-    let class_name = tokenizer_config["tokenizer_class"].as_str().unwrap_or_default().trim_end_matches("Fast");
     // This class of Transformers takes only the tokens, the merges and the post-processor from the file.
     if class_name == "Qwen2Tokenizer" && options.alphabet == Alphabet::Bytes {
         options.split_patterns = vec![QWEN2_PATTERN.into()];

@@ -194,6 +194,7 @@ fn tokenizer_configuration_gives_the_ids_of_transformers() {
     for (config, text, expected_ids) in [
         (named, "<x>a<y><z>", &[7, 0, 6, 5][..]),
         (lists, "<x>ab", &[5, 0, 3]),
+        (json!({"tokenizer_class": "Qwen2Tokenizer"}), "a<|endoftext|>", &[0, 5]),
         (build_bos_config("PreTrainedTokenizerFast"), "a", &[0]),
         (build_bos_config("LlamaTokenizerFast"), "a", &[4, 0]),
     ] {
@@ -208,6 +209,8 @@ fn qwen_tokenizer_class_replaces_the_normalizer_and_the_pre_tokenizer() {
     let model = open_with_setting("tokenizer_config.json", "tokenizer_class", json!("Qwen2TokenizerFast")).unwrap();
     let mut files = build_directory();
     let mut tokenizer: Value = serde_json::from_slice(&files["tokenizer.json"]).unwrap();
+    let default_token = json!({"id": 5, "content": "<|endoftext|>", "special": true});
+    tokenizer["added_tokens"].as_array_mut().unwrap().push(default_token);
     tokenizer["normalizer"] = json!({"type": "NFC"});
     tokenizer["pre_tokenizer"] = json!({"type": "Sequence", "pretokenizers": [
         {"type": "Split", "pattern": {"Regex": crate::tokenizer::QWEN2_PATTERN}, "behavior": "Isolated"},
