@@ -4,7 +4,7 @@ use super::{
     Step,
     budget_check::BudgetCheck,
     diagnosis::{Diagnoses, Diagnosis},
-    grace::{RepairCost, compute_repair_time},
+    grace::{MAX_GRACE, RepairCost, compute_repair_time},
     health::Health,
     hops::Hops,
     job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Preconditions, Proposal},
@@ -291,9 +291,11 @@ impl Planning {
             if change.kind == ChangeKind::Restoration && statuses.any(|status| status.phase == ChainPhase::Pending) {
                 continue;
             }
-            // A commit would end the answers that wait for a returned stage to reload.
+            // A commit would end the answers that wait for a returned stage to reload. At first it reports no shards.
             let is_resuming = |chain: &Diagnosis| {
-                chain.is_interrupted && chain.is_fetched && !chain.is_faulty() && chain.answer_age.is_some()
+                let may_reload =
+                    chain.is_fetched || chain.interruption_time.is_some_and(|time| step.now < time + MAX_GRACE);
+                chain.is_interrupted && may_reload && !chain.is_faulty() && chain.answer_age.is_some()
             };
             if is_optional(&change) && replaced_diagnoses.clone().any(is_resuming) {
                 continue;

@@ -389,3 +389,19 @@ fn new_leader_continues_the_delay_before_a_reactivation() {
     assert_ne!(world.checker.newest.header.leader, leader);
     world.wait_until(25, World::is_fully_serving);
 }
+
+#[test]
+fn change_is_not_planned_again_while_answers_wait_for_a_returned_stage_that_fetches() {
+    let mut world = World::start_with_copies(1, 3);
+    let target = world.find_target();
+    world.answer_start_time = Some(world.now);
+    world.run_seconds(12);
+    world.start_slow_change(build_other_workload());
+    world.kill_processes([target]);
+    world.wait_until(20, |world| !world.has_phase(ChainPhase::Pending));
+    world.machines[target].shards.clear();
+    world.start_process(target);
+    world.assert_throughout(30, |world| !world.has_phase(ChainPhase::Pending));
+    world.ticks_per_shard = 1;
+    world.wait_until(10, World::is_first_chain_linked);
+}
