@@ -49,6 +49,7 @@ async fn remove_unless_needed(
     id: NodeId,
 ) -> Result<Option<String>, ControlError> {
     let count_removals = |view: &ControlView| view.nodes.values().filter(|record| record.is_removed).count();
+    context.control.synchronize_view().await?;
     loop {
         let view = context.get_view();
         if let Some(loss) = verify_shard_loss(context, exchange, &view, id).await {

@@ -473,10 +473,6 @@ async fn only_source_of_a_requested_model_is_not_removed() -> Result<()> {
     cluster.nodes[1].start_process()?;
     let is_requested = |status: &ClusterStatus| status.explanation.contains("the change to synthetic-sparse waits");
     cluster.wait_for_status("the model is requested", TIMEOUT, is_requested).await?;
-    // Gossip carries the member's new shards no later than this budget.
-    cluster.nodes[1].run_cli(&["memory", "2MB"])?;
-    let has_budget = |status: &ClusterStatus| status.members.iter().any(|member| member.budget_bytes == 2_000_000);
-    cluster.wait_for_status("gossip arrives", TIMEOUT, has_budget).await?;
     expect_error(&cluster.nodes[0], &["remove", "node-1"], "of the shards of synthetic-sparse");
     Ok(())
 }

@@ -3,10 +3,10 @@
 use crate::node::{context::NodeContext, names::is_removed};
 use futures::future::join_all;
 use layerpool_control::ControlView;
-use layerpool_membership::MemberState;
+use layerpool_membership::{Member, MemberMap, MemberState};
 use layerpool_planner::{Workload, get_shard_disk_bytes, list_weight_shards};
 use layerpool_store::ShardExchange;
-use layerpool_types::{NodeId, ShardKey};
+use layerpool_types::{ContentHash, NodeId, ShardKey};
 use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
 
@@ -68,8 +68,7 @@ async fn verify_model_loss(
     None
 }
 
-/// For each weight shard of node `id`, the other running members that announce it, in random order. Without its facts,
-/// the node may hold every shard.
+/// For each weight shard of node `id`, the other running members that announce it, in random order.
 fn list_other_holders(
     context: &NodeContext,
     view: &ControlView,
@@ -86,9 +85,16 @@ fn list_other_holders(
         holders.shuffle(&mut rand::rng());
         (key, holders)
     };
-    let is_held =
-        |&key: &ShardKey| members.get(&id).is_none_or(|member| member.facts.can_send_shard(workload.model, key));
+    let is_served = view.workload.as_ref().is_some_and(|served| served.model == workload.model);
+    let is_held = |&key: &ShardKey| may_hold_shard(&members, id, (workload.model, key), is_served);
     list_weight_shards(&workload.profile).filter(is_held).map(list_holders).collect()
+}
+
+/// Without its facts, node `id` may hold every shard. So it may one of a requested model that no member has announced,
+/// since a request can arrive before its source's gossip.
+fn may_hold_shard(members: &MemberMap, id: NodeId, (model, key): (ContentHash, ShardKey), is_served: bool) -> bool {
+    let can_send = |member: &Member| member.facts.can_send_shard(model, key);
+    members.get(&id).is_none_or(can_send) || !is_served && !members.values().any(can_send)
 }
 
 /// Appends the nodes, other than `id`, whose stages use each shard. They announce a new copy only seconds after loading it.
@@ -113,7 +119,7 @@ fn format_loss(workload: &Workload, shard_count: usize) -> Option<String> {
 mod tests {
     use super::*;
     use layerpool_control::ChainView;
-    use layerpool_types::{Chain, ChainPhase, ContentHash, Stage};
+    use layerpool_types::{Chain, ChainPhase, Stage};
     use std::sync::Arc;
 
     #[test]
@@ -129,6 +135,15 @@ mod tests {
         let mut holders = BTreeMap::from([0, 1].map(|layer| (ShardKey::Layer(layer), Vec::new())));
         add_stage_nodes(&mut holders, &ControlView { chains, ..ControlView::default() }, &workload, departing);
         assert_eq!(Vec::from_iter(holders.into_values()), [vec![], vec![other]]);
+    }
+
+    #[test]
+    fn any_member_may_hold_a_requested_model_that_none_has_announced() {
+        let (id, (start_id, facts, addresses, link)) = (NodeId([1; 32]), Default::default());
+        let mut members = MemberMap::new();
+        members.insert(id, Member { state: MemberState::Alive, start_id, facts, addresses, link });
+        let shard = (ContentHash([1; 32]), ShardKey::Layer(0));
+        assert_eq!([false, true].map(|is_served| may_hold_shard(&members, id, shard, is_served)), [true, false]);
     }
 
     #[test]
