@@ -7,7 +7,6 @@ Id: KB10, KB27. Status: open.
 | Run | What it showed | Cause |
 | --- | --- | --- |
 | `testbed faults`, 28 clusters on 32 cores | 43 of 56 clusters failed. Six timed out before they formed, and the others were not read | Unknown. No campaign of 1,000 faults has completed since stored pages |
-| Perplexity of `synthetic:moe` | 1.06% from llama.cpp's, where 1% is allowed | Not traced |
 
 **No test.** They need minutes, many cores or a peer's programs. A test that is expected to fail must fail in every run.
 
