@@ -138,6 +138,9 @@ impl PlanJob {
             workload = current_workload;
             decision = decide(&mut planners[1], workload);
         }
+        if decision.changes.is_empty() && decision.error.is_some() {
+            decision.changes = self.plan_repair_with_draining_nodes(policy, workload, chains);
+        }
         if decision.changes.is_empty()
             && decision.error.is_some()
             && let Some(fallback) = self.plan_fallback(policy, chains)

@@ -167,8 +167,7 @@ fn long_answer_and_service_outlast_a_short_fault_during_any_change() {
 #[test]
 fn service_returns_within_ninety_seconds_of_a_lasting_fault_during_any_change() {
     assert_seeds_pass(40, |seed| {
-        // A repair does not use a drained machine, so three others must remain.
-        let mut scenario = Scenario::start_fault(seed, 5)?;
+        let mut scenario = Scenario::start_fault(seed, 4)?;
         // Machine 0 may have the only copy of a shard.
         (0..scenario.world.machines.len()).for_each(|index| scenario.world.install_model_files(index));
         // The fault has been detected by then.

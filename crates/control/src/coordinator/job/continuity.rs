@@ -1,9 +1,9 @@
 //! Plans that keep a cluster serving through a change of workload, where a first plan with all slots would not.
 
 use super::{PlanJob, is_chain_for};
-use crate::state::WorkloadRole;
+use crate::state::{ChainStatus, WorkloadRole};
 use layerpool_planner::{Change, CurrentChain, Inputs, Planner, PolicyState, Workload};
-use layerpool_types::ChainPhase;
+use layerpool_types::{Availability, ChainPhase, NodeId};
 use std::sync::Arc;
 
 impl PlanJob {
@@ -34,5 +34,33 @@ impl PlanJob {
             }
         }
         Some((served, changes))
+    }
+
+    /// While every chain is broken, a draining node that still has layers counts as available, as it does while no other
+    /// has room for them. Its drain continues once one has.
+    pub(super) fn plan_repair_with_draining_nodes(
+        &self,
+        policy: &PolicyState,
+        workload: &Workload,
+        chains: &[CurrentChain],
+    ) -> Vec<Change> {
+        let is_draining = |id: &NodeId| {
+            let facts = self.members.get(id).map(|member| &member.facts);
+            facts.is_some_and(|facts| facts.availability == Availability::Draining && !facts.is_exiting)
+        };
+        let stages = self.state.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
+        let nodes = Vec::from_iter(stages.map(|stage| stage.node).filter(is_draining));
+        let is_serving = |status: &ChainStatus| status.phase == ChainPhase::Active && !status.is_broken;
+        if nodes.is_empty()
+            || chains.iter().any(|current| !current.is_broken)
+            || self.state.statuses.iter_rows().any(|(_, status)| is_serving(status))
+        {
+            return Vec::new();
+        }
+        let mut pool = self.build_pool(workload);
+        for id in nodes {
+            pool.nodes.entry(id).and_modify(|node| node.availability = Availability::Available);
+        }
+        Planner::default().decide_changes(policy, self.clock_ms, Inputs { workload, pool: &pool, chains }).changes
     }
 }
