@@ -11,6 +11,9 @@ an error instead of an answer. It then waited for the backups first.
 the link's key. Every request there must end with a 503 or an error event, which must come to name the missing shard, and `/health` must fail. Once the creator is back, the
 same request must give the same text as before. The product needed no change.
 
+**Failed attempt.** The test first started all three machines together. In three of six runs the first plan chose another one, which fetched the whole model and
+rightly answered. The creator now serves before the others start, and the test asserts that they have no full copy; six of six runs passed.
+
 **Cost.** About a minute of one test, mostly waiting.
 
 **Test.** `gateway_names_the_cause_while_the_only_copy_is_away_and_serves_after_its_return` in crates/layerpool/tests/access/sharing.rs.

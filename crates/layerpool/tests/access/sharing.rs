@@ -60,7 +60,11 @@ async fn gateway_names_the_cause_while_the_only_copy_is_away_and_serves_after_it
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 512);
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..4)?;
     let client = cluster.nodes.pop().unwrap().endpoint;
-    let mut cluster = start_nodes(cluster).await?;
+    // A first plan with all three machines may choose another one, whose fetch is then a second copy.
+    cluster.start_creator().await?;
+    cluster.nodes[0].endpoint.clone().wait_until_healthy(cluster.nodes[0].get_process()?, TIMEOUT).await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
     cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
     let (address, key) = start_sharing(&cluster.nodes[0], "0.0.0.0:7182")?;
     let client = attach_key(&client, &key);
@@ -68,6 +72,11 @@ async fn gateway_names_the_cause_while_the_only_copy_is_away_and_serves_after_it
     let expected = request_answer(&cluster.nodes[0].endpoint).await?;
 
     cluster.nodes[0].pause_process()?;
+    let mut received_bytes = 0;
+    for node in &cluster.nodes[1..] {
+        received_bytes += node.endpoint.fetch_status().await?.local.shard_bytes_received;
+    }
+    assert!(received_bytes < 120_000_000, "the other nodes may have a second copy: received_bytes is {received_bytes}");
     let name = address.strip_suffix(":7182").context(address.clone())?;
     let (address, _) = resolve_name(client.namespace.as_ref().unwrap(), Network::get_address(3, 0), MDNS_PORT, name)?;
     assert_ne!(address, Network::get_address(0, 0));
