@@ -7,7 +7,8 @@ Id: KB33, KB46 (the planner's parts). Status: open.
 **How it shows.** `predict-pair`, `-uniform` and `-mixed` were 41 to 49% too high for six sessions, and within 16% for one. The first token of one recorded prompt of 30,000 tokens is predicted 24% too late.
 
 **Likely cause of the first.** A token computed for 8.4 ms among six sessions and 5.9 ms alone, which is 42% more and the whole error. With six sessions all stages compute at once, and the testbed's nodes share one
-memory bus, whereas the cost model takes them for separate machines. No run on separate machines has checked this. For the second, see [the guess](real-size-predictions.md#first-tokens); a constant fitted to one run would fix only the test.
+memory bus, whereas the cost model takes them for separate machines. No run on separate machines has checked this. A later `predict-uniform` beside compilers and other clusters
+was 124% too high for one session and 241% for six, so it says nothing about the model; there too a token computed 46% longer among six. For the second, see [the guess](real-size-predictions.md#first-tokens); a constant fitted to one run would fix only the test.
 
 | Changed test, read by a model that wrote neither it nor the change | Verdict |
 | --- | --- |

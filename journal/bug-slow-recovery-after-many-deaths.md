@@ -1,0 +1,21 @@
+# All slots took 74.8 s to return after 100 deaths
+
+Id: KB30. Status: open; traced at a smaller size, and within the promised 90 s.
+
+**Found by** a model-run `testbed scale`. Earlier runs took 29 to 48 s.
+
+**Trace.** From the leader's log, in one run each of `testbed scale --nodes N --phases one-death,mass-death` on seven cores of a busy machine:
+
+| Seconds after a tenth of the nodes died | 280 nodes | 380 nodes |
+| --- | --- | --- |
+| Most repairs are committed | 15 | 13 |
+| The last repair is committed, after [the wait of 35 s](wait-or-replace.md) for running answers | 39 | 40 |
+| It serves | 48 | 43 |
+| One restoration has brought back the slots that the repairs gave up | 51 | 52 |
+
+**Cause.** Besides the wait, restorations take the time. They run one at a time, and each first waits up to 2 s for arrivals and 6 s for its hops, and then loads: 9 s in the second run.
+74.8 s would be two or three more of them, which is plausible with 84 chains. That run's log was not kept, so this is not confirmed.
+
+**Why it is open.** No step hung, and no promise is broken. Proposing several restorations at once would shorten it, and was not built.
+
+**Test.** None: it needs 1,000 nodes.
