@@ -454,7 +454,7 @@ async fn receive_datagrams(state: Arc<State>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{WIRE_VERSION, pending_handshakes::MAX_PENDING_HANDSHAKES, testing::create_loopback_cluster};
+    use crate::{WIRE_VERSION, testing::create_loopback_cluster};
 
     /// Other systems limit the backlog of a listener to fewer connections than this opens.
     #[cfg(target_os = "linux")]
@@ -463,8 +463,8 @@ mod tests {
         let nodes = create_loopback_cluster(2).await;
         let connect_member = || nodes[0].connect_to_node(nodes[1].get_node_id(), Service::Control);
         // These calls block the runtime, so the timeouts of their handshakes start later than the one below.
-        let _sockets =
-            [(); MAX_PENDING_HANDSHAKES].map(|()| std::net::TcpStream::connect(nodes[1].get_local_address()).unwrap());
+        let _sockets = [(); crate::pending_handshakes::MAX_PENDING_HANDSHAKES]
+            .map(|()| std::net::TcpStream::connect(nodes[1].get_local_address()).unwrap());
         let result = timeout(Duration::from_secs(1), connect_member()).await;
         result.unwrap().unwrap();
     }

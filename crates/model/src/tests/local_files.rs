@@ -262,6 +262,7 @@ fn model_is_verified_only_by_a_download_or_a_checksum() {
     assert!(!fixture.open_model("hf:owner/model").unwrap().is_verified());
 }
 
+#[cfg(unix)]
 #[test]
 fn verified_file_is_used_although_its_record_cannot_be_written() {
     let mut fixture = Fixture::start_with_splits();
