@@ -1,6 +1,6 @@
 # `layerpool chat` cut a line that was pasted during an answer
 
-Id: connectors-2. Status: fixed.
+Id: connectors-2. Status: fixed; Ctrl-C can be delayed.
 
 Found by a model-run test of the clients.
 
@@ -12,6 +12,12 @@ error was fatal.
 **Fix.** The terminal stays out of canonical mode, and marks pastes during an answer too. Invalid input gets a notice. With
 redirected output the editor uses the terminal, and with `TERM=dumb` Ctrl-C ends the prompt; these two have no test.
 
+**Regressions,** found by a model-run test of this fix. After Ctrl-Z the shell restored canonical mode, which cut the end marker of a
+paste and locked the prompt; the mode is now applied every 100 ms of an answer. After a paste of over 4 kB the terminal holds back
+all input, so Ctrl-C did not stop the answer and then ended the program. It now only discards the paste. The delay remains, without
+a test: ending it needs a second line editor that reads during an answer.
+
 **Cost.** A backspace during an answer takes effect, but shows only at the next prompt.
 
 **Tests.** `long_paste_during_an_answer_is_sent_whole`, `line_that_is_not_utf8_does_not_end_the_conversation`.
+The regressions: `terminal_mode_that_a_shell_has_reset_is_applied_again`, `interrupt_that_a_long_paste_has_delayed_does_not_end_the_conversation`.

@@ -13,6 +13,8 @@ decrypts recorded datagrams.
 **Fix.** The recipient keeps the counters of 1,024 sessions of each sender, at 48 bytes each. With four, a recording of five sessions
 could evict the current one again and again, and so replay without limit.
 
+A recording of 1,025 sessions still can, which a second reader noted: the test now has 100 sessions, and not the limit plus one.
+
 **Why the rest is open.** A restarted recipient has the same state whether or not its predecessor accepted a datagram, unless it
 syncs each counter to a disk that is never restored. So only a trusted clock or a round trip can prove that a datagram is new.
 Machines' clocks differ by any amount. A challenge before each pair's first datagram is a new protocol, which was designed and not

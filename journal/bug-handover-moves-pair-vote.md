@@ -16,6 +16,6 @@ spare cannot take over from it; with the vote on the spare, the desktop cannot r
 the first as a regression, and this one reported the second. The spare keeps the vote, since the first needs one fault and the
 second needs two. Status names `recover` for the second.
 
-**Cost.** None.
+**Cost.** Once the spare of such a pair has paused, the vote stays with the machine that runs the model, as in a new pair.
 
 **Test.** `recovered_vote_stays_with_a_spare_that_can_hold_the_model`.

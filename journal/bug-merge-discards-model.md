@@ -10,8 +10,12 @@ succeeded. When the other machine returned, the former model served again. Nobod
 **Cause.** The voter cannot record a handover, so it forks the history. The merge kept the workload of the surviving history,
 although only the discarded one had changed it.
 
-**Fix.** A node that discards a history compares the plans that introduced the two requests. If its own follows the fork, and the
-other precedes the fork or has an earlier time, it stores its request and repeats it to the leader. Any later command replaces it.
+**Fix.** The state has the time of its latest `model set`, which always exceeds that of the previous one, and that of the served model's.
+A node that discards a history whose served model was set after every command of the other stores that request, and repeats it to the
+leader. Any later command replaces it. A request that never served was never confirmed, and is discarded.
+
+**Failed attempt.** Taking the times from the plans needed no new state. A model-run test of it lost the request once 64 plans had
+followed the previous one, and let an interrupted earlier request win after a replan.
 
 **Rejected.** Letting the history with the newer plans outrank the other. Only a leader can do that, and only before a heartbeat of
 the other history deposes it.
@@ -19,4 +23,4 @@ the other history deposes it.
 **Cost.** Storage format 4. The former model's plan is in force until the request commits. If both sides have changed the model,
 wrong clocks can select the earlier change, which status then names.
 
-**Tests.** `later_request_survives_a_merge`, `format_3_is_migrated`.
+**Tests.** `later_request_survives_a_merge`, `only_a_served_request_that_follows_every_other_command_is_merged`, `format_3_is_migrated`.

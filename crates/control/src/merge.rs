@@ -7,7 +7,7 @@
 //! requested workloads, the later one remains.
 
 use crate::{
-    DiscardedHistory, NodeRecord, PlanRecord,
+    DiscardedHistory, NodeRecord,
     access::{AccessChange, get_cache_generation},
     commands::get_request_revision,
     message::Command,
@@ -68,7 +68,7 @@ impl UnmergedChanges {
             self.rotated_secret = Some(secret);
         }
         let later_request = find_later_request(replaced, adopted);
-        self.discarded_histories.extend(describe_discarded_plans(replaced, adopted, later_request.is_some()));
+        self.discarded_histories.extend(describe_discarded_plans(replaced, adopted, later_request));
         if let Some(workload) = later_request {
             self.workload = Some((workload.clone(), get_request_revision(adopted)));
         }
@@ -160,41 +160,22 @@ fn lacks_secret(state: &State, secret: &ClusterSecret) -> bool {
     state.header.rotated_secret != Some(*secret) && state.replaced_secrets.get_row(secret).is_none()
 }
 
-/// Whether `plan` is of another history than `adopted`, from which older plans have expired.
-fn is_discarded_plan(plan: &Arc<PlanRecord>, adopted: &State) -> bool {
-    let oldest_epoch = adopted.plans.iter_rows().next().map_or(0, |(epoch, _)| epoch);
-    plan.epoch >= oldest_epoch && adopted.plans.get_row(&plan.epoch) != Some(plan)
-}
-
-/// The plan that has introduced the requested workload of `state`, unless there is none yet or it has expired.
-fn find_request_plan(state: &State) -> Option<&Arc<PlanRecord>> {
-    let requested = state.workloads.get_row(&WorkloadRole::Requested)?;
-    let mut plans = state.plans.iter_rows().map(|(epoch, plan)| (state.plans.get_changed_index(&epoch), plan));
-    let (_, plan) = match state.workloads.get_row(&WorkloadRole::Served) {
-        // A withdrawal requests the served workload again, with no plan.
-        Some(served) if served.is_same_request(requested) => {
-            plans.rfind(|(index, _)| *index <= state.workloads.get_changed_index(&WorkloadRole::Served))
-        }
-        _ => plans.find(|(index, _)| *index >= Some(get_request_revision(state))),
-    }?;
-    Some(plan)
-}
-
-/// The requested workload of `replaced`, if it was set after the fork and after that of `adopted`. Clocks decide only
-/// if both were set after the fork.
+/// The served workload of `replaced`, if its command followed every one of `adopted`. Clocks decide only if both histories
+/// have had a command since the fork.
 fn find_later_request<'a>(replaced: &'a State, adopted: &State) -> Option<&'a Arc<Workload>> {
-    let plan = find_request_plan(replaced).filter(|plan| is_discarded_plan(plan, adopted))?;
-    let other_plan = find_request_plan(adopted)?;
-    let is_later =
-        replaced.plans.get_row(&other_plan.epoch) == Some(other_plan) || plan.unix_seconds > other_plan.unix_seconds;
-    let other = adopted.workloads.get_row(&WorkloadRole::Requested)?;
-    replaced.workloads.get_row(&WorkloadRole::Requested).filter(|own| is_later && !own.is_same_request(other))
+    let is_later = replaced.get_request_times().served > adopted.get_request_times().latest;
+    let other = adopted.workloads.get_row(&WorkloadRole::Requested);
+    let differs = |own: &&Arc<Workload>| other.is_none_or(|other| !own.is_same_request(other));
+    replaced.workloads.get_row(&WorkloadRole::Served).filter(|_| is_later).filter(differs)
 }
 
 /// Returns the newest plan of `replaced` that `adopted` lacks, and a description of all such plans.
-fn describe_discarded_plans(replaced: &State, adopted: &State, keeps_request: bool) -> Option<(u64, String)> {
-    let mut epochs =
-        replaced.plans.iter_rows().filter(|(_, plan)| is_discarded_plan(plan, adopted)).map(|(epoch, _)| epoch);
+fn describe_discarded_plans(replaced: &State, adopted: &State, kept: Option<&Arc<Workload>>) -> Option<(u64, String)> {
+    // Older plans have expired from the state.
+    let oldest_epoch = adopted.plans.iter_rows().next().map_or(0, |(epoch, _)| epoch);
+    let mut epochs = (replaced.plans.iter_rows())
+        .filter(|(epoch, plan)| *epoch >= oldest_epoch && adopted.plans.get_row(epoch) != Some(plan))
+        .map(|(epoch, _)| epoch);
     let first_epoch = epochs.next()?;
     let (last_epoch, mut description) = match epochs.next_back() {
         Some(last_epoch) => (last_epoch, format!("plans {first_epoch} to {last_epoch}")),
@@ -207,7 +188,8 @@ fn describe_discarded_plans(replaced: &State, adopted: &State, keeps_request: bo
     if let Some((_, name, session_count, context_tokens)) =
         get_request(replaced).filter(|request| Some(request) != get_request(adopted).as_ref())
     {
-        let conjunction = if keeps_request { "but not" } else { "and" };
+        let is_kept = kept.is_some() && kept == replaced.workloads.get_row(&WorkloadRole::Requested);
+        let conjunction = if is_kept { "but not" } else { "and" };
         description +=
             &format!(" {conjunction} the request for {name} with {session_count} sessions of {context_tokens} tokens");
     }
@@ -217,13 +199,38 @@ fn describe_discarded_plans(replaced: &State, adopted: &State, keeps_request: bo
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::Entry;
+    use crate::{simulation::build_workload, state::Entry};
     use layerpool_types::KeyKind;
 
     fn commit_change(entry: &Entry, change: impl FnOnce(&mut State)) -> Entry {
         let mut draft = State::clone(entry);
         change(&mut draft);
         entry.build_successor(draft, 1)
+    }
+
+    #[test]
+    fn only_a_served_request_that_follows_every_other_command_is_merged() {
+        let request = |entry: &Entry, index, time| {
+            commit_change(entry, |state| state.request_workload(build_workload(index).into(), time))
+        };
+        let serve =
+            |entry: &Entry, index| commit_change(entry, |state| state.serve_workload(build_workload(index).into()));
+        let find_model = |replaced: &Entry, adopted: &Entry| {
+            find_later_request(replaced, adopted).map(|workload| workload.model.0[0])
+        };
+        let base = serve(&request(&Entry::default(), 0, 100), 0);
+        // Its clock is wrong, and no plan is left.
+        let pending = request(&base, 1, 5);
+        assert_eq!([&pending, &serve(&pending, 1)].map(|fork| find_model(fork, &base)), [None, Some(1)]);
+        // A request from before the fork activates after another one.
+        let confirmed = serve(&request(&pending, 2, 200), 2);
+        assert_eq!(find_model(&serve(&pending, 1), &confirmed), None);
+        assert_eq!(find_model(&confirmed, &serve(&pending, 1)), Some(2));
+        let upgraded = Workload { profile: Arc::default(), ..build_workload(0) };
+        assert_eq!(
+            find_model(&commit_change(&base, |state| state.request_workload(upgraded.into(), 300)), &confirmed),
+            None
+        );
     }
 
     #[test]

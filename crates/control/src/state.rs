@@ -97,6 +97,15 @@ pub enum WorkloadRole {
     Served,
 }
 
+/// The Unix times of the commands that have set workloads. They increase within one history, whatever the clocks say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestTimes {
+    /// Of the latest command, even if it was withdrawn.
+    pub latest: u64,
+    /// Of the command for the served workload.
+    pub served: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainStatus {
     pub phase: ChainPhase,
@@ -205,6 +214,7 @@ define_state! {
     replaced_secrets: ClusterSecret => (),
     /// What merges could not keep, by the newest epoch of the discarded history.
     discarded_histories: u64 => DiscardedHistory,
+    request_times: () => RequestTimes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -241,6 +251,30 @@ impl State {
         if let Some(replaced) = self.header.rotated_secret.replace(secret).filter(|replaced| *replaced != secret) {
             self.replaced_secrets.insert_row(replaced, ());
         }
+    }
+
+    pub fn get_request_times(&self) -> RequestTimes {
+        self.request_times.get_row(&()).map(|times| **times).unwrap_or_default()
+    }
+
+    /// Makes `workload` the requested one. A change of the profile alone is no command, and keeps the times.
+    pub fn request_workload(&mut self, workload: Arc<Workload>, unix_seconds: u64) {
+        let find_equal = |role| self.workloads.get_row(&role).filter(|other| other.is_same_request(&workload));
+        if find_equal(WorkloadRole::Requested).is_none_or(|other| other.profile == workload.profile) {
+            let RequestTimes { latest, served } = self.get_request_times();
+            let latest = unix_seconds.max(latest + 1);
+            let served = if find_equal(WorkloadRole::Served).is_some() { latest } else { served };
+            self.request_times.insert_row((), RequestTimes { latest, served });
+        }
+        self.workloads.overwrite_row(WorkloadRole::Requested, workload);
+    }
+
+    /// Makes `requested`, the requested workload, the served one.
+    pub fn serve_workload(&mut self, requested: Arc<Workload>) {
+        if self.workloads.get_row(&WorkloadRole::Served).is_none_or(|served| !served.is_same_request(&requested)) {
+            self.request_times.update_row((), |times| times.served = times.latest);
+        }
+        self.workloads.insert_row(WorkloadRole::Served, requested);
     }
 
     pub fn list_failed_paths(&self) -> impl Iterator<Item = (NodeId, NodeId)> {

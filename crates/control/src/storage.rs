@@ -28,8 +28,6 @@ const CACHE_BYTES: usize = 64 << 10;
 /// The cluster, the term, the vote, the committed state, the accepted state as a delta against it, the changes of
 /// discarded histories, and the creation time of the file, which a copy does not share.
 type Record<S, U> = (ClusterId, u64, Option<NodeId>, S, Option<Box<Delta>>, U, Option<SystemTime>);
-/// Format 3 lacks the last field of `UnmergedChanges` and that of `Record`. This is the encoding of `None` for both.
-const VERSION_3_SUFFIX: &[u8] = &[0, 0];
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -98,14 +96,13 @@ impl Storage {
     /// The cluster is `None` in formats 1 and 2.
     fn read_record(&self) -> Result<Option<(Option<ClusterId>, DurableState)>, StorageError> {
         let Some((version, bytes)) = self.read_row()? else { return Ok(None) };
-        let decode_current = |bytes: &[u8]| {
-            decode_record(bytes, self.read_creation_time()).map(|(cluster_id, state)| (Some(cluster_id), state))
-        };
         let record = match version {
-            1 => migration::version_1::decode_record(&bytes).map(|state| (None, state)),
-            2 => migration::version_2::decode_record(&bytes).map(|state| (None, state)),
-            3 => decode_current(&[&bytes, VERSION_3_SUFFIX].concat()),
-            FORMAT_VERSION => decode_current(&bytes),
+            1 => migration::version_1::decode_record(&bytes).map(|(state, _)| (None, state)),
+            2 => migration::version_2::decode_record(&bytes).map(|(state, _)| (None, state)),
+            3 => migration::decode_version_3(&bytes),
+            FORMAT_VERSION => {
+                decode_record(&bytes, self.read_creation_time()).map(|(cluster_id, state)| (Some(cluster_id), state))
+            }
             _ => return Err(StorageError::UnknownVersion(version)),
         };
         record.map(Some).ok_or(StorageError::Corrupt)
@@ -307,7 +304,9 @@ mod tests {
         let expected = DurableState::create_cluster(NODE).committed;
         // The six fields of `UnmergedChanges` are empty, except for the cache generation.
         let unmerged = ([0u8; 2], Some(9u64), [0u8; 3]);
-        let record = (CLUSTER_ID, 5u64, Some(NODE), &*expected, None::<Delta>, unmerged);
+        // The 13 empty tables take three bytes each.
+        let state = (expected.version, &expected.header, [[0u8; 3]; 13]);
+        let record = (CLUSTER_ID, 5u64, Some(NODE), state, None::<Delta>, unmerged);
         storage.write_row(3, &postcard::to_stdvec(&record).unwrap()).unwrap();
         let loaded = storage.load_state(NODE).unwrap().unwrap();
         assert_eq!(

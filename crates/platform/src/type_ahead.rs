@@ -15,12 +15,20 @@ mod unix {
 
     impl TypeAheadMode {
         pub fn enable_mode() -> io::Result<Self> {
-            let previous = tcgetattr(stdin())?;
-            let mut settings = previous.clone();
+            let mode = Self { previous: tcgetattr(stdin())? };
+            mode.apply_mode().map(|()| mode)
+        }
+
+        /// A shell undoes the mode when it suspends the process.
+        pub fn apply_mode(&self) -> io::Result<()> {
+            let mut settings = self.previous.clone();
             // `ECHOCTL` would show line ends and the markers of a paste as text.
             settings.local_modes -= LocalModes::ICANON | LocalModes::ECHOCTL;
-            tcsetattr(stdin(), OptionalActions::Now, &settings)?;
-            Ok(Self { previous })
+            Ok(tcsetattr(stdin(), OptionalActions::Now, &settings)?)
+        }
+
+        pub fn has_input(&self) -> bool {
+            rustix::io::ioctl_fionread(stdin()).is_ok_and(|byte_count| byte_count > 0)
         }
     }
 
@@ -35,5 +43,13 @@ mod unix {
 impl TypeAheadMode {
     pub fn enable_mode() -> std::io::Result<Self> {
         Ok(Self {})
+    }
+
+    pub fn apply_mode(&self) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    pub fn has_input(&self) -> bool {
+        false
     }
 }

@@ -34,6 +34,8 @@ struct Follower {
     reply_time: Option<Duration>,
     /// When the first heartbeat after `reply_time` was sent.
     unanswered_time: Option<Duration>,
+    /// The latest heartbeat has started its election timeout, so another must follow without the idle interval.
+    is_alerted: bool,
     /// When the follower was last known to have received the newest entry.
     delivery_time: Option<Duration>,
     /// When the follower was last known to have synced the committed state.
@@ -62,7 +64,7 @@ impl Leadership {
     pub(super) fn get_heartbeat_due(&self, durable: &DurableState) -> Duration {
         let is_settled = |follower: &Follower| {
             let is_absent = self.broadcast_time >= follower.reply_time.unwrap_or(self.start_time) + QUORUM_TIMEOUT;
-            is_absent || follower.current_time >= Some(self.broadcast_time)
+            is_absent || follower.current_time >= Some(self.broadcast_time) && !follower.is_alerted
         };
         let is_idle = durable.accepted.version == durable.committed.version
             && self.chosen_voters == durable.accepted.header.voters.current
@@ -158,10 +160,11 @@ impl Consensus {
             leadership.followers.entry(to).or_default().resend_due =
                 now + RESEND_INTERVAL * self.durable.committed.get_timeout_factor();
         }
+        let silence = leadership.measure_silence(now, &self.durable.accepted.header.voters);
         if let Some(follower) = leadership.followers.get_mut(&to) {
             follower.unanswered_time.get_or_insert(now);
+            follower.is_alerted = silence > HEARTBEAT_INTERVAL;
         }
-        let silence = leadership.measure_silence(now, &self.durable.accepted.header.voters);
         let (accepted, committed) = (self.durable.accepted.version, self.durable.committed.version);
         let message = ConsensusMessage::Append { round: leadership.round, silence, accepted, committed, entry };
         self.send_message(to, message);

@@ -269,7 +269,7 @@ fn update_served_workload(state: &mut State, diagnoses: &Diagnoses) {
         .map(|(id, chain, _)| (id, is_chain_for(chain, &requested)))
         .partition(|(_, is_current)| *is_current);
     if !current.is_empty() {
-        state.workloads.insert_row(WorkloadRole::Served, requested);
+        state.serve_workload(requested);
         for (id, _) in outdated {
             retire_chain(state, id, diagnoses);
         }

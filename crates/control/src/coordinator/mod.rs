@@ -95,7 +95,8 @@ pub struct Coordinator {
     earliest_step_time: Duration,
     step_due: Duration,
     admission_due: Duration,
-    requested_workload: Option<Arc<Workload>>,
+    /// With whether it is the served one, which a withdrawal requests again.
+    requested_workload: Option<(Arc<Workload>, bool)>,
     /// Nodes to remove, with the time, the sender and the condition of the latest request.
     removals: BTreeMap<NodeId, (Duration, NodeId, Option<usize>)>,
     access_changes: Vec<AccessChange>,
@@ -151,12 +152,13 @@ impl Coordinator {
             Message::Command(Command::SetWorkload { workload, replaced })
                 if replaced == get_request_revision(consensus.get_accepted()) =>
             {
-                self.requested_workload = Some(workload);
+                self.requested_workload = Some((workload, false));
             }
             Message::Command(Command::WithdrawWorkload { replaced })
                 if replaced == get_request_revision(consensus.get_accepted()) && self.requested_workload.is_none() =>
             {
-                self.requested_workload = consensus.get_accepted().workloads.get_row(&WorkloadRole::Served).cloned();
+                let served = consensus.get_accepted().workloads.get_row(&WorkloadRole::Served);
+                self.requested_workload = served.map(|workload| (workload.clone(), true));
             }
             Message::Command(Command::RemoveNode(node, count)) => _ = self.removals.insert(node, (now, from, count)),
             Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
@@ -244,8 +246,11 @@ impl Coordinator {
 
     fn apply_commands(&mut self, step: &mut Step) {
         self.access_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft));
-        if let Some(workload) = self.requested_workload.take() {
-            step.draft.workloads.overwrite_row(WorkloadRole::Requested, workload);
+        if let Some((workload, is_withdrawal)) = self.requested_workload.take() {
+            match is_withdrawal {
+                true => step.draft.workloads.overwrite_row(WorkloadRole::Requested, workload),
+                false => step.draft.request_workload(workload, step.unix_seconds),
+            }
             step.draft.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
         }
         self.removals.retain(|node, (time, ..)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);

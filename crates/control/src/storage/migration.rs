@@ -1,15 +1,16 @@
-//! Reads format versions 1 and 2, which have only the tables listed here.
+//! Reads format versions 1 to 3, which have only the tables listed here.
 //!
 //! The row types are the current ones. Before the encoding of one of them changes, copy its definition to this file.
 
 use crate::{
-    NodeRecord, PlanRecord,
+    DiscardedHistory, NodeRecord, PlanRecord,
     consensus::DurableState,
     state::{ChainStatus, Entry, Header, State, Summary, Version, WorkloadRole},
     table::{Table, TableDelta},
 };
 use layerpool_planner::{PolicyState, Workload};
-use layerpool_types::{Chain, ChainId, ContentHash, KeyId, KeyRecord, NodeId, ShardSet};
+use layerpool_transport::ClusterSecret;
+use layerpool_types::{Chain, ChainId, ClusterId, ContentHash, KeyId, KeyRecord, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_stored_types {
@@ -45,16 +46,16 @@ macro_rules! define_stored_types {
             }
         }
 
-        /// Returns `None` if `bytes` are corrupt.
-        pub fn decode_record(bytes: &[u8]) -> Option<DurableState> {
-            let (term, voted_for, committed, delta): (_, _, StoredState, Option<StoredDelta>) =
-                postcard::from_bytes(bytes).ok()?;
+        /// Also returns the bytes that follow the states. Returns `None` if `bytes` are corrupt.
+        pub fn decode_record(bytes: &[u8]) -> Option<(DurableState, &[u8])> {
+            let ((term, voted_for, committed, delta), rest): ((_, _, StoredState, Option<StoredDelta>), _) =
+                postcard::take_from_bytes(bytes).ok()?;
             let accepted = match delta {
                 Some(delta) => committed.clone().apply_delta(delta)?,
                 None => committed.clone(),
             };
             let (accepted, committed) = (accepted.into_entry(), committed.into_entry());
-            Some(DurableState { term, voted_for, accepted, committed, ..DurableState::default() })
+            Some((DurableState { term, voted_for, accepted, committed, ..DurableState::default() }, rest))
         }
     };
 }
@@ -86,6 +87,22 @@ define_format!(version_2 {
     cache_generation: () => u64,
     failed_paths: () => Vec<(NodeId, NodeId)>,
 });
+define_format!(version_3 {
+    keys: KeyId => KeyRecord,
+    cache_generation: () => u64,
+    failed_paths: () => Vec<(NodeId, NodeId)>,
+    replaced_secrets: ClusterSecret => (),
+    discarded_histories: u64 => DiscardedHistory,
+});
+
+/// Version 3 also names its cluster, and ends with the unmerged changes.
+pub fn decode_version_3(bytes: &[u8]) -> Option<(Option<ClusterId>, DurableState)> {
+    let (cluster_id, bytes) = postcard::take_from_bytes(bytes).ok()?;
+    let (state, rest) = version_3::decode_record(bytes)?;
+    // They lack the last field, and zero is the encoding of `None`.
+    let unmerged = postcard::from_bytes(&[rest, &[0]].concat()).ok()?;
+    Some((Some(cluster_id), DurableState { unmerged, ..state }))
+}
 
 #[cfg(test)]
 mod tests {
@@ -105,7 +122,7 @@ mod tests {
             postcard::to_stdvec(&(4u64, Some(node), (base, &header, [empty; 8]), Some(delta))).unwrap()
         };
         let checksum = ContentHash::hash_value(&(version, &header, empty, &nodes, [empty; 6]));
-        let state = decode_record(&encode_record(checksum)).unwrap();
+        let state = decode_record(&encode_record(checksum)).unwrap().0;
         assert_eq!((state.term, state.voted_for, state.accepted.version), (4, Some(node), version));
         assert!(state.accepted.is_admitted(&node) && !state.committed.is_admitted(&node));
         assert!(decode_record(&encode_record(ContentHash([0; 32]))).is_none());

@@ -9,12 +9,14 @@ use rustyline::error::ReadlineError;
 use rustyline::{Behavior, Config, DefaultEditor};
 use serde_json::{Value, json};
 use std::io::{ErrorKind, IsTerminal};
+use std::time::Duration;
 
 const HELP_TEXT: &str = "/retry asks again, /trim drops the older half of the conversation, /new starts another, \
                          /quit exits. Ctrl-C stops an answer.";
 
 /// A terminal then marks pasted text, which the editor takes as one line, with its tabs and line ends.
 const ENABLE_BRACKETED_PASTE: &str = "\x1b[?2004h";
+const MODE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The values of `TERM` for which rustyline reads plain lines.
 const PLAIN_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
 
@@ -64,11 +66,14 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let behavior = if has_editor && is_redirected { Behavior::PreferTerm } else { Behavior::Stdio };
     let mut editor = DefaultEditor::with_config(Config::builder().behavior(behavior).build())?;
     // The editor returns to this mode after each line.
-    let _type_ahead = has_editor.then(TypeAheadMode::enable_mode).transpose()?;
+    let type_ahead = has_editor.then(TypeAheadMode::enable_mode).transpose()?;
     loop {
         let result;
+        let has_typed_ahead = type_ahead.as_ref().is_some_and(TypeAheadMode::has_input);
         (editor, result) = read_line(editor, has_editor).await?;
         let line = match result {
+            // A terminal whose buffer is full delays a Ctrl-C that was meant for the answer.
+            Err(ReadlineError::Interrupted) if has_typed_ahead => continue,
             Err(ReadlineError::Eof | ReadlineError::Interrupted) => return Ok(()),
             Err(ReadlineError::Io(error)) if is_interactive && error.kind() == ErrorKind::InvalidData => {
                 write_notice(style("The line is not UTF-8, and was not sent.\n").for_stderr().red());
@@ -98,7 +103,10 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
             write_output(ENABLE_BRACKETED_PASTE);
         }
         let mut answer = String::new();
-        let result = stream_answer(&client, &options, &messages, &mut answer).await;
+        let result = tokio::select! {
+            result = stream_answer(&client, &options, &messages, &mut answer) => result,
+            error = keep_type_ahead_mode(type_ahead.as_ref()) => return Err(error.into()),
+        };
         // The history keeps what the screen shows.
         match &result {
             Err(error) if answer.is_empty() => {
@@ -128,6 +136,16 @@ async fn read_line(
         result = reader => Ok(result?),
         // The editor receives Ctrl-C as a key.
         _ = tokio::signal::ctrl_c(), if !has_editor => Err(anyhow!("the conversation was interrupted")),
+    }
+}
+
+/// Applies `mode` again after a suspension. Returns only if the terminal is gone.
+async fn keep_type_ahead_mode(mode: Option<&TypeAheadMode>) -> std::io::Error {
+    loop {
+        if let Some(Err(error)) = mode.map(TypeAheadMode::apply_mode) {
+            return error;
+        }
+        tokio::time::sleep(MODE_CHECK_INTERVAL).await;
     }
 }
 

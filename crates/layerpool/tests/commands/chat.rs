@@ -2,6 +2,7 @@
 
 use super::create_command;
 use nix::sys::signal::{Signal, kill};
+use nix::sys::termios::{LocalFlags, SetArg, tcgetattr, tcsetattr};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 use std::fs::File;
@@ -18,6 +19,7 @@ const PROMPT_START: &str = "\x1b[?2004h";
 struct Chat {
     process: Child,
     input: Box<dyn Write>,
+    terminal: File,
     output_bytes: mpsc::Receiver<u8>,
     /// Connections that have fetched `/v1/models`.
     model_connections: mpsc::Receiver<TcpStream>,
@@ -38,6 +40,7 @@ impl Chat {
             Some(pipe) => Box::new(pipe),
             None => Box::new(master.try_clone().unwrap()),
         };
+        let terminal = master.try_clone().unwrap();
         let (byte_sender, output_bytes) = mpsc::channel();
         std::thread::spawn(move || {
             BufReader::new(master).bytes().map_while(Result::ok).try_for_each(|byte| byte_sender.send(byte))
@@ -49,7 +52,7 @@ impl Chat {
                 std::thread::spawn(move || serve_connection(connection, &model_sender, &request_sender));
             }
         });
-        Self { process, input, output_bytes, model_connections, requests }
+        Self { process, input, terminal, output_bytes, model_connections, requests }
     }
 
     fn wait_for_output(&self, text: &str) {
@@ -195,4 +198,32 @@ fn line_that_is_not_utf8_does_not_end_the_conversation() {
     chat.wait_for_output("not UTF-8");
     chat.enter_line("Q1");
     chat.start_answer(&["Q1"], "A1");
+}
+
+#[test]
+fn terminal_mode_that_a_shell_has_reset_is_applied_again() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let _connection = chat.start_answer(&["Q1"], "A1");
+    let mut settings = tcgetattr(&chat.terminal).unwrap();
+    settings.local_flags |= LocalFlags::ICANON;
+    tcsetattr(&chat.terminal, SetArg::TCSANOW, &settings).unwrap();
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while tcgetattr(&chat.terminal).unwrap().local_flags.contains(LocalFlags::ICANON) {
+        assert!(std::time::Instant::now() < deadline, "the terminal stays in canonical mode");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn interrupt_that_a_long_paste_has_delayed_does_not_end_the_conversation() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let connection = chat.start_answer(&["Q1"], "A1");
+    chat.input.write_all(format!("\x1b[200~{}\x1b[201~\x03", "a".repeat(5000)).as_bytes()).unwrap();
+    chat.wait_for_output("aaaa");
+    finish_answer(connection);
+    chat.wait_for_output(PROMPT_START);
+    chat.enter_line("Q2");
+    chat.start_answer(&["Q1", "A1", "Q2"], "A2");
 }
