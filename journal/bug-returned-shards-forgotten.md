@@ -8,7 +8,7 @@ Id: upgrade-5 (a regression). Status: fixed.
 
 **Cause.** The check of each second dropped a missing file from the index, and only a start looked for files.
 
-**Fix.** The store remembers missing files, and indexes each again when it returns. As after a start, it is verified when it is read. A read that finds no file no longer
+**Fix.** The store remembers missing files, and indexes each again when it returns. It is verified first (bug-returning-shard-deleted.md). A read that finds no file no longer
 tries to delete it, which could have hit a file that had just returned.
 
 **Cost.** One `stat` a second for each missing file.

@@ -1,7 +1,8 @@
 //! Decides which of this node's copies would survive a restart. Only those are announced as holdings and confirmed.
 //!
 //! A file is deleted only if a second read shows bytes that fail their hash. A file that cannot be read stays on disk,
-//! until it can be read again or a verified download replaces it. A source whose files have been deleted or changed is
+//! until it can be read again or a verified download replaces it. So does one that is too short or has returned after
+//! disappearing, since a user may still be copying it. A source whose files have been deleted or changed is
 //! detached: its open files still deliver shards, but these are volatile.
 
 use crate::{
@@ -9,7 +10,7 @@ use crate::{
     exchange::ConnectionCache,
     partial::{PartialShard, Reservation, ReservationOutcome},
     protocol::{Request, Response, get_confirmation_timeout, run_blocking},
-    store::{FileState, Index, Shard, ShardData, ShardFile},
+    store::{FileState, Index, Model, Shard, ShardData},
     verify::ChunkVerifier,
 };
 use layerpool_transport::Clock;
@@ -18,7 +19,7 @@ use std::{
     fs::{self, File},
     io,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +33,13 @@ pub(crate) struct UnreadableFile {
     shard: Shard,
     failure_time: Instant,
     reread_time: Instant,
+}
+
+/// The last verification of a file that had disappeared and exists again.
+#[derive(Clone, Copy)]
+pub(crate) struct ReturnCheck {
+    modification_time: Option<SystemTime>,
+    check_time: Instant,
 }
 
 impl Store {
@@ -69,6 +77,8 @@ impl Store {
         };
         // A download that replaces the file meanwhile must not get the verdict on the former one.
         let was_offered = self.lock_index().has_file(hash);
+        // Read first, since a copy may finish during the verification.
+        let is_short = path.metadata().is_ok_and(|metadata| metadata.len() < manifest.byte_count);
         let result = File::open(&path).and_then(verify_file);
         let _removed_file = self.update_index(|index| match result {
             _ if index.has_file(hash) != was_offered => None,
@@ -85,9 +95,12 @@ impl Store {
                 if was_offered {
                     index.files.remove(&hash);
                 }
+                if index.missing_files.contains_key(&hash) && !was_offered {
+                    return None;
+                }
                 index.loss_count += 1;
-                if !is_corruption(&error) {
-                    index.missing_files.insert(hash);
+                if is_short || !is_corruption(&error) {
+                    index.missing_files.insert(hash, None);
                     return None;
                 }
                 let file = File::open(&path).ok();
@@ -115,7 +128,7 @@ impl Store {
             self.update_index(|index| {
                 if index.has_file(hash) && is_missing(hash) {
                     index.files.remove(&hash);
-                    index.missing_files.insert(hash);
+                    index.missing_files.insert(hash, None);
                     index.loss_count += 1;
                 }
             });
@@ -123,21 +136,22 @@ impl Store {
         due_shards.iter().for_each(|shard| self.reread_file(shard));
     }
 
-    /// Like a start, this does not read the files.
+    /// Offers the returned files that pass verification. A copy may preallocate its file, so the length proves nothing.
     fn restore_missing_files(&self) {
-        let hashes = self.lock_index().missing_files.clone();
-        for hash in hashes {
+        let missing_files = self.lock_index().missing_files.clone();
+        for (hash, last_check) in missing_files {
             let Ok(metadata) = self.get_path(hash, FileState::Complete).metadata() else { continue };
-            let _partial_file = self.update_index(|index| {
-                if index.files.get(&hash).is_some_and(|file| file.state != FileState::Partial) {
-                    return None;
-                }
-                let partial_file = self.remove_file(index, hash);
-                let file = ShardFile { byte_count: metadata.len(), state: FileState::Complete, verified_bytes: 0 };
-                index.files.insert(hash, file);
-                index.missing_files.remove(&hash);
-                partial_file
+            let check = ReturnCheck { modification_time: metadata.modified().ok(), check_time: Instant::now() };
+            let is_due = last_check.is_none_or(|last| {
+                last.modification_time != check.modification_time || last.check_time.elapsed() >= MAX_REREAD_DELAY
             });
+            let mut index = self.lock_index();
+            let shard = index.models.values().flat_map(Model::list_shards).find(|shard| shard.get_hash() == hash);
+            if let Some(shard) = shard.filter(|shard| is_due && metadata.len() >= shard.get_manifest().byte_count) {
+                index.missing_files.entry(hash).and_modify(|last_check| *last_check = Some(check));
+                drop(index);
+                self.reread_file(&shard);
+            }
         }
     }
 

@@ -1,6 +1,10 @@
 //! The index of what this node has: `manifests/HASH`, `shards/HASH`, `shards/HASH.part`, and sources.
 
-use crate::{DiskBudget, DiskCache, Priority, StoreError, copies::UnreadableFile, verify::ShardReader};
+use crate::{
+    DiskBudget, DiskCache, Priority, StoreError,
+    copies::{ReturnCheck, UnreadableFile},
+    verify::ShardReader,
+};
 use layerpool_transport::{read_state_file, write_state_file};
 use layerpool_types::{
     ContentHash, Manifest, NodeId, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
@@ -52,8 +56,8 @@ pub(crate) struct Index {
     pub sources: BTreeMap<ContentHash, Source>,
     pub files: BTreeMap<ContentHash, ShardFile>,
     pub unreadable_files: BTreeMap<ContentHash, UnreadableFile>,
-    /// Complete files that have disappeared. They count again if they return, as when a drive is reconnected.
-    pub missing_files: BTreeSet<ContentHash>,
+    /// Complete files that have disappeared or are too short. They count again once they are intact, as after a copy.
+    pub missing_files: BTreeMap<ContentHash, Option<ReturnCheck>>,
     /// How often a copy has been lost other than by eviction.
     pub loss_count: u64,
     /// Nodes that are being removed, and until when their copies justify no eviction.

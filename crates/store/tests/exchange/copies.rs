@@ -118,6 +118,34 @@ async fn a_lowered_budget_evicts_all_but_pins_and_last_copies() {
 }
 
 #[tokio::test]
+async fn file_that_is_being_copied_back_is_neither_offered_nor_deleted() {
+    for (is_absence_noticed, is_preallocated) in [(true, false), (true, true), (false, false)] {
+        let model = TestModel::generate_random(30, 1);
+        let nodes = start_nodes(2, &model).await;
+        nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+        let (path, content) = (nodes[1].get_layer_path(&model, 0), &model.shards[&ShardKey::Layer(0)]);
+        if is_absence_noticed {
+            fs::remove_file(&path).unwrap();
+            nodes[1].store.check_copies();
+        }
+        let mut prefix = content[..content.len() / 2].to_vec();
+        prefix.resize(if is_preallocated { content.len() } else { prefix.len() }, 0);
+        fs::write(&path, prefix).unwrap();
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        nodes[1].store.check_copies();
+        let reader = nodes[1].store.open_shard(model.get_hash(), ShardKey::Layer(0));
+        assert!(!reader.is_ok_and(|mut reader| std::io::copy(&mut reader, &mut std::io::sink()).is_ok()));
+        nodes[1].store.check_copies();
+        assert!(path.exists(), "{is_absence_noticed} {is_preallocated}");
+        wait_for_keys(&nodes[1].store, &model, &[]).await;
+        std::io::Write::write_all(&mut &file, content).unwrap();
+        wait_for_keys(&nodes[1].store, &model, &[0]).await;
+        assert_eq!(&nodes[1].read_layer(&model, 0).unwrap(), content);
+    }
+}
+
+#[tokio::test]
 async fn files_count_again_when_their_directory_returns() {
     let model = TestModel::generate_random(30, 2);
     let nodes = start_nodes(2, &model).await;
