@@ -247,6 +247,12 @@ impl Repository {
         let model = file_set.read_model(quantization, &mut |name| {
             let file = self.files.iter().find(|file| file.listed.name == name);
             let file = file.ok_or_else(|| ModelError::Hub(format!("{} has no file {name}", self.name)))?;
+            if file.listed.size == ListedFile::UNKNOWN_SIZE {
+                return Err(ModelError::Hub(format!(
+                    "the hub lists {name} in {}, but answered HTTP 404 for it",
+                    self.name
+                )));
+            }
             used_files.insert(file.index, file);
             open_hub_file(file)
         })?;

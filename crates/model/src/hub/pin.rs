@@ -33,7 +33,9 @@ impl RevisionPin<'_> {
         let [listing_path, commit_path] =
             ["json", "commit"].map(|extension| self.directory.join(format!("{}.{extension}", self.revision)));
         if let Some(bytes) = read_optional_file(&listing_path)? {
-            return Ok((parse_listing(&listing_path.display().to_string(), &bytes)?, None));
+            let mut listing = parse_listing(&listing_path.display().to_string(), &bytes)?;
+            self.complete_stored_listing(&mut listing, &listing_path);
+            return Ok((listing, None));
         }
         let commit = read_optional_file(&commit_path)?.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned());
         let revision = commit.as_deref().unwrap_or(self.revision);
@@ -46,8 +48,7 @@ impl RevisionPin<'_> {
         self.client.set_outage_timeout(outage_timeout);
         match (result, snapshot) {
             (Ok(listing), _) if commit.as_ref().is_none_or(|commit| *commit == listing.commit) => {
-                let bytes = serde_json::to_vec(&listing).expect("plain data always serializes");
-                write_file_atomically(&listing_path, &bytes).map(|()| (listing, None))
+                write_listing(&listing_path, &listing).map(|()| (listing, None))
             }
             (result, snapshot) => {
                 let error = result.err().unwrap_or(ModelError::Hub(format!("{} has no commit {revision}", self.name)));
@@ -57,12 +58,37 @@ impl RevisionPin<'_> {
         }
     }
 
-    /// Some mirrors list no sizes or no checksums, and send them only with the files. Lowers the client's outage timeout.
+    /// Asks again for the files that a mirror did not have. The others remain usable without the mirror.
+    fn complete_stored_listing(&self, listing: &mut Listing, path: &Path) {
+        let is_incomplete = |file: &&mut ListedFile| file.size == ListedFile::UNKNOWN_SIZE;
+        let mut stored_files = Vec::from_iter(listing.files.iter_mut().filter(is_incomplete));
+        if stored_files.is_empty() {
+            return;
+        }
+        let files = Vec::from_iter(stored_files.iter().map(|file| (**file).clone()));
+        let outage_timeout = self.client.get_outage_timeout();
+        self.client.set_outage_timeout(Duration::ZERO);
+        let result = self.complete_files(&listing.commit, &files);
+        self.client.set_outage_timeout(outage_timeout);
+        let Ok(files) = result else { return };
+        if files.iter().any(|file| file.size != ListedFile::UNKNOWN_SIZE) {
+            stored_files.iter_mut().zip(files).for_each(|(stored, file)| **stored = file);
+            _ = write_listing(path, listing).inspect_err(|error| tracing::warn!("{error}"));
+        }
+    }
+
+    /// Lowers the client's outage timeout.
     fn fetch_listing(&self, revision: &str) -> Result<Listing> {
         let mut listing = parse_listing(self.name, &self.client.fetch_listing(self.name, revision)?)?;
-        let open_file = |file: &ListedFile| RemoteFile::new(self.client.clone(), self.name, &listing.commit, file);
         listing.files.retain(|file| file.size != ListedFile::UNKNOWN_SIZE || may_belong_to_model(&file.name));
-        listing.files = map_in_parallel(&listing.files, |file| match file.size {
+        listing.files = self.complete_files(&listing.commit, &listing.files)?;
+        Ok(listing)
+    }
+
+    /// Some mirrors list no sizes or no checksums, and send them only with the files. Lowers the client's outage timeout.
+    fn complete_files(&self, commit: &str, files: &[ListedFile]) -> Result<Vec<ListedFile>> {
+        let open_file = |file: &ListedFile| RemoteFile::new(self.client.clone(), self.name, commit, file);
+        let files = map_in_parallel(files, |file| match file.size {
             ListedFile::UNKNOWN_SIZE => {
                 let size = open_file(file).fetch_size().map_err(ModelError::attach_path(&file.name))?;
                 Ok(ListedFile { size, ..file.clone() })
@@ -70,16 +96,20 @@ impl RevisionPin<'_> {
             _ => Ok(file.clone()),
         })?;
         self.client.set_outage_timeout(CHECKSUM_OUTAGE_TIMEOUT.min(self.client.get_outage_timeout()));
-        listing.files = map_in_parallel(&listing.files, |file| {
+        map_in_parallel(&files, |file| {
             let mut file = file.clone();
-            if file.find_checksum().is_none() && file.size > 0 && may_belong_to_model(&file.name) {
+            let has_content = ![0, ListedFile::UNKNOWN_SIZE].contains(&file.size);
+            if file.find_checksum().is_none() && has_content && may_belong_to_model(&file.name) {
                 file.blob_id =
                     open_file(&file).fetch_checksum().ok().flatten().map(|checksum| checksum.get_hex().to_owned());
             }
             Ok(file)
-        })?;
-        Ok(listing)
+        })
     }
+}
+
+fn write_listing(path: &Path, listing: &Listing) -> Result<()> {
+    write_file_atomically(path, &serde_json::to_vec(listing).expect("plain data always serializes"))
 }
 
 fn may_belong_to_model(name: &str) -> bool {

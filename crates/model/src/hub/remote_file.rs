@@ -43,17 +43,18 @@ impl RemoteFile {
         Ok(tag.and_then(|tag| Checksum::parse_hex(tag.trim_start_matches("W/").trim_matches('"'))))
     }
 
-    /// For a mirror whose file list has no sizes. A file that it lists and does not have counts as empty.
+    /// For a mirror whose file list has no sizes. Returns `UNKNOWN_SIZE` for a file that it lists and does not have yet.
     pub fn fetch_size(&self) -> io::Result<u64> {
-        let mut is_empty = false;
+        let mut implied_size = None;
         let result = self.retry_request(&|| {}, || {
-            let statuses = [StatusCode::NOT_FOUND, StatusCode::RANGE_NOT_SATISFIABLE];
-            self.request_range(&(0..1))
-                .inspect_err(|failure| is_empty = statuses.into_iter().any(|status| failure.has_status(status)))
+            let sizes = [(StatusCode::NOT_FOUND, ListedFile::UNKNOWN_SIZE), (StatusCode::RANGE_NOT_SATISFIABLE, 0)];
+            self.request_range(&(0..1)).inspect_err(|failure| {
+                implied_size = sizes.into_iter().find(|&(status, _)| failure.has_status(status)).map(|(_, size)| size);
+            })
         });
         let response = match result {
-            Err(_) if is_empty => return Ok(0),
-            result => result?,
+            Ok(response) => response,
+            Err(error) => return implied_size.ok_or(error),
         };
         let size = match find_header(&response, "content-range") {
             Some(range) => range.rsplit('/').next().and_then(|text| text.parse().ok()),

@@ -216,6 +216,25 @@ fn maintenance_page_in_plain_text_is_not_taken_for_a_file() {
 }
 
 #[test]
+fn file_that_a_mirror_lacks_at_first_is_used_once_it_exists() {
+    let fixture = start_fixture(u64::MAX);
+    let name = {
+        let state = &mut *fixture.hub.lock_state();
+        let name = state.commits[0].1.keys().find(|name| name.ends_with(".gguf")).unwrap().clone();
+        state.failing_file = Some((name.clone(), 404));
+        (state.omits_listed_sizes, state.omits_listed_checksums) = (true, true);
+        name
+    };
+    let message = fixture.open_model(SOURCE).err().unwrap().to_string();
+    fixture.hub.lock_state().failing_file = None;
+    assert_weights(fixture.open_model(SOURCE), 0);
+    assert!(message.contains(&name) && message.contains("404"), "{message}");
+    // The completed list has been stored.
+    fixture.hub.lock_state().failing_file = Some((name, 404));
+    assert_weights(fixture.open_model(SOURCE), 0);
+}
+
+#[test]
 fn mirror_that_fails_for_an_unused_file_supplies_the_model() {
     for (omits_listed_sizes, status) in [(false, 502), (true, 404), (true, 416)] {
         let mut fixture = start_fixture(u64::MAX);
