@@ -240,6 +240,31 @@ fn start_offline_use(node: &mut Node, commit: &str, content: &[u8]) -> Result<Ve
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_without_the_hub_follows_the_new_hash_of_an_unpinned_source() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    start_hub(&mut cluster, &path).await?;
+    cluster.nodes[0].role_arguments[1] = format!("--model={SOURCE}");
+    let commit = "a".repeat(40);
+    start_offline_use(&mut cluster.nodes[0], &commit, &fs::read(&path)?)?;
+    start_serving(&mut cluster).await?;
+    cluster.nodes[0].kill_process();
+
+    // An upgrade finds neither a pin nor a recorded hash, and may give the same file another one.
+    let pin_path = get_repository_directory(&cluster, 0).join("main.commit");
+    fs::remove_file(&pin_path)?;
+    let settings_path = cluster.nodes[0].data_directory.join("settings.json");
+    let mut settings: serde_json::Value = serde_json::from_slice(&fs::read(&settings_path)?)?;
+    settings.as_object_mut().context("the settings are no object")?.remove("source_models");
+    fs::write(&settings_path, settings.to_string())?;
+    write_role(&path, b"ASSISTANT")?;
+    start_offline_use(&mut cluster.nodes[0], &commit, &fs::read(&path)?)?;
+    cluster.nodes[0].start_process()?;
+    wait_for_reference_answer(&cluster).await?;
+    assert_eq!(fs::read_to_string(pin_path)?, commit);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cleared_cache_does_not_restore_an_older_commit_without_the_hub() -> Result<()> {
     let (mut cluster, _, _) = prepare_downloaded_model().await?;
     let older_path = cluster.testbed.get_directory().join("older.gguf");

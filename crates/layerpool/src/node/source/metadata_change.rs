@@ -5,9 +5,9 @@
 //! weights are followed only if a hub has just verified them: a file on disk may be damaged or half copied.
 
 use super::{ShardSupply, stored_copy::SourceRole};
-use crate::node::data_directory::ModelRequest;
+use crate::node::{data_directory::ModelRequest, defaults::resolve_cache_directory};
 use layerpool_control::ControlView;
-use layerpool_model::ModelSource;
+use layerpool_model::{ModelCache, ModelSource};
 use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, Manifest, ShardKey, ShardSource};
 use std::{collections::BTreeMap, sync::Arc};
@@ -23,6 +23,23 @@ impl ShardSupply {
         let manifests = self.store.list_manifests();
         let variant_count = manifests.keys().filter(|&&other| self.has_same_weights(model, other)).count();
         (variant_count == 1 || variant_count > 1 && !has_fetched).then_some(model)
+    }
+
+    /// An earlier release stored no pin when it used the Hugging Face cache without the hub, and no `source_models`.
+    /// That commit is pinned now if `model`, its present hash, has the weights of `earlier_model`.
+    pub(super) async fn pin_earlier_source(
+        &self,
+        request: &ModelRequest,
+        model: ContentHash,
+        earlier_model: Option<ContentHash>,
+    ) -> anyhow::Result<()> {
+        if self.context.data_directory.get_settings().source_models.is_empty()
+            && earlier_model.is_some_and(|earlier| self.has_same_weights(earlier, model))
+            && self.unpinned_sources.lock().remove(&request.source.parse::<ModelSource>()?.to_string())
+        {
+            request.clone().read_workload(ModelCache::new(resolve_cache_directory()?)).await?;
+        }
+        Ok(())
     }
 
     /// Records that the source of `request` has the hash `model` now. The node may restart before a quorum exists.
@@ -107,7 +124,7 @@ impl ShardSupply {
             if self.is_source_unpinned(&request.source.parse()?) {
                 let source = &request.source;
                 self.report_mismatch(Some(format!(
-                    "{source} is not used, since the Hugging Face cache has another commit; restart this node when the hub is reachable"
+                    "{source} is not used, since the Hugging Face cache has another commit; restart this node when the hub is reachable, or run `layerpool model set {source}`"
                 )));
                 return Ok(());
             }

@@ -149,6 +149,9 @@ impl ShardSupply {
         let opened = open_source.await;
         self.source_deadline.send_replace(None);
         if let Ok(workload) = &opened {
+            if let Err(error) = self.pin_earlier_source(request, workload.model, earlier_model).await {
+                tracing::warn!("cannot pin the commit of {}: {error:#}", request.source);
+            }
             self.record_source_model(request, workload.model, earlier_model, &earlier_manifests);
         }
         let state = opened.as_ref().map_or(SourceState::Absent, |workload| SourceState::Settled(workload.model));
