@@ -47,6 +47,8 @@ struct Extension {
     implies_composition: bool,
     #[serde(skip_serializing_if = "is_default")]
     latent_norm_epsilon: Option<f32>,
+    #[serde(skip_serializing_if = "is_default")]
+    splits_special_tokens: bool,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -64,6 +66,7 @@ impl ModelMetadata {
             declares_former_defaults: has_former_defaults(&self.header),
             implies_composition: self.vocabulary.get_implied_composition(),
             latent_norm_epsilon: self.header.config.latent_norm_epsilon,
+            splits_special_tokens: self.vocabulary.get_special_token_splitting(),
         };
         if !is_default(&extension) {
             serde_json::to_writer(&mut bytes, &extension).expect("plain data always serializes");
@@ -91,6 +94,7 @@ impl ModelMetadata {
             declares_former_defaults,
             implies_composition,
             latent_norm_epsilon,
+            splits_special_tokens,
         } = match json[..] {
             [] => Extension::default(),
             _ => serde_json::from_slice(&json).map_err(|error| describe_error(&error))?,
@@ -98,6 +102,7 @@ impl ModelMetadata {
         metadata.header.config.unrotated_layers = unrotated_layers;
         metadata.header.config.latent_norm_epsilon = latent_norm_epsilon;
         metadata.vocabulary.set_implied_composition(implies_composition);
+        metadata.vocabulary.set_special_token_splitting(splits_special_tokens);
         metadata.is_corrected = correct_latent_epsilon(&mut metadata.header);
         if !declares_former_defaults {
             metadata.is_corrected |= has_former_defaults(&metadata.header);

@@ -129,9 +129,6 @@ pub fn read_vocabulary(
     row_count: usize,
     stop_ids: &Value,
 ) -> Result<Vocabulary> {
-    if tokenizer_config["split_special_tokens"] == true {
-        return Err(ModelError::refuse_feature("tokenizer setting", "split_special_tokens"));
-    }
     let class_name = tokenizer_config["tokenizer_class"].as_str().unwrap_or_default().trim_end_matches("Fast");
     let mut tokenizer_config = tokenizer_config.clone();
     if let Some(entries) = tokenizer_config.as_object_mut().filter(|_| class_name == "Qwen2Tokenizer") {
@@ -142,6 +139,7 @@ pub fn read_vocabulary(
     add_configured_tokens(&mut file, &tokenizer_config, row_count)?;
     let mut options = TokenizerOptions { prefers_whole_words: file.model.ignore_merges, ..Default::default() };
     configure_steps(&file, &mut options)?;
+    options.splits_special_tokens = tokenizer_config["split_special_tokens"] == true;
     // This class of Transformers takes only the tokens, the merges and the post-processor from the file.
     if class_name == "Qwen2Tokenizer" && options.alphabet == Alphabet::Bytes {
         options.split_patterns = vec![QWEN2_PATTERN.into()];

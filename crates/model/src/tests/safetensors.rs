@@ -201,7 +201,13 @@ fn tokenizer_configuration_gives_the_ids_of_transformers() {
         let model = open_configured(config).unwrap();
         assert_eq!(Tokenizer::new(&model.get_metadata().vocabulary).unwrap().encode_prompt(text), expected_ids);
     }
-    assert_error(open_configured(json!({"split_special_tokens": true})), "split_special_tokens");
+    for (splits_special_tokens, expected_ids) in [(true, &[0, 3][..]), (false, &[5])] {
+        let token = json!({"content": "ab", "special": true});
+        let config = json!({"split_special_tokens": splits_special_tokens, "added_tokens_decoder": {"5": token}});
+        let bytes = open_configured(config).unwrap().get_metadata().encode_bytes();
+        let vocabulary = crate::ModelMetadata::decode_bytes(&bytes).unwrap().vocabulary;
+        assert_eq!(Tokenizer::new(&vocabulary).unwrap().encode_prompt("ab"), expected_ids);
+    }
 }
 
 #[test]

@@ -61,6 +61,9 @@ pub struct TokenizerOptions {
     /// The same, for a format that the first releases read without it. The metadata shard stores it in its extension.
     #[serde(skip)]
     pub implies_composition: bool,
+    /// Whether special-token text in a raw prompt stays text. The metadata shard stores it in its extension.
+    #[serde(skip)]
+    pub splits_special_tokens: bool,
     /// Whether a word that is a token is used without merging.
     pub prefers_whole_words: bool,
     pub adds_bos: bool,
@@ -216,6 +219,14 @@ impl Vocabulary {
 
     pub(crate) fn get_implied_composition(&self) -> bool {
         self.options.implies_composition
+    }
+
+    pub(crate) fn get_special_token_splitting(&self) -> bool {
+        self.options.splits_special_tokens
+    }
+
+    pub(crate) fn set_special_token_splitting(&mut self, splits_special_tokens: bool) {
+        self.options.splits_special_tokens = splits_special_tokens;
     }
 
     pub(crate) fn set_implied_composition(&mut self, implies_composition: bool) {
