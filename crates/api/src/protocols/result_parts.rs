@@ -22,8 +22,10 @@ const PAYLOAD_POINTERS: [&str; 13] = [
     "/file_url",
     "/resource/blob",
 ];
-/// Beside one of these, the field `data` is binary.
+/// One of these has the media type of the field `data`.
 const MEDIA_TYPE_FIELDS: [&str; 4] = ["mimeType", "mime_type", "mediaType", "media_type"];
+/// The ends of the media types outside `text/*` whose content is text.
+const TEXT_SUBTYPE_SUFFIXES: [&str; 8] = ["json", "jsonl", "xml", "yaml", "toml", "sql", "javascript", "x-sh"];
 /// Where a part holds further parts.
 const CONTENT_POINTERS: [&str; 2] = ["/content", "/source/content"];
 const TEXT_PART_FIELDS: [&str; 7] = ["type", "text", "cache_control", "citations", "annotations", "logprobs", "_meta"];
@@ -37,15 +39,7 @@ pub fn omit_serialized_media(text: &str) -> Option<String> {
     if !is_candidate || refuse_reserved_key(text.as_bytes()).is_err() {
         return None;
     }
-    let is_base64 = |data: &Value| {
-        let data = data.as_str().unwrap_or_default();
-        let data = data.strip_prefix("data:").and_then(|url| url.split_once(";base64,")).map_or(data, |(_, data)| data);
-        data.len() >= MIN_SERIALIZED_MEDIA_BYTES
-            && data.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"+/=".contains(&byte))
-    };
-    let has_media = |part: &Value| {
-        is_binary_part(part) && [&part["data"], &part["data"]["data"], &part["url"]].into_iter().any(is_base64)
-    };
+    let has_media = |part: &Value| is_binary_part(part) && has_base64_data(part);
     let mut parts: Vec<Value> = serde_json::from_str(text).ok().filter(|parts: &Vec<_>| parts.iter().any(has_media))?;
     parts.iter_mut().filter(|part| has_media(part)).for_each(|part| *part = format_omission(part).into());
     Some(Value::Array(parts).to_string())
@@ -87,13 +81,29 @@ fn get_text(element: &Value) -> Option<&str> {
     element["text"].as_str().filter(|_| is_text_part)
 }
 
+fn has_base64_data(part: &Value) -> bool {
+    [&part["data"], &part["data"]["data"], &part["url"]].into_iter().filter_map(Value::as_str).any(|data| {
+        let data = data.strip_prefix("data:").and_then(|url| url.split_once(";base64,")).map_or(data, |(_, data)| data);
+        data.len() >= MIN_SERIALIZED_MEDIA_BYTES
+            && data.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"+/=".contains(&byte))
+    })
+}
+
+fn is_binary_media_type(media_type: &str) -> bool {
+    let name = media_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
+    name.contains('/')
+        && !name.starts_with("text/")
+        && !TEXT_SUBTYPE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+}
+
 fn is_binary_part(element: &Value) -> bool {
     let Some((type_name, fields)) = element["type"].as_str().zip(element.as_object()) else { return false };
     let has_payload = fields.len() == 1
         || element["url"].as_str().is_some_and(|url| url.starts_with("data:"))
         || (matches!(type_name, "image" | "audio") && element["data"].is_string())
         || PAYLOAD_POINTERS.iter().any(|pointer| element.pointer(pointer).is_some());
-    let has_binary_data =
-        fields.contains_key("data") && MEDIA_TYPE_FIELDS.iter().any(|&name| fields.contains_key(name));
+    let mut media_types = MEDIA_TYPE_FIELDS.iter().filter_map(|&name| fields.get(name));
+    let has_binary_data = fields.contains_key("data")
+        && media_types.any(|value| value.as_str().is_some_and(is_binary_media_type) || has_base64_data(element));
     has_binary_data || (MEDIA_TYPES.contains(&type_name) && has_payload && element["source"]["type"] != "text")
 }

@@ -142,6 +142,10 @@ async fn result_loses_only_binary_content() {
         json!([{"type": "image", "base64": "BINARY"}, {"type": "image", "url": "data:image/png;base64,BINARY"}, "KEPT"]),
         json!([{"type": "image", "data": "BINARY"}, {"type": "file", "mime_type": "text/plain", "name": "KEPT"}]),
         json!([{"type": "document", "title": "KEPT", "source": {"type": "content", "content": [image_part]}}]),
+        json!([{"type": "file", "mime_type": "text/csv", "data": "a,b\nKEPT,1"}]),
+        json!([{"type": "attachment", "mime_type": "application/json; charset=utf-8", "data": {"rows": "KEPT"}}]),
+        json!([{"type": "file", "mimeType": "text/plain", "data": "BINARY".repeat(50)}, "KEPT"]),
+        json!([{"type": "file", "mediaType": "application/pdf", "data": {"data": "BINARY"}}, "KEPT"]),
         json!([{"type": "tool_result", "content": [image_part, {"type": "text", "text": "KEPT"}]}]),
     ] {
         let body = json!({"messages": [{"role": "tool", "content": content}]});
