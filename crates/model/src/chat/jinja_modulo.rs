@@ -1,7 +1,8 @@
 //! Jinja's `%`, which formats a string. minijinja's takes only numbers, and has no hook for operators.
 
 use minijinja::value::{Rest, ValueOrKwargs};
-use minijinja::{Environment, Error, Expression, State, Value, context, filters, machinery};
+use minijinja::{Environment, Error, ErrorKind, Expression, State, Value, context, filters, machinery};
+use regex::Regex;
 use serde_json::Value as JsonValue;
 use std::sync::LazyLock;
 
@@ -10,6 +11,10 @@ const FILTER_NAME: &str = "python_modulo";
 static EMPTY_ENVIRONMENT: LazyLock<Environment> = LazyLock::new(Environment::empty);
 static REMAINDER: LazyLock<Expression> =
     LazyLock::new(|| EMPTY_ENVIRONMENT.compile_expression("left % right").expect("the expression is valid"));
+/// A directive's key, flags, width, precision and conversion.
+static DIRECTIVE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?s)%(?:\(([^)]*)\))?([-#0 +]*)([0-9]*)(\.[0-9]*)?[hlL]?(.)").expect("the pattern is valid")
+});
 
 /// An offset in a template's source, the number of bytes to remove there, and the text to insert.
 type Edit = (usize, usize, String);
@@ -49,9 +54,41 @@ fn build_edits(node: &JsonValue, source: &str) -> Option<[Edit; 3]> {
 }
 
 fn apply_modulo(state: &mut State, left: Value, right: Value) -> Result<Value, Error> {
-    if left.as_str().is_none() {
-        return REMAINDER.eval(context! { left, right });
+    let Some(format) = left.as_str() else { return REMAINDER.eval(context! { left, right }) };
+    let positional_values = if right.is_tuple() { right.try_iter()?.collect() } else { vec![right.clone()] };
+    let mut positional_values = positional_values.into_iter();
+    let (mut converted_format, mut arguments, mut offset) = (String::new(), Vec::new(), 0);
+    // minijinja has no `%r`, refuses a fraction for `%d`, and measures the width of `%s` in bytes.
+    for captures in DIRECTIVE_PATTERN.captures_iter(format).filter(|captures| &captures[5] != "%") {
+        let [flags, width, precision, conversion] =
+            [2, 3, 4, 5].map(|index| captures.get(index).map_or("", |group| group.as_str()));
+        let value = match captures.get(1) {
+            Some(key) => Some(right.get_attr(key.as_str())?).filter(|value| !value.is_undefined()),
+            None => positional_values.next(),
+        };
+        let message = || format!("the directive {:?} has no argument", &captures[0]);
+        let value = value.ok_or_else(|| Error::new(ErrorKind::MissingArgument, message()))?;
+        let (value, conversion) = match conversion {
+            "r" => {
+                let list = filters::string(state, &Value::from(vec![value]))?.to_string();
+                (list[1..list.len() - 1].into(), "s")
+            }
+            "d" | "i" if value.is_number() && !value.is_integer() => ((f64::try_from(value)? as i128).into(), "d"),
+            _ => (value, conversion),
+        };
+        let width = match width.parse::<usize>() {
+            Ok(width) if conversion == "s" => {
+                let character_count = precision.trim_start_matches('.').parse().unwrap_or(usize::MAX);
+                let extra_bytes =
+                    value.to_string().chars().take(character_count).map(|character| character.len_utf8() - 1).sum();
+                width.saturating_add(extra_bytes).to_string()
+            }
+            _ => width.to_owned(),
+        };
+        let directive = captures.get_match();
+        converted_format += &format!("{}%{flags}{width}{precision}{conversion}", &format[offset..directive.start()]);
+        arguments.push(ValueOrKwargs::from(value));
+        offset = directive.end();
     }
-    let arguments = if right.is_tuple() { right.try_iter()?.collect() } else { vec![right] };
-    filters::format(state, &left, Rest(arguments.into_iter().map(ValueOrKwargs::from).collect()))
+    filters::format(state, &(converted_format + &format[offset..]).into(), Rest(arguments))
 }

@@ -174,6 +174,8 @@ fn filters_behave_as_in_jinja() {
 fn percent_operator_formats_a_string() {
     for (source, expected) in [
         ("{{ 'a %s' % 'b' }}", "a b"),
+        ("{{ '%3s|%-4.2s|%d%%|%r %r' % ('é', 'ééé', -1.7, 'a', none) }}", "  é|éé  |-1%|'a' None"),
+        ("{{ '%(a)r %(b)03i' % {'a': 'é', 'b': 2.5} }}", "'é' 002"),
         ("é{% set text = '%s: %03d' %}{{ '>' ~ text % ('é', 7) ~ '%' }}", "é>é: 007%"),
         ("{{ ('%(a)s' % {'a': 1}) | length }}{{ '%s' % [1, 2] }}{{ '%s' % 'a' | upper }}", "1[1, 2]A"),
         ("{{ ('%%%s' | lower) % 's' % (('%d' % 1),) }}", "1"),
