@@ -23,7 +23,8 @@ Showing the delimiters of all emphasis was rejected for that reason.
 
 **Cost.** An escape that the model meant as one, such as `\*`, shows its backslash, and a quote that starts with a digit
 shows its `>`. Text that is ordinary markup too, such as a line `# comment` outside a code block or `*foo*` after an unknown
-command, is still formatted; Copy gives the source.
+command, is still formatted; Copy gives the source. Emphasis after a word that is also a command, as in `My cat *loves* fish`, shows
+its asterisks. A model-run test reported that, and it stays: the text has the form of `cat *log* x`, and hiding a wildcard changes a command.
 
 **Tests.** `operators_wildcards_and_markers_without_content_are_unchanged`,
 `wildcards_in_commands_and_paths_are_unchanged`,

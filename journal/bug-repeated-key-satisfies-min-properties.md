@@ -11,7 +11,7 @@ cannot be enforced. Masking the quote that would close a repeated key was consid
 few keys, as in `^[ab]$` after `"a`, and so would fail in mid-answer.
 
 **Regression, fixed.** A safe schema was refused if another member of an `allOf` required the properties. The distinct names of the
-object and of all its members now count, also behind a reference.
+object and of all its members now count, also behind a reference and in a nested `allOf`, which is expanded while there are at most 16 members.
 
 **Cost.** A new 400; with `strict: false` the request is served as before. The tester's script reads `choices` without checking the
 status, so it now ends with an error at the 400.

@@ -34,12 +34,18 @@ impl Fence {
         let depth = match line.strip_prefix(&self.delimiter) {
             // Models also append the closing fence to the last line of code, or text to that fence.
             _ if line.ends_with(&self.delimiter) => self.depth - 1,
-            Some(rest) if rest.starts_with(char::is_alphabetic) && !rest.contains(' ') => self.depth + 1,
+            Some(rest) if may_name_language(rest) => self.depth + 1,
             Some(_) => self.depth - 1,
             None => self.depth,
         };
         (depth > 0).then_some(Self { depth, ..self })
     }
+}
+
+/// Whether `text` after a delimiter is not clearly prose. A wrong `true` can only turn a call into text.
+fn may_name_language(text: &str) -> bool {
+    text.trim_start_matches(['`', '~', ' ', '{', '.']).starts_with(|character: char| character.is_ascii_alphabetic())
+        && !text.ends_with(['.', ',', ':', '!', '?', '。'])
 }
 
 impl CodeTracker {
@@ -65,7 +71,9 @@ impl CodeTracker {
     pub fn is_code_closed_by(&self, later_text: &str, is_final: bool) -> Option<bool> {
         if let Some(fence) = self.find_open_fence() {
             let mut lines = later_text.split_inclusive('\n').filter(|line| is_final || line.ends_with('\n'));
-            return lines.try_fold(Fence { depth: 1, ..fence }, Fence::apply_line).is_none().then_some(true);
+            // A delimiter that seemed to open a nested fence has closed this one if no later delimiter matches it.
+            let later_fence = lines.try_fold(Fence { depth: 1, ..fence }, Fence::apply_line);
+            return later_fence.is_none_or(|fence| is_final && fence.depth > 1).then_some(true);
         }
         let line_end = later_text.find('\n');
         let is_closed = later_text[..line_end.unwrap_or(later_text.len())].contains(self.find_open_span()?);

@@ -10,8 +10,11 @@ use super::tool_parser::is_name_character;
 use super::{ChatError, ChatInput, ToolChoice, output_parser, schema};
 use crate::grammar::MAX_GRAMMAR_BYTES;
 use serde_json::{Map, Value, json};
+use std::collections::HashMap;
 
 const COMMON_TERMINALS: &str = "TEXT: /(?s:.*)/\nSPACE: /[ \\n]{1,2}/\n";
+/// The rule for an unquoted string, which `define_tagged_text` defines.
+const TEXT_RULE: &str = "tagged_text";
 
 /// `None` if `input` leaves the output free.
 pub fn build_grammar(
@@ -28,12 +31,13 @@ pub fn build_grammar(
     if let Some(reason) = schemas.into_iter().find_map(schema::find_oversized_part) {
         return Err(ChatError::Schema(reason));
     }
-    let mut builder = GrammarBuilder { input, format, rules: COMMON_TERMINALS.to_owned(), rule_count: 0 };
+    let rules = COMMON_TERMINALS.to_owned();
+    let mut builder = GrammarBuilder { input, format, reasoning, rules, rule_names: HashMap::new() };
     builder.rules.extend(ArgumentTags::from_format(format).map(define_tagged_text));
     let body = (!input.tools.is_empty()).then(|| builder.add_block_body()).transpose()?;
-    let answer = builder.add_answer(body.as_deref())?;
+    let answer = builder.add_answer(body.as_ref().map(|body| body.complete.as_str()))?;
     let answer = builder.add_rule("", &answer)?;
-    let reply = builder.add_reply(reasoning, &answer, body.as_deref())?;
+    let reply = builder.add_reply(&answer, body.as_ref())?;
     Ok(Some(format!("start: {reply}\n{}", builder.rules)))
 }
 
@@ -41,16 +45,29 @@ pub fn build_grammar(
 struct GrammarBuilder<'a> {
     input: &'a ChatInput,
     format: &'static ToolFormat,
+    reasoning: ReasoningMode,
     rules: String,
-    rule_count: usize,
+    /// By definition, so that tools share equal rules.
+    rule_names: HashMap<String, String>,
+}
+
+/// The expressions for a block, a call or its arguments.
+struct CallExpressions {
+    complete: String,
+    /// The prefixes that an unquoted string follows, where a draft can be abandoned. `None` if there are none, or if the
+    /// output has no reasoning.
+    string_prefix: Option<String>,
 }
 
 impl GrammarBuilder<'_> {
     fn add_rule(&mut self, attributes: &str, expression: &str) -> Result<String, ChatError> {
-        self.rule_count += 1;
-        self.rules += &format!("rule{}{attributes}: {expression}\n", self.rule_count);
+        let new_name = format!("r{}", self.rule_names.len());
+        let name = self.rule_names.entry(format!("{attributes}: {expression}\n")).or_insert_with_key(|definition| {
+            self.rules += &format!("{new_name}{definition}");
+            new_name
+        });
         check_byte_count(self.rules.len())?;
-        Ok(format!("rule{}", self.rule_count))
+        Ok(name.clone())
     }
 
     /// The JSON is on one line: free whitespace costs tokens, and lets a model loop.
@@ -67,7 +84,8 @@ impl GrammarBuilder<'_> {
     }
 
     /// The reasoning, and then `answer`. `body` is `None` if there are no tools.
-    fn add_reply(&mut self, reasoning: ReasoningMode, answer: &str, body: Option<&str>) -> Result<String, ChatError> {
+    fn add_reply(&mut self, answer: &str, body: Option<&CallExpressions>) -> Result<String, ChatError> {
+        let reasoning = self.reasoning;
         let mut add_reasoning = || match body {
             Some(body) => self.add_reasoning_with_calls(answer, body),
             None => Ok(format!("{} SPACE? {answer}", self.add_text_until(&[THINK_END], "TEXT")?)),
@@ -90,19 +108,21 @@ impl GrammarBuilder<'_> {
 
     /// Reasoning is free, except that a start marker and the head of a call are followed by the rest of a valid block.
     /// The output can end with such a block. Otherwise the block was a draft, and the reasoning continues.
-    fn add_reasoning_with_calls(&mut self, answer: &str, body: &str) -> Result<String, ChatError> {
+    /// `THINK_END` within an unquoted string ends the draft and the reasoning.
+    fn add_reasoning_with_calls(&mut self, answer: &str, body: &CallExpressions) -> Result<String, ChatError> {
         let Self { input, format, .. } = *self;
+        let CallExpressions { complete: body, string_prefix } = body;
         let markers = output_parser::list_start_markers(format);
-        let heads = quote_alternatives(&list_call_heads(input, format));
+        self.rules += &format!("CALL_HEAD: {}\n", quote_alternatives(&list_call_heads(input, format)));
         let list_start = quote_text(format.list_delimiters[0]);
         // Each rule that reasoning can follow, and the prefix that this reasoning cannot have.
         let mut predecessors = vec![(String::new(), None)];
         predecessors.extend(match format.list_delimiters[0] {
             "" => None,
-            "\n" => Some(("reasoning_marker".to_owned(), Some(format!("({list_start} | {heads})")))),
+            "\n" => Some(("reasoning_marker".to_owned(), Some(format!("({list_start} | CALL_HEAD)")))),
             _ => Some(("reasoning_marker".to_owned(), Some(list_start.clone()))),
         });
-        predecessors.push((format!("reasoning_marker {list_start}"), Some(heads)));
+        predecessors.push((format!("reasoning_marker {list_start}"), Some("CALL_HEAD".to_owned())));
         if format.end_marker.is_some() {
             let next_block = format!(r"/\s*/ {}", quote_alternatives(&markers));
             predecessors
@@ -114,6 +134,7 @@ impl GrammarBuilder<'_> {
             marker_paths.push(format!("{predecessor} {}", self.add_text_until(&markers, &filter)?));
             end_paths.push(format!("{predecessor} {}", self.add_text_until(&[THINK_END], &filter)?));
         }
+        end_paths.extend(string_prefix.iter().map(|prefix| format!("reasoning_marker {prefix} abandoned_text")));
         self.rules += &format!("reasoning_marker: {}\n", marker_paths.join(" | "));
         Ok(format!("({}) SPACE? {answer} | reasoning_marker {body} SPACE?", end_paths.join(" | ")))
     }
@@ -159,23 +180,31 @@ impl GrammarBuilder<'_> {
     }
 
     /// All of a block but its start marker.
-    fn add_block_body(&mut self) -> Result<String, ChatError> {
+    fn add_block_body(&mut self) -> Result<CallExpressions, ChatError> {
         let Self { input, format, .. } = *self;
         let functions = input.list_callable_functions();
         let calls = functions.map(|function| self.add_call(function)).collect::<Result<Vec<_>, _>>()?;
+        let (calls, prefixes): (Vec<_>, Vec<_>) =
+            calls.into_iter().map(|call| (call.complete, call.string_prefix)).unzip();
         let call = self.add_rule("", &calls.join(" | "))?;
-        let further_calls = match format.call_separator {
-            Some(separator) if input.allows_several_calls() => format!("({} {call})*", quote_text(separator)),
-            _ => String::new(),
+        let [earlier_calls, further_calls] = match format.call_separator.map(quote_text) {
+            Some(separator) if input.allows_several_calls() => {
+                [format!("({call} {separator})*"), format!("({separator} {call})*")]
+            }
+            _ => Default::default(),
         };
         // Some templates of a family omit the line feeds inside the markers.
         let [list_start, list_end] =
             format.list_delimiters.map(|text| quote_text(text) + if text == "\n" { "?" } else { "" });
         let end_marker = quote_text(format.end_marker.unwrap_or_default());
-        self.add_rule("", &format!("{list_start} {call} {further_calls} {list_end} {end_marker}"))
+        let prefixes = prefixes.into_iter().flatten().collect::<Vec<_>>().join(" | ");
+        Ok(CallExpressions {
+            complete: self.add_rule("", &format!("{list_start} {call} {further_calls} {list_end} {end_marker}"))?,
+            string_prefix: (!prefixes.is_empty()).then(|| format!("{list_start} {earlier_calls} ({prefixes})")),
+        })
     }
 
-    fn add_call(&mut self, function: &Value) -> Result<String, ChatError> {
+    fn add_call(&mut self, function: &Value) -> Result<CallExpressions, ChatError> {
         let name = function["name"].as_str().unwrap_or_default();
         if name.is_empty() || !name.chars().all(is_name_character) {
             return Err(ChatError::Schema(format!(
@@ -196,11 +225,15 @@ impl GrammarBuilder<'_> {
         let is_strict = function["strict"] == true;
         let arguments = match ArgumentTags::from_format(self.format) {
             Some(tags) => self.add_tagged_arguments(&function["parameters"], tags, is_strict)?,
-            None => self.add_json(&parameters, is_strict)?,
+            None => CallExpressions { complete: self.add_json(&parameters, is_strict)?, string_prefix: None },
         };
         let [_, middle, end] = self.format.call_delimiters.map(quote_text);
         let index = if *self.format == KIMI { format!("/[0-9]{{1,5}}/ {middle}") } else { String::new() };
-        Ok(format!("{} {index} {arguments} {end}", quote_text(&self.format.build_call_head(name))))
+        let head = self.add_rule("", &quote_text(&self.format.build_call_head(name)))?;
+        Ok(CallExpressions {
+            complete: format!("{head} {index} {} {end}", arguments.complete),
+            string_prefix: arguments.string_prefix.map(|prefix| format!("{head} {prefix}")),
+        })
     }
 
     /// The declared arguments, in the order of the schema.
@@ -209,7 +242,7 @@ impl GrammarBuilder<'_> {
         parameters: &Value,
         tags: ArgumentTags,
         is_strict: bool,
-    ) -> Result<String, ChatError> {
+    ) -> Result<CallExpressions, ChatError> {
         let object = schema::resolve_reference(parameters, parameters);
         if is_strict
             && let Some(keyword) =
@@ -224,15 +257,20 @@ impl GrammarBuilder<'_> {
         if let Some(name) = required_names.iter().find(|&&name| object["properties"].get(name).is_none()) {
             return Err(ChatError::Schema(format!("the required property {name:?} is not in properties")));
         }
-        let mut expression = String::new();
-        for (name, property) in object["properties"].as_object().unwrap_or(&Map::new()) {
+        let (mut complete, mut string_prefix) = (String::new(), None);
+        for (name, property) in object["properties"].as_object().unwrap_or(&Map::new()).iter().rev() {
             let value = self.add_tagged_value(property, parameters, tags, is_strict)?;
             let repetition = if required_names.contains(&name.as_str()) { "" } else { "?" };
             // A lazy lexeme takes precedence over the continuation of the previous value.
             let head = self.add_rule("[lazy]", &quote_text(&tags.build_argument_head(name)))?;
-            expression += &format!("({head} {value}){repetition} ");
+            let argument = self.add_rule("", &format!("({head} {value}){repetition}"))?;
+            complete.insert_str(0, &format!("{argument} "));
+            let own_prefix = (value == TEXT_RULE && !matches!(self.reasoning, ReasoningMode::Absent)).then_some(head);
+            let later_prefix = string_prefix.map(|prefix| format!("{argument} {prefix}"));
+            let prefixes = own_prefix.into_iter().chain(later_prefix).collect::<Vec<_>>().join(" | ");
+            string_prefix = (!prefixes.is_empty()).then(|| self.add_rule("", &prefixes)).transpose()?;
         }
-        Ok(expression)
+        Ok(CallExpressions { complete, string_prefix })
     }
 
     /// A value with its padding and closing tag. llguidance applies patterns and lengths to JSON strings only, so a string
@@ -246,7 +284,7 @@ impl GrammarBuilder<'_> {
     ) -> Result<String, ChatError> {
         let alternatives = schema::list_alternatives(property, parameters);
         if alternatives.iter().copied().any(schema::accepts_any_string) {
-            return Ok("tagged_text".to_owned());
+            return Ok(TEXT_RULE.to_owned());
         }
         let (padding, end) = (quote_text(tags.value_padding[0]), tags.value_end);
         let json = match property.to_string().contains("\"$ref\"") {
@@ -274,7 +312,8 @@ pub fn list_call_heads(input: &ChatInput, format: &ToolFormat) -> Vec<String> {
 /// A string value, as segments that each end with a closing tag. The value ends there if one of
 /// `list_value_successors` or an argument that the schema allows next follows. A final segment ends with the whole
 /// delimiter and closes no XML element. Blanks may precede its successor, and a `<` directly after it always starts
-/// one, which steers a model that omits a required argument or adds an undeclared one.
+/// one, which steers a model that omits a required argument or adds an undeclared one. `abandoned_text` is such a value
+/// up to `THINK_END`, whose lazy lexeme takes precedence over the segment that would contain it.
 fn define_tagged_text(tags: ArgumentTags) -> String {
     let [start_padding, end_padding] = tags.value_padding.map(quote_text);
     let [closing_tag, end] = [tags.closing_tag, tags.value_end.trim_start()].map(quote_text);
@@ -290,13 +329,16 @@ fn define_tagged_text(tags: ArgumentTags) -> String {
              {kind}_value: first_{kind} | open_value next_{kind} | final_value (adjacent_{kind} | BLANKS spaced_{kind})\n"
         )
     };
-    let values = [("final", "FINAL_SEGMENT"), ("open", "OPEN_SEGMENT")].map(define_value).concat();
+    let segments = [("final", "FINAL_SEGMENT"), ("open", "OPEN_SEGMENT"), ("abandoned", "ABANDONED_SEGMENT")];
+    let (values, think_end) = (segments.map(define_value).concat(), quote_text(THINK_END));
     format!(
         "FINAL_SEGMENT: ((TEXT {end_padding})? {end}) & ~((TEXT {end_padding})? {open_element} {end})\n\
          OPEN_SEGMENT: (TEXT {end}) & ~FINAL_SEGMENT\n\
+         ABANDONED_SEGMENT: TEXT {think_end}\n\
          CONTINUATION: TEXT & ~({successors} TEXT)\n\
          BLANKS: {blank}+\n\
-         {values}tagged_text: {start_padding} (open_value | final_value BLANKS?)\n"
+         {values}{TEXT_RULE}: {start_padding} (open_value | final_value BLANKS?)\n\
+         abandoned_text: {start_padding} abandoned_value\n"
     )
 }
 

@@ -178,13 +178,15 @@ impl OutputParser {
                 if (is_constrained || !self.buffer.contains(THINK_END)) && self.take_final_calls(progress, events)? {
                     return Some(State::Text);
                 }
-                // The grammar does not end the reasoning at a `THINK_END` within a block.
+                // The grammar does not end the reasoning at a `THINK_END` within the JSON of a block.
                 let parser = self.tool_parser.as_ref().filter(|_| is_constrained);
-                let byte_count = match parser.map(|parser| parser.parse_reasoning_block(&self.buffer, is_final)) {
-                    Some(Ok((_, rest))) => self.buffer.len() - rest.len(),
-                    Some(Err(Mismatch::Unfinished)) => self.buffer.len(),
-                    Some(Err(Mismatch::Malformed { .. })) | None => self.count_marker_bytes(marker?),
+                let remaining_bytes = match parser.map(|parser| parser.parse_reasoning_block(&self.buffer, is_final)) {
+                    Some(Ok((_, rest))) => rest.len(),
+                    Some(Err(Mismatch::Unfinished)) => 0,
+                    Some(Err(Mismatch::Malformed { remaining_bytes })) => remaining_bytes,
+                    None => self.buffer.len(),
                 };
+                let byte_count = (self.buffer.len() - remaining_bytes).max(self.count_marker_bytes(marker?));
                 events.extend(self.take_prefix(byte_count).map(OutputEvent::Reasoning));
                 Some(State::Reasoning)
             }

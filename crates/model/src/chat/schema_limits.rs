@@ -13,6 +13,8 @@ const MAX_BOUND: f64 = i64::MAX as f64;
 const MAX_LENIENT_DIVISOR: f64 = 100_000.0;
 /// Bounds the cost of many references to one long `required`.
 const MAX_COUNTED_NAME_COUNT: usize = 1000;
+/// Bounds the cost of a nested `allOf`, which can be cyclic.
+const MAX_EXPANDED_MEMBER_COUNT: usize = 16;
 /// Each bound, and the direction in which its valid values lie.
 const BOUNDS: [(&str, f64); 4] =
     [("minimum", 1.0), ("exclusiveMinimum", 1.0), ("maximum", -1.0), ("exclusiveMaximum", -1.0)];
@@ -74,10 +76,15 @@ fn adapt_subschema(schema: &mut Value, context: &Context, outer_required_count: 
     Ok(())
 }
 
-/// The distinct names that `schema` and the members of its `allOf` require.
+/// The distinct names that `schema` and the members of its `allOf` require, including those of a nested `allOf`.
 fn count_required_names(schema: &Value, root: &Value) -> usize {
-    let members = schema["allOf"].as_array().into_iter().flatten().map(|member| resolve_reference(member, root));
-    let lists = members.chain([schema]).filter_map(|object| object["required"].as_array());
+    let (mut objects, mut index) = (vec![schema], 0);
+    while let Some(object) = objects.get(index).copied().filter(|_| objects.len() <= MAX_EXPANDED_MEMBER_COUNT) {
+        let members = object["allOf"].as_array().into_iter().flatten();
+        objects.extend(members.map(|member| resolve_reference(member, root)));
+        index += 1;
+    }
+    let lists = objects.into_iter().filter_map(|object| object["required"].as_array());
     let names = lists.flat_map(|names| names.iter().take(MAX_COUNTED_NAME_COUNT)).filter_map(Value::as_str);
     names.collect::<HashSet<_>>().len()
 }

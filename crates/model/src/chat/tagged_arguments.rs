@@ -2,6 +2,7 @@
 
 use super::argument_type::ArgumentSchema;
 use super::json_text::compact_json;
+use super::output_parser::THINK_END;
 use super::scanner::{
     Mismatch, ScanResult, convert_to_option, split_before, strip_delimiter, strip_optional_delimiter,
 };
@@ -60,13 +61,23 @@ impl ArgumentTags {
         parameters: &Value,
         element_pattern: Option<&Regex>,
         is_final: bool,
+        is_reasoning: bool,
     ) -> ScanResult<Vec<(&'a str, &'a str)>> {
         let (mut arguments, mut unbalanced_values): (Vec<(&str, &str)>, _) = (Vec::new(), Vec::new());
         while strip_optional_delimiter(text, self.name_start)?.is_some() {
             let (name, rest) = self.split_after_name(text)?;
             let end_index = match element_pattern {
                 Some(pattern) => {
-                    self.find_constrained_end(rest, &ArgumentSchema::new(parameters, name, true), pattern)?
+                    let schema = ArgumentSchema::new(parameters, name, true);
+                    let result = self.find_constrained_end(rest, &schema, pattern);
+                    // The grammar ends the reasoning within an unquoted string, but not within JSON.
+                    if is_reasoning
+                        && schema.accepts_any_text()
+                        && let Some(index) = rest[..result.unwrap_or(rest.len())].find(THINK_END)
+                    {
+                        return Err(Mismatch::from_remaining_text(&rest[rest[..index].trim_end().len()..]));
+                    }
+                    result?
                 }
                 None => match self.find_unconstrained_end(rest) {
                     // No later text can close the tags that the value has opened.

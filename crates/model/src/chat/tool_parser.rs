@@ -51,7 +51,7 @@ impl ToolParser {
         self.call_heads.is_some()
     }
 
-    /// As `parse_block`, but a block that a grammar has left free is malformed.
+    /// As `parse_block`, but a block that a grammar has left free is malformed, as is a draft that the model has abandoned.
     pub fn parse_reasoning_block<'a>(&self, text: &'a str, is_final: bool) -> ScanResult<(Vec<Call>, &'a str)> {
         if let Some(heads) = &self.call_heads {
             let (mismatch, list_start) = (Mismatch::from_remaining_text(text), self.format.list_delimiters[0]);
@@ -66,7 +66,7 @@ impl ToolParser {
                 });
             }
         }
-        self.parse_block(text, is_final)
+        self.parse_any_block(text, is_final, true)
     }
 
     pub fn count_retained_bytes(&self) -> usize {
@@ -82,18 +82,28 @@ impl ToolParser {
 
     /// Parses the block at the start of `text`, and also returns the text after it.
     pub fn parse_block<'a>(&self, text: &'a str, is_final: bool) -> ScanResult<(Vec<Call>, &'a str)> {
+        self.parse_any_block(text, is_final, false)
+    }
+
+    fn parse_any_block<'a>(
+        &self,
+        text: &'a str,
+        is_final: bool,
+        is_reasoning: bool,
+    ) -> ScanResult<(Vec<Call>, &'a str)> {
         let marked_body = self.strip_start_marker(text)?;
         if marked_body.is_none() && ![&QWEN_CODER, &LLAMA].contains(&self.format) {
             return Err(Mismatch::from_remaining_text(text));
         }
         let body = marked_body.unwrap_or(text);
         let (mut remaining_bytes, mut is_unfinished) = (body.len(), false);
-        // Models also write the syntax of a related family.
+        // Models also write the syntax of a related family, which no grammar allows.
+        let allows_related_formats = marked_body.is_some() && !self.is_constrained();
         let related_formats = TOOL_FORMATS
             .into_iter()
             .filter(|&format| format.start_marker == self.format.start_marker && format != self.format);
-        for format in [self.format].into_iter().chain(related_formats.filter(|_| marked_body.is_some())) {
-            match self.parse_calls(format, body, is_final) {
+        for format in [self.format].into_iter().chain(related_formats.filter(|_| allows_related_formats)) {
+            match self.parse_calls(format, body, is_final, is_reasoning) {
                 Ok((calls, rest)) => {
                     // Without a marker, only a known name distinguishes a call from an answer that resembles one.
                     // So it does for GLM's call without arguments, which is one word between the markers.
@@ -127,6 +137,7 @@ impl ToolParser {
         format: &'static ToolFormat,
         mut text: &'a str,
         is_final: bool,
+        is_reasoning: bool,
     ) -> ScanResult<(Vec<(String, Arguments<'a>)>, &'a str)> {
         let (is_json, mut calls) = (format.call_delimiters[0].starts_with('{'), Vec::new());
         loop {
@@ -135,7 +146,7 @@ impl ToolParser {
                 (json, text) = split_after_json(text)?;
                 calls = parse_json_calls(json).ok_or(Mismatch::from_remaining_text(text))?;
             } else {
-                calls.push(self.take_call(format, &mut text, is_final)?);
+                calls.push(self.take_call(format, &mut text, is_final, is_reasoning)?);
             }
             if !format.needs_end_marker()
                 && ((is_final && text.trim_start().is_empty()) || self.strip_start_marker(text)?.is_some())
@@ -160,6 +171,7 @@ impl ToolParser {
         format: &'static ToolFormat,
         text: &mut &'a str,
         is_final: bool,
+        is_reasoning: bool,
     ) -> ScanResult<(String, Arguments<'a>)> {
         let [start, middle, end] = format.call_delimiters;
         let head = strip_delimiter(text, start)?;
@@ -175,7 +187,7 @@ impl ToolParser {
             Some(tags) => {
                 let pattern = self.element_pattern.as_ref();
                 let parameters = if pattern.is_some() || is_final { self.parse_parameters(name) } else { Value::Null };
-                Arguments::Tagged(tags.take_arguments(&mut rest, &parameters, pattern, is_final)?)
+                Arguments::Tagged(tags.take_arguments(&mut rest, &parameters, pattern, is_final, is_reasoning)?)
             }
             None => {
                 let json;

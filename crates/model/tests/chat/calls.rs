@@ -206,6 +206,54 @@ fn constrained_call_can_end_the_reasoning() {
 }
 
 #[test]
+fn end_of_reasoning_within_a_string_abandons_a_constrained_draft() {
+    let (string, list) = (json!({"type": "string"}), json!({"type": "array"}));
+    let mut input = build_find_input(json!({"tags": list, "path": string, "days": list, "code": string}), true);
+    input.tools[0]["function"]["parameters"]["required"] = json!(["path"]);
+    (input.enable_thinking, input.allows_parallel_tool_calls) = (None, true);
+    for family in TAGGED_FAMILIES {
+        let (source, block) = (format!("{family}<think>"), write_tagged_call(family, &[("path", "</think>")]));
+        let call = build_call(json!({"path": "</think>"}));
+        let closing_tag = if [GLM, GLM_4_7].contains(&family) { "</arg_value>" } else { "</parameter>" };
+        let nested_draft = write_tagged_call(family, &[("tags", "[\"a@")]);
+        for value in ["@", "a\nno.\n@", &format!("a\n{closing_tag}\nb@"), &nested_draft] {
+            for arguments in [&[("path", value)][..], &[("tags", "[\"</think>\"]"), ("path", "a"), ("code", value)]] {
+                let draft = write_tagged_call(family, arguments);
+                let draft = draft.split_once('@').unwrap().0;
+                for (answer, expected) in [(block.as_str(), call.clone()), ("b", Text("b".into()))] {
+                    let events = parse_allowed_output(&source, &input, &format!("{draft}</think>\n\n{answer}"));
+                    assert_eq!(events, [Reasoning(draft.trim_end().into()), expected]);
+                }
+                let invalid_block = write_tagged_call(family, &[("tags", "1"), ("path", "a")]);
+                assert!(!is_output_allowed(&source, &input, &format!("{draft}</think>{invalid_block}")), "{draft}");
+            }
+        }
+    }
+}
+
+#[test]
+fn truncated_constrained_call_is_not_parsed_in_a_related_format() {
+    let input = build_find_input(json!({"code": {"type": "string"}}), true);
+    let output = "<tool_call>find\n<arg_key>code</arg_key>\n<arg_value>a</arg_value></tool_call> b";
+    assert_eq!(parse_output(GLM, &input, output), [Text(output.into())]);
+}
+
+#[test]
+fn grammar_with_reasoning_fits_400_tools() {
+    let properties: serde_json::Map<_, _> =
+        (0..8).map(|index| (format!("parameter_{index}"), json!({"type": "string"}))).collect();
+    let parameters = json!({"type": "object", "properties": properties, "required": ["parameter_0"]});
+    let build_tool = |index| {
+        let name = format!("mcp__github__create_issue_{index}");
+        json!({"function": {"name": name, "parameters": parameters, "strict": true}})
+    };
+    let input = ChatInput { tools: (0..400).map(build_tool).collect(), ..build_history(&[("user", "")]) };
+    for family in [HERMES, QWEN_CODER, GLM, MINIMAX] {
+        assert!(is_output_allowed(&format!("{family}<think>"), &input, "a</think>b"), "{family}");
+    }
+}
+
+#[test]
 fn every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls() {
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let tools = vec![json!({"function": {"name": "find", "parameters": build_schema(), "strict": true}})];
@@ -300,6 +348,19 @@ fn example_in_markdown_code_is_text() {
         let events = parse_output(source, &build_input(), &format!("{text}\n{call}"));
         assert_eq!(events, [Text(text.into()), build_call(json!({"days": 2}))]);
         assert_eq!(parse_output(source, &build_input(), &format!("It`s\n{call} b"))[1], build_call(json!({"days": 2})));
+    }
+}
+
+#[test]
+fn text_after_a_fence_delimiter_does_not_make_an_example_a_call() {
+    let closed_examples = ["这是格式。", "Done.", "Done", " done", "Or this\n```sh\nls\n```"]
+        .map(|suffix| format!("```xml\n{JSON_CALL}\n```{suffix}"));
+    let nested_examples = ["xml title=\"a\"", " xml", "{xml}", "xml a.xml", "`xml"]
+        .map(|language| format!("```md\n```{language}\n{JSON_CALL}\n```\n```"));
+    for text in closed_examples.into_iter().chain(nested_examples) {
+        assert_eq!(parse_output(HERMES, &build_input(), &text), [Text(text.clone())]);
+        let events = parse_output(HERMES, &build_input(), &format!("{text}\n{JSON_CALL}\nb"));
+        assert_eq!(events, [Text(text), build_call(json!({"days": 2})), Text("\n\nb".into())]);
     }
 }
 
@@ -429,6 +490,7 @@ fn min_properties_counts_the_required_names_of_a_whole_all_of() {
         json!({"allOf": [required, minimum]}),
         json!({"allOf": [minimum, {"$ref": "#/$defs/base"}]}),
         json!({"allOf": [required], "minProperties": 2}),
+        json!({"allOf": [{"allOf": [{"$ref": "#/$defs/base"}]}, minimum]}),
         json!({"allOf": [{"allOf": [minimum]}], "type": "object", "required": ["a"]}),
     ] {
         assert!(is_output_allowed("", &build_input(&schema), r#"{"a":1,"b":2}"#), "{schema}");
