@@ -1,6 +1,6 @@
 # A queued request could get no token for over 120 s
 
-Id: KB11. Status: fixed for the unfair turn. A limit in seconds is impossible.
+Id: KB11. Status: fixed for the unfair turn. Open for the limit in seconds: a token within it is impossible, and a timeout error was possible but declined.
 
 **Found by** a model-run fault campaign with six clusters on four cores; see [fault-checks.md](fault-checks.md).
 
@@ -15,8 +15,10 @@ and each other key gets one turn in between, as before. Requests that start at o
 
 **Why there is no limit in seconds.** A request waits only while every slot runs, and its stream reports `queue-position` at each change and `keep-alive` every 10 s. For a token
 within 120 s, all 128 queued prompts would have to be computed in that time, and one long prompt alone can take minutes. Rotating the slots would not add
-computation. It would move the wait into the middle of every answer, and add the reading of evicted pages. That leaves an error, which would fail
-batches that complete today, and whose retry would queue last. A client that has a deadline can disconnect, which removes its request at once.
+computation. It would move the wait into the middle of every answer, and add the reading of evicted pages.
+
+The checker also accepts an error, so a queue timeout would meet its limit. That was possible, as a second reader noted, and we declined it: it would fail
+batches that complete today, and a retry would queue last. A client that has a deadline can disconnect, which removes its request at once.
 
 **Cost.** Beside another scope's backlog, a key's other scopes get two thirds of its turns at least, instead of all but one in each round.
 

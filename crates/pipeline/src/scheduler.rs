@@ -18,7 +18,7 @@ mod storage;
 mod verification;
 
 pub use progress::PromptCost;
-pub use session::{EarlierOutput, find_finish_reason};
+pub use session::{EarlierOutput, Reservation, find_finish_reason};
 
 use crate::{
     ring::frame::{Audit, Completion, PageMessage, SessionSetup, Timing, Work, WorkKind},
@@ -96,6 +96,8 @@ pub enum Output {
     /// Enters layer 0 with these tokens.
     Work(Work, Vec<u32>),
     Event(RequestId, GenerationEvent),
+    /// For the request's router, which returns the latest one in `EarlierOutput`.
+    Reservation(RequestId, Reservation),
     /// Asks every stage to drop the prompt chunks of `slot`.
     CancelChunks {
         slot: u32,
@@ -144,6 +146,7 @@ pub struct Scheduler {
     /// Admitted before `queue`.
     preempted_requests: VecDeque<WaitingRequest>,
     queue: FairQueue<WaitingRequest>,
+    admission_count: u64,
     prefill_rate: PrefillRate,
     slots: Vec<Option<Session>>,
     /// Prompt and draft rows in flight.
@@ -166,6 +169,7 @@ impl Scheduler {
             preempted_requests: VecDeque::new(),
             prefill_rate: PrefillRate::new(config.prompt_cost),
             queue: FairQueue::default(),
+            admission_count: 0,
             slots: (0..config.max_session_count).map(|_| None).collect(),
             window_row_count: 0,
             decode_step_count: 0,

@@ -174,7 +174,7 @@ impl StageDriver {
                 Output::Pages(message) => self.handle_page_message(message),
                 Output::DecodeStep(step) => self.statistics.record_decode(step),
                 Output::CacheHits(hits) => self.pages.get_service().record_hits(hits),
-                Output::Event(..) => unreachable!("the coordinator delivers events"),
+                Output::Event(..) | Output::Reservation(..) => unreachable!("the coordinator delivers events"),
             }
         }
     }

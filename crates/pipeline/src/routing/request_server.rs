@@ -6,10 +6,10 @@ use crate::{
         link::StageAddress,
     },
     routing::retry_drafts::OutputRecorder,
-    scheduler::{ChainEstimate, EarlierOutput},
+    scheduler::{ChainEstimate, EarlierOutput, Reservation},
     stage::{
         StageCommand,
-        coordinator::{Client, CoordinatorCommand},
+        coordinator::{Client, ClientMessage, CoordinatorCommand},
         host::StageHost,
     },
 };
@@ -60,6 +60,7 @@ pub enum StreamMessage {
         index: u64,
         event: GenerationEvent,
     },
+    Reservation(Reservation),
 }
 
 pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Result<()> {
@@ -108,18 +109,23 @@ async fn read_heartbeats(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()
 
 async fn write_events(
     writer: &mut (impl AsyncWrite + Unpin),
-    mut events: mpsc::UnboundedReceiver<GenerationEvent>,
+    mut events: mpsc::UnboundedReceiver<ClientMessage>,
     mut output: OutputRecorder<'_>,
 ) -> io::Result<()> {
     let mut index = 0;
     loop {
-        let Ok(event) = timeout(HEARTBEAT_INTERVAL, events.recv()).await else {
+        let Ok(message) = timeout(HEARTBEAT_INTERVAL, events.recv()).await else {
             write_message(writer, &StreamMessage::Heartbeat).await?;
             continue;
         };
-        let event = event.unwrap_or_else(|| {
-            GenerationEvent::Failed(GenerationError::ChainFailed("its first stage is not loaded".into()))
-        });
+        let event = match message {
+            Some(ClientMessage::Event(event)) => event,
+            Some(ClientMessage::Reservation(reservation)) => {
+                write_message(writer, &StreamMessage::Reservation(reservation)).await?;
+                continue;
+            }
+            None => GenerationEvent::Failed(GenerationError::ChainFailed("its first stage is not loaded".into())),
+        };
         match &event {
             GenerationEvent::Token(token) => output.tokens.push(token.id),
             GenerationEvent::Finished(_) => output.is_finished = true,

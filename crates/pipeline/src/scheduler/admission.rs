@@ -3,10 +3,12 @@
 //! `slot_count` sessions always fit. Beyond them, a request waits, unless another user holds at least two sessions more
 //! than its own. It then runs in unreserved pages, or else one of that user's sessions is preempted. If that
 //! frees too few pages for its worst case, it runs until it has filled them, and then counts as preempted itself.
+//!
+//! A stream that its router submits again gets its reservation back, from the sessions that were admitted meanwhile.
 
 use super::{
     Output, QUEUE_CAPACITY, RequestId, Scheduler, SchedulerConfig,
-    session::{EarlierOutput, ExitReason, Session, WaitingRequest, count_reserved_pages, get_owner},
+    session::{EarlierOutput, ExitReason, Reservation, Session, WaitingRequest, count_reserved_pages, get_owner},
     speculation::Drafter,
 };
 use crate::ring::frame::PageMessage;
@@ -30,14 +32,20 @@ impl Scheduler {
         if earlier.draft_tokens.iter().any(|&token| token >= self.config.vocabulary_size) {
             earlier.draft_tokens.clear();
         }
-        let waiting = WaitingRequest::new(id, request, earlier, now);
+        let reservation = earlier.reservation;
+        let mut waiting = WaitingRequest::new(id, request, earlier, now);
         if let Err(error) = self.check_request(&waiting) {
             return self.emit_event(id, GenerationEvent::Failed(error));
         }
         if waiting.has_output() {
-            let reason = if self.is_linked { WaitReason::Resuming } else { WaitReason::StageUnavailable };
-            self.emit_event(id, GenerationEvent::Waiting(reason));
-            self.urgent_requests.push_back(waiting);
+            match reservation {
+                Reservation::Held { deferred_token_count } if deferred_token_count < waiting.request.max_tokens => {
+                    waiting.limit_output(waiting.request.max_tokens - deferred_token_count);
+                    self.emit_wait_reason(id, WaitReason::Resuming);
+                    self.urgent_requests.push_back(waiting);
+                }
+                Reservation::Held { .. } | Reservation::Released => self.enqueue_preempted_request(waiting),
+            }
         } else {
             let owner = get_owner(&waiting.request);
             self.queue.push_item(owner, waiting);
@@ -47,6 +55,18 @@ impl Scheduler {
         }
         self.admit_requests(now);
         self.advance_sessions(now);
+    }
+
+    fn emit_wait_reason(&mut self, id: RequestId, reason: WaitReason) {
+        let reason = if self.is_linked { reason } else { WaitReason::StageUnavailable };
+        self.emit_event(id, GenerationEvent::Waiting(reason));
+    }
+
+    fn enqueue_preempted_request(&mut self, mut waiting: WaitingRequest) {
+        waiting.remove_output_limit();
+        self.outputs.push_back(Output::Reservation(waiting.stream.id, Reservation::Released));
+        self.emit_wait_reason(waiting.stream.id, WaitReason::Preempted);
+        self.preempted_requests.push_back(waiting);
     }
 
     /// Removes a request of the user who has the most of what the queue has too much of.
@@ -82,11 +102,16 @@ impl Scheduler {
             return;
         }
         self.window_row_count = 0;
-        self.outputs.retain(|output| matches!(output, Output::Event(..)));
+        self.outputs.retain(|output| matches!(output, Output::Event(..) | Output::Reservation(..)));
         for mut session in self.slots.iter_mut().filter_map(Option::take) {
             self.cache.release_table(&mut session.table);
-            if session.exit_reason != Some(ExitReason::Ended) {
-                self.urgent_requests.push_front(session.into_waiting());
+            match session.exit_reason {
+                Some(ExitReason::Ended) => {}
+                Some(ExitReason::Preempted) => {
+                    self.outputs.push_back(Output::Reservation(session.stream.id, Reservation::Released));
+                    self.preempted_requests.push_back(session.into_waiting());
+                }
+                Some(ExitReason::Diverged) | None => self.urgent_requests.push_front(session.into_waiting()),
             }
         }
         let error = GenerationError::ChainFailed(reason.into());
@@ -132,10 +157,7 @@ impl Scheduler {
             self.recent_conversations.record_session(&session);
             self.cache.release_table(&mut session.table);
             match session.exit_reason {
-                Some(ExitReason::Preempted) => {
-                    self.emit_event(session.stream.id, GenerationEvent::Waiting(WaitReason::Preempted));
-                    self.preempted_requests.push_back(session.into_waiting());
-                }
+                Some(ExitReason::Preempted) => self.enqueue_preempted_request(session.into_waiting()),
                 Some(ExitReason::Diverged) => self.urgent_requests.push_front(session.into_waiting()),
                 Some(ExitReason::Ended) | None => {}
             }
@@ -152,6 +174,7 @@ impl Scheduler {
                 true => GenerationEvent::Waiting(WaitReason::Resuming),
                 false => GenerationEvent::Queued { position: 0 },
             };
+            self.outputs.push_back(Output::Reservation(waiting.stream.id, waiting.get_reservation()));
             self.emit_event(waiting.stream.id, event);
             let slot = self.slots.iter().position(Option::is_none).expect("a request that fits has a free slot");
             let drafter = self.config.is_speculation_enabled.then(|| Drafter::new(self.acceptance_rates));
@@ -177,6 +200,8 @@ impl Scheduler {
                 entitled.or(next.filter(|_| self.count_running() < self.config.slot_count as usize))?;
             let mut waiting = self.remove_waiting(id)?;
             waiting.limit_output(max_tokens);
+            waiting.stream.admission_index = Some(self.admission_count);
+            self.admission_count += 1;
             self.urgent_requests.push_back(waiting);
         }
         let waiting = self.urgent_requests.front()?;
@@ -184,14 +209,29 @@ impl Scheduler {
             return self.urgent_requests.pop_front();
         }
         if self.slots.iter().flatten().all(|session| session.exit_reason.is_none()) {
-            let slot = self.find_preemptible_slot(waiting).or_else(|| {
-                // After a restart of the first stage, new requests can arrive before the streams that it was running.
-                let is_new = |slot: &Option<Session>| slot.as_ref().is_some_and(|session| !session.has_output());
-                self.slots.iter().rposition(is_new).filter(|_| waiting.has_output())
-            })?;
-            self.slots[slot].as_mut()?.exit_reason = Some(ExitReason::Preempted);
+            let slot = match waiting.stream.admission_index {
+                None => self.find_latest_admitted_slot(),
+                Some(_) => self.find_preemptible_slot(waiting),
+            };
+            match slot {
+                Some(slot) => self.slots[slot].as_mut()?.exit_reason = Some(ExitReason::Preempted),
+                // Its router had not learnt of a preemption. It must not block the streams behind it.
+                None if waiting.stream.admission_index.is_none() => {
+                    let waiting = self.urgent_requests.pop_front()?;
+                    self.enqueue_preempted_request(waiting);
+                    return self.select_request();
+                }
+                None => {}
+            }
         }
         None
+    }
+
+    /// The session that left a queue last. If a resubmitted stream no longer fits, that one has taken its pages.
+    fn find_latest_admitted_slot(&self) -> Option<usize> {
+        let sessions = self.slots.iter().enumerate();
+        let indices = sessions.filter_map(|(slot, session)| Some((session.as_ref()?.stream.admission_index?, slot)));
+        indices.max().map(|(_, slot)| slot)
     }
 
     fn remove_waiting(&mut self, id: RequestId) -> Option<WaitingRequest> {

@@ -16,6 +16,22 @@ pub struct EarlierOutput {
     pub delivered_tokens: Vec<u32>,
     /// The output of an equal, interrupted request from its first token. It is delivered only once verified.
     pub draft_tokens: Vec<u32>,
+    pub reservation: Reservation,
+}
+
+/// The pages that a stream holds. Its router keeps a copy, from which a restarted first stage restores them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reservation {
+    /// For its `max_tokens` without the last `deferred_token_count`.
+    Held { deferred_token_count: u32 },
+    /// The stream was preempted.
+    Released,
+}
+
+impl Default for Reservation {
+    fn default() -> Self {
+        Self::Held { deferred_token_count: 0 }
+    }
 }
 
 /// The part of a request that outlasts its sessions.
@@ -30,6 +46,8 @@ pub(super) struct Stream {
     /// The expected next tokens.
     pub draft_tokens: VecDeque<u32>,
     pub start_time: Instant,
+    /// Counts the requests that have left the queues. `None` if the stream has its reservation from an earlier connection.
+    pub admission_index: Option<u64>,
     /// The page index and key of each segment that the stages may have on disk.
     pub segments: Vec<(usize, PageKey)>,
 }
@@ -59,6 +77,7 @@ impl WaitingRequest {
                 deferred_token_count: 0,
                 draft_tokens,
                 start_time: now,
+                admission_index: None,
                 segments: Vec::new(),
             },
             request,
@@ -69,6 +88,15 @@ impl WaitingRequest {
     pub fn limit_output(&mut self, max_tokens: u32) {
         self.stream.deferred_token_count += std::mem::replace(&mut self.request.max_tokens, max_tokens) - max_tokens;
         self.stream.draft_tokens.truncate(max_tokens as usize - 1);
+    }
+
+    /// Reverses `limit_output`.
+    pub fn remove_output_limit(&mut self) {
+        self.request.max_tokens += std::mem::take(&mut self.stream.deferred_token_count);
+    }
+
+    pub fn get_reservation(&self) -> Reservation {
+        Reservation::Held { deferred_token_count: self.stream.deferred_token_count }
     }
 
     /// The memory whose size the client controls.
@@ -244,12 +272,13 @@ impl Session {
 
     pub fn into_waiting(mut self) -> WaitingRequest {
         self.request.max_tokens -= (self.request.prompt.len() - self.prompt_length) as u32;
+        self.stream.segments.extend(self.deleted_segments);
+        let mut waiting = WaitingRequest { stream: self.stream, request: self.request };
         // After an outage, the interrupted streams must fit together as they did before.
         if self.exit_reason == Some(ExitReason::Preempted) {
-            self.request.max_tokens += std::mem::take(&mut self.stream.deferred_token_count);
+            waiting.remove_output_limit();
         }
-        self.stream.segments.extend(self.deleted_segments);
-        WaitingRequest { stream: self.stream, request: self.request }
+        waiting
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod cancellation;
 mod durability;
+mod resumption;
 mod reuse;
 
 use super::*;
@@ -103,6 +104,7 @@ struct MockChain {
     /// Their pending work runs only on the first stage, which stores its pages.
     cancelled_slots: BTreeSet<u32>,
     events: BTreeMap<RequestId, Vec<GenerationEvent>>,
+    reservations: BTreeMap<RequestId, Reservation>,
     steps: Vec<DecodeStep>,
     hits: Vec<CacheHits>,
 }
@@ -128,6 +130,7 @@ impl MockChain {
             pending: BTreeMap::new(),
             cancelled_slots: BTreeSet::new(),
             events: BTreeMap::new(),
+            reservations: BTreeMap::new(),
             steps: Vec::new(),
             hits: Vec::new(),
         }
@@ -218,6 +221,7 @@ impl MockChain {
             match output {
                 Output::Work(work, tokens) => self.pending.entry(work.slot).or_default().push_back((work, tokens)),
                 Output::Event(id, event) => self.events.entry(id).or_default().push(event),
+                Output::Reservation(id, reservation) => _ = self.reservations.insert(id, reservation),
                 Output::CancelChunks { slot } => assert!(self.cancelled_slots.insert(slot)),
                 Output::DecodeStep(step) => self.steps.push(step),
                 Output::Pages(PageMessage::Store(request)) => self.pending_writes.push_back(request),

@@ -2,7 +2,7 @@
 
 use crate::{
     ring::frame::Audit,
-    scheduler::{ChainEstimate, EarlierOutput, Output, RequestId, Scheduler, SchedulerConfig},
+    scheduler::{ChainEstimate, EarlierOutput, Output, RequestId, Reservation, Scheduler, SchedulerConfig},
 };
 use layerpool_types::{CacheScope, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
 use std::{
@@ -43,7 +43,12 @@ pub enum CoordinatorCommand {
 pub struct Client {
     /// Equal for all connections of one request.
     pub stream_id: u64,
-    pub events: mpsc::UnboundedSender<GenerationEvent>,
+    pub events: mpsc::UnboundedSender<ClientMessage>,
+}
+
+pub enum ClientMessage {
+    Event(GenerationEvent),
+    Reservation(Reservation),
 }
 
 pub struct Coordinator {
@@ -127,7 +132,8 @@ impl Coordinator {
                     self.scheduler.handle_request(id, request, earlier, Instant::now());
                 } else {
                     let reason = format!("the chain of epoch {} is not linked and active", self.epoch);
-                    _ = client.events.send(GenerationEvent::Failed(GenerationError::Unavailable(reason)));
+                    let event = GenerationEvent::Failed(GenerationError::Unavailable(reason));
+                    _ = client.events.send(ClientMessage::Event(event));
                 }
             }
             CoordinatorCommand::Cancel { id, resumption_period } => {
@@ -145,16 +151,17 @@ impl Coordinator {
         }
     }
 
-    /// Delivers the scheduler's events, and returns its next other output.
+    /// Delivers the scheduler's events and reservations, and returns its next other output.
     pub fn poll_output(&mut self) -> Option<Output> {
         loop {
-            let (id, event) = match self.scheduler.poll_output()? {
-                Output::Event(id, event) => (id, event),
+            let (id, message) = match self.scheduler.poll_output()? {
+                Output::Event(id, event) => (id, ClientMessage::Event(event)),
+                Output::Reservation(id, reservation) => (id, ClientMessage::Reservation(reservation)),
                 output => return Some(output),
             };
-            let is_final = event.is_final();
+            let is_final = matches!(&message, ClientMessage::Event(event) if event.is_final());
             if let Some(client) = self.clients.get(&id) {
-                _ = client.events.send(event);
+                _ = client.events.send(message);
             }
             if is_final {
                 self.clients.remove(&id);

@@ -6,7 +6,7 @@ use crate::{
         request_server::{RouterMessage, StreamMessage},
         retry_drafts::OutputRecorder,
     },
-    scheduler::EarlierOutput,
+    scheduler::{EarlierOutput, Reservation},
 };
 use layerpool_transport::{Connection, write_message};
 use layerpool_types::{ChainId, GenerationError, GenerationEvent, GenerationRequest, WaitReason};
@@ -25,6 +25,7 @@ pub struct Relay<'a> {
     pub client: mpsc::Sender<GenerationEvent>,
     pub output: OutputRecorder<'a>,
     stream_id: u64,
+    reservation: Reservation,
     /// The chain that has accepted the request most recently.
     pub chain: Option<ChainId>,
     /// The start of the outage that the request is waiting for.
@@ -47,6 +48,7 @@ impl<'a> Relay<'a> {
             client,
             output,
             stream_id: rand::random(),
+            reservation: Reservation::default(),
             chain: None,
             outage_start: watch::Sender::new(None),
             queue_position: watch::Sender::new(0),
@@ -58,8 +60,11 @@ impl<'a> Relay<'a> {
     /// Submits the request, or the rest of it, and relays its events.
     pub async fn run_connection(&mut self, chain: ChainId, connection: Connection) -> Result<(), GenerationError> {
         let (mut reader, mut writer) = tokio::io::split(connection);
-        let earlier =
-            EarlierOutput { delivered_tokens: self.output.tokens.clone(), draft_tokens: self.output.find_draft() };
+        let earlier = EarlierOutput {
+            delivered_tokens: self.output.tokens.clone(),
+            draft_tokens: self.output.find_draft(),
+            reservation: self.reservation,
+        };
         let message =
             RouterMessage::Submit { chain, stream_id: self.stream_id, request: Cow::Borrowed(self.request), earlier };
         let result = tokio::select! {
@@ -91,7 +96,14 @@ impl<'a> Relay<'a> {
         let (mut expected_index, mut start_event) = (0, None);
         let client = self.client.clone();
         loop {
-            let StreamMessage::Event { index, event } = read_within(reader, SILENCE_TIMEOUT).await? else { continue };
+            let (index, event) = match read_within(reader, SILENCE_TIMEOUT).await? {
+                StreamMessage::Event { index, event } => (index, event),
+                StreamMessage::Reservation(reservation) => {
+                    self.reservation = reservation;
+                    continue;
+                }
+                StreamMessage::Heartbeat => continue,
+            };
             if index != expected_index {
                 return Err(io::Error::other(format!("event {index} arrived in place of event {expected_index}")));
             }

@@ -3,13 +3,18 @@
 use super::*;
 use layerpool_types::WaitReason;
 
-fn create_request(random: &mut ChaCha8Rng, prefix: &[u32], added_count: usize, max_tokens: u32) -> GenerationRequest {
+pub(super) fn create_request(
+    random: &mut ChaCha8Rng,
+    prefix: &[u32],
+    added_count: usize,
+    max_tokens: u32,
+) -> GenerationRequest {
     let added_tokens = (0..added_count).map(|_| random.random_range(0..CONFIG.vocabulary_size));
     GenerationRequest::new(prefix.iter().copied().chain(added_tokens).collect(), max_tokens)
 }
 
 impl MockChain {
-    fn check_output(&self, id: RequestId, request: &GenerationRequest) {
+    pub(super) fn check_output(&self, id: RequestId, request: &GenerationRequest) {
         assert_eq!(self.list_tokens(id), generate_expected(request), "request {id}");
         assert!(matches!(self.events[&id].last(), Some(GenerationEvent::Finished(_))), "request {id}");
     }
@@ -36,8 +41,9 @@ impl MockChain {
         assert_eq!(self.segments.len(), 0, "segments remain after the request");
     }
 
-    fn resubmit_request(&mut self, id: RequestId, request: &GenerationRequest) {
-        let earlier = EarlierOutput { delivered_tokens: self.list_tokens(id), draft_tokens: Vec::new() };
+    pub(super) fn resubmit_request(&mut self, id: RequestId, request: &GenerationRequest) {
+        let reservation = self.reservations.get(&id).copied().unwrap_or_default();
+        let earlier = EarlierOutput { delivered_tokens: self.list_tokens(id), draft_tokens: Vec::new(), reservation };
         self.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
     }
 
@@ -72,7 +78,7 @@ fn run_random_faults(seed: u64, accepts_stale_pages: bool) -> MockChain {
         if let Some(token) = draft_tokens.get_mut(random.random_range(0..150)) {
             *token ^= 1;
         }
-        let earlier = EarlierOutput { delivered_tokens: Vec::new(), draft_tokens };
+        let earlier = EarlierOutput { draft_tokens, ..Default::default() };
         chain.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
         requests.push(request);
         (0..random.random_range(0..60)).for_each(|_| _ = chain.run_step(&mut random));
@@ -234,8 +240,7 @@ fn second_user_starts_at_once_and_preempts_only_if_no_pages_are_unreserved() {
 fn retry_verifies_its_earlier_output_without_decode_steps() {
     let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG });
     let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 250);
-    let earlier =
-        EarlierOutput { delivered_tokens: Vec::new(), draft_tokens: generate_expected(&request)[..200].into() };
+    let earlier = EarlierOutput { draft_tokens: generate_expected(&request)[..200].into(), ..Default::default() };
     chain.scheduler.handle_request(0, request.clone(), earlier, Instant::now());
     chain.run_until_idle();
     chain.check_output(0, &request);
@@ -246,7 +251,7 @@ fn retry_verifies_its_earlier_output_without_decode_steps() {
 fn draft_of_a_model_with_a_larger_vocabulary_is_dropped() {
     let mut chain = MockChain::new(CONFIG);
     let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 30);
-    let earlier = EarlierOutput { delivered_tokens: Vec::new(), draft_tokens: vec![1, CONFIG.vocabulary_size, 2] };
+    let earlier = EarlierOutput { draft_tokens: vec![1, CONFIG.vocabulary_size, 2], ..Default::default() };
     chain.scheduler.handle_request(0, request.clone(), earlier, Instant::now());
     chain.run_until_idle();
     assert_eq!(chain.list_tokens(0), generate_expected(&request));
@@ -296,7 +301,7 @@ fn entitled_request_starts_in_fewer_pages_than_its_worst_case_and_completes() {
         requests[..4].iter().zip(0..).for_each(|(request, id)| chain.submit_request(id, request.clone()));
         let mut draft_tokens = generate_expected(&requests[4]);
         draft_tokens.truncate(random.random_range(0..600usize).saturating_sub(300));
-        let earlier = EarlierOutput { delivered_tokens: Vec::new(), draft_tokens };
+        let earlier = EarlierOutput { draft_tokens, ..Default::default() };
         chain.scheduler.handle_request(4, requests[4].clone(), earlier, Instant::now());
         chain.collect_outputs();
         while chain.list_tokens(4).is_empty() {

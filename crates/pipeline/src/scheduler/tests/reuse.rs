@@ -217,7 +217,7 @@ fn resumed_stream_deletes_the_segments_of_each_page_once_that_page_is_confirmed(
     let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG });
     let mut random = ChaCha8Rng::seed_from_u64(0);
     chain.run_request(0, &create_uniform_request(1, 128));
-    let earlier = EarlierOutput { delivered_tokens: vec![2; 102], draft_tokens: Vec::new() };
+    let earlier = EarlierOutput { delivered_tokens: vec![2; 102], ..Default::default() };
     chain.scheduler.handle_request(1, GenerationRequest::new(vec![1; 128], 190), earlier, Instant::now());
     let request = chain.take_restore_request();
     // No segment holds all rows of a page.
