@@ -17,3 +17,5 @@ sources and with the node's copy. A hub model that the user has deleted is not d
 **Cost.** The optional field `draining_sources` in settings.json.
 
 **Test.** `interrupted_changes::restarted_stage_reopens_its_source_of_a_replaced_model`, on real processes.
+Its first version changed to `synthetic:tiny` on a 500 MB node, and timed out. That was the test's mistake: the chains need 121 MB and 447 MB, so the new one waits for the
+running answer, as docs/plans.md says. Run again by hand, it activated 4.9 s after the answer had ended. The test needs both chains loaded at once.
