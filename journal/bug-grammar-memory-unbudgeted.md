@@ -1,6 +1,7 @@
 # Grammar workers' memory was outside the budget
 
-Id: KB5, F39 (budget). Status: fixed, except for the [first worker of a large vocabulary](bug-tokenizer-memory-unbudgeted.md).
+Id: KB5, F39 (budget). Status: partly fixed. One worker can still exceed the overhead, with a [large vocabulary](bug-tokenizer-memory-unbudgeted.md) or an
+[expensive schema](bug-full-budget-ends-answer.md).
 
 **Found by** the journal of constrained decoding, and again by a model-run test under load.
 
@@ -17,8 +18,8 @@ its session for a second. The evicted session replays its text, as after any int
 | Refusing a request whose worker does not fit | Fails ordinary requests on a full node. Rejected |
 
 **Cost.** None while the budget has about 150 MB free. On a full node constrained answers take turns, each with a worker's start and a replay, and an expensive schema can
-delay the other constrained answers by its steps. There a schema is refused at the free memory instead of 64 MiB, but never below 24 MiB. A bounded string of 28,000 characters
-completes within that, in 39 s where it took 27 s.
+delay the other constrained answers by its steps. A bounded string of 28,000 characters
+completes within 24 MiB, in 39 s where it took 27 s.
 
 **Limits.** A step that is running when a chain reserves memory keeps its limit until it ends. The API's buffers use the same overhead, and nothing prevents both from
 reaching their maximum together.

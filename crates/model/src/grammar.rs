@@ -16,13 +16,16 @@ pub use worker::run_grammar_worker;
 pub use worker_table::{count_grammar_budget_bytes, set_grammar_budget};
 
 use crate::Tokenizer;
+use parking_lot::Mutex;
 use parser::{GrammarParser, GrammarParserFactory, TokenList};
 use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use worker_client::{WorkerPool, WorkerSession};
 
 /// A grammar travels with the first chunk of its prompt.
 pub(crate) const MAX_GRAMMAR_BYTES: usize = 256 << 10;
+const MAX_VALID_HASH_COUNT: usize = 256;
 
 static WORKER_ARGUMENT: OnceLock<&str> = OnceLock::new();
 
@@ -55,12 +58,14 @@ pub struct GrammarCompiler {
     workers: Option<Arc<WorkerPool>>,
     /// Built for the first grammar that runs in this process.
     factory: OnceLock<Result<GrammarParserFactory, GrammarError>>,
+    /// Of the grammars that have passed `check_grammar`, oldest first.
+    valid_hashes: Mutex<VecDeque<blake3::Hash>>,
 }
 
 impl GrammarCompiler {
     pub fn new(tokenizer: Arc<Tokenizer>) -> Self {
         let workers = WORKER_ARGUMENT.get().map(|argument| Arc::new(WorkerPool::new(argument, tokenizer.clone())));
-        Self { tokenizer, workers, factory: OnceLock::new() }
+        Self { tokenizer, workers, factory: OnceLock::new(), valid_hashes: Mutex::default() }
     }
 
     /// `grammar` is in llguidance's variant of Lark.
@@ -68,8 +73,23 @@ impl GrammarCompiler {
         self.compile_grammar_until(grammar, &|| false)
     }
 
+    /// Compiles `grammar` unless it has passed recently, so that a repeated grammar evicts no session's worker.
     /// Fails soon after `is_cancelled` returns true.
-    pub fn compile_grammar_until(
+    pub fn check_grammar(&self, grammar: &str, is_cancelled: &dyn Fn() -> bool) -> Result<(), GrammarError> {
+        let hash = blake3::hash(grammar.as_bytes());
+        if self.valid_hashes.lock().contains(&hash) {
+            return Ok(());
+        }
+        self.compile_grammar_until(grammar, is_cancelled)?;
+        let mut hashes = self.valid_hashes.lock();
+        if hashes.len() == MAX_VALID_HASH_COUNT {
+            hashes.pop_front();
+        }
+        hashes.push_back(hash);
+        Ok(())
+    }
+
+    fn compile_grammar_until(
         &self,
         grammar: &str,
         is_cancelled: &dyn Fn() -> bool,

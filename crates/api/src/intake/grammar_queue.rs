@@ -1,5 +1,7 @@
 //! Compiles a request's grammar before the request takes a slot, so that the last stage is not the first to find a
 //! fault. This can take seconds, and so has a queue apart from the parser threads.
+//!
+//! Like a chain's queue, it has no timeout: the limits on open requests bound its length and its memory.
 
 use super::body::FairSemaphore;
 use crate::error::ApiError;
@@ -7,12 +9,7 @@ use crate::generation::{ValidRequest, build_schema_error};
 use crate::routes::convert_failure;
 use axum::http::StatusCode;
 use layerpool_model::GrammarError;
-use layerpool_types::GenerationError;
-use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
-
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct GrammarQueue(FairSemaphore);
 
@@ -26,20 +23,48 @@ impl GrammarQueue {
     /// Dropping the future stops the compilation.
     pub async fn check_grammar(&self, request: &ValidRequest) -> Result<(), ApiError> {
         let Some(grammar) = &request.generation.sampling.grammar else { return Ok(()) };
-        let permits = timeout(QUEUE_TIMEOUT, self.0.acquire_permits(request.generation.user_key)).await;
-        let permits = permits.map_err(|_| GenerationError::QueueFull)?;
-        let (model, grammar, (sender, receiver)) = (request.model.clone(), grammar.clone(), oneshot::channel());
-        tokio::task::spawn_blocking(move || {
-            let result = model.grammar_compiler.compile_grammar_until(&grammar, &|| sender.is_closed()).map(drop);
-            drop(permits);
-            _ = sender.send(result);
-        });
-        let result = receiver.await.map_err(convert_failure)?;
+        let (model, grammar) = (request.model.clone(), grammar.clone());
+        let check = move |is_cancelled: &dyn Fn() -> bool| model.grammar_compiler.check_grammar(&grammar, is_cancelled);
+        let result = self.run_check(request.generation.user_key, check).await?;
         result.map_err(|error| match error {
             GrammarError::Invalid(_) => build_schema_error(request.schema_parameter_name, error),
             GrammarError::WorkerUnavailable(_) => {
                 ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error.to_string())
             }
         })
+    }
+
+    /// The argument of `check` returns true once the future has been dropped.
+    async fn run_check<T: Send + 'static>(
+        &self,
+        user_key: u64,
+        check: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let permits = self.0.acquire_permits(user_key).await;
+        let (sender, receiver) = oneshot::channel();
+        tokio::task::spawn_blocking(move || {
+            let result = check(&|| sender.is_closed());
+            drop(permits);
+            _ = sender.send(result);
+        });
+        receiver.await.map_err(convert_failure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[tokio::test(start_paused = true)]
+    async fn check_waits_without_a_timeout_for_the_earlier_check_of_its_caller() {
+        let (queue, (sender, receiver)) = (GrammarQueue::default(), std::sync::mpsc::channel());
+        let end_first_check = async {
+            tokio::time::advance(Duration::from_secs(600)).await;
+            sender.send(1).unwrap();
+        };
+        let first_check = queue.run_check(0, move |_| receiver.recv().unwrap());
+        let (first, second, ()) = tokio::join!(biased; first_check, queue.run_check(0, |_| 2), end_first_check);
+        assert_eq!([first.ok(), second.ok()], [Some(1), Some(2)]);
     }
 }

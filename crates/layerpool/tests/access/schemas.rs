@@ -273,3 +273,20 @@ async fn large_constant_that_a_float_holds_exactly_is_generated() -> Result<()> 
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_schema_starts_no_worker_for_its_check() -> Result<()> {
+    let mut cluster = start_node().await?;
+    let process_id = cluster.nodes[0].get_process()?.get_id();
+    assert_eq!(send_schema(&cluster.nodes[0], json!({"type": "null"}), true).await.text, "null");
+    Command::new("kill").arg("-KILL").args(read_worker_status(process_id, "Pid:")).status()?;
+    wait_until("the workers have exited", TIMEOUT, async || {
+        ensure!(read_worker_status(process_id, "Pid:").is_empty());
+        Ok(())
+    })
+    .await?;
+    assert_eq!(send_schema(&cluster.nodes[0], json!({"type": "null"}), true).await.text, "null");
+    let worker_ids = read_worker_status(process_id, "Pid:");
+    assert!(worker_ids.len() <= 1, "only the last stage needs a worker, but the node has {worker_ids:?}");
+    Ok(())
+}

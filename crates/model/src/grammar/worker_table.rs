@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 /// The part of the process's fixed overhead that tokenizers and workers may use.
 const OVERHEAD_BYTES: usize = 32 << 20;
-/// The only worker may have this heap with any budget, so that ordinary grammars are never refused.
+/// The only worker may have this heap with any budget. It gets more, up to `MAX_HEAP_BYTES`, if a replay needs it, so that
+/// the budget never decides whether a grammar fails.
 const GUARANTEED_HEAP_BYTES: usize = 24 << 20;
 /// A step starts only if its worker's heap may grow by this.
 const MIN_STEP_BYTES: usize = 1 << 20;
@@ -81,8 +82,6 @@ pub struct Grant<'a, W> {
     /// `None` if the step is the worker's first for this session.
     eviction_time: Option<Instant>,
     pub heap_limit_bytes: usize,
-    /// Waiting for other workers cannot raise `heap_limit_bytes`.
-    pub is_highest_limit: bool,
 }
 
 impl<W> TableState<W> {
@@ -179,20 +178,12 @@ impl<W> WorkerTable<W> {
                 }
                 return None;
             }
+            let guaranteed_bytes = if is_alone { GUARANTEED_HEAP_BYTES.max(demand.replay_bytes) } else { 0 };
+            let free_bytes = free_bytes.max(guaranteed_bytes);
             // The other half remains for the steps of other sessions, since this one can take seconds.
-            let free_bytes = if is_alone { free_bytes.max(GUARANTEED_HEAP_BYTES) } else { free_bytes };
             let heap_limit_bytes = min_heap_bytes.midpoint(free_bytes).min(free_bytes).min(MAX_HEAP_BYTES);
-            let is_highest_limit = heap_limit_bytes == MAX_HEAP_BYTES || (is_alone && heap_limit_bytes == free_bytes);
             state.granted_bytes += fixed_bytes + heap_limit_bytes;
-            let grant = Grant {
-                table: self,
-                pool_id,
-                session_id,
-                fixed_bytes,
-                eviction_time,
-                heap_limit_bytes,
-                is_highest_limit,
-            };
+            let grant = Grant { table: self, pool_id, session_id, fixed_bytes, eviction_time, heap_limit_bytes };
             return Some((grant, index.map(|index| state.entries.remove(index).worker)));
         }
     }
@@ -264,11 +255,31 @@ mod tests {
         table.insert_pool(0, 20 << 20);
         let limits = [0, 40, 500].map(|mebibytes| {
             table.set_budget(mebibytes << 20);
-            let (grant, _) = table.acquire_grant(&create_demand(1, MAX_HEAP_BYTES), &|| false).unwrap();
-            assert!(grant.is_highest_limit);
+            let (grant, _) = table.acquire_grant(&create_demand(1, 2 << 20), &|| false).unwrap();
             grant.heap_limit_bytes >> 20
         });
-        assert_eq!(limits, [24, 40, 64]);
+        assert_eq!(limits, [(2 + 24) / 2, (2 + 40) / 2, 64]);
+    }
+
+    #[test]
+    fn only_worker_gets_the_heap_of_its_replay_with_any_budget() {
+        let table = WorkerTable::<()>::new();
+        table.set_budget(0);
+        let limits = [30, 64, 128].map(|mebibytes| {
+            let (grant, _) = table.acquire_grant(&create_demand(1, mebibytes << 20), &|| false).unwrap();
+            grant.heap_limit_bytes >> 20
+        });
+        assert_eq!(limits, [30, 64, 64]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug grammar-memory-unbudgeted")]
+    fn only_worker_of_an_expensive_grammar_stays_within_the_fixed_overhead() {
+        let table = WorkerTable::<()>::new();
+        table.set_budget(0);
+        let _grant = table.acquire_grant(&create_demand(1, MAX_HEAP_BYTES), &|| false).unwrap();
+        let charged_bytes = table.state.lock().count_charged_bytes() as u64;
+        assert!(charged_bytes <= layerpool_platform::FIXED_OVERHEAD_BYTES, "known bug grammar-memory-unbudgeted");
     }
 
     #[test]
