@@ -14,10 +14,12 @@ impl TextList {
     }
 
     pub fn iter_texts(&self) -> impl ExactSizeIterator<Item = &str> {
-        (0..self.ends.len()).map(|index| {
-            let start = index.checked_sub(1).map_or(0, |previous| self.ends[previous]);
-            &self.text[start as usize..self.ends[index] as usize]
-        })
+        (0..self.ends.len()).map(|index| self.get_text(index))
+    }
+
+    pub fn get_text(&self, index: usize) -> &str {
+        let start = index.checked_sub(1).map_or(0, |previous| self.ends[previous]);
+        &self.text[start as usize..self.ends[index] as usize]
     }
 }
 

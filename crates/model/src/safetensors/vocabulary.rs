@@ -46,7 +46,7 @@ struct BpeModel {
     ignore_merges: bool,
 }
 
-/// The text and the id of each token, in the order of the file.
+/// The text and the id of each token, in the order of the file unless a text or an id occurs twice.
 #[derive(Default)]
 struct LearnedTokens {
     texts: TextList,
@@ -56,6 +56,24 @@ struct LearnedTokens {
 impl LearnedTokens {
     fn iter_tokens(&self) -> impl Iterator<Item = (&str, usize)> {
         self.texts.iter_texts().zip(self.ids.iter().copied())
+    }
+
+    fn has_duplicates<K: Ord>(&self, get_key: impl Fn(usize) -> K) -> bool {
+        let mut indexes = Vec::from_iter(0..self.ids.len() as u32);
+        indexes.sort_unstable_by_key(|&index| get_key(index as usize));
+        indexes.windows(2).any(|pair| get_key(pair[0] as usize) == get_key(pair[1] as usize))
+    }
+
+    /// A repeated text keeps its last id, and the map's order selects the text of a repeated id. The model's hash
+    /// depends on both. The map takes several times the memory of the lists, so only such a file gets one.
+    fn resolve_duplicates(self) -> Self {
+        if !self.has_duplicates(|index| self.texts.get_text(index)) && !self.has_duplicates(|index| self.ids[index]) {
+            return self;
+        }
+        // `collect` would reserve a capacity, which changes the order.
+        let mut ids_by_text = FxHashMap::default();
+        self.iter_tokens().for_each(|(text, id)| _ = ids_by_text.insert(text, id));
+        Self { texts: ids_by_text.keys().collect(), ids: ids_by_text.values().copied().collect() }
     }
 }
 
@@ -77,7 +95,7 @@ impl<'de> Visitor<'de> for LearnedTokens {
             self.texts.push_text(&text);
             self.ids.push(id);
         }
-        Ok(self)
+        Ok(self.resolve_duplicates())
     }
 }
 

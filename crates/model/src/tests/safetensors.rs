@@ -236,3 +236,16 @@ proptest! {
         open_files(&files).iter().for_each(exercise_model);
     }
 }
+
+#[test]
+fn repeated_text_or_id_in_the_vocabulary_gives_the_manifest_of_its_map() {
+    let compute_with_entries = |entries: &str| {
+        let mut files = build_directory();
+        let text = str::from_utf8(&files["tokenizer.json"]).unwrap().replace(r#""b":3"#, entries);
+        assert!(text.contains(entries));
+        files.insert("tokenizer.json".into(), text.into_bytes());
+        compute_manifest(&open_files(&files).unwrap())
+    };
+    assert_eq!(compute_with_entries(r#""b":3,"c":5,"c":6"#), compute_with_entries(r#""b":3,"c":6"#));
+    assert_eq!(compute_with_entries(r#""b":3,"c":5,"d":5"#), compute_with_entries(r#""b":3,"d":5,"c":5"#));
+}
