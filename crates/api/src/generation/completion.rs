@@ -187,10 +187,10 @@ impl Completion {
                 self.tracker.record_prompt(self.request.generation.prompt.len(), cached_tokens);
                 Ok(Update::Started)
             }
-            GenerationEvent::Token(token) if token.is_grammar_failure_transient => Err(
-                layerpool_types::GenerationError::ChainFailed("its last stage cannot start a grammar worker".into())
-                    .into(),
-            ),
+            GenerationEvent::Token(token) if token.is_grammar_failure_transient => {
+                let reason = "its last stage cannot start a grammar worker, or needs a higher `--memory` for it";
+                Err(layerpool_types::GenerationError::ChainFailed(reason.into()).into())
+            }
             GenerationEvent::Token(token) if token.has_grammar_failed => {
                 let message = format!("the schema is too complex to enforce after {} tokens", self.output_token_count);
                 Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_schema", message))

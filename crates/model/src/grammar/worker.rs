@@ -64,7 +64,7 @@ fn serve_requests(requests: Arc<Mutex<mpsc::Receiver<WorkerRequest>>>) -> Result
                 let factory = factory.as_ref().map_err(Clone::clone);
                 let mask = factory.and_then(|factory| compute_mask(factory, &mut parser, grammar, &tokens));
                 // The next request is read before its limit is known.
-                set_heap_limit(MAX_HEAP_BYTES);
+                set_heap_limit(MAX_HEAP_BYTES.max(heap_limit_bytes));
                 if is_new_text {
                     release_free_heap();
                 }

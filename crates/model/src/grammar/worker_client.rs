@@ -1,12 +1,12 @@
 //! The node's side of grammar workers.
 //!
 //! Masks fill a cache of lexer states that llguidance never trims. A worker that reaches its heap limit is therefore
-//! replaced by one that replays the text, and a grammar fails only if that worker reaches `MAX_HEAP_BYTES`. This
+//! replaced by one that replays the text, and a grammar fails only if that worker reaches the highest possible limit. This
 //! is also how a resumed stream starts, so neither an interruption nor an eviction changes the result.
 
 use super::parser::{STACK_BYTES, TokenList, TokenMask};
 use super::protocol::{
-    CPU_LIMIT_EXIT_CODE, MAX_HEAP_BYTES, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
+    CPU_LIMIT_EXIT_CODE, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
 };
 use super::worker_table::{MemoryDemand, WorkerTable};
 use super::{GrammarError, MAX_GRAMMAR_BYTES, convert_error, encode_forced_text};
@@ -179,12 +179,8 @@ impl WorkerSession {
                 return mask;
             }
             match worker.stop_process() {
-                Some(HEAP_LIMIT_EXIT_CODE) if !has_cached_states && grant.heap_limit_bytes == MAX_HEAP_BYTES => {
-                    let mebibytes = grant.heap_limit_bytes >> 20;
-                    return Err(GrammarError::Invalid(format!("it needs more than {mebibytes} MiB of memory")));
-                }
                 Some(HEAP_LIMIT_EXIT_CODE) if !has_cached_states => {
-                    self.demand.replay_bytes = 2 * grant.heap_limit_bytes
+                    self.demand.raise_replay_bytes(grant.heap_limit_bytes, self.tokens.len())?
                 }
                 Some(CPU_LIMIT_EXIT_CODE) => {
                     let message = format!("one step needs more than {MAX_STEP_CPU_TIME:?} of CPU time");

@@ -3,6 +3,7 @@
 //! A worker is charged its heap limit during a step, and the size of its heap between steps. Between steps it is in
 //! this table, where a session that lacks memory can evict it. Its own session then replays its text in another worker.
 
+use super::GrammarError;
 use super::protocol::MAX_HEAP_BYTES;
 use super::worker_client::{WORKERS, Worker};
 use parking_lot::{Condvar, Mutex};
@@ -11,9 +12,11 @@ use std::time::{Duration, Instant};
 
 /// The part of the process's fixed overhead that tokenizers and workers may use.
 const OVERHEAD_BYTES: usize = 32 << 20;
-/// The only worker may have this heap with any budget. It gets more, up to `MAX_HEAP_BYTES`, if a replay needs it, so that
-/// the budget never decides whether a grammar fails.
+/// The only worker may have this heap with any budget. It gets more, up to `MAX_HEAP_BYTES`, if a replay needs it.
 const GUARANTEED_HEAP_BYTES: usize = 24 << 20;
+/// The heap includes the parser's history, which takes about 10 bytes for each token and optional property. A long text
+/// may therefore have this for each token instead of `MAX_HEAP_BYTES`, if the budget allows.
+const MAX_HEAP_BYTES_PER_TOKEN: usize = 32 << 10;
 /// A step starts only if its worker's heap may grow by this.
 const MIN_STEP_BYTES: usize = 1 << 20;
 /// After its first mask, a session's worker is exempt from eviction for this time.
@@ -43,6 +46,23 @@ pub struct MemoryDemand {
     pub fixed_bytes: usize,
     /// The lowest heap limit for a worker that has to replay the session's text.
     pub replay_bytes: usize,
+}
+
+impl MemoryDemand {
+    /// Call this after a replay of `token_count` tokens has reached `limit_bytes`. Fails if no higher limit is possible.
+    pub fn raise_replay_bytes(&mut self, limit_bytes: usize, token_count: usize) -> Result<(), GrammarError> {
+        let max_bytes = MAX_HEAP_BYTES.max(MAX_HEAP_BYTES_PER_TOKEN * token_count);
+        let message = format!("it needs more than {} MiB of memory", limit_bytes >> 20);
+        if limit_bytes >= max_bytes {
+            return Err(GrammarError::Invalid(message));
+        }
+        // A grant is below the demand only if its worker is alone.
+        if limit_bytes < self.replay_bytes {
+            return Err(GrammarError::WorkerUnavailable(message));
+        }
+        self.replay_bytes = max_bytes.min(2 * limit_bytes);
+        Ok(())
+    }
 }
 
 /// Dropping a `W` frees its memory.
@@ -153,6 +173,7 @@ impl<W> WorkerTable<W> {
     fn try_grant(&self, state: &mut TableState<W>, demand: &MemoryDemand) -> Option<(Grant<'_, W>, Option<W>)> {
         let &MemoryDemand { pool_id, session_id, .. } = demand;
         let (now, is_first) = (Instant::now(), state.queue.front() == Some(&session_id));
+        let max_heap_bytes = MAX_HEAP_BYTES.max(demand.replay_bytes);
         loop {
             let find_index =
                 |id| state.entries.iter().rposition(|each| each.pool_id == pool_id && each.session_id == id);
@@ -172,16 +193,17 @@ impl<W> WorkerTable<W> {
                 state.count_charged_bytes() - entry.map_or(0, |entry| entry.fixed_bytes + entry.heap_bytes);
             let free_bytes = state.capacity_bytes.saturating_sub(other_bytes + fixed_bytes);
             let is_alone = state.granted_bytes == 0 && state.entries.len() == usize::from(index.is_some());
-            if !is_alone && free_bytes < min_heap_bytes.min(MAX_HEAP_BYTES) {
+            if !is_alone && free_bytes < min_heap_bytes.min(max_heap_bytes) {
                 if is_first && state.evict_worker(index, now) {
                     continue;
                 }
                 return None;
             }
-            let guaranteed_bytes = if is_alone { GUARANTEED_HEAP_BYTES.max(demand.replay_bytes) } else { 0 };
+            let guaranteed_bytes =
+                if is_alone { demand.replay_bytes.clamp(GUARANTEED_HEAP_BYTES, MAX_HEAP_BYTES) } else { 0 };
             let free_bytes = free_bytes.max(guaranteed_bytes);
             // The other half remains for the steps of other sessions, since this one can take seconds.
-            let heap_limit_bytes = min_heap_bytes.midpoint(free_bytes).min(free_bytes).min(MAX_HEAP_BYTES);
+            let heap_limit_bytes = min_heap_bytes.midpoint(free_bytes).min(free_bytes).min(max_heap_bytes);
             state.granted_bytes += fixed_bytes + heap_limit_bytes;
             let grant = Grant { table: self, pool_id, session_id, fixed_bytes, eviction_time, heap_limit_bytes };
             return Some((grant, index.map(|index| state.entries.remove(index).worker)));
@@ -280,6 +302,25 @@ mod tests {
         let _grant = table.acquire_grant(&create_demand(1, MAX_HEAP_BYTES), &|| false).unwrap();
         let charged_bytes = table.state.lock().count_charged_bytes() as u64;
         assert!(charged_bytes <= layerpool_platform::FIXED_OVERHEAD_BYTES, "known bug grammar-memory-unbudgeted");
+    }
+
+    /// Replays a text that exceeds every limit. Returns the last limit in MiB, and whether the error is retryable.
+    fn exhaust_heap_limits(budget_bytes: usize, token_count: usize) -> (usize, bool) {
+        let (table, mut demand) = (WorkerTable::<()>::new(), create_demand(1, 0));
+        table.set_budget(budget_bytes);
+        loop {
+            let limit_bytes = table.acquire_grant(&demand, &|| false).unwrap().0.heap_limit_bytes;
+            if let Err(error) = demand.raise_replay_bytes(limit_bytes, token_count) {
+                return (limit_bytes >> 20, matches!(error, GrammarError::WorkerUnavailable(_)));
+            }
+        }
+    }
+
+    #[test]
+    fn long_text_gets_a_larger_heap_and_a_shortage_of_memory_is_retryable() {
+        let budgets = [0, 100 << 20, 1000 << 20];
+        assert_eq!(budgets.map(|bytes| exhaust_heap_limits(bytes, 100)), [(64, false); 3]);
+        assert_eq!(budgets.map(|bytes| exhaust_heap_limits(bytes, 16_000)), [(64, true), (120, true), (500, false)]);
     }
 
     #[test]
