@@ -20,7 +20,7 @@ Transformers also repeats the call with the template's own rendering, and with `
 So those two settings stay, and both tests pass with them. The scripted variants of the tests keep reasoning in the loop.
 
 **Fix.** Temperature 0 is not needed, so pydantic-ai has its default settings again. That passed 300 of 300
-runs with SmolLM2-135M, and 8 of 8 with SmolLM3-3B.
+runs with SmolLM2-135M, and 8 of 8 with SmolLM3-3B. Since a sample could still repeat its call until the context ends, the test has a seed.
 
 **Cost.** No test has a real model that reasons in a tool loop.
 

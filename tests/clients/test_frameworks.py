@@ -110,7 +110,9 @@ def create_pydantic_agent(model_class: Any, url: str, **options: Any) -> pydanti
 
 @pytest.mark.parametrize("model_class", [OpenAIChatModel, OpenAIResponsesModel])
 def test_pydantic_ai_returns_structured_output(model_class: Any) -> None:
-    agent = create_pydantic_agent(model_class, REAL_URL, output_type=Person)
+    # The grammar allows any number of calls, so an unseeded sample could reach the end of the context.
+    settings = {"extra_body": {"seed": 1}}
+    agent = create_pydantic_agent(model_class, REAL_URL, output_type=Person, model_settings=settings)
     assert isinstance(agent.run_sync(QUESTION).output, Person)
 
 
