@@ -38,7 +38,8 @@ the real call after it would be lost.
 output ends, and an example in a fence that the model never closes is a call. Under a grammar, a draft of a call in
 reasoning gets valid arguments too, and in the formats without an end marker it ends the output. A call before
 `</think>` cannot have that text in an unquoted string. In a JSON string it can, so there the model must complete its draft. A call
-between two fences that are never closed is text.
+between two fences that are never closed is text. So is one between a fence that ends with `` ``` done `` and a later fence without a
+language, since that has the form of an example in a nested `` ``` xml ``.
 
 **Test.** `call_that_ends_the_output_also_ends_the_reasoning`, `marker_in_prose_does_not_hide_a_later_call`,
 `example_in_markdown_code_is_text`, `call_after_a_delimiter_that_starts_no_code_is_a_call`,
