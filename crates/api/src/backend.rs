@@ -2,7 +2,7 @@
 
 use crate::{AdminCommand, AdminError, ClusterStatus, PlanRecord};
 use layerpool_model::{ChatTemplate, GrammarCompiler, ModelError, ModelMetadata, SamplingDefaults, Tokenizer};
-use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest, SamplingParameters};
+use layerpool_types::{CacheScope, ContentHash, GenerationEvent, GenerationRequest, SamplingParameters};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -20,6 +20,9 @@ pub trait Backend: Send + Sync + 'static {
     /// The response's status line waits for the first event, so a first `Failed` becomes an HTTP error. The
     /// receiver is always drained promptly, however slowly the client reads; dropping it cancels the request.
     fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent>;
+
+    /// Announces that a follow-up will continue `tokens`, a prefix of what a chain of `epoch` has just computed.
+    fn store_prefix(&self, _epoch: u64, _scope: CacheScope, _conversation_key: u64, _tokens: Vec<u32>) {}
 
     /// Whether a complete chain is serving.
     fn is_serving(&self) -> bool;

@@ -3,7 +3,8 @@
 use super::relay::{RelayedEvents, relay_events};
 use super::request::ValidRequest;
 use super::resubmission::{EarlierSubmission, Resubmission, Submission};
-use super::stop::StopFilter;
+use super::stop::{StopFilter, count_tokens_before_stop};
+use crate::Backend;
 use crate::activity::RequestTracker;
 use crate::error::ApiError;
 use crate::open_requests::OutputCharge;
@@ -11,6 +12,7 @@ use crate::routes::convert_failure;
 use axum::http::StatusCode;
 use layerpool_model::{OutputEvent, OutputParser, StreamDecoder};
 use layerpool_types::{FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason};
+use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -33,6 +35,9 @@ pub struct Completion {
     charge: OutputCharge,
     decoder: StreamDecoder,
     stop_filter: StopFilter,
+    /// Recorded only if the request has stop strings.
+    output_tokens: Option<Vec<u32>>,
+    backend: Arc<dyn Backend>,
     /// Characters that the tokens so far have decoded to.
     text_offset: usize,
     tool_call_count: usize,
@@ -112,6 +117,8 @@ impl Completion {
             output_token_count: 0,
             reasoning_token_count: 0,
             events: relay_events(events, charge.clone()),
+            output_tokens: (!request.stop_strings.is_empty()).then(Vec::new),
+            backend: resubmission.state.backend.clone(),
             resubmission: Some(resubmission),
             pending_submission: None,
             tracker,
@@ -134,7 +141,10 @@ impl Completion {
     pub async fn receive_update(&mut self) -> Result<Update, ApiError> {
         let update = self.receive_event().await.and_then(|event| self.handle_event(event));
         match &update {
-            Ok(Update::Output(Output { stop_reason: Some(_), .. })) => self.end_request("completed"),
+            Ok(Update::Output(Output { stop_reason: Some(_), .. })) => {
+                self.store_delivered_prefix();
+                self.end_request("completed");
+            }
             Ok(_) => {}
             Err(error) => self.end_request(error.code),
         }
@@ -165,6 +175,16 @@ impl Completion {
                 }
             })));
         }
+    }
+
+    /// A follow-up omits a stop string and the tokens after it, and a stored page is found only by all of its tokens.
+    fn store_delivered_prefix(&self) -> Option<()> {
+        let (tokens, generation) = (self.output_tokens.as_ref()?, &self.request.generation);
+        let token_texts = tokens.iter().map(|&id| self.request.model.tokenizer.get_token_bytes(id));
+        let token_count = count_tokens_before_stop(token_texts, self.stop_filter.get_matched_string()?)?;
+        let prefix = [&generation.prompt, &tokens[..token_count]].concat();
+        self.backend.store_prefix(self.epoch?, generation.cache_scope, generation.conversation_key, prefix);
+        Some(())
     }
 
     /// Frees the slot now, since the client may be slow to take the rest of the response.
@@ -215,6 +235,7 @@ impl Completion {
         self.has_stop_token = self.request.generation.stop_tokens.contains(&token.id);
         if !self.has_stop_token {
             let id = token.id;
+            self.output_tokens.iter_mut().for_each(|tokens| tokens.push(id));
             let text = self.decoder.push_token(&self.request.model.tokenizer, id);
             if token.logprob.is_some() {
                 output.tokens.push((token, self.text_offset));

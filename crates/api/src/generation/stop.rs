@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+/// Above the tokens that an output parser holds back before their text reaches the filter.
+const MAX_DELAYED_TOKEN_COUNT: usize = 64;
+
 /// Passes text on up to the first stop string, and holds back what might become one.
 pub struct StopFilter {
     stop_strings: Vec<String>,
@@ -73,6 +76,18 @@ impl StopFilter {
     }
 }
 
+/// The number of tokens that precede the last occurrence of `stop_string`, if that is at the end of `token_texts`.
+pub fn count_tokens_before_stop<'a>(
+    token_texts: impl DoubleEndedIterator<Item = &'a [u8]> + ExactSizeIterator,
+    stop_string: &str,
+) -> Option<usize> {
+    let mut suffix = Vec::new();
+    token_texts.enumerate().rev().take(stop_string.len() + MAX_DELAYED_TOKEN_COUNT).find_map(|(index, text)| {
+        suffix.splice(..0, text.iter().copied());
+        (0..text.len()).any(|start| suffix[start..].starts_with(stop_string.as_bytes())).then_some(index)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -97,6 +112,22 @@ mod tests {
             let mut filter = StopFilter::new(stop_strings.clone());
             let output = pieces.iter().map(|piece| filter.push_text(piece)).collect::<String>() + &filter.flush_text();
             prop_assert_eq!((output, filter.is_stopped()), cut_naively(&pieces.concat(), &stop_strings));
+        }
+    }
+
+    #[test]
+    fn token_that_contains_the_start_of_the_stop_string_is_not_counted() {
+        for (texts, expected) in [
+            (&["END", "a", "b E", "", "N", "D c"][..], Some(2)),
+            (&["END"], Some(0)),
+            (&["a", "END", "<", "b"], Some(1)),
+            (&["a", "EN"], None),
+        ] {
+            assert_eq!(
+                count_tokens_before_stop(texts.iter().map(|text| text.as_bytes()), "END"),
+                expected,
+                "{texts:?}"
+            );
         }
     }
 

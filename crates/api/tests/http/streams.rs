@@ -158,6 +158,20 @@ async fn stop_string_is_cut_and_cancels_the_rest() {
 }
 
 #[tokio::test]
+async fn backend_stores_the_tokens_before_a_stop_string() {
+    let (backend, jobs) = crate::ScriptedBackend::create_with_job_queue();
+    let mut fixture = Fixture::start_with_backend(backend.clone(), jobs, None).await;
+    for (stop, expected_counts) in [("none", &[][..]), ("END", &[5])] {
+        let (job, response) = fixture.start_job(TEXT_PATH, json!({"prompt": "a", "stop": stop})).await;
+        job.send_events(job.build_answer("E ø END b")).await;
+        read_json(response.await).await;
+        let prefixes = backend.stored_prefixes.lock().unwrap();
+        let output_counts = prefixes.iter().map(|tokens| tokens.strip_prefix(&job.request.prompt[..]).unwrap().len());
+        assert_eq!(Vec::from_iter(output_counts), expected_counts);
+    }
+}
+
+#[tokio::test]
 async fn token_limit_releases_held_text() {
     let mut fixture = Fixture::start_server(None).await;
     let body = build_chat(json!({"max_completion_tokens": 3, "stop": ["END"]}));

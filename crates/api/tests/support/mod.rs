@@ -2,7 +2,7 @@
 
 use layerpool_api::{AdminCommand, AdminError, Backend, ClusterStatus, PlanRecord, ServedModel, async_trait};
 use layerpool_model::{ModelMetadata, SyntheticSpec, Tokenizer};
-use layerpool_types::{ContentHash, FinishReason, GenerationEvent, GenerationRequest, SampledToken};
+use layerpool_types::{CacheScope, ContentHash, FinishReason, GenerationEvent, GenerationRequest, SampledToken};
 use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 
@@ -13,6 +13,8 @@ pub const EPOCH: u64 = 7;
 const THINKING_TEMPLATE: &str = "{%- if enable_thinking is false %}<think></think>{% endif -%}";
 
 pub struct ScriptedBackend {
+    /// The tokens of each call of `store_prefix`.
+    pub stored_prefixes: std::sync::Mutex<Vec<Vec<u32>>>,
     /// `None` while the tokenizer is being fetched.
     pub model: watch::Sender<Option<Arc<ServedModel>>>,
     tokenizer: Arc<Tokenizer>,
@@ -39,7 +41,15 @@ impl ScriptedBackend {
         let model = Arc::new(ServedModel::new(ContentHash([0; 32]), &metadata, CONTEXT_TOKENS).unwrap());
         let tokenizer = Arc::new(Tokenizer::new(&metadata.vocabulary).unwrap());
         let (jobs, job_receiver) = mpsc::unbounded_channel();
-        (Arc::new(Self { model: watch::Sender::new(Some(model)), tokenizer, jobs }), job_receiver)
+        (
+            Arc::new(Self {
+                model: watch::Sender::new(Some(model)),
+                tokenizer,
+                jobs,
+                stored_prefixes: Default::default(),
+            }),
+            job_receiver,
+        )
     }
 }
 
@@ -93,6 +103,10 @@ impl Backend for ScriptedBackend {
         let (events, receiver) = mpsc::channel(1);
         let _ = self.jobs.send(Job { request, events, tokenizer: self.tokenizer.clone() });
         receiver
+    }
+
+    fn store_prefix(&self, _epoch: u64, _scope: CacheScope, _conversation_key: u64, tokens: Vec<u32>) {
+        self.stored_prefixes.lock().unwrap().push(tokens);
     }
 
     fn is_serving(&self) -> bool {

@@ -10,7 +10,7 @@ use layerpool_api::{
     RequestSummary, ServedModel,
 };
 use layerpool_control::{ChainView, ClusterCondition, ControlError};
-use layerpool_types::{ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest, KeyId};
+use layerpool_types::{CacheScope, ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest, KeyId};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -34,6 +34,10 @@ impl Backend for Node {
 
     fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
         self.router.start_request(model, request)
+    }
+
+    fn store_prefix(&self, epoch: u64, scope: CacheScope, conversation_key: u64, tokens: Vec<u32>) {
+        self.router.store_prefix(epoch, scope, conversation_key, tokens);
     }
 
     fn is_serving(&self) -> bool {

@@ -50,6 +50,12 @@ pub enum RouterMessage<'a> {
         earlier: EarlierOutput,
     },
     Heartbeat,
+    /// Answered by `()`. See `Scheduler::store_prefix`.
+    StorePrefix {
+        chain: ChainId,
+        scope: CacheScope,
+        tokens: Cow<'a, [u32]>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +86,10 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                     CoordinatorCommand::EstimateRequest { scope, prompt: prompt.into_owned(), conversation_key, reply },
                 );
                 write_message(&mut writer, &estimate.await.ok()).await?;
+            }
+            RouterMessage::StorePrefix { chain, scope, tokens } => {
+                send_command(chain, CoordinatorCommand::StorePrefix(scope, tokens.into_owned()));
+                write_message(&mut writer, &()).await?;
             }
             RouterMessage::Submit { chain, stream_id, request, mut earlier } => {
                 let (id, (sender, events)) = (host.allocate_id(), mpsc::unbounded_channel());

@@ -11,9 +11,11 @@ use crate::{
     },
     scheduler::{ChainEstimate, find_finish_reason},
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{ChainId, ContentHash, GenerationError, GenerationEvent, GenerationRequest, NodeId, WaitReason};
+use layerpool_types::{
+    CacheScope, ChainId, ContentHash, GenerationError, GenerationEvent, GenerationRequest, NodeId, WaitReason,
+};
 use relay::Relay;
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
 use tokio::{
@@ -110,6 +112,24 @@ impl Router {
             }
         });
         events
+    }
+
+    /// Asks the chain of `epoch` that has `tokens` in memory to store their last page, so that they are found on disk.
+    pub fn store_prefix(&self, epoch: u64, scope: CacheScope, conversation_key: u64, tokens: Vec<u32>) {
+        let (router, mut routes) = (self.clone(), self.table.borrow().routes.clone());
+        routes.retain(|route| route.chain.epoch == epoch);
+        rank_routes(&mut routes, scope, conversation_key);
+        // `select_chain` considers no others.
+        routes.truncate(ROUND_SIZE * MAX_ROUND_COUNT);
+        tokio::spawn(async move {
+            let send_message = async |route: Route| {
+                let mut connection = router.connect_node(route.first_node).await?;
+                let message = RouterMessage::StorePrefix { chain: route.chain, scope, tokens: Cow::Borrowed(&tokens) };
+                limit_time(SILENCE_TIMEOUT, write_message(&mut connection, &message)).await?;
+                read_within::<()>(&mut connection, SILENCE_TIMEOUT).await
+            };
+            join_all(routes.into_iter().map(send_message)).await;
+        });
     }
 
     /// Forgets the output of interrupted requests.

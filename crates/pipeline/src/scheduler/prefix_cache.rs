@@ -85,6 +85,13 @@ impl PrefixCache {
         (token_count, last_page.map(|index| self.pages[index as usize].conversation_key))
     }
 
+    /// The page that holds the last of `tokens`, if all of them are cached.
+    pub fn find_last_page(&self, root_key: PageKey, tokens: &[u32]) -> Option<PageAllocation> {
+        let Match { token_count, last_page } = self.find_longest_match(root_key, tokens);
+        let page = last_page.filter(|_| token_count == tokens.len())?;
+        Some(PageAllocation { page, version: self.pages[page as usize].version })
+    }
+
     /// Replaces `table` by the longest cached prefix of `tokens`. Without `may_copy`, a partly shared page that would have
     /// to be duplicated is recomputed instead, which saves the session one referenced page.
     pub fn acquire_prefix(&mut self, table: &mut PageTable, tokens: &[u32], may_copy: bool) {

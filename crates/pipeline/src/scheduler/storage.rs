@@ -1,14 +1,16 @@
 //! Which pages and segments the stages store for a session. A segment is consecutive rows of a page that is not full.
 
 use super::{
+    Output, Scheduler,
     progress::PrefillRate,
     session::{Session, SessionState},
 };
 use crate::{
-    ring::frame::StoreRequest,
+    ring::frame::{PageMessage, StoreRequest},
     scheduler::prefix_cache::{PAGE_LENGTH, PrefixCache},
 };
 use layerpool_page_store::PageKey;
+use layerpool_types::CacheScope;
 use std::time::{Duration, Instant};
 
 /// A restarted stage computes the rows of this much decoding again (`journal/resumed-streams.md`).
@@ -30,6 +32,29 @@ impl StoredPrefix {
     }
 }
 
+/// The key of the page that ends with the last of `tokens`, unless that page is full or the first, which no lookup needs.
+fn derive_partial_key(root_key: PageKey, tokens: &[u32]) -> Option<PageKey> {
+    (tokens.len() > PAGE_LENGTH && !tokens.len().is_multiple_of(PAGE_LENGTH))
+        .then(|| tokens.chunks(PAGE_LENGTH).fold(root_key, |key, tokens| key.derive_child(tokens)))
+}
+
+impl Scheduler {
+    /// Stores the last page of `tokens` under their key, if memory has them. The page's later rows do not matter.
+    pub fn store_prefix(&mut self, scope: CacheScope, tokens: &[u32]) {
+        let root_key = self.config.page_format.derive_root_key(scope);
+        let page = self.cache.find_last_page(root_key, tokens).zip(derive_partial_key(root_key, tokens));
+        let Some(page) = page.filter(|_| self.is_linked) else { return };
+        self.outputs.push_back(Output::Pages(PageMessage::Store(StoreRequest {
+            pages: vec![page],
+            segment: None,
+            obsolete_segments: Vec::new(),
+            first_index: (tokens.len() / PAGE_LENGTH) as u32,
+            first_computed_index: 0,
+            session_age: Duration::ZERO,
+        })));
+    }
+}
+
 impl Session {
     /// For the work that has just been issued. A session's first work lists the cached pages too, which renews them on
     /// disk and restores any that a stage has lost.
@@ -41,6 +66,11 @@ impl Session {
     ) -> Option<StoreRequest> {
         let (end, page_start) = (self.issued_count, self.issued_count - self.issued_count % PAGE_LENGTH);
         let mut request = self.list_new_pages(cache, page_start, now);
+        // A repeated prompt, or a follow-up with another answer, lacks the tokens that name the page at the release.
+        if end == self.prompt_length && !self.has_output() {
+            let key = derive_partial_key(self.table.root_key, self.get_cacheable_tokens());
+            request.pages.extend(key.map(|key| (cache.get_allocation(&self.table, (end - 1) / PAGE_LENGTH), key)));
+        }
         let positions = self.stored.position_count..end;
         let is_due = now - self.stored.extended_at >= SEGMENT_INTERVAL
             || (end == self.prompt_length && rate.estimate_duration(positions.clone()) >= MIN_PROMPT_SEGMENT_DURATION);

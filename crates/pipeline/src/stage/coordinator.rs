@@ -35,6 +35,7 @@ pub enum CoordinatorCommand {
         id: RequestId,
         resumption_period: Duration,
     },
+    StorePrefix(CacheScope, Vec<u32>),
     ClearCache,
     /// Refuses new requests for `SUSPENSION_PERIOD`. The reply is that of `Coordinator::count_requests`.
     SuspendAdmission(oneshot::Sender<Option<usize>>),
@@ -143,6 +144,7 @@ impl Coordinator {
                     .extend(self.clients.get(&id).map(|client| (client.stream_id, now + resumption_period)));
                 self.cancel_request(id);
             }
+            CoordinatorCommand::StorePrefix(scope, tokens) => self.scheduler.store_prefix(scope, &tokens),
             CoordinatorCommand::ClearCache => self.scheduler.clear_cache(),
             CoordinatorCommand::SuspendAdmission(reply) => {
                 self.suspension_end = Some(Instant::now() + SUSPENSION_PERIOD);

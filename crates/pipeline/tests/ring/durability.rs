@@ -102,7 +102,7 @@ async fn stream_fails_when_its_chain_is_replaced_and_the_retry_reuses_pages_and_
         let request = make_request(&mut random, &[], 330, 1200);
         let mut events = cluster.submit_request(3, &request);
         let outcome = Outcome::default().read_until(&mut events, 300).await;
-        cluster.wait_until_stored(&chain, &request.prompt[..320]).await;
+        cluster.wait_until_stored(&chain, &request.prompt[..329]).await;
         stages.remove(lost_index);
         cluster.table.send_replace(RoutingTable::default());
         let _stages = cluster.start_chain(&cluster.build_chain(2, &[(3, 0), (2, 4)]));
@@ -120,8 +120,8 @@ async fn stream_fails_when_its_chain_is_replaced_and_the_retry_reuses_pages_and_
             service.set_sources(get_page_format(MODEL_HASH), sources.clone().into());
         }
         let retry = collect_outcome(cluster.submit_request(3, &request)).await;
-        assert_eq!((retry.epoch, retry.cached_tokens, retry.tokens), (2, 320, cluster.generate_expected(&request)));
-        assert_eq!(cluster.page_services[3].get_status().hits.peer_tokens, 320);
+        assert_eq!((retry.epoch, retry.cached_tokens, retry.tokens), (2, 329, cluster.generate_expected(&request)));
+        assert_eq!(cluster.page_services[3].get_status().hits.peer_tokens, 329);
         // Fewer than eight drafts are left to decode steps.
         assert!(cluster.hosts[3].get_counters().decode_token_count as usize + outcome.tokens.len() < 1200 + 8);
     }

@@ -84,12 +84,13 @@ fn reconnected_stream_preempts_only_the_request_that_took_its_slot() {
 #[test]
 fn stream_with_an_outdated_reservation_waits_as_preempted() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
-    let (mut chain, requests) = start_requests(&[(0, 300), (0, 300), (1, 300), (2, 300)], &mut random);
+    let (mut chain, requests) = start_requests(&[(0, 300), (1, 300), (2, 300), (3, 300)], &mut random);
+    chain.scheduler.handle_cancellation(1, Instant::now());
+    chain.run_steps(20, &mut random);
     chain.break_chain(Outage::FirstStage);
-    chain.reservations.clear();
     requests.iter().zip(0..).for_each(|(request, id)| chain.resubmit_request(id, request));
     chain.run_steps(30, &mut random);
-    assert!(chain.list_running_ids().is_superset(&[2, 3].into()));
+    assert_eq!(chain.list_running_ids(), [0, 1, 2].into());
     assert_eq!((chain.scheduler.urgent_requests.len(), chain.scheduler.preempted_requests.len()), (0, 1));
     chain.check_all_outputs(&requests);
 }

@@ -137,7 +137,8 @@ fn follow_up_renews_cached_pages_and_stores_a_segment_only_if_computing_is_slowe
         chain.scheduler.handle_found_pages(0, 0, Instant::now());
         chain.collect_outputs();
         let request = chain.pending[&0][0].0.store_request.clone().unwrap();
-        assert_eq!((request.first_index, request.first_computed_index, request.pages.len()), (0, 2, 3));
+        // Three full pages, and the unfinished one without the last token.
+        assert_eq!((request.first_index, request.first_computed_index, request.pages.len()), (0, 2, 4));
         assert_eq!(request.segment.map(|(_, rows)| rows), expected_rows);
     }
 }
@@ -241,13 +242,50 @@ fn resumed_stream_deletes_the_segments_of_each_page_once_that_page_is_confirmed(
 }
 
 #[test]
-#[should_panic(expected = "known bug shortened-answer-recomputes-page")]
 fn follow_up_that_omits_the_end_of_the_answer_reuses_the_stored_rows() {
-    let (mut chain, first) = (MockChain::new(CONFIG), GenerationRequest::new(vec![1; 200], 20));
-    chain.run_request(0, &first);
+    // The answer's first 56 tokens fill the prompt's last page.
+    for kept_count in [0, 15, 55, 56, 57, 69] {
+        let (mut chain, first) = (MockChain::new(CONFIG), GenerationRequest::new(vec![1; 200], 70));
+        chain.run_request(0, &first);
+        let prefix = [&first.prompt[..], &generate_expected(&first)[..kept_count]].concat();
+        chain.scheduler.store_prefix(first.cache_scope, &prefix);
+        chain.break_chain(Outage::FirstStage);
+        let follow_up = GenerationRequest::new([prefix, vec![2; 30]].concat(), 1);
+        assert!(chain.run_request(1, &follow_up) <= 30, "{kept_count} kept tokens");
+    }
+}
+
+#[test]
+fn prefix_is_stored_only_if_its_own_scope_has_all_of_it_in_memory() {
+    let mut chain = MockChain::new(CONFIG);
+    chain.run_request(0, &create_uniform_request(1, 100));
+    for (scope_byte, length, expected_count) in [(1, 90, 0), (0, 101, 0), (0, 90, 1)] {
+        chain.scheduler.store_prefix(CacheScope([scope_byte; 32]), &vec![1; length]);
+        chain.collect_outputs();
+        assert_eq!(chain.pending_writes.len(), expected_count, "scope {scope_byte}, {length} tokens");
+    }
     chain.break_chain(Outage::FirstStage);
-    let prompt = [&first.prompt[..], &generate_expected(&first)[..15], &[2; 30]].concat();
-    let computed_count = chain.run_request(1, &GenerationRequest::new(prompt, 1));
+    let request = GenerationRequest { cache_scope: CacheScope([1; 32]), ..create_uniform_request(1, 100) };
+    assert_eq!(chain.run_request(1, &request), 100);
+}
+
+#[test]
+fn repeated_prompt_computes_one_token_after_a_restart() {
+    for length in [65, 66, 127, 128, 129, 200] {
+        let (mut chain, request) = (MockChain::new(CONFIG), GenerationRequest::new(vec![1; length], 20));
+        chain.run_request(0, &request);
+        chain.break_chain(Outage::FirstStage);
+        assert_eq!(chain.run_request(1, &GenerationRequest { max_tokens: 1, ..request }), 1, "{length} tokens");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug shortened-answer-recomputes-page")]
+fn edited_prompt_reuses_the_stored_rows_before_the_edit() {
+    let mut chain = MockChain::new(CONFIG);
+    chain.run_request(0, &create_uniform_request(1, 220));
+    chain.break_chain(Outage::FirstStage);
+    let computed_count = chain.run_request(1, &GenerationRequest::new([vec![1; 210], vec![2; 30]].concat(), 1));
     assert!(computed_count < 30 + PAGE_LENGTH as u32);
     assert!(computed_count <= 30, "known bug shortened-answer-recomputes-page");
 }
