@@ -9,7 +9,7 @@ Id: upgrade-6 (partly a regression). Status: fixed.
 **Cause.** The file list is completed with one request for each file that could belong to a model, with the timeout of a download.
 
 **Fix.** A request for a checksum gives up after 3 s, since a download asks again. A file that gets 404 or 416 stays in the list (bug-mirror-404-pinned-as-empty-file.md), so that the choice among the files stays the same.
-Other failures for a size still fail, since the list is stored and the cause may be a missing token.
+So does one that gets 403 (bug-mirror-forbids-unused-file.md). Other failures for a size still fail, since the list is stored and the cause may be a missing token.
 
 **Cost.** After such a failure, a file in a Hugging Face cache without links has no checksum, which causes a warning.
 

@@ -1,16 +1,16 @@
 //! Decides which of this node's copies would survive a restart. Only those are announced as holdings and confirmed.
 //!
 //! A file is deleted only if a second read shows bytes that fail their hash. A file that cannot be read stays on disk,
-//! until it can be read again or a verified download replaces it. So does one that is too short or has returned after
-//! disappearing, since a user may still be copying it. A source whose files have been deleted or changed is
-//! detached: its open files still deliver shards, but these are volatile.
+//! until it can be read again or a verified download replaces it. So does one that is too short, has a block of zeros
+//! or has returned after disappearing, since a user may still be copying it. A source whose files have been deleted or
+//! changed is detached: its open files still deliver shards, but these are volatile.
 
 use crate::{
     ShardExchange, Store, StoreError,
     exchange::ConnectionCache,
     partial::{PartialShard, Reservation, ReservationOutcome},
     protocol::{Request, Response, get_confirmation_timeout, run_blocking},
-    store::{FileState, Index, Model, Shard, ShardData},
+    store::{FileState, Index, Model, Shard, ShardData, ShardFile},
     verify::ChunkVerifier,
 };
 use layerpool_transport::Clock;
@@ -25,6 +25,8 @@ use std::{
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// An unreadable file is read again after as long as it has been unreadable, but at least this often.
 const MAX_REREAD_DELAY: Duration = Duration::from_secs(60);
+/// The unwritten part of a preallocated file reads as zeros, in blocks of at least this size.
+const SECTOR_BYTES: usize = 512;
 /// Covers the confirmation of a removed node's other shards, and the commit of the removal.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -65,12 +67,17 @@ impl Store {
     fn reread_file(&self, shard: &Shard) {
         let (hash, manifest) = (shard.get_hash(), shard.get_manifest());
         let path = self.get_path(hash, FileState::Complete);
+        let (mut verifier, mut zero_block_offset) = (ChunkVerifier::default(), None);
         let verify_file = |file| {
-            let (mut data, mut verifier) = (ShardData::File(file), ChunkVerifier::default());
+            let mut data = ShardData::File(file);
             let mut buffer = vec![0; shard.model.buffer_bytes];
             while verifier.get_offset() < manifest.byte_count {
                 buffer.truncate((manifest.byte_count - verifier.get_offset()).min(buffer.len() as u64) as usize);
                 data.read_at(verifier.get_offset(), &mut buffer)?;
+                let is_zero = |block: &[u8]| block.iter().all(|&byte| byte == 0);
+                if let Some(block_index) = buffer.chunks(SECTOR_BYTES).rposition(is_zero) {
+                    zero_block_offset = Some(verifier.get_offset() + (block_index * SECTOR_BYTES) as u64);
+                }
                 verifier.verify_bytes(manifest, &buffer)?;
             }
             io::Result::Ok(())
@@ -80,6 +87,7 @@ impl Store {
         // Read first, since a copy may finish during the verification.
         let is_short = path.metadata().is_ok_and(|metadata| metadata.len() < manifest.byte_count);
         let result = File::open(&path).and_then(verify_file);
+        let is_incomplete = is_short || zero_block_offset.is_some_and(|offset| offset >= verifier.get_verified_bytes());
         let _removed_file = self.update_index(|index| match result {
             _ if index.has_file(hash) != was_offered => None,
             Ok(()) if was_offered => None,
@@ -99,7 +107,7 @@ impl Store {
                     return None;
                 }
                 index.loss_count += 1;
-                if is_short || !is_corruption(&error) {
+                if is_incomplete || !is_corruption(&error) {
                     index.missing_files.insert(hash, None);
                     return None;
                 }
@@ -118,6 +126,7 @@ impl Store {
     pub fn check_copies(&self) {
         self.check_sources();
         self.restore_missing_files();
+        self.restore_partial_files();
         let is_missing = |hash| matches!(self.get_path(hash, FileState::Complete).try_exists(), Ok(false));
         let index = self.lock_index();
         let hashes = Vec::from_iter(index.files.keys().copied().filter(|&hash| index.has_file(hash)));
@@ -151,7 +160,19 @@ impl Store {
                 index.missing_files.entry(hash).and_modify(|last_check| *last_check = Some(check));
                 drop(index);
                 self.reread_file(&shard);
+                self.update_cache_budget();
             }
+        }
+    }
+
+    fn restore_partial_files(&self) {
+        let hashes = self.lock_index().missing_partial_files.clone();
+        for hash in hashes {
+            let Ok(metadata) = self.get_path(hash, FileState::Partial).metadata() else { continue };
+            let file = ShardFile { byte_count: metadata.len(), state: FileState::Partial, verified_bytes: 0 };
+            let mut index = self.lock_index();
+            index.missing_partial_files.remove(&hash);
+            index.files.entry(hash).or_insert(file);
         }
     }
 

@@ -9,12 +9,31 @@ use crate::{
     store::{FileState, Index, Shard},
 };
 use layerpool_types::ContentHash;
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// The holders that are asked for a confirmation of one shard.
 const MAX_CONFIRMATION_COUNT: usize = 3;
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// After an attempt that found only pinned shards and last copies.
+const BUDGET_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 impl ShardExchange {
+    /// Never returns. Downloads keep the budget, but it may be lower than at the last start, and missing files may
+    /// return after their space was reused.
+    pub async fn maintain_budget(self) {
+        loop {
+            match self.enforce_budget().await {
+                Ok(true) => {
+                    while self.store.get_used_bytes() <= self.store.get_disk_budget().configured_bytes {
+                        tokio::time::sleep(BUDGET_POLL_INTERVAL).await;
+                    }
+                }
+                Ok(false) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
+                Err(_) => tokio::time::sleep(BUDGET_RETRY_DELAY).await,
+            }
+        }
+    }
+
     /// Evicts until the shards fit the configured budget. Returns false, and removes nothing, while the current models
     /// or their manifests are unknown.
     pub async fn enforce_budget(&self) -> Result<bool, StoreError> {

@@ -56,8 +56,10 @@ pub(crate) struct Index {
     pub sources: BTreeMap<ContentHash, Source>,
     pub files: BTreeMap<ContentHash, ShardFile>,
     pub unreadable_files: BTreeMap<ContentHash, UnreadableFile>,
-    /// Complete files that have disappeared or are too short. They count again once they are intact, as after a copy.
+    /// Complete files that have disappeared or are half copied. They count again once they are intact.
     pub missing_files: BTreeMap<ContentHash, Option<ReturnCheck>>,
+    /// Partial files that were absent at their eviction. They count against the budget again if they return.
+    pub missing_partial_files: BTreeSet<ContentHash>,
     /// How often a copy has been lost other than by eviction.
     pub loss_count: u64,
     /// Nodes that are being removed, and until when their copies justify no eviction.
@@ -254,12 +256,17 @@ impl Store {
     /// Returns the file's last handle. Dropping that frees the blocks, which takes a second or more for a large shard,
     /// so the caller releases the index first.
     pub(crate) fn remove_file(&self, index: &mut Index, hash: ContentHash) -> Option<File> {
-        let path = self.get_path(hash, index.files.remove(&hash)?.state);
+        let state = index.files.remove(&hash)?.state;
+        let path = self.get_path(hash, state);
         let handle = File::open(&path).ok();
-        if let Err(error) = fs::remove_file(path)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!("cannot remove shard {hash}: {error}");
+        match fs::remove_file(path) {
+            Ok(()) => {}
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!("cannot remove shard {hash}: {error}");
+            }
+            // The file may return with its directory.
+            Err(_) if state == FileState::Complete => _ = index.missing_files.insert(hash, None),
+            Err(_) => _ = index.missing_partial_files.insert(hash),
         }
         handle
     }
@@ -320,6 +327,7 @@ impl Index {
         self.files.insert(shard.get_hash(), ShardFile { byte_count, state: FileState::Complete, verified_bytes: 0 });
         self.unreadable_files.remove(&shard.get_hash());
         self.missing_files.remove(&shard.get_hash());
+        self.missing_partial_files.remove(&shard.get_hash());
     }
 
     /// Prefers a source that is not detached.

@@ -239,6 +239,35 @@ fn start_offline_use(node: &mut Node, commit: &str, content: &[u8]) -> Result<Ve
     Ok(environment)
 }
 
+/// Gives the stopped `node` the settings of a release that recorded no hash of its source.
+fn remove_source_models(node: &Node) -> Result<()> {
+    let settings_path = node.data_directory.join("settings.json");
+    let mut settings: serde_json::Value = serde_json::from_slice(&fs::read(&settings_path)?)?;
+    settings.as_object_mut().context("the settings are no object")?.remove("source_models");
+    Ok(fs::write(&settings_path, settings.to_string())?)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug offline-upgrade-adopts-older-metadata")]
+async fn upgrade_with_a_cleared_cache_does_not_pin_an_older_commit_with_the_same_weights() {
+    let (mut cluster, _, download_path) = prepare_downloaded_model().await.unwrap();
+    write_role(&download_path, b"ASSISTANT").unwrap();
+    let (older_content, directory) = (fs::read(download_path).unwrap(), get_repository_directory(&cluster, 0));
+    fs::remove_dir_all(&directory).unwrap();
+    let node = &mut cluster.nodes[0];
+    remove_source_models(node).unwrap();
+    start_offline_use(node, &compute_checksum(&older_content)[..40], &older_content).unwrap();
+    node.start_process().unwrap();
+    // The node records the hash after it has decided on the pin.
+    let has_recorded_hash = async || {
+        let settings = fs::read(node.data_directory.join("settings.json"))?;
+        let settings: serde_json::Value = serde_json::from_slice(&settings)?;
+        settings.pointer("/source_models/0").map(drop).context("source_models is empty")
+    };
+    wait_until("the node has opened its source", TIMEOUT, has_recorded_hash).await.unwrap();
+    assert!(!directory.join("main.commit").exists(), "known bug offline-upgrade-adopts-older-metadata");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn upgrade_without_the_hub_follows_the_new_hash_of_an_unpinned_source() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(1)?;
@@ -252,10 +281,7 @@ async fn upgrade_without_the_hub_follows_the_new_hash_of_an_unpinned_source() ->
     // An upgrade finds neither a pin nor a recorded hash, and may give the same file another one.
     let pin_path = get_repository_directory(&cluster, 0).join("main.commit");
     fs::remove_file(&pin_path)?;
-    let settings_path = cluster.nodes[0].data_directory.join("settings.json");
-    let mut settings: serde_json::Value = serde_json::from_slice(&fs::read(&settings_path)?)?;
-    settings.as_object_mut().context("the settings are no object")?.remove("source_models");
-    fs::write(&settings_path, settings.to_string())?;
+    remove_source_models(&cluster.nodes[0])?;
     write_role(&path, b"ASSISTANT")?;
     start_offline_use(&mut cluster.nodes[0], &commit, &fs::read(&path)?)?;
     cluster.nodes[0].start_process()?;

@@ -249,7 +249,7 @@ impl Repository {
             let file = file.ok_or_else(|| ModelError::Hub(format!("{} has no file {name}", self.name)))?;
             if file.listed.size == ListedFile::UNKNOWN_SIZE {
                 return Err(ModelError::Hub(format!(
-                    "the hub lists {name} in {}, but answered HTTP 404 for it",
+                    "the hub lists {name} in {}, but answered HTTP 403 or 404 for it; run `hf auth login` or set HF_TOKEN if the model is gated",
                     self.name
                 )));
             }

@@ -44,7 +44,7 @@ impl RevisionPin<'_> {
         if commit.is_some() && snapshot.is_some() {
             self.client.set_outage_timeout(Duration::ZERO);
         }
-        let result = self.fetch_listing(revision);
+        let result = self.fetch_listing(revision, snapshot.as_ref().map_or(&[], |snapshot| &snapshot.files));
         self.client.set_outage_timeout(outage_timeout);
         match (result, snapshot) {
             (Ok(listing), _) if commit.as_ref().is_none_or(|commit| *commit == listing.commit) => {
@@ -68,7 +68,7 @@ impl RevisionPin<'_> {
         let files = Vec::from_iter(stored_files.iter().map(|file| (**file).clone()));
         let outage_timeout = self.client.get_outage_timeout();
         self.client.set_outage_timeout(Duration::ZERO);
-        let result = self.complete_files(&listing.commit, &files);
+        let result = self.complete_files(&listing.commit, &files, &[]);
         self.client.set_outage_timeout(outage_timeout);
         let Ok(files) = result else { return };
         if files.iter().any(|file| file.size != ListedFile::UNKNOWN_SIZE) {
@@ -78,23 +78,42 @@ impl RevisionPin<'_> {
     }
 
     /// Lowers the client's outage timeout.
-    fn fetch_listing(&self, revision: &str) -> Result<Listing> {
+    fn fetch_listing(&self, revision: &str, cached_files: &[ListedFile]) -> Result<Listing> {
         let mut listing = parse_listing(self.name, &self.client.fetch_listing(self.name, revision)?)?;
         listing.files.retain(|file| file.size != ListedFile::UNKNOWN_SIZE || may_belong_to_model(&file.name));
-        listing.files = self.complete_files(&listing.commit, &listing.files)?;
+        listing.files = self.complete_files(&listing.commit, &listing.files, cached_files)?;
         Ok(listing)
     }
 
     /// Some mirrors list no sizes or no checksums, and send them only with the files. Lowers the client's outage timeout.
-    fn complete_files(&self, commit: &str, files: &[ListedFile]) -> Result<Vec<ListedFile>> {
+    ///
+    /// A file that gets HTTP 403 keeps `UNKNOWN_SIZE`, since the model may not use it. The error is returned if no file
+    /// has a size, or if the file is among `cached_files`, those of the Hugging Face cache, which is then used alone.
+    fn complete_files(
+        &self,
+        commit: &str,
+        files: &[ListedFile],
+        cached_files: &[ListedFile],
+    ) -> Result<Vec<ListedFile>> {
         let open_file = |file: &ListedFile| RemoteFile::new(self.client.clone(), self.name, commit, file);
-        let files = map_in_parallel(files, |file| match file.size {
-            ListedFile::UNKNOWN_SIZE => {
-                let size = open_file(file).fetch_size().map_err(ModelError::attach_path(&file.name))?;
-                Ok(ListedFile { size, ..file.clone() })
-            }
-            _ => Ok(file.clone()),
+        let results = map_in_parallel(files, |file| match file.size {
+            ListedFile::UNKNOWN_SIZE => match open_file(file).fetch_size() {
+                Ok(size) => Ok((ListedFile { size, ..file.clone() }, None)),
+                Err(error) => {
+                    let is_deferred = error.kind() == std::io::ErrorKind::PermissionDenied
+                        && cached_files.iter().all(|cached| cached.name != file.name);
+                    let error = ModelError::attach_path(&file.name)(error);
+                    if is_deferred { Ok((file.clone(), Some(error))) } else { Err(error) }
+                }
+            },
+            _ => Ok((file.clone(), None)),
         })?;
+        let (files, deferred_errors): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        if let Some(error) = deferred_errors.into_iter().flatten().next()
+            && files.iter().all(|file| file.size == ListedFile::UNKNOWN_SIZE)
+        {
+            return Err(error);
+        }
         self.client.set_outage_timeout(CHECKSUM_OUTAGE_TIMEOUT.min(self.client.get_outage_timeout()));
         map_in_parallel(&files, |file| {
             let mut file = file.clone();

@@ -44,16 +44,19 @@ impl RemoteFile {
     }
 
     /// For a mirror whose file list has no sizes. Returns `UNKNOWN_SIZE` for a file that it lists and does not have yet.
+    /// HTTP 403 is an error of the kind `PermissionDenied`.
     pub fn fetch_size(&self) -> io::Result<u64> {
-        let mut implied_size = None;
+        let (mut implied_size, mut is_forbidden) = (None, false);
         let result = self.retry_request(&|| {}, || {
             let sizes = [(StatusCode::NOT_FOUND, ListedFile::UNKNOWN_SIZE), (StatusCode::RANGE_NOT_SATISFIABLE, 0)];
             self.request_range(&(0..1)).inspect_err(|failure| {
                 implied_size = sizes.into_iter().find(|&(status, _)| failure.has_status(status)).map(|(_, size)| size);
+                is_forbidden = failure.has_status(StatusCode::FORBIDDEN);
             })
         });
         let response = match result {
             Ok(response) => response,
+            Err(error) if is_forbidden => return Err(io::Error::new(io::ErrorKind::PermissionDenied, error)),
             Err(error) => return implied_size.ok_or(error),
         };
         let size = match find_header(&response, "content-range") {

@@ -236,7 +236,7 @@ fn file_that_a_mirror_lacks_at_first_is_used_once_it_exists() {
 
 #[test]
 fn mirror_that_fails_for_an_unused_file_supplies_the_model() {
-    for (omits_listed_sizes, status) in [(false, 502), (true, 404), (true, 416)] {
+    for (omits_listed_sizes, status) in [(false, 502), (true, 403), (true, 404), (true, 416)] {
         let mut fixture = start_fixture(u64::MAX);
         fixture.cache.hub_outage_timeout = Duration::from_secs(60);
         {
@@ -249,4 +249,19 @@ fn mirror_that_fails_for_an_unused_file_supplies_the_model() {
         assert_weights(fixture.open_model(SOURCE), 0);
         assert!(start_time.elapsed() < fixture.cache.hub_outage_timeout / 2);
     }
+}
+
+#[test]
+fn forbidden_file_of_a_mirror_is_named_and_is_used_once_it_is_permitted() {
+    let fixture = start_fixture(u64::MAX);
+    fixture.hub.lock_state().omits_listed_sizes = true;
+    fixture.hub.lock_state().omits_listed_checksums = true;
+    // The mock compares the end of the name, so `.gguf` forbids every split.
+    for name in [".gguf", FIRST_SPLIT] {
+        fixture.hub.lock_state().failing_file = Some((name.to_owned(), 403));
+        let message = fixture.open_model(SOURCE).err().unwrap().to_string();
+        assert!([name, "403", "HF_TOKEN"].iter().all(|text| message.contains(text)), "{message}");
+    }
+    fixture.hub.lock_state().failing_file = None;
+    assert_weights(fixture.open_model(SOURCE), 0);
 }

@@ -119,7 +119,7 @@ async fn a_lowered_budget_evicts_all_but_pins_and_last_copies() {
 
 #[tokio::test]
 async fn file_that_is_being_copied_back_is_neither_offered_nor_deleted() {
-    for (is_absence_noticed, is_preallocated) in [(true, false), (true, true), (false, false)] {
+    for (is_absence_noticed, is_preallocated) in [(true, false), (true, true), (false, false), (false, true)] {
         let model = TestModel::generate_random(30, 1);
         let nodes = start_nodes(2, &model).await;
         nodes[1].fetch_layers(&model, &[0]).await.unwrap();
@@ -158,4 +158,54 @@ async fn files_count_again_when_their_directory_returns() {
     fs::rename(directory.with_extension("moved"), &directory).unwrap();
     wait_for_keys(&nodes[1].store, &model, &[0, 1]).await;
     assert_eq!(nodes[1].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+}
+
+fn sum_file_bytes(directory: &std::path::Path) -> u64 {
+    fs::read_dir(directory).unwrap().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum()
+}
+
+#[tokio::test]
+async fn files_that_return_after_their_space_was_reused_are_evicted() {
+    for is_absence_noticed in [true, false] {
+        let (former, model) = (TestModel::generate_random(31, 2), TestModel::generate_random(32, 2));
+        let mut nodes = start_nodes(2, &model).await;
+        nodes[0].add_source(&former);
+        nodes[1].fetch_layers(&former, &[0, 1]).await.unwrap();
+        nodes[1].fetch_layers(&model, &[]).await.unwrap();
+        let paths = [nodes[1].get_layer_path(&former, 0), nodes[1].get_layer_path(&former, 1).with_extension("part")];
+        fs::rename(paths[1].with_extension(""), &paths[1]).unwrap();
+        nodes[1].restart_exchange();
+        let node = &nodes[1];
+        node.store.set_disk_budget(2 * LAYER_BYTES);
+        node.store.set_pins(vec![(model.get_hash(), to_keys(&[0, 1]))]);
+        tokio::spawn(node.exchange.clone().maintain_budget());
+        paths.iter().for_each(|path| fs::rename(path, node.directory.path().join(path.file_name().unwrap())).unwrap());
+        if is_absence_noticed {
+            node.store.check_copies();
+        }
+        node.fetch_layers(&model, &[0, 1]).await.unwrap();
+        paths.iter().for_each(|path| fs::rename(node.directory.path().join(path.file_name().unwrap()), path).unwrap());
+        let wait_for_eviction = async {
+            while sum_file_bytes(paths[0].parent().unwrap()) > 2 * LAYER_BYTES {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(TEST_TIMEOUT, wait_for_eviction).await.expect("the files fit the budget");
+        assert_eq!(list_keys(&node.store, model.get_hash()), to_keys(&[0, 1]));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug incomplete-shard-outside-budget")]
+async fn truncated_file_counts_against_the_budget() {
+    let model = TestModel::generate_random(33, 2);
+    let nodes = start_nodes(2, &model).await;
+    nodes[1].store.set_disk_budget(LAYER_BYTES);
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    let path = nodes[1].get_layer_path(&model, 0);
+    fs::File::options().write(true).open(&path).unwrap().set_len(LAYER_BYTES / 2).unwrap();
+    assert!(nodes[1].read_layer(&model, 0).is_err());
+    nodes[1].fetch_layers(&model, &[1]).await.unwrap();
+    let byte_count = sum_file_bytes(path.parent().unwrap());
+    assert!(byte_count <= LAYER_BYTES, "known bug incomplete-shard-outside-budget: the files have {byte_count} bytes");
 }

@@ -7,11 +7,7 @@ use layerpool_membership::MemberState;
 use layerpool_planner::list_weight_shards;
 use layerpool_store::Priority;
 use layerpool_types::{ChainPhase, ContentHash, ShardKey, ShardSet};
-use std::{sync::Arc, time::Duration};
-
-const BUDGET_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// After an attempt that found only pinned shards and last copies.
-const BUDGET_RETRY_DELAY: Duration = Duration::from_secs(30);
+use std::sync::Arc;
 
 #[derive(Clone, PartialEq)]
 struct Assignment {
@@ -33,22 +29,10 @@ impl ShardSupply {
             Some(Assignment { model, backup_keys: view.backup_shards.clone(), stage_keys })
         };
         self.wait_for_source().await;
-        tokio::spawn(self.clone().enforce_disk_budget());
+        tokio::spawn(self.exchange.clone().maintain_budget());
         self.context
             .follow_view(select_assignment, async |assignment| self.maintain_assignment(assignment).await)
             .await;
-    }
-
-    /// `--disk` may be lower than at the last start. Downloads keep the budget from then on.
-    async fn enforce_disk_budget(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(match self.exchange.enforce_budget().await {
-                Ok(true) => return,
-                Ok(false) => BUDGET_POLL_INTERVAL,
-                Err(_) => BUDGET_RETRY_DELAY,
-            })
-            .await;
-        }
     }
 
     /// Fetches the backup shards. After each loss of a copy it also fetches those of the stages, which are in memory.
