@@ -116,6 +116,12 @@ impl Node {
         self.get_process()?.send_signal(Signal::SIGINT)
     }
 
+    /// Sends SIGTERM, and returns the process, so that the node can be started again before it has exited.
+    pub fn begin_termination(&mut self) -> Result<Process> {
+        self.get_process()?.send_signal(Signal::SIGTERM)?;
+        self.process.take().context("the process is running")
+    }
+
     /// Sends SIGTERM, and waits until that signal has ended the process.
     pub async fn terminate_process(&mut self, timeout: Duration) -> Result<()> {
         use std::os::unix::process::ExitStatusExt;

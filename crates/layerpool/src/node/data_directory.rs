@@ -11,6 +11,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 /// The version of the data directory's layout.
@@ -18,6 +19,9 @@ const FORMAT_VERSION: u32 = 1;
 const SETTINGS_FILE_NAME: &str = "settings.json";
 /// A restored backup may have lost the permissions of these files.
 const SECRET_FILE_NAMES: [&str; 4] = ["cluster", "identity", "control.redb", "service-environment.json"];
+/// How long the lock is awaited. A process that has received SIGTERM holds it until its exit is announced and complete.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The options of earlier starts. `None` selects the default, which is worked out anew at each start.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -131,11 +135,15 @@ impl DataDirectory {
             .create(true)
             .open(path.join("lock"))
             .with_context(describe_error)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => {
-                bail!("another layerpool process uses {}; stop it, or pass another --data-dir", path.display())
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => std::thread::sleep(LOCK_POLL_INTERVAL),
+                Err(TryLockError::WouldBlock) => {
+                    bail!("another layerpool process uses {}; stop it, or pass another --data-dir", path.display())
+                }
+                result => break result.with_context(describe_error)?,
             }
-            result => result.with_context(describe_error)?,
         }
         for error in SECRET_FILE_NAMES.iter().filter_map(|name| restrict_permissions(&path.join(name)).err()) {
             tracing::warn!("{error}");
