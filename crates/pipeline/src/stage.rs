@@ -44,6 +44,8 @@ pub struct StageStatus {
     pub is_drained: bool,
     /// The first stage had requests when this stage last heard from it.
     pub has_requests: bool,
+    /// As `StageDriver::outage_start_time`.
+    pub outage_start_time: Option<Instant>,
     pub running_count: usize,
     /// At the first stage: the arrival of the oldest request that has been admitted.
     pub oldest_start_time: Option<Instant>,
@@ -81,6 +83,8 @@ pub struct StageDriver {
     pub decode_serials: Vec<u64>,
     /// The latest `Frame::HasRequests` that this stage has sent or received.
     pub request_state: Option<(Fence, bool)>,
+    /// When the incarnation of `request_state` ended, at a later stage.
+    pub outage_start_time: Option<Instant>,
 }
 
 /// Each link has its own channel, so that no frame of a replaced link is read later.
@@ -180,6 +184,7 @@ impl StageDriver {
     }
 
     fn forward_request_state(&mut self, fence: Fence, has_requests: bool) {
+        self.outage_start_time = None;
         let is_changed = self.request_state.replace((fence, has_requests)) != Some((fence, has_requests));
         if is_changed && self.address.stage_index + 1 < self.chain.stages.len() {
             self.outbound.send_frame(Frame::HasRequests(fence, has_requests));
@@ -326,6 +331,7 @@ impl StageDriver {
             );
         } else {
             self.fence = None;
+            self.outage_start_time.get_or_insert_with(Instant::now);
             self.pages.cancel_reads();
             self.compute.send_command(Command::Reset(self.executor_id, None));
             self.outbound.send_frame(Frame::Broken { reason });
@@ -338,6 +344,7 @@ impl StageDriver {
             is_linked: scheduler.map_or(self.fence.is_some(), |scheduler| scheduler.is_linked()),
             is_drained: self.coordinator.as_ref().is_some_and(Coordinator::is_drained),
             has_requests: self.request_state.is_some_and(|(_, has_requests)| has_requests),
+            outage_start_time: self.outage_start_time,
             oldest_start_time: scheduler.and_then(|scheduler| scheduler.find_oldest_start_time()),
             running_count: scheduler.map_or(0, |scheduler| scheduler.count_running()),
         };

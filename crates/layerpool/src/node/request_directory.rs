@@ -5,6 +5,7 @@
 
 use super::context::NodeContext;
 use anyhow::{Context, ensure};
+use futures::StreamExt;
 use layerpool_api::{OpenRequests, RequestSummary};
 use layerpool_membership::MemberState;
 use layerpool_pipeline::StageHost;
@@ -25,6 +26,9 @@ const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
 /// Limits the collector to 200 queries a second, even if every node has a viewer.
 const CACHE_TIME_PER_MEMBER: Duration = Duration::from_millis(5);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a query to all members together. Its sum with `QUERY_TIMEOUT` is less than a suspension of admission.
+const BROADCAST_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
 pub type RequestsByNode = BTreeMap<NodeId, Vec<RequestSummary>>;
@@ -45,6 +49,8 @@ enum Query {
     Cancel(u64),
     /// To the chain's first node, which answers with the number of its requests.
     SuspendAdmission(ChainId),
+    /// To any node, which answers whether it has had a request open for at least this long.
+    HasOlderRequest(Duration),
 }
 
 /// The latest reports, by sender and part index.
@@ -107,6 +113,19 @@ impl RequestDirectory {
         }
     }
 
+    /// Whether a request that is at least `min_age` old may be open on another node. That is assumed of a node that does
+    /// not answer, unless it has announced its termination, or is dead and not `first_node`, whose return streams await.
+    pub async fn may_have_older_request(&self, min_age: Duration, first_node: NodeId) -> bool {
+        let members = self.context.get_members();
+        let peers = members.iter().filter(|(node, member)| {
+            let is_absent = member.facts.is_terminating || member.state == MemberState::Dead && **node != first_node;
+            **node != self.context.get_id() && !is_absent
+        });
+        let queries = Vec::from_iter(peers.map(|(node, _)| self.send_query(*node, Query::HasOlderRequest(min_age))));
+        let replies = futures::stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERY_COUNT);
+        timeout(BROADCAST_TIMEOUT, replies.any(|reply| std::future::ready(reply.unwrap_or(true)))).await.unwrap_or(true)
+    }
+
     /// The first live voter, or else the first live member, so that nodes agree on it without a quorum.
     fn select_collector(&self) -> NodeId {
         let (view, members) = (self.context.get_view(), self.context.get_members());
@@ -159,6 +178,10 @@ impl RequestDirectory {
             Query::Cancel(id) => write_message(&mut connection, &self.open_requests.cancel_request(id)).await,
             Query::SuspendAdmission(chain) => {
                 write_message(&mut connection, &self.host.suspend_admission(chain).await).await
+            }
+            Query::HasOlderRequest(min_age) => {
+                let is_older = |summary: &RequestSummary| summary.elapsed_seconds >= min_age.as_secs_f32();
+                write_message(&mut connection, &self.open_requests.list_summaries().iter().any(is_older)).await
             }
         }
     }

@@ -3,11 +3,14 @@
 use crate::{TIMEOUT, check_answer};
 use anyhow::{Context, Result, ensure};
 use layerpool_testbed::{
-    Cluster, ClusterOptions, Isolation, Node, Testbed,
+    Cluster, ClusterOptions, Isolation, Node, Process, Testbed,
     load::{ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request},
     wait_until,
 };
-use std::{process::Stdio, time::Duration};
+use std::{
+    process::{ExitStatus, Stdio},
+    time::Duration,
+};
 use tokio::{sync::watch, task::JoinHandle};
 
 const CONTEXT_TOKENS: u32 = 2048;
@@ -183,5 +186,63 @@ async fn young_stream_outlasts_a_restart_by_sigterm_beside_a_spare() -> Result<(
     tokio::time::sleep(Duration::from_secs(2)).await;
     cluster.nodes[index].start_process()?;
     assert_eq!(stream.await?.outcome, Outcome::Completed);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_starts_while_its_terminated_predecessor_still_runs() -> Result<()> {
+    let mut cluster = start_nodes(prepare_cluster(&[400_000_000])?).await?;
+    let mut predecessor = cluster.nodes[0].begin_termination()?;
+    cluster.nodes[0].start_process()?;
+    wait_for_exit(&mut predecessor).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    check_answer(&cluster.nodes[0]).await
+}
+
+async fn wait_for_exit(process: &mut Process) -> Result<ExitStatus> {
+    wait_until("the process has exited", TIMEOUT, async || process.poll_exit_status()?.context("it is running")).await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_process_of_a_container_exits_with_status_143_at_sigterm() -> Result<()> {
+    use nix::{sys::signal, unistd::Pid};
+    if layerpool_testbed::skip_unless_root("first_process_of_a_container_exits_with_status_143_at_sigterm") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(1, "1 GB", Isolation::Loopback)?;
+    let mut command = testbed.create_command(0, "unshare");
+    command.args(["--pid", "--kill-child", env!("CARGO_BIN_EXE_layerpool"), "up", "--new", "--no-discovery"]);
+    command.args(["--memory=100MB", "--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0", "--data-dir"]);
+    let mut parent = testbed.spawn_process(command.arg(testbed.get_directory().join("data")), "container")?;
+    let check_log = async || {
+        ensure!(std::fs::read_to_string(testbed.get_log_path("container"))?.contains("Dashboard:"));
+        Ok(())
+    };
+    wait_until("the node runs", TIMEOUT, check_log).await?;
+    let child_id = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", parent.get_id()))?;
+    signal::kill(Pid::from_raw(child_id.trim().parse()?), signal::SIGTERM)?;
+    assert_eq!(wait_for_exit(&mut parent).await?.code(), Some(143));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interrupted_stage_does_not_wait_for_a_stream_that_ended_with_the_first_stage() -> Result<()> {
+    // The first stage stays off, or returns with a budget that its layers do not fit.
+    for is_restarted in [false, true] {
+        let mut cluster = start_pair([160_000_000; 2]).await?;
+        let status = cluster.nodes[0].endpoint.fetch_status().await?;
+        let first_index = cluster.find_node(&status.chains[0].stages[0].node)?;
+        let stream = start_long_stream(&cluster.nodes[first_index]).await?;
+        cluster.nodes[first_index].terminate_process(TIMEOUT).await?;
+        assert_ne!(stream.await?.outcome, Outcome::Completed);
+        if is_restarted {
+            cluster.nodes[first_index].budget_bytes = 20_000_000;
+            cluster.nodes[first_index].start_process()?;
+        }
+        cluster.nodes[1 - first_index].interrupt_process()?;
+        // A stream would be awaited for 70 s.
+        cluster.nodes[1 - first_index].wait_for_clean_exit(Duration::from_secs(50)).await?;
+    }
     Ok(())
 }

@@ -139,6 +139,15 @@ impl StageHost {
         self.stages.lock().iter().any(|(address, stage)| address.chain == chain && stage.status.borrow().has_requests)
     }
 
+    /// Since when none of this node's stages of `chain` has heard of the first stage's requests, if that is so.
+    pub fn find_outage_start_time(&self, chain: ChainId) -> Option<Instant> {
+        let stages = self.stages.lock();
+        let own_stages = stages.iter().filter(|(address, _)| address.chain == chain);
+        let start_times: Option<Vec<_>> =
+            own_stages.map(|(_, stage)| stage.status.borrow().outage_start_time).collect();
+        start_times?.into_iter().max()
+    }
+
     /// Returns once every router has read its last event and closed its connection.
     pub async fn wait_for_routers(&self) {
         self.request_tasks.close();
@@ -214,6 +223,7 @@ impl StageHost {
             cache_identity: CacheIdentity { scheduler_id: rand::random(), digest: rand::random() },
             decode_serials: Vec::new(),
             request_state: None,
+            outage_start_time: None,
         };
         let channels = StageChannels { commands, outbound_events, violations };
         let tasks = [tokio::spawn(link.maintain_connection()), tokio::spawn(driver.run_protocol(channels))];

@@ -139,23 +139,37 @@ impl PlanCommands {
                 |chain: &&ChainView| self.requests.suspend_admission(chain.id, chain.chain.stages[0].node);
             let chains = Vec::from_iter(self.context.list_own_chains(&view).filter(|_| !self.owner.is_paused()));
             let replies = join_all(Vec::from_iter(chains.iter().map(suspend_admission))).await;
-            let is_awaited = |(chain, reply)| activity_time.elapsed() < self.compute_reply_timeout(chain, reply);
             if replies.iter().flatten().flatten().any(|&count| count > 0) {
                 activity_time = Instant::now();
-            } else if !chains.into_iter().zip(&replies).any(is_awaited) {
+                continue;
+            }
+            let checks = chains.iter().zip(&replies).map(|(chain, reply)| self.is_awaited(chain, reply, activity_time));
+            if !join_all(Vec::from_iter(checks)).await.contains(&true) {
                 return;
             }
         }
     }
 
-    /// How long the request count of `chain` is awaited after `reply`. While the first stage cannot give it, the
+    /// Whether the request count of `chain` is still awaited after `reply`. While the first stage cannot give it, the
     /// requests that it last had are awaited as long as their routers await the chain.
-    fn compute_reply_timeout(&self, chain: &ChainView, reply: &anyhow::Result<Option<usize>>) -> Duration {
-        match (reply, self.host.has_requests(chain.id) && !chain.is_replaced) {
-            (Ok(Some(_)), _) | (Ok(None), false) => Duration::ZERO,
-            (Err(_), false) => FIRST_NODE_TIMEOUT,
-            (Ok(None), true) if !has_absent_stage(&chain.chain, &self.context.get_members()) => RELINK_TIMEOUT,
-            (_, true) => FIRST_NODE_TIMEOUT + ABSENCE_TIMEOUT,
-        }
+    async fn is_awaited(
+        &self,
+        chain: &ChainView,
+        reply: &anyhow::Result<Option<usize>>,
+        activity_time: Instant,
+    ) -> bool {
+        let outage_timeout = match reply {
+            Ok(Some(_)) => return false,
+            Err(_) if activity_time.elapsed() < FIRST_NODE_TIMEOUT => return true,
+            _ if !self.host.has_requests(chain.id) || chain.is_replaced => return false,
+            Ok(None) if !has_absent_stage(&chain.chain, &self.context.get_members()) => RELINK_TIMEOUT,
+            _ => FIRST_NODE_TIMEOUT + ABSENCE_TIMEOUT,
+        };
+        // Until this node's stage has detected the outage, the chain may admit requests of any age.
+        let Some(start_time) = self.host.find_outage_start_time(chain.id) else {
+            return activity_time.elapsed() < outage_timeout;
+        };
+        start_time.elapsed() < outage_timeout
+            && self.requests.may_have_older_request(start_time.elapsed(), chain.chain.stages[0].node).await
     }
 }

@@ -1,0 +1,20 @@
+# Ctrl-C waited 70 s, or 10 minutes, for a stream that had ended
+
+Id: break2-chains 2. Status: fixed.
+
+**Found by** a model-run test of the fixes to exits and drains.
+
+**How it showed.** The first stage stopped during a stream of its own client. Ctrl-C on a later stage then took 75 s, however
+much later it came, or 10 minutes if the first stage had returned with too small a budget.
+
+**Cause.** A regression of [the wait through an outage](bug-interrupt-during-outage.md). A stage's record that the chain has
+requests never expired, and the timeouts counted from Ctrl-C.
+
+**Fix.** A stage records when it lost its link, and the timeouts count from then. Within them, the exiting node asks the other
+members whether they have a request from before that time, and exits once none has. A member that does not answer is assumed to
+have one, unless it announced its termination, or is dead and not the first stage. `leave` shares this code.
+
+**Cost.** A new query between nodes. A first stage that was killed or switched off looks like a frozen one, whose own clients may
+still wait, so it is awaited until 70 s after the outage began. If the members do not all answer within 0.5 s, only the timeouts apply.
+
+**Test.** `interrupted_stage_does_not_wait_for_a_stream_that_ended_with_the_first_stage`.
