@@ -33,17 +33,19 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
         first_node: chain.chain.stages[0].node,
         is_broken: chain.is_broken || find_exiting_node(chain, members).is_some(),
     };
-    let build_resumable = |ChainView { id, chain, is_broken, .. }: &ChainView| {
+    let build_resumable = |ChainView { id, chain, phase, is_broken, .. }: &ChainView| {
         let earlier_time = || previous.find_resumable(*id)?.broken_since;
         ResumableChain {
             chain: *id,
             first_node: chain.stages[0].node,
-            broken_since: is_broken.then(|| earlier_time().unwrap_or_else(Instant::now)),
+            broken_since: (*is_broken && *phase != ChainPhase::Pending)
+                .then(|| earlier_time().unwrap_or_else(Instant::now)),
             // Without a leader, nobody marks the chain of a paused stage as broken.
             has_absent_node: (*is_broken || view.leader.is_none()) && has_absent_stage(chain, members),
         }
     };
-    let is_resumable = |chain: &&ChainView| chain.phase != ChainPhase::Pending && !chain.is_replaced;
+    // A pending chain has streams if it has served without a leader.
+    let is_resumable = |chain: &&ChainView| !chain.is_replaced;
     RoutingTable {
         routes: list_chains(ChainPhase::Active).map(build_route).collect(),
         resumable_chains: view.chains.iter().filter(is_resumable).map(build_resumable).collect(),
@@ -73,14 +75,26 @@ mod tests {
     use layerpool_membership::{AccessLink, Member};
     use layerpool_types::{ContentHash, NodeFacts, NodeId, StageMemory};
 
+    fn build_view(node: NodeId, phase: ChainPhase, is_broken: bool) -> ControlView {
+        let stages = vec![Stage { node, first_layer: 0, layer_count: 1, memory: StageMemory::default() }];
+        let chain = Chain { epoch: 1, model: ContentHash([0; 32]), slot_count: 1, context_tokens: 64, stages };
+        let (id, chain) = (chain.compute_id(), chain.into());
+        let chains = vec![ChainView { id, chain, phase, is_broken, is_replaced: false, hops: Vec::new() }];
+        ControlView { chains, ..ControlView::default() }
+    }
+
+    #[test]
+    fn streams_await_a_chain_that_is_pending_again_and_new_requests_do_not() {
+        let view = build_view(NodeId([1; 32]), ChainPhase::Pending, true);
+        let table = build_table(&view, &MemberMap::default(), &RoutingTable::default());
+        let resumable = table.find_resumable(view.chains[0].id).expect("the pending chain is resumable");
+        assert!(resumable.has_absent_node && resumable.broken_since.is_none() && table.routes.is_empty());
+    }
+
     #[test]
     fn paused_stage_is_absent_without_a_leader() {
         let node = NodeId([1; 32]);
-        let stages = vec![Stage { node, first_layer: 0, layer_count: 1, memory: StageMemory::default() }];
-        let chain = Chain { epoch: 1, model: ContentHash([0; 32]), slot_count: 1, context_tokens: 64, stages };
-        let (id, chain, phase) = (chain.compute_id(), chain.into(), ChainPhase::Active);
-        let chains = vec![ChainView { id, chain, phase, is_broken: false, is_replaced: false, hops: Vec::new() }];
-        let view = ControlView { chains, ..ControlView::default() };
+        let view = build_view(node, ChainPhase::Active, false);
         let has_absent_node = |availability| {
             let facts = NodeFacts { availability, ..NodeFacts::default() };
             let (facts, addresses, link) = (facts.into(), [].into(), AccessLink::default());

@@ -50,7 +50,7 @@ pub struct Route {
     pub is_broken: bool,
 }
 
-/// An active or draining chain that no repair replaces, so that its streams may outlast an outage.
+/// A chain that no repair replaces, so that its streams may outlast an outage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResumableChain {
     pub chain: ChainId,
