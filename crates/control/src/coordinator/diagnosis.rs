@@ -4,7 +4,7 @@ use super::{
     Step,
     health::{Health, MAX_REPORT_AGE},
     hop_faults::HopFaults,
-    lifecycle::REACTIVATION_DELAY,
+    lifecycle::compute_early_answer_cutoff,
     paths::Paths,
 };
 use crate::{
@@ -104,14 +104,16 @@ impl Diagnoses {
         }
         self.0.retain(|id, _| is_committed(id));
         for (id, chain, status) in state.list_chains() {
-            let create_diagnosis =
-                || Diagnosis { interruption_time: outages.find_start_time(&id), ..Diagnosis::default() };
+            let create_diagnosis = || Diagnosis {
+                interruption_time: outages.find_start_time(&id),
+                early_answer_cutoff: outages.find_early_answer_cutoff(&id),
+                ..Diagnosis::default()
+            };
             let diagnosis = self.0.entry(id).or_insert_with(create_diagnosis);
             let previous_phase = diagnosis.phase.replace(status.phase);
-            if (previous_phase, status.phase) == (Some(ChainPhase::Draining), ChainPhase::Active)
-                && step.now >= diagnosis.phase_time + REACTIVATION_DELAY
-            {
-                diagnosis.early_answer_cutoff.get_or_insert((diagnosis.phase_time + step.now) / 2);
+            if (previous_phase, status.phase) == (Some(ChainPhase::Draining), ChainPhase::Active) {
+                let cutoff = compute_early_answer_cutoff(diagnosis.phase_time, step.now);
+                diagnosis.early_answer_cutoff = diagnosis.early_answer_cutoff.or(cutoff);
             }
             if previous_phase != Some(status.phase) {
                 diagnosis.phase_time = outages.find_drain_time(&id).unwrap_or(step.now);
@@ -143,6 +145,11 @@ impl Diagnoses {
             let find_age = |time| answers.find_age(&chain.stages.first()?.node, &id, time);
             diagnosis.answer_age = diagnosis.interruption_time.and_then(find_age);
             diagnosis.answer_start_time = find_age(step.now).map(|age| step.now.saturating_sub(age));
+            // A withdrawn change must not keep a later one from reactivating the chain.
+            if status.is_target() && diagnosis.is_linked {
+                let start_time = diagnosis.answer_start_time;
+                diagnosis.early_answer_cutoff.take_if(|cutoff| start_time.is_none_or(|time| time >= *cutoff));
+            }
             let find_refusal = |node: &NodeId| Some((*node, diagnosis.check_refusal(step, health, id, chain, *node)?));
             diagnosis.refusals = nodes.iter().filter_map(find_refusal).collect();
             diagnosis.check_progress(step, health, id, chain, &nodes);

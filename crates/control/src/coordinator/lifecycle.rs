@@ -25,7 +25,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// tokens and its answer take up to this long.
 const BLOCKING_DRAIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 /// After blocking new requests for this long, a chain takes them again until the answers that prolong its drain have ended.
-pub(super) const REACTIVATION_DELAY: Duration = Duration::from_secs(60);
+const REACTIVATION_DELAY: Duration = Duration::from_secs(60);
 /// It also takes them again once no pending chain has had all its shards for this long, as when a fault has changed the plan.
 const FETCH_REACTIVATION_DELAY: Duration = Duration::from_secs(10);
 const PLAN_HISTORY_LENGTH: usize = 64;
@@ -144,6 +144,13 @@ fn is_drain_complete(now: Duration, diagnosis: &Diagnosis) -> bool {
     !diagnosis.has_requests || diagnosis.is_interrupted && !is_awaited
 }
 
+/// The value of `Diagnosis::early_answer_cutoff` for a chain that drained from `drain_time` until `reactivation_time`.
+pub(crate) fn compute_early_answer_cutoff(drain_time: Duration, reactivation_time: Duration) -> Option<Duration> {
+    // A follower sees the two commits with different delays.
+    let min_duration = REACTIVATION_DELAY - Duration::from_secs(5);
+    (reactivation_time >= drain_time + min_duration).then(|| (drain_time + reactivation_time) / 2)
+}
+
 /// Whether a linked chain runs an answer that precedes its reactivation, if it had one.
 fn has_early_answer(diagnosis: &Diagnosis) -> bool {
     let is_early = |start_time| diagnosis.early_answer_cutoff.is_none_or(|time| start_time < time);
@@ -189,7 +196,9 @@ pub(super) fn advance_chains(step: &mut Step, diagnoses: &Diagnoses) {
             true => drain_time >= BLOCKING_DRAIN_TIMEOUT,
             false => drain_time >= DRAIN_TIMEOUT && diagnosis.answer_start_time.is_none(),
         };
-        let has_long_answer = is_memory_needed && drain_time >= REACTIVATION_DELAY && has_early_answer(diagnosis);
+        // A reactivated chain drains again during an outage, or while a new leader lacks its reports.
+        let is_reactivation_due = drain_time >= REACTIVATION_DELAY || diagnosis.early_answer_cutoff.is_some();
+        let has_long_answer = is_memory_needed && is_reactivation_due && has_early_answer(diagnosis);
         let lacks_successor = diagnosis.is_linked
             && now >= fetched_time.unwrap_or_default().max(diagnosis.phase_time) + FETCH_REACTIVATION_DELAY;
         if is_drain_complete(now, diagnosis) || is_overdue {

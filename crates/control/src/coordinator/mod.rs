@@ -19,6 +19,7 @@ mod voters;
 #[cfg(any(test, fuzzing))]
 pub use hops::list_hops;
 pub use job::{PlanJob, PlanOutcome};
+pub(crate) use lifecycle::compute_early_answer_cutoff;
 
 use crate::{
     NodeRecord,

@@ -391,6 +391,41 @@ fn new_leader_continues_the_delay_before_a_reactivation() {
 }
 
 #[test]
+fn reactivated_chain_serves_again_right_after_a_restart_or_a_change_of_leader() {
+    assert_seeds_pass(16, |seed| {
+        let mut world = World::start_with_copies(seed, 3);
+        world.start_blocking_drain();
+        world.wait_until(70, World::is_fully_serving);
+        world.run_seconds(5);
+        let leader_index = get_machine_index(world.checker.newest.header.leader.unwrap());
+        let stages = world.list_phase_machines(ChainPhase::Active);
+        let target = stages.get(seed as usize % 4).copied().unwrap_or(leader_index);
+        world.kill_processes([target]);
+        world.run_seconds(3);
+        world.start_process(target);
+        world.run_seconds(15);
+        world.assert_throughout(90, World::is_fully_serving);
+        Ok(())
+    });
+}
+
+#[test]
+fn chain_is_reactivated_again_in_a_change_that_follows_a_withdrawn_one() {
+    let mut world = World::start_with_copies(1, 3);
+    world.start_blocking_drain();
+    // Unlike a change of the session count, a change of the context is aborted once it is withdrawn.
+    world.start_slow_change(Workload { context_tokens: build_workload(0).context_tokens - 64, ..build_workload(0) });
+    world.run_seconds(70);
+    assert!(world.is_first_chain_linked() && world.has_phase(ChainPhase::Active));
+    let replaced = world.get_process(0).view.get_request();
+    world.run_request(0, Request::SetWorkload(build_workload(0).into(), replaced)).unwrap();
+    world.wait_until(10, |world| !world.has_phase(ChainPhase::Pending));
+    world.start_blocking_drain();
+    world.wait_until(70, World::is_fully_serving);
+    assert!(world.is_first_chain_linked());
+}
+
+#[test]
 fn change_is_not_planned_again_while_answers_wait_for_a_returned_stage_that_fetches() {
     let mut world = World::start_with_copies(1, 3);
     let target = world.find_target();

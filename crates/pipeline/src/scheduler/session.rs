@@ -7,7 +7,10 @@ use layerpool_types::{
     CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, count_pages,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 /// What earlier attempts at a request have produced.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +20,8 @@ pub struct EarlierOutput {
     /// The output of an equal, interrupted request from its first token. It is delivered only once verified.
     pub draft_tokens: Vec<u32>,
     pub reservation: Reservation,
+    /// The time since the submission that produced the first of `delivered_tokens`.
+    pub age: Duration,
 }
 
 /// The pages that a stream holds. Its router keeps a copy, from which a restarted first stage restores them.
@@ -76,7 +81,7 @@ impl WaitingRequest {
                 penalized_token_count,
                 deferred_token_count: 0,
                 draft_tokens,
-                start_time: now,
+                start_time: now.checked_sub(earlier.age).unwrap_or(now),
                 admission_index: None,
                 segments: Vec::new(),
             },

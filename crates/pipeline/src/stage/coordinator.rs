@@ -202,6 +202,15 @@ mod tests {
     }
 
     #[test]
+    fn resumed_stream_keeps_its_start_time() {
+        let (mut coordinator, now, age) = (Coordinator::new(CONFIG), Instant::now(), Duration::from_secs(9));
+        coordinator.scheduler.handle_linked(1, now);
+        let earlier = EarlierOutput { delivered_tokens: vec![1], age, ..EarlierOutput::default() };
+        coordinator.scheduler.handle_request(0, GenerationRequest::new(vec![1; 5], 3), earlier, now);
+        assert_eq!(coordinator.scheduler.find_oldest_start_time(), Some(now - age));
+    }
+
+    #[test]
     fn work_is_lost_once_two_consecutive_audits_miss_it() {
         let mut coordinator = Coordinator::new(CONFIG);
         coordinator.scheduler.handle_linked(1, Instant::now());

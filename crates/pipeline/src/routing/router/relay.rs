@@ -26,6 +26,8 @@ pub struct Relay<'a> {
     pub output: OutputRecorder<'a>,
     stream_id: u64,
     reservation: Reservation,
+    /// The time of the latest submission that had no output.
+    submission_time: Instant,
     /// The chain that has accepted the request most recently.
     pub chain: Option<ChainId>,
     /// The start of the outage that the request is waiting for.
@@ -49,6 +51,7 @@ impl<'a> Relay<'a> {
             output,
             stream_id: rand::random(),
             reservation: Reservation::default(),
+            submission_time: Instant::now(),
             chain: None,
             outage_start: watch::Sender::new(None),
             queue_position: watch::Sender::new(0),
@@ -60,10 +63,14 @@ impl<'a> Relay<'a> {
     /// Submits the request, or the rest of it, and relays its events.
     pub async fn run_connection(&mut self, chain: ChainId, connection: Connection) -> Result<(), GenerationError> {
         let (mut reader, mut writer) = tokio::io::split(connection);
+        if self.output.tokens.is_empty() {
+            self.submission_time = Instant::now();
+        }
         let earlier = EarlierOutput {
             delivered_tokens: self.output.tokens.clone(),
             draft_tokens: self.output.find_draft(),
             reservation: self.reservation,
+            age: self.submission_time.elapsed(),
         };
         let message =
             RouterMessage::Submit { chain, stream_id: self.stream_id, request: Cow::Borrowed(self.request), earlier };

@@ -43,7 +43,7 @@ impl MockChain {
 
     pub(super) fn resubmit_request(&mut self, id: RequestId, request: &GenerationRequest) {
         let reservation = self.reservations.get(&id).copied().unwrap_or_default();
-        let earlier = EarlierOutput { delivered_tokens: self.list_tokens(id), draft_tokens: Vec::new(), reservation };
+        let earlier = EarlierOutput { delivered_tokens: self.list_tokens(id), reservation, ..EarlierOutput::default() };
         self.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
     }
 
