@@ -179,6 +179,24 @@ async fn short_answers_outlast_an_outage_of_each_stage_at_their_start_and_near_t
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_outlast_a_restart_of_a_stage_three_seconds_after_its_freeze() -> Result<()> {
+    let testbed = Testbed::create_uniform(2, "220 MB", Isolation::Loopback)?;
+    let mut options = create_options();
+    options.creator_arguments.push(testbed.write_placement([("node-0", 48), ("node-1", 48)])?);
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+    for seed in 0..2 {
+        cluster.nodes[1].pause_process()?;
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        cluster.nodes[1].resume_process()?;
+        // The leader remembers a hop's fault for 5 s, and blames the hop 3 s after a sign of life from its next node.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let (records, _) = interrupt_short_answers(&mut cluster, (1, false, 1), seed).await?;
+        records.iter().for_each(|record| assert_eq!(record.outcome, Outcome::Completed));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restart_of_all_nodes_restores_the_plan_without_transfer() -> Result<()> {
     let testbed = Testbed::create_uniform(3, "130 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::start_on_all_hosts(&testbed, &create_options()).await?;

@@ -46,7 +46,7 @@ pub(super) struct Diagnosis {
     pub fault_time: Option<Duration>,
     /// Nodes that do not answer, and may return.
     pub silent_nodes: Vec<NodeId>,
-    /// A stage's process has exited, as opposed to being suspended or cut off.
+    /// A stage's process has exited and not returned, as opposed to being suspended or cut off.
     pub has_exited_stage: bool,
     /// A stage has announced its termination since the chain was last linked, so it may be restarting.
     pub has_terminated_stage: bool,
@@ -227,7 +227,8 @@ impl Diagnosis {
         let is_loading = |node: &NodeId| matches!(self.reports.get(node), Some(ChainReport::Loading { .. }));
         self.is_fetched = nodes.iter().all(|node| self.is_waiting(node) || is_loading(node) || self.is_loaded(node));
         self.fetched_time = if self.is_fetched { now } else { self.fetched_time.max(self.phase_time) };
-        self.has_exited_stage = hop_faults.values().any(|fault| *fault == HopFault::Closed);
+        self.has_exited_stage =
+            hop_faults.iter().any(|((_, next), fault)| *fault == HopFault::Closed && self.silent_nodes.contains(next));
         let is_terminating = |node| step.members.get(node).is_some_and(|member| member.facts.is_terminating);
         self.has_terminated_stage = !self.is_linked && (self.has_terminated_stage || nodes.iter().any(is_terminating));
 

@@ -23,12 +23,15 @@ struct FaultRecord {
     report_time: Duration,
     /// The first sign of life from the next node since `start_time`.
     alive_time: Option<Duration>,
+    /// When the fault last returned as a closed connection. The next node may have exited since `alive_time`.
+    closure_time: Option<Duration>,
 }
 
 /// The hops of one chain.
 #[derive(Default)]
 pub(super) struct HopFaults {
     records: BTreeMap<Hop, FaultRecord>,
+    update_time: Duration,
     /// The paths that had failed when this leader first saw the chain. It does not repeat its predecessor's wait for them.
     inherited_paths: Option<Vec<Hop>>,
 }
@@ -50,22 +53,34 @@ impl HopFaults {
         let gossip_factor = if step.members.len() > SMALL_CLUSTER_SIZE { SLOW_MEMBER_FACTOR } else { 1 };
         let mut failed_hops = BTreeMap::new();
         for (&hop, &fault) in faults {
-            let record =
-                self.records.entry(hop).or_insert(FaultRecord { start_time: now, report_time: now, alive_time: None });
+            let record = self.records.entry(hop).or_insert(FaultRecord {
+                start_time: now,
+                report_time: now,
+                alive_time: None,
+                closure_time: None,
+            });
             let is_unsuspected = now >= record.start_time + SUSPICION_DELAY * factor.max(gossip_factor)
                 && step.members.get(&hop.1).is_some_and(|member| member.state == MemberState::Alive);
             if fault == HopFault::Degraded || is_unsuspected || health.has_reported_since(&hop.1, record.start_time) {
                 let is_inherited = inherited_paths.contains(&hop) || inherited_paths.contains(&(hop.1, hop.0));
                 record.alive_time.get_or_insert(if is_inherited { Duration::ZERO } else { now });
             }
-            record.report_time = now;
+            if std::mem::replace(&mut record.report_time, now) < self.update_time && fault == HopFault::Closed {
+                record.closure_time = Some(now);
+            }
+            let is_resolved = |time: &mut Duration| {
+                health.has_reported_since(&hop.1, *time) || now >= *time + SUSPICION_DELAY * factor
+            };
+            record.closure_time.take_if(is_resolved);
             let timeout = match fault {
                 HopFault::Degraded => Duration::ZERO,
                 _ if is_loading(hop) => LOADING_HOP_TIMEOUT * factor,
                 _ => HOP_TIMEOUT,
             };
-            failed_hops.extend(record.alive_time.filter(|time| now >= *time + timeout).map(|time| (hop, time)));
+            let alive_time = record.alive_time.filter(|_| record.closure_time.is_none());
+            failed_hops.extend(alive_time.filter(|time| now >= *time + timeout).map(|time| (hop, time)));
         }
+        self.update_time = now;
         failed_hops
     }
 }
