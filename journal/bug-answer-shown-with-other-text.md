@@ -31,3 +31,4 @@ its asterisks. A model-run test reported that, and it stays: the text has the fo
 `items_with_an_operator_and_quotations_with_a_number_are_formatted` and the property tests in
 `crates/api/src/markdown/tests.rs`; the tests of a long list number and of a failed parse in
 `tests/clients/pages/chat.test.js`.
+`wildcards_after_an_unknown_command_are_unchanged` is expected to fail.

@@ -14,8 +14,8 @@ redirected output the editor uses the terminal, and with `TERM=dumb` Ctrl-C ends
 
 **Regressions,** found by a model-run test of this fix. After Ctrl-Z the shell restored canonical mode, which cut the end marker of a
 paste and locked the prompt; the mode is now applied every 100 ms of an answer. After a paste of over 4 kB the terminal holds back
-all input, so Ctrl-C did not stop the answer and then ended the program. It now only discards the paste. The delay remains, without
-a test: ending it needs a second line editor that reads during an answer.
+all input, so Ctrl-C did not stop the answer and then ended the program. It now only discards the paste. The delay remains, with the
+expected failure `long_paste_is_read_during_the_answer`: ending it needs a second line editor that reads during an answer.
 
 **Cost.** A backspace during an answer takes effect, but shows only at the next prompt.
 

@@ -22,4 +22,5 @@ it is admitted. Repeating the reactivation would keep a busy cluster from ever c
 **Cost.** In a busy cluster with answers of over a minute, a change takes about two answers' time in place of one.
 
 **Test.** `new_requests_are_served_within_two_minutes_of_the_start_of_a_drain` and
-`answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again` in the simulator, which also shows the remainder.
+`answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again` in the simulator. For the remainder,
+`answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes` is expected to fail.

@@ -18,4 +18,5 @@ second needs two. Status names `recover` for the second.
 
 **Cost.** Once the spare of such a pair has paused, the vote stays with the machine that runs the model, as in a new pair.
 
-**Test.** `recovered_vote_stays_with_a_spare_that_can_hold_the_model`.
+**Tests.** `recovered_vote_stays_with_a_spare_that_can_hold_the_model`; the expected failure
+`member_of_a_pair_that_holds_the_model_serves_after_a_restart_without_the_voter`.

@@ -23,4 +23,4 @@ week. The [later `model set`](bug-merge-discards-model.md) remains.
 **Cost.** Each commit compares the tables of members and keys once more. Storage format 3.
 
 **Tests.** `changes_behind_a_partition_survive_a_recovery_and_restarts`, `merge_removes_a_voter_of_the_surviving_history`,
-`node_that_only_lags_merges_nothing`.
+`node_that_only_lags_merges_nothing`; the expected failure `plan_behind_a_partition_survives_a_recovery`.

@@ -1,6 +1,6 @@
 # Failures that only long runs have shown
 
-Id: KB10, KB27. Status: open.
+Id: KB10. Status: open.
 
 **Found by** model-run campaigns and benchmarks, before the fixes in the other `bug-` files. None has a fix of its own.
 

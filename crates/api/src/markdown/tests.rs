@@ -104,6 +104,13 @@ fn operators_wildcards_and_markers_without_content_are_unchanged() {
 }
 
 #[test]
+#[should_panic(expected = "known bug answer-shown-with-other-text")]
+fn wildcards_after_an_unknown_command_are_unchanged() {
+    let result = std::panic::catch_unwind(|| check_conversion("mytool *foo*", "mytool *foo*"));
+    assert!(result.is_ok(), "known bug answer-shown-with-other-text");
+}
+
+#[test]
 fn wildcards_in_commands_and_paths_are_unchanged() {
     for source in [
         "ls *foo*",

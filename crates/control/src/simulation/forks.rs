@@ -359,3 +359,29 @@ fn sole_voter_with_a_stalled_disk_hands_over_to_a_member() {
     world.wait_until(25, |world| world.list_voter_machines() == [1 - voter].into());
     create_key(&mut world, 1 - voter, "alice");
 }
+
+#[test]
+#[should_panic(expected = "known bug handover-moves-pair-vote")]
+fn member_of_a_pair_that_holds_the_model_serves_after_a_restart_without_the_voter() {
+    let mut world = start_cluster(1, 2);
+    let member = 1 - get_machine_index(world.checker.newest.header.leader.unwrap());
+    world.kill_processes(0..2);
+    world.start_process(member);
+    world.run_seconds(120);
+    assert!(get_view(&world, member).is_confirmed, "known bug handover-moves-pair-vote");
+}
+
+#[test]
+#[should_panic(expected = "known bug recover-discards-commits")]
+fn plan_behind_a_partition_survives_a_recovery() {
+    let mut world = start_cluster(2, 4);
+    let recovered = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
+    let voter = (recovered + 1) % 4;
+    isolate_machines(&mut world, &[recovered]);
+    recover_quorum(&mut world, recovered);
+    change_model(&mut world, voter, 1);
+    let plan = get_view(&world, voter).plans.last().unwrap().clone();
+    world.blocked_pairs.clear();
+    world.run_seconds(30);
+    assert!(get_view(&world, voter).plans.contains(&plan), "known bug recover-discards-commits");
+}

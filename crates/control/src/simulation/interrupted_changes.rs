@@ -440,3 +440,16 @@ fn change_is_not_planned_again_while_answers_wait_for_a_returned_stage_that_fetc
     world.ticks_per_shard = 1;
     world.wait_until(10, World::is_first_chain_linked);
 }
+
+#[test]
+#[should_panic(expected = "known bug drain-blocks-new-requests")]
+fn answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes() {
+    let mut world = World::start_with_copies(1, 3);
+    world.start_blocking_drain();
+    world.wait_until(70, World::is_fully_serving);
+    world.run_seconds(5);
+    world.answer_start_time = Some(world.now);
+    world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
+    let delay = world.run_until(Duration::from_secs(120), |world| world.count_serving_slots() > 0).unwrap();
+    assert!(delay.is_some(), "known bug drain-blocks-new-requests");
+}

@@ -227,3 +227,15 @@ fn interrupt_that_a_long_paste_has_delayed_does_not_end_the_conversation() {
     chat.enter_line("Q2");
     chat.start_answer(&["Q1", "A1", "Q2"], "A2");
 }
+
+/// The terminal delivers Ctrl-C only once the input before it fits its buffer.
+#[test]
+#[should_panic(expected = "known bug chat-cuts-pasted-line")]
+fn long_paste_is_read_during_the_answer() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let _connection = chat.start_answer(&["Q1"], "A1");
+    chat.input.write_all(format!("\x1b[200~{}$\x1b[201~", "a".repeat(5000)).as_bytes()).unwrap();
+    let mut echo = std::iter::from_fn(|| chat.output_bytes.recv_timeout(Duration::from_secs(2)).ok());
+    assert!(echo.any(|byte| byte == b'$'), "known bug chat-cuts-pasted-line");
+}
