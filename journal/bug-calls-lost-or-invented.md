@@ -47,3 +47,6 @@ language, since that has the form of an example in a nested `` ``` xml ``.
 `end_of_reasoning_within_a_string_abandons_a_constrained_draft`, `text_after_a_fence_delimiter_does_not_make_an_example_a_call`,
 `grammar_with_reasoning_fits_400_tools` and
 `every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls` in crates/model/tests/chat/calls.rs.
+
+A later model-run test found that several words after a closing fence counted as a language, so that a call before another open
+fence stayed text. More than a language and a file name now count only as attributes, with `=` or `{`.

@@ -9,7 +9,8 @@ and an upgrade would migrate it to a format that the earlier release cannot read
 
 **Fix.** Before each write, a file that has another hard link is replaced with a copy. The backup is then an old disk
 whose file has the original's creation time, so the stored time is now the later of the file's and its directory's. A
-restored backup therefore still counts as a copy, and repeats no epoch.
+backup that is restored into a newer directory therefore counts as a copy. In the existing directory or an older one it does not,
+and [can repeat an epoch](bug-single-machine-copy-repeats-epoch.md), as a model-run test showed.
 
 **What remains.** If the disk has no space for the copy, the node warns and writes in place, since a commit may be a
 revocation. redb also writes its closing record to the backup's file, which changes no state.

@@ -17,6 +17,8 @@ leader. Any later command replaces it. A request that never served was never con
 **Failed attempt.** Taking the times from the plans needed no new state. A model-run test of it lost the request once 64 plans had
 followed the previous one, and let an interrupted earlier request win after a replan.
 
+A test of the second version found that a withdrawn command outranked a confirmed one. It no longer counts.
+
 **Rejected.** Letting the history with the newer plans outrank the other. Only a leader can do that, and only before a heartbeat of
 the other history deposes it.
 

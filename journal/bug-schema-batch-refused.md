@@ -9,9 +9,11 @@ Id: break2-memory 1. Status: fixed.
 **Cause.** Only one worker fitted. The API's check of each request waited out the time slice of the stage's worker, and the two evicted each other.
 A caller has one check at a time, and the queue of checks had a timeout of 30 s.
 
-**Fix.** The API remembers the hashes of the last 256 valid grammars of a model, so a repeated schema needs no check. The queue has no timeout, like a chain's:
+**Fix.** The API remembers the hashes of the last 256 valid grammars of a model, so a repeated schema needs no check. The queue lost its timeout, like a chain's:
 its requests are already charged to the limits on open requests.
 
 **Cost.** Requests behind their caller's expensive schemas wait instead of getting 429. On such a node, requests with different schemas still take over a second each.
 
-**Tests.** `schemas::repeated_schema_starts_no_worker_for_its_check`, and `check_waits_without_a_timeout_for_the_earlier_check_of_its_caller` in `crates/api/src/intake/grammar_queue.rs`.
+**Tests.** `schemas::repeated_schema_starts_no_worker_for_its_check`, and `check_waits_for_the_earlier_check_of_its_caller_for_less_than_two_minutes` in `crates/api/src/intake/grammar_queue.rs`.
+
+The queue [has a timeout again](bug-schema-queue-is-silent.md), of 100 s.

@@ -160,11 +160,12 @@ fn lacks_secret(state: &State, secret: &ClusterSecret) -> bool {
     state.header.rotated_secret != Some(*secret) && state.replaced_secrets.get_row(secret).is_none()
 }
 
-/// The served workload of `replaced`, if its command followed every one of `adopted`. Clocks decide only if both histories
-/// have had a command since the fork.
+/// The served workload of `replaced`, if its command followed every one of `adopted` that was not withdrawn.
+/// Clocks decide only if both histories have had a command since the fork.
 fn find_later_request<'a>(replaced: &'a State, adopted: &State) -> Option<&'a Arc<Workload>> {
-    let is_later = replaced.get_request_times().served > adopted.get_request_times().latest;
-    let other = adopted.workloads.get_row(&WorkloadRole::Requested);
+    let (other, times) = (adopted.workloads.get_row(&WorkloadRole::Requested), adopted.get_request_times());
+    let is_pending = other != adopted.workloads.get_row(&WorkloadRole::Served);
+    let is_later = replaced.get_request_times().served > if is_pending { times.latest } else { times.served };
     let differs = |own: &&Arc<Workload>| other.is_none_or(|other| !own.is_same_request(other));
     replaced.workloads.get_row(&WorkloadRole::Served).filter(|_| is_later).filter(differs)
 }
@@ -226,6 +227,11 @@ mod tests {
         let confirmed = serve(&request(&pending, 2, 200), 2);
         assert_eq!(find_model(&serve(&pending, 1), &confirmed), None);
         assert_eq!(find_model(&confirmed, &serve(&pending, 1)), Some(2));
+        let refused = request(&base, 3, 900);
+        let withdraw_request =
+            |state: &mut State| state.workloads.insert_row(WorkloadRole::Requested, build_workload(0));
+        let withdrawn = commit_change(&refused, withdraw_request);
+        assert_eq!([&refused, &withdrawn].map(|adopted| find_model(&confirmed, adopted)), [None, Some(2)]);
         let upgraded = Workload { profile: Arc::default(), ..build_workload(0) };
         assert_eq!(
             find_model(&commit_change(&base, |state| state.request_workload(upgraded.into(), 300)), &confirmed),

@@ -1,7 +1,5 @@
 //! Compiles a request's grammar before the request takes a slot, so that the last stage is not the first to find a
 //! fault. This can take seconds, and so has a queue apart from the parser threads.
-//!
-//! Like a chain's queue, it has no timeout: the limits on open requests bound its length and its memory.
 
 use super::body::FairSemaphore;
 use crate::error::ApiError;
@@ -9,7 +7,12 @@ use crate::generation::{ValidRequest, build_schema_error};
 use crate::routes::convert_failure;
 use axum::http::StatusCode;
 use layerpool_model::GrammarError;
-use tokio::sync::oneshot;
+use layerpool_types::GenerationError;
+use std::time::Duration;
+use tokio::{sync::oneshot, time::timeout};
+
+/// The response has not begun, so it sends no keep-alive. With one check, this stays below the promised 120 s of silence.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(100);
 
 pub struct GrammarQueue(FairSemaphore);
 
@@ -40,7 +43,8 @@ impl GrammarQueue {
         user_key: u64,
         check: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
-        let permits = self.0.acquire_permits(user_key).await;
+        let permits = timeout(QUEUE_TIMEOUT, self.0.acquire_permits(user_key)).await;
+        let permits = permits.map_err(|_| GenerationError::QueueFull)?;
         let (sender, receiver) = oneshot::channel();
         tokio::task::spawn_blocking(move || {
             let result = check(&|| sender.is_closed());
@@ -54,17 +58,19 @@ impl GrammarQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
 
     #[tokio::test(start_paused = true)]
-    async fn check_waits_without_a_timeout_for_the_earlier_check_of_its_caller() {
-        let (queue, (sender, receiver)) = (GrammarQueue::default(), std::sync::mpsc::channel());
-        let end_first_check = async {
-            tokio::time::advance(Duration::from_secs(600)).await;
-            sender.send(1).unwrap();
-        };
-        let first_check = queue.run_check(0, move |_| receiver.recv().unwrap());
-        let (first, second, ()) = tokio::join!(biased; first_check, queue.run_check(0, |_| 2), end_first_check);
-        assert_eq!([first.ok(), second.ok()], [Some(1), Some(2)]);
+    async fn check_waits_for_the_earlier_check_of_its_caller_for_less_than_two_minutes() {
+        for (seconds, expected) in [(90, Some(2)), (110, None)] {
+            let (queue, (sender, receiver)) = (GrammarQueue::default(), std::sync::mpsc::channel());
+            let first_check = queue.run_check(0, move |_| receiver.recv().unwrap());
+            let end_first_check = async {
+                tokio::time::advance(Duration::from_secs(seconds)).await;
+                tokio::task::yield_now().await;
+                sender.send(1).unwrap();
+            };
+            let (first, second, ()) = tokio::join!(biased; first_check, queue.run_check(0, |_| 2), end_first_check);
+            assert_eq!([first.ok(), second.ok()], [Some(1), expected]);
+        }
     }
 }

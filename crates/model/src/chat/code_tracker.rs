@@ -46,6 +46,7 @@ impl Fence {
 fn may_name_language(text: &str) -> bool {
     text.trim_start_matches(['`', '~', ' ', '{', '.']).starts_with(|character: char| character.is_ascii_alphabetic())
         && !text.ends_with(['.', ',', ':', '!', '?', '。'])
+        && (text.trim_start_matches(['`', '~']).split_whitespace().count() <= 2 || text.contains(['=', '{']))
 }
 
 impl CodeTracker {

@@ -395,6 +395,8 @@ fn fences_around_calls_do_not_make_them_examples() {
                 assert_eq!(events, [json!({"days": 2}), json!({"code": readme})].map(build_call), "{output}");
             }
         }
+        let output = format!("```sh\nls\n``` Now I run it\n{first}\n```sh\nls");
+        assert!(parse_output(source, &build_input(), &output).contains(&build_call(json!({"days": 2}))), "{output}");
         for text in [format!("```markdown\n{readme}{first}\n```"), format!("```\n{first}\nor\n{second}\n```\nDone.")] {
             assert_eq!(parse_output(source, &build_input(), &text), [Text(text)]);
         }
