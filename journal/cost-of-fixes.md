@@ -11,3 +11,10 @@ three times. All answers equalled the reference.
 The ratio of the medians is 0.84, and the pairs give 0.76, 0.84 and 0.99. The VM's memory bandwidth varied by a quarter between runs, so the size of the loss is
 uncertain. It was not traced to one fix. The changes on this path are the [fixed mmap threshold](bug-page-buffers-stay-resident.md), the
 [references to single KV pages](bug-aliased-kv-references.md) and the allocator's check for a [heap limit](bug-schema-unbounded-cost.md). Nothing was tuned.
+
+A second comparison, after more fixes, did not repeat that loss. Its ratio of the medians is 0.98, within the range of `c50e309`:
+
+| Commit | Tokens/s per session | p95 time to the first token, s | Compute per decoded token, ms |
+| --- | --- | --- | --- |
+| `c50e309` | 20.1, 19.1, 21.8 | 3.0, 2.9, 3.9 | 23.1, 25.4, 20.5 |
+| `3e41041` | 19.8, 19.5, 20.7 | 3.1, 4.2, 3.6 | 24.3, 22.0, 23.3 |

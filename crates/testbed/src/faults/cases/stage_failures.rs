@@ -146,11 +146,12 @@ async fn form_pair_with_spare(harness: &mut Harness) -> Result<ClusterStatus> {
     Ok(status)
 }
 
-/// Truncates the spare's layers and kills the creator, so that the repair commits and then finds no source.
+/// Truncates the others' layers and kills the creator, so that the repair commits and then finds no source. Node 1 is
+/// the only backup until the spare joins, and may have copied all of the creator's layers by then.
 pub async fn corrupt_last_copies(harness: &mut Harness) -> Result<String> {
     form_pair_with_spare(harness).await?;
     let min_layer_bytes = std::fs::metadata(&harness.cluster.options.model)?.len() / LAYER_COUNT / 2;
-    for path in list_shard_files(&harness.cluster.nodes[2].data_directory) {
+    for path in harness.cluster.nodes[1..].iter().flat_map(|node| list_shard_files(&node.data_directory)) {
         if path.metadata()?.len() > min_layer_bytes {
             std::fs::File::options().write(true).open(path)?.set_len(min_layer_bytes)?;
         }
