@@ -8,6 +8,7 @@ Id: a failure in CI. Status: fixed.
 other stage is the only backup, and copies the creator's layers. In eight further runs it held 57 to 83 of the 96 layers. With all of them,
 the repair rightly succeeds.
 
-**Fix.** The case damages the layers of both machines. Its checks are unchanged.
+**Fix.** The case damages both machines' copies of the creator's layers. Its checks are unchanged. A first version damaged all of their layers; a second reader
+found that weaker, since the refusal could then come from the surviving stage's own shards.
 
 **Cost.** None.

@@ -2,7 +2,10 @@
 
 use crate::run_to_completion;
 use anyhow::{Context, Result};
+use layerpool_transport::read_state_file;
+use layerpool_types::{Manifest, ShardKey};
 use std::fs::{DirEntry, File};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -144,6 +147,18 @@ pub fn list_shard_files(data_directory: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = entries.map(|entry| entry.path()).filter(|path| path.extension().is_none()).collect();
     paths.sort();
     paths
+}
+
+/// The complete files of `layers` in a data directory that has one model.
+pub fn list_layer_files(data_directory: &Path, layers: Range<u32>) -> Result<Vec<PathBuf>> {
+    let entry =
+        std::fs::read_dir(data_directory.join("shards/manifests"))?.next().context("no manifest is stored")??;
+    let manifest: Manifest = read_state_file(&entry.path())?.context("the manifest was deleted")?;
+    let shards = layers.filter_map(|layer| manifest.get_shard(ShardKey::Layer(layer)));
+    let names: Vec<_> = shards.map(|shard| shard.compute_hash().to_string()).collect();
+    let mut paths = list_shard_files(data_directory);
+    paths.retain(|path| names.iter().any(|name| path.ends_with(name)));
+    Ok(paths)
 }
 
 /// The files of KV pages in a data directory, sorted.

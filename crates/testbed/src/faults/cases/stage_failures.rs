@@ -2,8 +2,7 @@
 
 use super::check_same_plan;
 use super::outages::add_extra_node;
-use crate::faults::disk::{list_shard_files, sum_new_shard_bytes};
-use crate::faults::fleets::LAYER_COUNT;
+use crate::faults::disk::{list_layer_files, list_shard_files, sum_new_shard_bytes};
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::{Outcome, RequestRecord, get_unix_time};
@@ -146,14 +145,16 @@ async fn form_pair_with_spare(harness: &mut Harness) -> Result<ClusterStatus> {
     Ok(status)
 }
 
-/// Truncates the others' layers and kills the creator, so that the repair commits and then finds no source. Node 1 is
-/// the only backup until the spare joins, and may have copied all of the creator's layers by then.
+/// Truncates the copies of the creator's layers and kills it, so that the repair commits and then finds no source. Node 1
+/// is the only backup until the spare joins, and may have copied all of those layers by then.
 pub async fn corrupt_last_copies(harness: &mut Harness) -> Result<String> {
-    form_pair_with_spare(harness).await?;
-    let min_layer_bytes = std::fs::metadata(&harness.cluster.options.model)?.len() / LAYER_COUNT / 2;
-    for path in harness.cluster.nodes[1..].iter().flat_map(|node| list_shard_files(&node.data_directory)) {
-        if path.metadata()?.len() > min_layer_bytes {
-            std::fs::File::options().write(true).open(path)?.set_len(min_layer_bytes)?;
+    let status = form_pair_with_spare(harness).await?;
+    let mut stages = status.chains.iter().flat_map(|chain| &chain.stages);
+    let stage = stages.find(|stage| matches!(harness.find_node(&stage.node), Ok(0)));
+    let stage = stage.context("the case needs a creator that is a stage")?;
+    for node in &harness.cluster.nodes[1..] {
+        for path in list_layer_files(&node.data_directory, stage.first_layer..stage.first_layer + stage.layer_count)? {
+            std::fs::File::options().write(true).open(&path)?.set_len(path.metadata()?.len() / 2)?;
         }
     }
     let start = Instant::now();
