@@ -1,6 +1,6 @@
 # A late member of a merged history undid the `model set` of a restored file
 
-Id: s3-break-last-1 (a regression). Status: fixed.
+Id: s3-break-last-1 (a regression). Status: fixed while the source runs.
 
 **Found by** a model-run test of the latest fixes.
 
@@ -16,8 +16,10 @@ itself commits is a message of its own and selects nothing, so a late member can
 
 **Failed attempt.** The first version kept one record for each hash, and compared state indices of two histories. The tester's case with three reloads showed it.
 
-**What remains,** by reading, without a test. A late member of the discarded history can bring an intermediate reload back, if that history's later reloads committed no plan.
+**What remains.** A late member of the discarded history can bring an intermediate reload back, if that history's later reloads committed no plan: nothing in the surviving state
+shows that the member is outdated. The source [then reloads its present content](bug-merge-requests-vanished-edit.md) after 3 s. While it is off, the request stays.
 
 **Cost.** A new message, and about 80 bytes of committed state for each change of model, which are never removed.
 
 **Tests.** `late_member_of_a_merged_history_adds_its_reload_unless_a_command_has_restored_the_model` and the other two `late_member_` tests in crates/control/src/merge.rs.
+`member_that_missed_a_reversal_without_a_plan_changes_nothing` is the expected failure.

@@ -208,6 +208,19 @@ fn list_model_changes(state: &State, other: &State) -> impl Iterator<Item = (Wor
     changes.map(|(role, workload)| (role, workload.model))
 }
 
+/// See `ControlView::model_revision`. The request that a merge commits leaves no record, so it changes no revision.
+pub fn get_model_revision(state: &State) -> u64 {
+    let model = state.workloads.get_row(&WorkloadRole::Requested).map(|workload| workload.model);
+    let indices = state.workloads.iter_rows().filter_map(|(role, workload)| match role {
+        WorkloadRole::Reloaded(index, former_model) if Some(former_model) == model => Some(index),
+        WorkloadRole::Reloaded(index, _) | WorkloadRole::Selected(index) if Some(workload.model) == model => {
+            Some(index)
+        }
+        _ => None,
+    });
+    indices.max().unwrap_or(0)
+}
+
 /// Returns the newest plan of `replaced` that `adopted` lacks, and a description of all such plans.
 fn describe_discarded_plans(replaced: &State, adopted: &State, kept: Option<&Arc<Workload>>) -> Option<(u64, String)> {
     // Older plans have expired from the state.
@@ -421,6 +434,33 @@ mod tests {
         let history = DiscardedHistory { unix_seconds: 2, description: "plans 2 to 3".into() };
         let merged = commit_change(&base, |state| state.discarded_histories.insert_row(3, history));
         assert_eq!([&base, &merged].map(|adopted| compute_merged_request(&outdated, adopted).0), [1, 0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug late-member-undoes-restored-model")]
+    fn member_that_missed_a_reversal_without_a_plan_changes_nothing() {
+        let base = serve_requests(&Entry::default(), &[(0, Some(1))]);
+        let outdated = serve_requests(&base, &[(1, None)]);
+        assert_eq!(compute_merged_request(&serve_requests(&outdated, &[(0, None)]), &base).0, 0);
+        assert_eq!(compute_merged_request(&outdated, &base).0, 0, "known bug late-member-undoes-restored-model");
+    }
+
+    #[test]
+    fn model_revision_changes_with_each_command_or_reload_for_the_model_but_not_with_a_merge() {
+        let base = serve_requests(&Entry::default(), &[(9, Some(1)), (0, Some(2))]);
+        let merge_model = |entry: &Entry, index| {
+            let workload = Workload { model: ContentHash([index; 32]), ..build_workload(0) };
+            get_model_revision(&commit_change(entry, |state| state.merge_workload(workload.into(), 9)))
+        };
+        let revision = get_model_revision(&base);
+        assert_ne!(revision, 0);
+        assert_eq!([0, 1].map(|index| merge_model(&base, index)), [revision, 0]);
+        assert_eq!(get_model_revision(&serve_requests(&base, &[(0, Some(3))])), revision);
+        let reloaded = serve_requests(&base, &[(1, None)]);
+        assert!(merge_model(&reloaded, 0) > revision);
+        for time in [Some(3), None] {
+            assert!(get_model_revision(&serve_requests(&reloaded, &[(0, time)])) > merge_model(&reloaded, 0));
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ use crate::{
     AccessView,
     commands::get_request_revision,
     members::{Members, is_alive},
+    merge::get_model_revision,
     state::{State, WorkloadRole},
 };
 use layerpool_planner::Workload;
@@ -31,6 +32,8 @@ pub struct ControlView {
     pub requested_workload: Option<Arc<Workload>>,
     /// Changes with each `set_model`, also with one that repeats `requested_workload`.
     pub request_revision: u64,
+    /// The state index of the latest command that changed to the requested model, or reload to or from it; else zero.
+    pub model_revision: u64,
     /// Ordered by epoch.
     pub chains: Vec<ChainView>,
     pub condition: ClusterCondition,
@@ -223,6 +226,7 @@ pub(crate) fn build_view(
             .or(requested_workload.clone()),
         requested_workload,
         request_revision: get_request_revision(state),
+        model_revision: get_model_revision(state),
         chains: chains.collect(),
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,

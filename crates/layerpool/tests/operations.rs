@@ -5,6 +5,8 @@
 mod hub_sources;
 #[path = "operations/interrupted_changes.rs"]
 mod interrupted_changes;
+#[path = "operations/merged_reloads.rs"]
+mod merged_reloads;
 #[path = "operations/model_changes.rs"]
 mod model_changes;
 #[path = "operations/owner_commands.rs"]

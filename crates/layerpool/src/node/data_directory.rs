@@ -56,6 +56,8 @@ pub struct Settings {
     pub additional_copy: Option<ModelRequest>,
     /// The hashes that the source of `model` has had since the cluster last agreed with it.
     pub source_models: Vec<ContentHash>,
+    /// The hashes that were removed from `source_models`, oldest first.
+    pub former_models: Vec<FormerModel>,
     /// Sources that were requested through this node, oldest first. Each replaces `model` once it is served.
     pub pending_sources: Vec<(ModelRequest, ContentHash)>,
     /// Earlier values of `model`, whose chains may still be draining.
@@ -87,6 +89,15 @@ impl Settings {
     pub fn uses_discovery(&self) -> bool {
         !self.is_discovery_disabled && !self.get_listen_address().ip().is_loopback()
     }
+}
+
+/// A content that `source` had.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormerModel {
+    pub source: String,
+    pub model: ContentHash,
+    /// `ControlView::model_revision` before this node's reload replaced `model`, or else zero.
+    pub model_revision: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod download_check;
 mod draining_sources;
 mod durable_copies;
+mod former_models;
 mod local_copy;
 mod metadata_change;
 mod pending_sources;
@@ -152,6 +153,8 @@ pub struct ShardSupply {
     /// By the hash of an unpinned source, as of its first opening.
     commit_evidence: Mutex<BTreeMap<ContentHash, CommitEvidence>>,
     open_sources: Mutex<OpenSources>,
+    /// The results of `serve_source`, by their hash.
+    opened_workloads: Mutex<BTreeMap<ContentHash, Workload>>,
     /// Locked while a shard is decoded.
     decoded_metadata: tokio::sync::Mutex<BTreeMap<ContentHash, Weak<ModelMetadata>>>,
 }
@@ -176,6 +179,7 @@ impl ShardSupply {
             unpinned_sources: Mutex::default(),
             commit_evidence: Mutex::default(),
             open_sources: Mutex::default(),
+            opened_workloads: Mutex::default(),
             decoded_metadata: tokio::sync::Mutex::default(),
         });
         tokio::spawn(supply.clone().publish_holdings());
@@ -183,6 +187,7 @@ impl ShardSupply {
         tokio::spawn(supply.clone().publish_model_preparation());
         tokio::spawn(supply.clone().maintain_copies());
         tokio::spawn(supply.clone().reattach_changed_source());
+        tokio::spawn(supply.clone().reload_former_models());
         supply
     }
 
@@ -264,6 +269,7 @@ impl ShardSupply {
             let workload = Workload { model: manifest.compute_hash(), ..request.build_workload(model.get_header())? };
             supply.record_commit_evidence(&model, &manifest)?;
             supply.add_source(&request, manifest, model)?;
+            supply.opened_workloads.lock().insert(workload.model, workload.clone());
             Ok(workload)
         })
         .await

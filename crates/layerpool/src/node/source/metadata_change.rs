@@ -4,7 +4,11 @@
 //! template. The source then no longer provides the cluster's model, so the cluster must change to the new hash. Other
 //! weights are followed only if a hub has just verified them: a file on disk may be damaged or half copied.
 
-use super::{ShardSupply, stored_copy::SourceRole};
+use super::{
+    ShardSupply,
+    former_models::{record_former_model, replace_source_models},
+    stored_copy::SourceRole,
+};
 use crate::node::{data_directory::ModelRequest, defaults::resolve_cache_directory};
 use layerpool_control::ControlView;
 use layerpool_model::{ModelCache, ModelFile, ModelSource};
@@ -120,7 +124,7 @@ impl ShardSupply {
         self.serve_source(request.clone()).await
     }
 
-    fn is_source_unpinned(&self, source: &ModelSource) -> bool {
+    pub(super) fn is_source_unpinned(&self, source: &ModelSource) -> bool {
         self.unpinned_sources.lock().contains(&source.to_string())
     }
 
@@ -148,7 +152,8 @@ impl ShardSupply {
                 || !view.workload.as_deref().is_some_and(is_earlier_content)
         };
         loop {
-            let replaced = self.context.control.watch_view().wait_for(is_decided).await?.get_request();
+            let view = self.context.control.watch_view().wait_for(is_decided).await?.clone();
+            let replaced = view.get_request();
             let Some(current) = replaced.workload.clone().filter(|current| is_earlier_content(current)) else { break };
             if self.is_source_unpinned(&request.source.parse()?) {
                 let source = &request.source;
@@ -174,12 +179,17 @@ impl ShardSupply {
             let workload = current.replace_model(reopened);
             if self.commit_workload(|| self.context.control.reload_model(workload.clone(), replaced.clone())).await? {
                 tracing::info!("{} has changed, so the cluster reloads it", request.source);
+                self.record_source(|settings| {
+                    if settings.model.as_ref() == Some(request) {
+                        record_former_model(settings, current.model, view.model_revision);
+                    }
+                });
                 break;
             }
         }
         self.record_source(|settings| {
             if settings.model.as_ref() == Some(request) {
-                settings.source_models = vec![reopened.model];
+                replace_source_models(settings, reopened.model);
             }
         });
         Ok(())

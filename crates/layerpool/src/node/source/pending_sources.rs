@@ -1,7 +1,7 @@
 //! The sources of requested changes. The earlier source stays in the settings until the cluster serves a new one, so a
 //! node that restarts during a change supplies both models.
 
-use super::{ShardSupply, draining_sources::retain_draining_source};
+use super::{ShardSupply, draining_sources::retain_draining_source, former_models::replace_source_models};
 use crate::node::data_directory::{ModelRequest, Settings};
 use layerpool_control::ControlView;
 use layerpool_types::{ContentHash, SourceState};
@@ -32,11 +32,11 @@ impl ShardSupply {
         self.record_source(|settings| {
             let Some(index) = settings.pending_sources.iter().position(|(_, other)| *other == model) else { return };
             let request = settings.pending_sources.drain(..=index).next_back().map(|(request, _)| request);
+            replace_source_models(settings, model);
             let earlier_request = std::mem::replace(&mut settings.model, request);
             retain_draining_source(settings, &view, earlier_request.as_ref());
             settings.replaced_model = settings.replaced_model.take().or(earlier_request);
-            (settings.source_models, settings.is_model_copy) = (vec![model], false);
-            settings.may_be_model_copy = false;
+            (settings.is_model_copy, settings.may_be_model_copy) = (false, false);
             *self.source_mismatch.lock() = None;
             self.publish_source_state(SourceState::Settled(model));
         });
