@@ -18,6 +18,7 @@ itself commits is a message of its own and selects nothing, so a late member can
 
 **What remains.** A late member of the discarded history can bring an intermediate reload back, if that history's later reloads committed no plan: nothing in the surviving state
 shows that the member is outdated. The source [then reloads its present content](bug-merge-requests-vanished-edit.md) after 3 s. While it is off, the request stays.
+In a model-run test with three nodes, the edit's plan stayed loading without that reload, and was gone with it.
 
 **Cost.** A new message, and about 80 bytes of committed state for each change of model, which are never removed.
 

@@ -1,6 +1,6 @@
 # `model set --sessions` applied to a requested model that had lost its source
 
-Id: part of s3-operator-4. Status: fixed while every member runs.
+Id: part of s3-operator-4. Status: partly fixed.
 
 **Found by** a model-run test of the operator's commands.
 
@@ -10,9 +10,11 @@ Id: part of s3-operator-4. Status: fixed while every member runs.
 Nothing withdraws a request whose machine is gone.
 
 **Fix.** The command applies to the served model, and so ends the request, if for 10 s no member announces some weight shard of the requested model, although every member runs and none
-opens a source. Its output names the model.
+opens a source. Its output names the model. A node also remembers which members it has seen announce every shard of the requested model. Once one of those is removed,
+a member that is off counts only if it had a source or announced the shards, or if its facts are unknown.
 
-**Cost.** The command takes 10 s longer in that state. While any member is off, it still applies to the requested model: the state does not record which machine supplies a request, and
+**Cost.** The command takes 10 s longer in that state. On a node that has restarted since the removal, it still applies to the requested model while any member is off: the state does not record which machine supplies a request, and
 falling back would cancel a change that resumes when that member returns. A restarted source that reports no progress for 10 s counts as lost.
 
-**Test.** `model_changes::session_count_applies_to_the_served_model_if_the_requested_one_has_lost_its_source`.
+**Tests.** `model_changes::session_count_applies_to_the_served_model_if_the_requested_one_has_lost_its_source` and `absent_member_does_not_count_as_a_source_once_the_source_is_removed`.
+`restarted_node_knows_that_the_source_of_a_requested_model_was_removed` is the expected failure.

@@ -9,6 +9,7 @@ mod metadata_change;
 mod pending_sources;
 mod preparation;
 mod reattachment;
+mod request_sources;
 mod startup;
 mod storage_facts;
 mod stored_copy;
@@ -30,7 +31,7 @@ use layerpool_model::{
 use layerpool_planner::Workload;
 use layerpool_platform::IdleSleepBlock;
 use layerpool_store::{Holdings, Priority, ShardExchange, Store};
-use layerpool_types::{ContentHash, ShardKey};
+use layerpool_types::{ContentHash, NodeId, ShardKey};
 use metadata_change::CommitEvidence;
 use parking_lot::Mutex;
 use std::{
@@ -155,6 +156,8 @@ pub struct ShardSupply {
     open_sources: Mutex<OpenSources>,
     /// The results of `serve_source`, by their hash.
     opened_workloads: Mutex<BTreeMap<ContentHash, Workload>>,
+    /// The latest model that was requested and not served, and the members that had a source of it.
+    request_sources: Mutex<Option<(ContentHash, BTreeSet<NodeId>)>>,
     /// Locked while a shard is decoded.
     decoded_metadata: tokio::sync::Mutex<BTreeMap<ContentHash, Weak<ModelMetadata>>>,
 }
@@ -180,6 +183,7 @@ impl ShardSupply {
             commit_evidence: Mutex::default(),
             open_sources: Mutex::default(),
             opened_workloads: Mutex::default(),
+            request_sources: Mutex::default(),
             decoded_metadata: tokio::sync::Mutex::default(),
         });
         tokio::spawn(supply.clone().publish_holdings());
@@ -188,6 +192,7 @@ impl ShardSupply {
         tokio::spawn(supply.clone().maintain_copies());
         tokio::spawn(supply.clone().reattach_changed_source());
         tokio::spawn(supply.clone().reload_former_models());
+        tokio::spawn(supply.clone().record_request_sources());
         supply
     }
 

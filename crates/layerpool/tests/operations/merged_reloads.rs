@@ -2,7 +2,9 @@
 
 use super::{
     SESSION_COUNT, TIMEOUT, check_answer,
-    model_changes::{prepare_file_cluster, start_serving, wait_for_reference_answer, wait_for_warning, write_role},
+    model_changes::{
+        prepare_file_cluster, restore_leader, start_serving, wait_for_reference_answer, wait_for_warning, write_role,
+    },
 };
 use anyhow::Result;
 use layerpool_testbed::{Cluster, Node, wait_until};
@@ -34,15 +36,7 @@ async fn reload_in_fork(cluster: &mut Cluster, path: &Path) -> Result<()> {
     }
     cluster.nodes.iter_mut().for_each(Node::kill_process);
     restart_with_role(&mut cluster.nodes[0], path, b"ASSISTANT")?;
-    // The source needs no recovery if it is the only voter.
-    let has_leader = async || {
-        let node = &cluster.nodes[0];
-        node.run_cli(&["recover"]).or_else(|error| match error.to_string().contains("no recovery is needed") {
-            true => Ok(String::new()),
-            false => Err(error),
-        })
-    };
-    wait_until("the source leads", TIMEOUT, has_leader).await?;
+    restore_leader(&cluster.nodes[0]).await?;
     wait_for_reference_answer(cluster).await?;
     cluster.nodes[0].kill_process();
     Ok(())

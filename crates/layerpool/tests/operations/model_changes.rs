@@ -492,6 +492,59 @@ async fn session_count_applies_to_the_served_model_if_the_requested_one_has_lost
     Ok(())
 }
 
+/// Removes the only source of the requested model, and stops the last of four nodes.
+async fn start_with_removed_source_and_absent_member() -> Result<Cluster> {
+    let mut cluster = start_with_pending_request(4).await?;
+    // This waits for the source's announcement.
+    expect_error(&cluster.nodes[0], &["remove", "node-1"], "of the shards of synthetic-sparse");
+    cluster.nodes[0].run_cli(&["remove", "node-1", "--force"])?;
+    [1, 3].into_iter().for_each(|index| cluster.nodes[index].kill_process());
+    cluster.wait_for_status("the member is dead", TIMEOUT, |status| status.count_alive_members() == 2).await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn absent_member_does_not_count_as_a_source_once_the_source_is_removed() -> Result<()> {
+    let mut cluster = start_with_removed_source_and_absent_member().await?;
+    cluster.nodes[0].run_cli(&["model", "set", "--sessions=1"])?;
+    let has_no_request = |status: &ClusterStatus| !status.explanation.contains("synthetic-sparse");
+    cluster.wait_for_status("the request has ended", TIMEOUT, has_no_request).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn session_count_applies_to_a_requested_model_whose_source_is_off() -> Result<()> {
+    let mut cluster = start_with_pending_request(2).await?;
+    cluster.nodes[1].kill_process();
+    cluster.wait_for_status("the source is dead", TIMEOUT, |status| status.count_alive_members() == 1).await?;
+    expect_error(&cluster.nodes[0], &["model", "set", "--sessions=1"], "cannot serve synthetic-sparse");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug options-inherit-orphaned-request")]
+async fn restarted_node_knows_that_the_source_of_a_requested_model_was_removed() {
+    let mut cluster = start_with_pending_request(3).await.unwrap();
+    cluster.nodes[0].run_cli(&["remove", "node-1", "--force"]).unwrap();
+    cluster.nodes.iter_mut().for_each(Node::kill_process);
+    let node = &mut cluster.nodes[0];
+    node.start_process().unwrap();
+    restore_leader(node).await.unwrap();
+    let message = node.run_cli(&["model", "set", "--sessions=1"]).err().map(|error| format!("{error:#}"));
+    assert!(
+        !message.is_some_and(|text| text.contains("cannot serve synthetic-sparse")),
+        "known bug options-inherit-orphaned-request"
+    );
+}
+
+/// Runs `recover`, unless `node` has a leader without it.
+pub(super) async fn restore_leader(node: &Node) -> Result<()> {
+    let has_leader = async || match node.run_cli(&["recover"]) {
+        Err(error) if !error.to_string().contains("no recovery is needed") => Err(error),
+        _ => Ok(()),
+    };
+    wait_until("the node has a leader", TIMEOUT, has_leader).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_names_the_changed_file_of_a_requested_model() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(2)?;

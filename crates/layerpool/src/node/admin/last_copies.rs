@@ -8,7 +8,11 @@ use layerpool_planner::{Workload, get_shard_disk_bytes, list_weight_shards};
 use layerpool_store::ShardExchange;
 use layerpool_types::{ContentHash, ModelPreparation, NodeId, ShardKey, SourceState};
 use rand::seq::SliceRandom;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// A request can arrive before its source's gossip, usually by about a second.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -86,15 +90,18 @@ async fn wait_for_announcements(context: &NodeContext, workload: &Workload) {
         .is_ok();
 }
 
-/// Whether a weight shard of `workload` stays unavailable for `ANNOUNCEMENT_TIMEOUT`, although every member runs and
-/// none opens a source. A member that is off may be the source.
-pub async fn is_model_lost(context: &NodeContext, workload: &Workload) -> bool {
+/// Whether a weight shard of `workload` stays unavailable for `ANNOUNCEMENT_TIMEOUT`, although no member opens a source.
+/// `sources` are the members known to have had one. Unless one of those was removed, any member that is off may be the source.
+pub async fn is_model_lost(context: &NodeContext, workload: &Workload, sources: &BTreeSet<NodeId>) -> bool {
     let may_be_supplied = |members: &Arc<MemberMap>| {
         let view = context.get_view();
         let ids = view.nodes.iter().filter(|(_, record)| !record.is_removed).map(|(&id, _)| id);
         let is_dead = |id| members.get(&id).is_some_and(|member| member.state == MemberState::Dead);
-        let has_holder =
-            |key| ids.clone().any(|id| is_dead(id) || may_hold_shard(members, id, (workload.model, key), true));
+        let has_removed_source = sources.iter().any(|id| is_removed(&view, id));
+        let may_be_absent_source = |id| is_dead(id) && (!has_removed_source || sources.contains(&id));
+        let has_holder = |key| {
+            ids.clone().any(|id| may_be_absent_source(id) || may_hold_shard(members, id, (workload.model, key), true))
+        };
         list_weight_shards(&workload.profile).all(has_holder)
     };
     tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, context.membership.watch_members().wait_for(may_be_supplied))

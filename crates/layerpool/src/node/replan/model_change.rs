@@ -126,8 +126,9 @@ impl PlanCommands {
             }
             None => {
                 let requested = replaced.workload.as_deref().context("the cluster has no model yet; name one")?;
+                let sources = self.shards.list_request_sources(requested.model);
                 match served.filter(|served| served.model != requested.model) {
-                    Some(served) if is_model_lost(&self.context, requested).await => (served.clone(), None),
+                    Some(served) if is_model_lost(&self.context, requested, &sources).await => (served.clone(), None),
                     _ => (requested.clone(), None),
                 }
             }
