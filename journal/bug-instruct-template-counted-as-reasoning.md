@@ -1,6 +1,6 @@
 # The first template of Qwen3-Instruct-2507 counted as a reasoning template
 
-Id: s3-clients, first minor find. Status: fixed.
+Id: s3-clients, first minor find. Status: fixed, except for a thinking model whose name does not say so.
 
 Found by a model-run test of clients, which compared prompts with Transformers' for published templates.
 
@@ -20,8 +20,10 @@ A model whose name contains "think" now counts as one again.
 
 **Cost.** For such a model with another name, thinking cannot be turned off. Its prompt is Transformers'. No hash changes.
 
-A name such as `NoThink` or `non-thinking` also counts, so that model keeps the empty block.
+**Second regression,** found by a model that read that change. `NoThink`, `non-thinking` and an owner such as `deepthink/` also counted, so those models got the
+empty block. The owner is now ignored, and so is a name with "no", "non", "not" or "without" as the word before "think", or "off" or "disabled" after it.
 
 **Check.** Of the 118 published templates that `trl` 1.21 has, only this one changed in its flags or in the prompt of a first question.
 
-**Test.** `qwen3_template_without_a_switch_or_an_open_block_does_not_think` in crates/model/tests/chat/prompts.rs.
+**Tests.** `qwen3_template_without_a_switch_or_an_open_block_does_not_think` and `negation_or_owner_in_a_model_name_does_not_imply_thinking` in
+crates/model/tests/chat/prompts.rs. `thinking_model_with_the_instruct_template_and_another_name_supports_the_switch` is the expected failure.

@@ -11,6 +11,7 @@ mod jinja_filters;
 mod jinja_modulo;
 mod json;
 mod json_text;
+mod model_name;
 mod output_grammar;
 mod output_parser;
 mod renderer;
@@ -130,7 +131,7 @@ impl ChatTemplate {
 
     /// A thinking model can have the template of Qwen3-Instruct-2507, and then only its name tells them apart.
     pub fn with_model_name(mut self, name: &str) -> Self {
-        let is_thinking_model = name.to_lowercase().contains("think");
+        let is_thinking_model = model_name::implies_thinking(name);
         for renderer in std::iter::once(&mut self.default_renderer).chain(&mut self.tool_renderer) {
             let capabilities = &mut renderer.capabilities;
             capabilities.thinks_without_switch |=

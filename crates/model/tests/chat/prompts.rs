@@ -208,6 +208,29 @@ fn qwen3_template_without_a_switch_or_an_open_block_does_not_think() {
 }
 
 #[test]
+fn negation_or_owner_in_a_model_name_does_not_imply_thinking() {
+    let source = "{% set last_query_index = 0 %}{# <think></think> #}a";
+    let supports_thinking = |name| ChatTemplate::new(source, None).unwrap().with_model_name(name).supports_thinking();
+    for name in [
+        "Qwen3-4B-NoThink",
+        "qwen3-4b-no-think",
+        "qwen3_4b_nothinking",
+        "Qwen3 4B Non Thinking",
+        "Qwen3InstructNoThink",
+        "Qwen3-4B-Thinking-2507-NO_THINK",
+        "Qwen3-4B-without-thinking",
+        "Qwen3-4B-thinking-off",
+        "deepthink/Qwen3-4B-Instruct-2507",
+    ] {
+        assert!(!supports_thinking(name), "{name}");
+    }
+    for name in ["Nano-Thinking", "NANO-THINK", "CanonThinker", "no-think/Qwen3-4B-Thinking", "Qwen3-Thinking-Official"]
+    {
+        assert!(supports_thinking(name), "{name}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug instruct-template-counted-as-reasoning")]
 fn thinking_model_with_the_instruct_template_and_another_name_supports_the_switch() {
     let template = ChatTemplate::new("{% set last_query_index = 0 %}{# <think></think> #}a", None).unwrap();
