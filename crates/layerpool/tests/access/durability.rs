@@ -215,6 +215,48 @@ async fn commands_on_a_full_btrfs_disk_survive_a_restart() -> Result<()> {
     wait_for_error_code(&Endpoint { api_key: link.api_key, ..node.endpoint.clone() }, Some("sharing_ended")).await
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revocations_survive_a_restart_on_a_btrfs_disk_that_was_full_at_the_upgrade() -> Result<()> {
+    let test_name = "revocations_survive_a_restart_on_a_btrfs_disk_that_was_full_at_the_upgrade";
+    let has_btrfs = fs::read_to_string("/proc/filesystems")?.contains("btrfs");
+    if skip_unless_root(test_name) || skip_unless(has_btrfs, test_name, "a kernel with Btrfs") {
+        return Ok(());
+    }
+    let cluster = prepare_cluster(1, Isolation::Loopback)?;
+    let disk = Disk::mount_new_btrfs_image(cluster.nodes[0].data_directory.parent().unwrap(), 160 << 20)?;
+    let mut cluster = start_nodes(cluster).await?;
+    let node = &mut cluster.nodes[0];
+    let directory = node.data_directory.clone();
+    let (link, key) = (share_on_loopback(node)?, create_key(node, "Ana")?);
+    let valid_endpoint = attach_key(&node.endpoint, &create_key(node, "Ben")?);
+    node.kill_process();
+    // The previous release had no file for revocations, and a spare that Btrfs copies on write.
+    for name in ["revoked-keys", ".revoked-keys.layerpool-spare", ".settings.json.layerpool-spare"] {
+        fs::remove_file(directory.join(name))?;
+    }
+    fs::write(directory.join("settings.json.spare"), "\n")?;
+    layerpool_testbed::run_to_completion(std::process::Command::new("sync").arg("--file-system").arg(&directory))?;
+    disk.fill_space()?;
+    node.start_process()?;
+    wait_until("the node lists the keys", TIMEOUT, async || node.run_cli(&["keys", "list"])).await?;
+    for command in ["keys revoke Ana", "share --stop"] {
+        node.run_cli(&Vec::from_iter(command.split(' ')))?;
+    }
+    node.kill_process();
+    assert!(!directory.join("revoked-keys").exists());
+    disk.free_space()?;
+    node.start_process()?;
+    wait_for_error_code(&valid_endpoint, None).await?;
+    check_error_code(&attach_key(&node.endpoint, &key), Some("key_revoked")).await?;
+    check_error_code(&Endpoint { api_key: link.api_key, ..node.endpoint.clone() }, Some("sharing_ended")).await?;
+    wait_until("the empty files are removed", TIMEOUT, async || {
+        let mut names = fs::read_dir(&directory)?.flatten().map(|entry| entry.file_name());
+        ensure!(!names.any(|name| name.to_string_lossy().starts_with("revoked-key-")), "one remains");
+        Ok(())
+    })
+    .await
+}
+
 #[test]
 fn restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk() -> Result<()> {
     let test_name = "restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk";
