@@ -13,9 +13,10 @@ without an end, while four other gateways served.
 
 **What remains.** The name also stays on a gateway whose firewall drops the link's port. The manual did not list that port, and now
 does. Only another machine could notice this, which needs a new message, and was not built. Preferring the machine that ran `share`
-would put everyone's streams on a laptop. A test would need a firewall and multicast, and there is none.
+would put everyone's streams on a laptop.
 
 **Cost.** Those handshakes, while a link exists. The name moves up to 20 s after the path has failed.
 
 **Tests.** `departing_or_cut_off_gateway_answers_for_the_name_last` and
-`gateway_is_cut_off_only_if_every_first_stage_is_unreachable`.
+`gateway_is_cut_off_only_if_every_first_stage_is_unreachable`. `name_leaves_a_gateway_whose_firewall_drops_the_port` is the expected
+failure. Without root it prints that it is skipped, and panics at once.

@@ -100,6 +100,46 @@ async fn gateway_names_the_cause_while_the_only_copy_is_away_and_serves_after_it
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug name-points-to-cut-off-gateway")]
+async fn name_leaves_a_gateway_whose_firewall_drops_the_port() {
+    // An expected failure must also panic when it is skipped.
+    let is_skipped = skip_unless_root("name_leaves_a_gateway_whose_firewall_drops_the_port");
+    assert!(!is_skipped && check_name_after_firewall().await.unwrap(), "known bug name-points-to-cut-off-gateway");
+}
+
+/// Blocks `SHARE_PORT` on the gateway that has the name, and returns whether the name leaves it within 25 s.
+async fn check_name_after_firewall() -> Result<bool> {
+    let mut cluster = prepare_cluster(4, Isolation::Namespaces)?;
+    let client = cluster.nodes.pop().unwrap().endpoint;
+    let mut cluster = start_nodes(cluster).await?;
+    cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    let (address, key) = start_sharing(&cluster.nodes[0], "0.0.0.0:7182")?;
+    let name = address.strip_suffix(":7182").context(address.clone())?;
+    wait_for_gateways(&attach_key(&client, &key)).await?;
+    let resolve_address = || resolve_name(client.namespace.as_ref().unwrap(), Network::get_address(3, 0), 0, name);
+    let script = format!(
+        "table inet filter {{\n chain input {{\n type filter hook input priority 0\n tcp dport {SHARE_PORT} drop\n }}\n }}"
+    );
+    // The name can move once for another reason, such as a change of voters.
+    for _ in 0..2 {
+        let (blocked_address, _) = resolve_address()?;
+        let index = (0..3).find(|index| Network::get_address(*index, 0) == blocked_address).context("no gateway")?;
+        cluster.nodes[index].endpoint.namespace.as_ref().unwrap().run_nft(&script)?;
+        // Under load, another gateway may answer a single query first.
+        let check_name = async || {
+            for _ in 0..10 {
+                ensure!(resolve_address()?.0 != blocked_address, "the name points to {blocked_address}");
+            }
+            Ok(())
+        };
+        if wait_until("the name moves", Duration::from_secs(25), check_name).await.is_err() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn name_moves_to_another_gateway_and_sharing_stops_everywhere() -> Result<()> {
     if skip_unless_root("name_moves_to_another_gateway_and_sharing_stops_everywhere") {
         return Ok(());
