@@ -21,10 +21,13 @@ A third test found two more (s3-clients 1 and 2). After Ctrl-Z at the prompt, th
 thread had stopped the process, so the shell's canonical mode stayed and cut pastes. The editor now runs on the main thread. And
 control characters were echoed unescaped, so a cursor key during an answer overwrote its lines; they are shown as text again.
 With the connections on another thread, two tests then failed in some runs: a Ctrl-C between two waits had no listener. One listener now lasts.
-After Ctrl-Z and `bg`, applying the mode stopped the job again; a background job now leaves it. That has no test in the suites.
+After Ctrl-Z and `bg`, applying the mode stopped the job again; a background job now leaves it.
+A fourth test (s4-clients 4) found that after Ctrl-Z and `fg` a paste during that answer was sent line by line, because the shell turns
+bracketed paste off. It is now turned on again whenever the mode was found undone.
 
 **Cost.** A backspace during an answer takes effect, but shows as `^?` until the next prompt. A paste shows its markers there.
 
 **Tests.** `long_paste_during_an_answer_is_sent_whole`, `line_that_is_not_utf8_does_not_end_the_conversation`.
 The regressions: `terminal_mode_that_a_shell_has_reset_is_applied_again`, `interrupt_that_a_long_paste_has_delayed_does_not_end_the_conversation`,
-`prompt_leaves_canonical_mode_after_a_suspension`, `cursor_key_during_an_answer_is_echoed_as_text`.
+`prompt_leaves_canonical_mode_after_a_suspension`, `cursor_key_during_an_answer_is_echoed_as_text`, `answer_continues_in_a_background_job`,
+`bracketed_paste_is_enabled_again_after_a_suspension`.

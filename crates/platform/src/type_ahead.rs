@@ -16,18 +16,20 @@ mod unix {
     impl TypeAheadMode {
         pub fn enable_mode() -> io::Result<Self> {
             let mode = Self { previous: tcgetattr(stdin())? };
-            mode.apply_mode().map(|()| mode)
+            mode.apply_mode().map(|_| mode)
         }
 
-        /// A shell undoes the mode when it suspends the process.
-        pub fn apply_mode(&self) -> io::Result<()> {
+        /// A shell undoes the mode when it suspends the process. Returns whether the mode was undone.
+        pub fn apply_mode(&self) -> io::Result<bool> {
             // A background job would be stopped for changing the mode.
             if tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp()) {
-                return Ok(());
+                return Ok(false);
             }
+            let was_canonical = tcgetattr(stdin())?.local_modes.contains(LocalModes::ICANON);
             let mut settings = self.previous.clone();
             settings.local_modes -= LocalModes::ICANON;
-            Ok(tcsetattr(stdin(), OptionalActions::Now, &settings)?)
+            tcsetattr(stdin(), OptionalActions::Now, &settings)?;
+            Ok(was_canonical)
         }
 
         pub fn has_input(&self) -> bool {
@@ -48,8 +50,8 @@ impl TypeAheadMode {
         Ok(Self {})
     }
 
-    pub fn apply_mode(&self) -> std::io::Result<()> {
-        Ok(())
+    pub fn apply_mode(&self) -> std::io::Result<bool> {
+        Ok(false)
     }
 
     pub fn has_input(&self) -> bool {

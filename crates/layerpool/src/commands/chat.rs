@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use console::style;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use layerpool_platform::TypeAheadMode;
+use layerpool_platform::{ResizeSignalGuard, TypeAheadMode, reset_interrupt_handler};
 use rustyline::error::ReadlineError;
 use rustyline::{Behavior, Config, DefaultEditor};
 use serde_json::{Value, json};
@@ -71,6 +71,12 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let (has_editor, is_redirected) = (is_interactive && !is_plain_terminal, !std::io::stdout().is_terminal());
     let behavior = if has_editor && is_redirected { Behavior::PreferTerm } else { Behavior::Stdio };
     let mut editor = DefaultEditor::with_config(Config::builder().behavior(behavior).build())?;
+    if has_editor {
+        // The editor receives Ctrl-C as a key. The first poll installs the only handler of the signal.
+        reset_interrupt_handler();
+        interrupts.next().now_or_never();
+    }
+    let marks_pastes = has_editor && cfg!(unix) && !is_redirected;
     // The editor returns to this mode after each line.
     let type_ahead = has_editor.then(TypeAheadMode::enable_mode).transpose()?;
     loop {
@@ -105,13 +111,14 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         if messages.len() % 2 == 0 {
             continue;
         }
-        if has_editor && cfg!(unix) && !is_redirected {
+        let _resize_guard = ResizeSignalGuard::ignore_signal();
+        if marks_pastes {
             write_output(ENABLE_BRACKETED_PASTE);
         }
         let mut answer = String::new();
         let result = tokio::select! {
             result = stream_answer(&client, &options, &messages, &mut answer, &mut interrupts) => result,
-            error = keep_type_ahead_mode(type_ahead.as_ref()) => return Err(error.into()),
+            error = keep_type_ahead_mode(type_ahead.as_ref(), marks_pastes) => return Err(error.into()),
         };
         // The history keeps what the screen shows.
         match &result {
@@ -155,10 +162,13 @@ async fn read_line(
 }
 
 /// Applies `mode` again after a suspension. Returns only if the terminal is gone.
-async fn keep_type_ahead_mode(mode: Option<&TypeAheadMode>) -> std::io::Error {
+async fn keep_type_ahead_mode(mode: Option<&TypeAheadMode>, marks_pastes: bool) -> std::io::Error {
     loop {
-        if let Some(Err(error)) = mode.map(TypeAheadMode::apply_mode) {
-            return error;
+        match mode.map(TypeAheadMode::apply_mode) {
+            Some(Err(error)) => return error,
+            // The shell has also turned bracketed paste off.
+            Some(Ok(true)) if marks_pastes => write_output(ENABLE_BRACKETED_PASTE),
+            _ => {}
         }
         tokio::time::sleep(MODE_CHECK_INTERVAL).await;
     }

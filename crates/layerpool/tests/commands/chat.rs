@@ -1,6 +1,7 @@
 //! `layerpool chat` in a pseudo-terminal, in front of a scripted API.
 
 use super::create_command;
+use nix::errno::Errno;
 use nix::sys::signal::{SigHandler, Signal, kill, signal};
 use nix::sys::termios::{LocalFlags, SetArg, tcgetattr, tcsetattr};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
@@ -10,7 +11,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -31,15 +32,30 @@ struct Chat {
 
 impl Chat {
     fn start_process(is_interactive: bool) -> Self {
+        Self::start_with_script(is_interactive, None)
+    }
+
+    /// With `shell_script`, `process` is a shell that controls the terminal and has the chat's command line in `$@`.
+    fn start_with_script(is_interactive: bool, shell_script: Option<&str>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut command =
             create_command(&std::env::temp_dir(), &["chat", "--api", &listener.local_addr().unwrap().to_string()]);
+        if let Some(script) = shell_script {
+            let mut shell = Command::new("/bin/bash");
+            shell.env_clear().envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+            shell.args(["-m", "-c", script, "bash"]).arg(command.get_program()).args(command.get_args());
+            // SAFETY: `login_tty` makes only async-signal-safe system calls.
+            unsafe { shell.pre_exec(|| Ok(Errno::result(nix::libc::login_tty(0)).map(drop)?)) };
+            command = shell;
+        } else {
+            command.process_group(0);
+        }
         let terminal = nix::pty::openpty(None, None).unwrap();
         let [input, output, errors] = [(); 3].map(|()| Stdio::from(terminal.slave.try_clone().unwrap()));
         command.stdin(if is_interactive { input } else { Stdio::piped() }).stdout(output).stderr(errors);
         // Ctrl-Z stops the whole process group, unless the test runner's parent ignores the signal.
         // SAFETY: `signal` is async-signal-safe, and installs no handler.
-        unsafe { command.process_group(0).pre_exec(|| Ok(signal(Signal::SIGTSTP, SigHandler::SigDfl).map(drop)?)) };
+        unsafe { command.pre_exec(|| Ok(signal(Signal::SIGTSTP, SigHandler::SigDfl).map(drop)?)) };
         let (mut process, master) = (command.spawn().unwrap(), File::from(terminal.master));
         let input: Box<dyn Write> = match process.stdin.take() {
             Some(pipe) => Box::new(pipe),
@@ -247,6 +263,63 @@ fn prompt_leaves_canonical_mode_after_a_suspension() {
         kill(process_id, Signal::SIGCONT).unwrap();
         chat.wait_until_canonical_mode_ends();
     }
+}
+
+#[test]
+fn answer_continues_in_a_background_job() {
+    // The job stays stopped for longer than the interval at which it applies the terminal's mode.
+    let script = r#""$@"; read -t 0.3; bg; echo resumed; read; kill -KILL %1"#;
+    let mut chat = Chat::start_with_script(true, Some(script));
+    chat.enter_line("Q1");
+    let mut connection = chat.start_answer(&["Q1"], "A1");
+    chat.input.write_all(b"\x1a").unwrap();
+    chat.wait_for_output("resumed");
+    for text in ["A2", "A3"] {
+        write!(connection, "data: {}\n\n", json!({"choices": [{"delta": {"content": text}}]})).unwrap();
+        chat.wait_for_output(text);
+    }
+    chat.input.write_all(b"\n").unwrap();
+    chat.process.wait().unwrap();
+}
+
+#[test]
+fn bracketed_paste_is_enabled_again_after_a_suspension() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let _connection = chat.start_answer(&["Q1"], "A1");
+    chat.enable_canonical_mode();
+    chat.wait_for_output(PROMPT_START);
+}
+
+/// The pauses keep the kernel from merging the signals.
+fn send_resize_signals(chat: &Chat, signal_count: usize) {
+    for _ in 0..signal_count {
+        kill(Pid::from_raw(chat.process.id() as i32), Signal::SIGWINCH).unwrap();
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn resize_after_an_interrupted_answer_does_not_end_the_conversation() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let _connection = chat.start_answer(&["Q1"], "A1");
+    chat.interrupt_process();
+    chat.wait_for_output(PROMPT_START);
+    send_resize_signals(&chat, 100);
+    chat.input.write_all(b"Q2\n").unwrap();
+    chat.start_answer(&["Q1", "A1", "Q2"], "A2");
+}
+
+#[test]
+fn many_resizes_do_not_block_an_answer() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let connection = chat.start_answer(&["Q1"], "A1");
+    send_resize_signals(&chat, 1000);
+    finish_answer(connection);
+    chat.enter_line("Q2");
+    chat.start_answer(&["Q1", "A1", "Q2"], "A2");
 }
 
 #[test]
