@@ -79,7 +79,14 @@ impl GrammarBuilder<'_> {
         }
         let mut schema = if schema.is_object() { schema.clone() } else { json!({"allOf": [schema]}) };
         super::schema_limits::adapt_keywords(&mut schema, is_strict).map_err(ChatError::Schema)?;
-        schema["x-guidance"] = json!({"item_separator": ", ?", "key_separator": ": ?", "whitespace_flexible": false, "lenient": !is_strict});
+        schema["x-guidance"] = json!({
+            "item_separator": ", ?",
+            "key_separator": ": ?",
+            "whitespace_flexible": false,
+            "lenient": !is_strict,
+            // Otherwise a model that has started `\u00fc` is forced to write a control character.
+            "json_allow_general_unicode_escapes": true,
+        });
         self.add_rule("", &format!("%json {schema}"))
     }
 

@@ -229,10 +229,15 @@ fn parse_json_calls<'a>(json: &str) -> Option<Vec<(String, Arguments<'a>)>> {
     type Fields<'a> = BTreeMap<String, &'a RawValue>;
     let calls = serde_json::from_str(json).or_else(|_| serde_json::from_str(json).map(|call: Fields| vec![call]));
     let parse_call = |call: &Fields| {
-        let arguments = call.get("arguments").or(call.get("parameters")).map_or("{}", |arguments| arguments.get());
+        let arguments_key = if call.contains_key("arguments") { "arguments" } else { "parameters" };
+        let arguments = call.get(arguments_key).map_or("{}", |arguments| arguments.get());
         let quoted_arguments = serde_json::from_str::<String>(arguments).ok();
         let name = serde_json::from_str(call.get("name")?.get()).ok()?;
-        Some((name, parse_json_arguments(quoted_arguments.as_deref().unwrap_or(arguments))?))
+        let arguments = parse_json_arguments(quoted_arguments.as_deref().unwrap_or(arguments))?;
+        // The model has then written the arguments beside the name, or under another key.
+        let is_misplaced = matches!(&arguments, Arguments::Json(json) if json == "{}")
+            && call.keys().any(|key| ![arguments_key, "name", "id", "type", "index"].contains(&key.as_str()));
+        (!is_misplaced).then_some((name, arguments))
     };
     calls.ok()?.iter().map(parse_call).collect()
 }

@@ -547,3 +547,59 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn call_with_misplaced_arguments_is_text() {
+    let write_call = |fields| format!("<tool_call>\n{{\"name\": \"find\"{fields}}}\n</tool_call>");
+    for fields in [r#", "days": 2"#, r#", "args": {"days": 2}"#, r#", "arguments": {}, "days": 2"#] {
+        assert_eq!(parse_output(HERMES, &build_input(), &write_call(fields)), [Text(write_call(fields))]);
+    }
+    for (fields, expected) in [
+        ("", "{}"),
+        (r#", "type": "function", "id": "a", "parameters": {}"#, "{}"),
+        (r#", "arguments": {"days": 2}, "reason": "a""#, r#"{"days":2}"#),
+    ] {
+        assert_eq!(parse_output(HERMES, &build_input(), &write_call(fields)), [build_raw_call(expected)]);
+    }
+}
+
+fn is_response_allowed(schema: Value, output: &str) -> bool {
+    let input = ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() };
+    is_output_allowed("", &input, output)
+}
+
+#[test]
+fn constrained_string_can_escape_any_character() {
+    assert!(is_response_allowed(json!({"type": "object"}), r#"{"caf\u00e9": "M\u00fcnchen \u003c \u6771"}"#));
+    let schema = json!({"type": "string", "maxLength": 2});
+    assert!(is_response_allowed(schema.clone(), r#""\u00fc\ud83d\ude00""#));
+    for output in [r#""\u00fc\u00fca""#, r#""\ud83d""#] {
+        assert!(!is_response_allowed(schema.clone(), output), "{output}");
+    }
+    let input = build_find_input(json!({"city": {"type": "string"}}), true);
+    let output = JSON_CALL.replace(r#""days": 2"#, r#""city": "M\u00fcnchen""#);
+    assert_eq!(parse_allowed_output(HERMES, &input, &output), [build_call(json!({"city": "München"}))]);
+}
+
+#[test]
+#[should_panic(expected = "known bug constrained-json-masks-escapes")]
+fn constrained_string_can_escape_a_slash() {
+    assert!(is_response_allowed(json!({"type": "string"}), r#""a/b""#));
+    assert!(is_response_allowed(json!({"type": "string"}), r#""a\/b""#), "known bug constrained-json-masks-escapes");
+}
+
+#[test]
+#[should_panic(expected = "known bug constrained-json-masks-escapes")]
+fn string_with_a_pattern_can_escape_any_character() {
+    let schema = json!({"type": "string", "pattern": "^M.+$"});
+    assert!(is_response_allowed(schema.clone(), r#""München""#));
+    assert!(is_response_allowed(schema, r#""M\u00fcnchen""#), "known bug constrained-json-masks-escapes");
+}
+
+#[test]
+#[should_panic(expected = "known bug bounded-number-has-no-exponent")]
+fn bounded_number_can_have_an_exponent() {
+    let schema = json!({"type": "number", "minimum": 0});
+    assert!(is_response_allowed(schema.clone(), "0.00001") && is_response_allowed(json!({"type": "number"}), "1e-05"));
+    assert!(is_response_allowed(schema, "1e-05"), "known bug bounded-number-has-no-exponent");
+}

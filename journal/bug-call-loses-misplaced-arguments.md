@@ -1,0 +1,16 @@
+# A call whose arguments had another key was returned without them
+
+Id: s4-clients 6. Status: fixed.
+
+**Found by** a model-run test of the clients, with a scripted model.
+
+**How it showed.** For `{"name": "list_files", "path": "/a"}`, or with `"args": {...}`, the client got `list_files({})` and no text.
+
+**Cause.** The parser read `arguments` or `parameters`, took their absence for `{}`, and ignored other keys.
+
+**Fix.** A call with empty arguments is malformed, and so returned as text, if it has a further key other than `id`, `type` and `index`. A call with arguments keeps
+ignoring other keys.
+
+**Cost.** A call without arguments to which the model adds a key of its own, such as `reason`, is now text.
+
+**Test.** `call_with_misplaced_arguments_is_text` in crates/model/tests/chat/calls.rs.
