@@ -31,6 +31,8 @@ use assembled_tokens::replace_texts;
 use output_parser::{ReasoningMode, THINK_END, THINK_START};
 use renderer::Renderer;
 use serde_json::{Map, Value};
+use std::borrow::Cow;
+use tagged_arguments::ArgumentTags;
 use tool_parser::ToolParser;
 
 /// Marks the end of a final message in the rendered text. Its space shows whether the template trims the message.
@@ -76,6 +78,10 @@ impl ChatInput {
     /// Whether the reply must be JSON or a tool call.
     pub fn has_forced_format(&self) -> bool {
         self.response_schema.is_some() || self.tool_choice != ToolChoice::Auto
+    }
+
+    fn is_constrained(&self) -> bool {
+        self.has_forced_format() || self.tools.iter().any(|tool| tool["function"]["strict"] == true)
     }
 
     fn allows_several_calls(&self) -> bool {
@@ -161,6 +167,12 @@ impl ChatTemplate {
         let renderer = self.tool_renderer.as_ref().filter(|_| has_tools).unwrap_or(&self.default_renderer);
         let (text, reasoning) = render_prompt(renderer, tokenizer, input)?;
         let format = renderer.tool_format;
+        let mut input = Cow::Borrowed(input);
+        // The grammar puts quotes around a restricted string, which the prompt of a tagged format does not show.
+        if input.is_constrained() && ArgumentTags::from_format(format).is_some() {
+            input.to_mut().tools.iter_mut().for_each(schema::simplify_string_arguments);
+        }
+        let input = &*input;
         let grammar = output_grammar::build_grammar(input, reasoning, format)?;
         let call_heads = grammar.is_some().then(|| output_grammar::list_call_heads(input, format));
         let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, call_heads));

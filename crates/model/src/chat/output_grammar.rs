@@ -22,7 +22,7 @@ pub fn build_grammar(
     reasoning: ReasoningMode,
     format: &'static ToolFormat,
 ) -> Result<Option<String>, ChatError> {
-    if !input.has_forced_format() && input.tools.iter().all(|tool| tool["function"]["strict"] != true) {
+    if !input.is_constrained() {
         return Ok(None);
     }
     let tool_schemas = input.tools.iter().map(|tool| &tool["function"]["parameters"]);

@@ -100,6 +100,30 @@ pub fn accepts_any_string(schema: &Value) -> bool {
     has_type(schema, "string") && find_other_keyword(schema, &["type"]).is_none()
 }
 
+/// Removes from the string arguments of `tool` the keywords that would only keep `accepts_any_string` from holding:
+/// further annotations, a `minLength` of 0, and one of 1 unless the tool is strict.
+pub fn simplify_string_arguments(tool: &mut Value) {
+    let max_ignored_length = if tool["function"]["strict"] == true { 0.0 } else { 1.0 };
+    let is_ignored = |keyword: &str, value: &Value| match keyword {
+        "minLength" => value.as_f64().is_some_and(|length| length <= max_ignored_length),
+        _ => keyword.starts_with("x-") || ["example", "readOnly", "writeOnly"].contains(&keyword),
+    };
+    let simplify_schema = |schema: &mut Value| {
+        let mut simplified = schema.clone();
+        if let Some(keywords) = simplified.as_object_mut() {
+            keywords.retain(|keyword, value| !is_ignored(keyword, value));
+        }
+        if accepts_any_string(&simplified) {
+            *schema = simplified;
+        }
+    };
+    let properties = tool.pointer_mut("/function/parameters/properties").and_then(Value::as_object_mut);
+    for property in properties.into_iter().flat_map(Map::values_mut) {
+        simplify_schema(property);
+        property.get_mut("anyOf").and_then(Value::as_array_mut).into_iter().flatten().for_each(simplify_schema);
+    }
+}
+
 pub fn list_string_constants(schema: &Value) -> impl Iterator<Item = &str> {
     schema["enum"].as_array().into_iter().flatten().chain([&schema["const"]]).filter_map(Value::as_str)
 }

@@ -603,3 +603,47 @@ fn bounded_number_can_have_an_exponent() {
     assert!(is_response_allowed(schema.clone(), "0.00001") && is_response_allowed(json!({"type": "number"}), "1e-05"));
     assert!(is_response_allowed(schema, "1e-05"), "known bug bounded-number-has-no-exponent");
 }
+
+/// Whether a forced call can have an unquoted string of `schema`, which must then be returned unchanged.
+fn is_unquoted_string_allowed(schema: &Value, is_strict: bool) -> bool {
+    let input = ChatInput { tool_choice: ToolChoice::Required, ..build_find_input(json!({"a": schema}), is_strict) };
+    TAGGED_FAMILIES.into_iter().all(|family| {
+        [r"C:\new\table.txt", "print(\"a\")\nb", r#""a\n""#].into_iter().all(|text| {
+            let output = write_tagged_call(family, &[("a", text)]);
+            let is_allowed = is_output_allowed(family, &input, &output);
+            assert!(!is_allowed || parse_output(family, &input, &output) == [build_call(json!({"a": text}))], "{text}");
+            is_allowed
+        })
+    })
+}
+
+#[test]
+fn nonempty_or_annotated_tagged_string_needs_no_quotes() {
+    let nonempty = json!({"type": "string", "minLength": 1});
+    for (schema, is_strict) in [
+        (nonempty.clone(), false),
+        (json!({"anyOf": [nonempty, {"type": "null"}]}), false),
+        (json!({"type": "string", "minLength": 0, "x-order": 1, "example": "a", "readOnly": false}), true),
+    ] {
+        assert!(is_unquoted_string_allowed(&schema, is_strict), "{schema}");
+    }
+    let input = build_find_input(json!({"a": nonempty}), true);
+    for text in ["", "\"\""] {
+        assert!(!is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", text)])), "{text}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug restricted-tagged-string-needs-quotes")]
+fn tagged_string_with_a_maximum_length_needs_no_quotes() {
+    let is_allowed = is_unquoted_string_allowed(&json!({"type": "string", "maxLength": 100}), true);
+    assert!(is_allowed, "known bug restricted-tagged-string-needs-quotes");
+}
+
+#[test]
+#[should_panic(expected = "known bug optional-property-cannot-follow")]
+fn optional_property_can_follow_a_later_one() {
+    let schema = json!({"type": "object", "properties": {"city": {}, "name": {}}});
+    assert!(is_response_allowed(schema.clone(), r#"{"city": 1, "name": 2}"#));
+    assert!(is_response_allowed(schema, r#"{"name": 2, "city": 1}"#), "known bug optional-property-cannot-follow");
+}
