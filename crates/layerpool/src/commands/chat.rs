@@ -76,7 +76,6 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         reset_interrupt_handler();
         interrupts.next().now_or_never();
     }
-    let marks_pastes = has_editor && cfg!(unix) && !is_redirected;
     // The editor returns to this mode after each line.
     let type_ahead = has_editor.then(TypeAheadMode::enable_mode).transpose()?;
     loop {
@@ -112,13 +111,13 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
             continue;
         }
         let _resize_guard = ResizeSignalGuard::ignore_signal();
-        if marks_pastes {
-            write_output(ENABLE_BRACKETED_PASTE);
+        if has_editor {
+            enable_bracketed_paste();
         }
         let mut answer = String::new();
         let result = tokio::select! {
             result = stream_answer(&client, &options, &messages, &mut answer, &mut interrupts) => result,
-            error = keep_type_ahead_mode(type_ahead.as_ref(), marks_pastes) => return Err(error.into()),
+            error = keep_type_ahead_mode(type_ahead.as_ref()) => return Err(error.into()),
         };
         // The history keeps what the screen shows.
         match &result {
@@ -162,15 +161,24 @@ async fn read_line(
 }
 
 /// Applies `mode` again after a suspension. Returns only if the terminal is gone.
-async fn keep_type_ahead_mode(mode: Option<&TypeAheadMode>, marks_pastes: bool) -> std::io::Error {
+async fn keep_type_ahead_mode(mode: Option<&TypeAheadMode>) -> std::io::Error {
     loop {
         match mode.map(TypeAheadMode::apply_mode) {
             Some(Err(error)) => return error,
             // The shell has also turned bracketed paste off.
-            Some(Ok(true)) if marks_pastes => write_output(ENABLE_BRACKETED_PASTE),
+            Some(Ok(true)) => enable_bracketed_paste(),
             _ => {}
         }
         tokio::time::sleep(MODE_CHECK_INTERVAL).await;
+    }
+}
+
+/// Writes to whichever of standard output and standard error is the terminal, so that no file gets the sequence.
+fn enable_bracketed_paste() {
+    if cfg!(unix) && std::io::stdout().is_terminal() {
+        write_output(ENABLE_BRACKETED_PASTE);
+    } else if cfg!(unix) && std::io::stderr().is_terminal() {
+        write_notice(ENABLE_BRACKETED_PASTE);
     }
 }
 

@@ -291,6 +291,14 @@ fn bracketed_paste_is_enabled_again_after_a_suspension() {
     chat.wait_for_output(PROMPT_START);
 }
 
+#[test]
+fn bracketed_paste_is_enabled_during_an_answer_with_redirected_output() {
+    let mut chat = Chat::start_with_script(true, Some(r#""$@" | /bin/cat"#));
+    chat.enter_line("Q1");
+    chat.wait_for_output(PROMPT_START);
+    chat.start_answer(&["Q1"], "A1");
+}
+
 /// The pauses keep the kernel from merging the signals.
 fn send_resize_signals(chat: &Chat, signal_count: usize) {
     for _ in 0..signal_count {
