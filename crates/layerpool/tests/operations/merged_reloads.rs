@@ -7,7 +7,11 @@ use super::{
     },
 };
 use anyhow::Result;
-use layerpool_testbed::{Cluster, Node, wait_until};
+use layerpool_testbed::{
+    Cluster, Node, Reference,
+    load::{ChatClient, create_single_turn_request},
+    wait_until,
+};
 use std::{fs, path::Path, time::Duration};
 
 /// Exceeds the delay after which a source reloads a former content.
@@ -88,4 +92,23 @@ async fn former_content_that_another_node_selects_is_not_reloaded() -> Result<()
     // This waits for the requested workload, whichever it is.
     cluster.nodes[0].run_cli(&["model", "set", &format!("--sessions={SESSION_COUNT}")])?;
     wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_that_a_recovered_node_selects_outlasts_the_merge() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    reload_in_fork(&mut cluster, &path).await?;
+    cluster.nodes[1].start_process()?;
+    recover_node(&cluster.nodes[1]).await?;
+    cluster.options.model = path.with_file_name("copy.gguf").display().to_string();
+    cluster.nodes[1].run_cli(&["model", "set", &cluster.options.model])?;
+    cluster.nodes[0].start_process()?;
+    wait_for_warning(&mut cluster, "forked the cluster's history").await?;
+    // This waits for the requested workload, whichever it is.
+    let option = format!("--sessions={SESSION_COUNT}");
+    wait_until("the request serves", TIMEOUT, async || cluster.nodes[1].run_cli(&["model", "set", &option])).await?;
+    let reference = Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?;
+    let client = ChatClient::new(&cluster.nodes[1].endpoint, TIMEOUT);
+    let record = client.complete_request(create_single_turn_request(20, 8, 1)).await?;
+    reference.verify_records(&[record]).await
 }

@@ -65,12 +65,15 @@ impl PlanCommands {
             result.inspect_err(|_| self.shards.remove_pending_source(request)).with_context(describe_refusal)?;
         }
         let forget_source = || request.iter().for_each(|request| self.shards.remove_pending_source(request));
-        match self.context.control.set_model(workload.clone(), replaced).await {
+        match self.context.control.set_model(workload.clone(), replaced.clone()).await {
             Err(error @ ControlError::Refused(_)) => {
                 forget_source();
                 return Err(error).with_context(describe_refusal);
             }
             result => result?,
+        }
+        if let Some(request) = &request {
+            self.shards.commit_source_change(request, &workload, &replaced).await;
         }
 
         let is_replaced = |view: &ControlView| !is_same_request(view.requested_workload.as_deref(), &workload);

@@ -3,7 +3,8 @@
 
 use super::{ShardSupply, draining_sources::retain_draining_source, former_models::replace_source_models};
 use crate::node::data_directory::{ModelRequest, Settings};
-use layerpool_control::ControlView;
+use layerpool_control::{ControlView, WorkloadRequest};
+use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, SourceState};
 use std::sync::Arc;
 
@@ -23,6 +24,20 @@ impl ShardSupply {
 
     pub fn remove_pending_source(&self, request: &ModelRequest) {
         self.record_source(|settings| settings.pending_sources.retain(|(other, _)| other != request));
+    }
+
+    /// To be called once `workload` has replaced `replaced`. The state has no record of a command that keeps the hash, so
+    /// a merge would replace the content of the new source `request` with an edit of the earlier one. A reload is recorded.
+    pub async fn commit_source_change(&self, request: &ModelRequest, workload: &Workload, replaced: &WorkloadRequest) {
+        let (settings, current) = (self.context.data_directory.get_settings(), self.context.get_view().get_request());
+        let is_own_source = !settings.is_model_copy && settings.model.is_some_and(|own| own.source == request.source);
+        if !is_own_source
+            && replaced.workload.as_ref().is_some_and(|earlier| earlier.model == workload.model)
+            && current.workload.as_deref() == Some(workload)
+            && let Err(error) = self.context.control.reload_model(workload.clone(), current).await
+        {
+            tracing::warn!("cannot record the change to {}: {error:#}", request.source);
+        }
     }
 
     /// Makes a pending source this node's model if the cluster serves it.

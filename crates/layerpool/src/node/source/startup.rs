@@ -214,6 +214,7 @@ impl ShardSupply {
             }
             let model = workload.model;
             if self.commit_workload(|| self.context.control.set_model(workload.clone(), replaced.clone())).await? {
+                self.commit_source_change(request, &workload, &replaced).await;
                 self.publish_source_state(SourceState::Settled(model));
                 self.adopt_served_source();
                 return Ok(());
