@@ -94,7 +94,8 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         };
         editor.add_history_entry(&line)?;
         let mut previous_answer = None;
-        match line.trim_start_matches('\u{feff}').trim() {
+        let line = line.trim_start_matches('\u{feff}').trim_end();
+        match line.trim_start() {
             "" => continue,
             "/quit" => return Ok(()),
             "/new" => messages.clear(),
@@ -104,7 +105,8 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
                 if messages.pop_if(|message| message["role"] == "user").is_some() {
                     write_notice(style("(this replaces the message that got no answer)\n").for_stderr().dim());
                 }
-                messages.push(build_message("user", text));
+                // In several lines, the indentation of the first one is significant.
+                messages.push(build_message("user", if text.contains('\n') { line } else { text }));
             }
         }
         if messages.len() % 2 == 0 {

@@ -107,11 +107,11 @@ impl ApiClient {
     pub async fn stream_chat(&self, mut body: Value, mut handle_event: impl FnMut(ChatEvent)) -> anyhow::Result<()> {
         body["stream"] = true.into();
         let request = self.send_request(self.build_request(Method::POST, "/v1/chat/completions")?.json(&body));
-        let describe_timeout = |_| anyhow!("the node at {} sent nothing for {READ_TIMEOUT:?}", self.url);
-        let response = tokio::time::timeout(READ_TIMEOUT, request).await.map_err(describe_timeout)??;
+        let describe_timeout = || anyhow!("the node at {} sent nothing for {READ_TIMEOUT:?}", self.url);
+        let response = apply_read_timeout(request).await.ok_or_else(describe_timeout)??;
         let mut lines = StreamReader::new(response.bytes_stream().map_err(std::io::Error::other)).lines();
         loop {
-            let line = tokio::time::timeout(READ_TIMEOUT, lines.next_line()).await.map_err(describe_timeout)?;
+            let line = apply_read_timeout(lines.next_line()).await.ok_or_else(describe_timeout)?;
             let line = line.context("the connection to the node broke")?.context("the stream ended without [DONE]")?;
             if let Some(position) = line.strip_prefix(": queue-position ") {
                 handle_event(ChatEvent::Queued { position: position.parse()? });
@@ -153,6 +153,17 @@ impl ApiClient {
     }
 }
 
+/// Returns `None` after `READ_TIMEOUT`. It counts single seconds, so a suspension of the process uses up only one.
+async fn apply_read_timeout<T>(future: impl Future<Output = T>) -> Option<T> {
+    let mut future = std::pin::pin!(future);
+    for _ in 0..READ_TIMEOUT.as_secs() {
+        if let Ok(output) = tokio::time::timeout(Duration::from_secs(1), &mut future).await {
+            return Some(output);
+        }
+    }
+    None
+}
+
 fn extract_error(body: &Value) -> Option<ReplyError> {
     serde_json::from_value(body.get("error")?.clone()).ok()
 }
@@ -160,6 +171,16 @@ fn extract_error(body: &Value) -> Option<ReplyError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn read_timeout_excludes_a_suspension() {
+        let suspended_read = async {
+            tokio::time::advance(2 * READ_TIMEOUT).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        };
+        assert_eq!(apply_read_timeout(suspended_read).await, Some(()));
+        assert_eq!(apply_read_timeout(tokio::time::sleep(READ_TIMEOUT + Duration::from_secs(1))).await, None);
+    }
 
     #[test]
     fn api_address_is_accepted_as_users_paste_it() {

@@ -230,6 +230,13 @@ fn long_paste_during_an_answer_is_sent_whole() {
 }
 
 #[test]
+fn pasted_lines_keep_the_indentation_of_the_first() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("\x1b[200~    if a:\r        b\x1b[201~");
+    chat.start_answer(&["    if a:\n        b"], "A1");
+}
+
+#[test]
 fn line_that_is_not_utf8_does_not_end_the_conversation() {
     let mut chat = Chat::start_process(true);
     chat.wait_for_output(PROMPT_START);
