@@ -87,6 +87,23 @@ async fn final_assistant_message_is_continued_unless_a_new_one_is_requested() {
 }
 
 #[tokio::test]
+async fn consecutive_assistant_messages_are_one_turn_in_anthropics_protocol() {
+    let mut fixture = Fixture::start_server(None).await;
+    let messages = json!([
+        {"role": "user", "content": "Count"},
+        {"role": "assistant", "content": "1, 2"},
+        {"role": "assistant", "content": [{"type": "text", "text": ", 3"}]},
+        {"role": "user", "content": "More"},
+        {"role": "assistant", "content": "4"},
+        {"role": "assistant", "content": ", 5"},
+        {"role": "assistant", "content": ", 6"},
+    ]);
+    let body = json!({"messages": messages, "max_tokens": 5});
+    let prompt = fixture.start_job("/v1/messages", body).await.0.get_prompt_text();
+    assert!(prompt.contains("assistant\n1, 2, 3<|im_end|>") && prompt.ends_with("assistant\n4, 5, 6"), "{prompt}");
+}
+
+#[tokio::test]
 async fn no_tool_result_blocks_a_conversation() {
     let mut fixture = Fixture::start_server(None).await;
     for (content, expected) in [

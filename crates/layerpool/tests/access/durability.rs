@@ -337,3 +337,22 @@ async fn node_restricts_its_secrets_and_changes_no_file_of_the_user() -> Result<
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revocation_fails_on_a_removed_machine() -> Result<()> {
+    let cluster = start_loopback_cluster(2).await?;
+    let [leader, member] = find_pair_roles(&cluster).await?.map(|index| &cluster.nodes[index]);
+    create_key(member, "Ana")?;
+    leader.run_cli(&["remove", &member.endpoint.name, "--force"])?;
+    wait_until("the machine knows of its removal", TIMEOUT, async || {
+        ensure!(
+            member.run_cli(&["invite"]).is_err_and(|error| error.to_string().contains("was removed")),
+            "it does not"
+        );
+        Ok(())
+    })
+    .await?;
+    let message = member.run_cli(&["keys", "revoke", "Ana"]).expect_err("no member learns of it").to_string();
+    assert!(message.contains("run the command on a member"), "{message}");
+    Ok(())
+}

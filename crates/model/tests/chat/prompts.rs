@@ -237,3 +237,16 @@ fn thinking_model_with_the_instruct_template_and_another_name_supports_the_switc
     let supports_thinking = template.with_model_name("Qwen3 4B Reasoner").supports_thinking();
     assert!(supports_thinking, "known bug instruct-template-counted-as-reasoning");
 }
+
+#[test]
+#[should_panic(expected = "known bug continued-answer-repeats-whitespace")]
+fn continuation_does_not_repeat_whitespace_that_the_template_trims() {
+    let source = "{% for m in messages %}{{ m.content | trim }};{% endfor %}";
+    let input = ChatInput { continues_final_message: true, ..build_history(&[("user", "q"), ("assistant", "48, ")]) };
+    assert_eq!(render_template(source, &input).unwrap(), "q;48,");
+    assert_eq!(
+        parse_output(source, &input, " 18"),
+        [Text("18".into())],
+        "known bug continued-answer-repeats-whitespace"
+    );
+}

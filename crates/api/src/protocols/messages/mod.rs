@@ -35,7 +35,7 @@ impl Protocol for Messages {
         let mut output_config = fields.take_object_or_empty("output_config")?;
         let beta_schema = chat_input::take_response_schema(&mut fields, "output_format")?;
         let conversation = Conversation {
-            messages: system.into_iter().chain(turns.into_iter().flatten()).collect(),
+            messages: system.into_iter().chain(merge_assistant_messages(turns.into_iter().flatten())).collect(),
             tools: fields.take_objects("tools", |mut tool| {
                 tool.require_neutral("type", &json!("custom"))?;
                 chat_input::convert_function(tool, "input_schema")
@@ -106,6 +106,31 @@ fn convert_message(mut fields: Fields) -> Result<Vec<Value>, ApiError> {
         messages.push(message);
     }
     Ok(messages)
+}
+
+/// Consecutive assistant messages are one turn, as when a client appends each part of an answer that `max_tokens` has cut.
+/// A message stays apart if it follows calls, or if its reasoning follows text.
+fn merge_assistant_messages(messages: impl Iterator<Item = Value>) -> Vec<Value> {
+    let mut merged: Vec<Value> = Vec::new();
+    for message in messages {
+        let is_same_turn = |previous: &&mut Value| {
+            (previous["role"] == "assistant" && message["role"] == "assistant")
+                && previous["tool_calls"].is_null()
+                && (message["reasoning_content"].is_null() || previous["content"] == "")
+        };
+        let Some(previous) = merged.last_mut().filter(is_same_turn) else {
+            merged.push(message);
+            continue;
+        };
+        for key in ["content", "reasoning_content", "tool_calls"] {
+            match (previous.get_mut(key), &message[key]) {
+                (_, Value::Null) => {}
+                (Some(Value::String(text)), Value::String(suffix)) => text.push_str(suffix),
+                (_, value) => previous[key] = value.clone(),
+            }
+        }
+    }
+    merged
 }
 
 /// Also returns whether parallel calls are allowed.

@@ -96,6 +96,10 @@ impl AccessManager {
         if timeout(COMMIT_TIMEOUT, commit).await.is_ok() {
             return Ok(None);
         }
+        anyhow::ensure!(
+            !self.context.get_view().is_removed,
+            "this machine was removed from the cluster, so the revocation cannot reach it; run the command on a member"
+        );
         wait_for_write(self.revocations.store_revocations(&ids)).await.context(
             "the revocation is in force on the machines that this one reaches, but a restart may undo it, since it is \
              neither committed nor stored; repeat the command once the disk can be written",

@@ -1,0 +1,17 @@
+# `keys revoke` succeeded on a removed machine
+
+Id: s4-core 2. Status: fixed once the machine knows of its removal.
+
+**Found by** a model-run test of the core under faults.
+
+**How it showed.** The command exited with 0 and promised a later commit, and every member kept accepting the key. `share --stop` takes the same path.
+
+**Cause.** An uncommitted revocation counted as one that gossip will deliver, which a removed machine cannot.
+
+**Fix.** If the wait for the commit ends and the machine is removed, the command fails and says to run it on a member. The key is still refused on that machine while it runs.
+
+**What remains.** A machine that has not yet learned of its removal acts like one that is [cut off](bug-partitioned-node-accepts-revoked-key.md): it warns that the revocation is not committed.
+
+**Cost.** Exit status 1 in place of 0.
+
+**Test.** `revocation_fails_on_a_removed_machine` in crates/layerpool/tests/access/durability.rs.
