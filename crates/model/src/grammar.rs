@@ -6,6 +6,8 @@
 //! A small grammar can make llguidance use any amount of time, heap or stack. A program that accepts grammars from
 //! clients therefore calls [`enable_grammar_workers`], and each grammar then runs in a child process that has limits.
 
+mod escape_decoder;
+mod number_spellings;
 mod parser;
 mod protocol;
 mod worker;

@@ -4,6 +4,8 @@
 mod calls;
 #[path = "chat/prompts.rs"]
 mod prompts;
+#[path = "chat/spellings.rs"]
+mod spellings;
 
 use OutputEvent::{Reasoning, Text, ToolCall};
 use layerpool_model::*;

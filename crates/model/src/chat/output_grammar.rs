@@ -84,8 +84,6 @@ impl GrammarBuilder<'_> {
             "key_separator": ": ?",
             "whitespace_flexible": false,
             "lenient": !is_strict,
-            // Otherwise a model that has started `\u00fc` is forced to write a control character.
-            "json_allow_general_unicode_escapes": true,
         });
         self.add_rule("", &format!("%json {schema}"))
     }

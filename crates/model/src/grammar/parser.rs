@@ -1,11 +1,14 @@
 //! The calls into llguidance.
 
+use super::escape_decoder::{EscapeDecoder, EscapeTokens};
+use super::number_spellings::add_number_spellings;
 use super::{GrammarError, convert_error};
 use crate::Tokenizer;
-use llguidance::api::{ParserLimits, TopLevelGrammar};
+use llguidance::api::{GrammarInit, ParserLimits, TopLevelGrammar};
 use llguidance::toktrie::{InferenceCapabilities, TokEnv, TokRxInfo, TokTrie, TokenizerEnv};
-use llguidance::{Matcher, ParserFactory};
+use llguidance::{Matcher, ParserFactory, panic_utils};
 use serde::{Deserialize, Serialize};
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 /// An optional property takes four items.
@@ -58,7 +61,7 @@ impl TokenList {
     }
 }
 
-pub struct GrammarParserFactory(ParserFactory);
+pub struct GrammarParserFactory(ParserFactory, Arc<EscapeTokens>);
 
 impl GrammarParserFactory {
     pub fn new(tokens: TokenList, encode_text: TextEncoder) -> Result<Self, GrammarError> {
@@ -81,28 +84,30 @@ impl GrammarParserFactory {
             verbose_errors: false,
             ..ParserLimits::default()
         };
-        Ok(Self(factory))
+        Ok(Self(factory, Arc::new(EscapeTokens::new(environment))))
     }
 
     /// The first mask reports a fault of `grammar`.
     pub fn create_parser(&self, grammar: String) -> GrammarParser {
-        GrammarParser(Matcher::new(self.0.create_parser(TopLevelGrammar::from_lark(grammar))))
+        let matcher = Matcher::new(panic_utils::catch_unwind(AssertUnwindSafe(|| {
+            let source = GrammarInit::Serialized(TopLevelGrammar::from_lark(grammar));
+            let (rules, mut lexer) = source.to_internal(Some(self.0.tok_env().clone()), self.0.limits().clone())?;
+            add_number_spellings(&mut lexer)?;
+            self.0.create_parser_from_init_default(GrammarInit::Internal(rules, lexer))
+        })));
+        GrammarParser(EscapeDecoder::new(matcher, self.1.clone()))
     }
 }
 
-pub struct GrammarParser(Matcher);
+pub struct GrammarParser(EscapeDecoder);
 
 impl GrammarParser {
     pub fn compute_mask(&mut self) -> Result<TokenMask, GrammarError> {
-        Ok(self.0.compute_mask_or_eos().map_err(convert_error)?.as_slice().to_vec())
+        Ok(self.0.compute_mask()?.as_slice().to_vec())
     }
 
     pub fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
-        // llguidance stops where only a stop token can follow, and then refuses even that token.
-        if self.0.is_stopped() && self.0.tok_env().map_err(convert_error)?.tok_trie().eos_tokens().contains(&id) {
-            return Ok(());
-        }
-        self.0.consume_token(id).map_err(convert_error)
+        self.0.accept_token(id)
     }
 }
 

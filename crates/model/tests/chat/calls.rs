@@ -582,26 +582,23 @@ fn constrained_string_can_escape_any_character() {
 }
 
 #[test]
-#[should_panic(expected = "known bug constrained-json-masks-escapes")]
 fn constrained_string_can_escape_a_slash() {
     assert!(is_response_allowed(json!({"type": "string"}), r#""a/b""#));
-    assert!(is_response_allowed(json!({"type": "string"}), r#""a\/b""#), "known bug constrained-json-masks-escapes");
+    assert!(is_response_allowed(json!({"type": "string"}), r#""a\/b""#));
 }
 
 #[test]
-#[should_panic(expected = "known bug constrained-json-masks-escapes")]
 fn string_with_a_pattern_can_escape_any_character() {
     let schema = json!({"type": "string", "pattern": "^M.+$"});
     assert!(is_response_allowed(schema.clone(), r#""München""#));
-    assert!(is_response_allowed(schema, r#""M\u00fcnchen""#), "known bug constrained-json-masks-escapes");
+    assert!(is_response_allowed(schema, r#""M\u00fcnchen""#));
 }
 
 #[test]
-#[should_panic(expected = "known bug bounded-number-has-no-exponent")]
 fn bounded_number_can_have_an_exponent() {
     let schema = json!({"type": "number", "minimum": 0});
     assert!(is_response_allowed(schema.clone(), "0.00001") && is_response_allowed(json!({"type": "number"}), "1e-05"));
-    assert!(is_response_allowed(schema, "1e-05"), "known bug bounded-number-has-no-exponent");
+    assert!(is_response_allowed(schema, "1e-05"));
 }
 
 /// Whether a forced call can have an unquoted string of `schema`, which must then be returned unchanged.

@@ -1,0 +1,206 @@
+//! Lets a JSON string have `\/` and `\uXXXX`.
+//!
+//! llguidance allows `\u` for control characters only, so a model that starts `\u00fc` would be forced into one of them.
+//! Such escapes are therefore decoded before it sees them, and patterns, lengths and names apply to the characters.
+
+use super::{GrammarError, convert_error};
+use llguidance::Matcher;
+use llguidance::toktrie::{SimpleVob, TokEnv};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+/// Only a JSON string accepts both spellings of one of these characters, and refuses `INVALID_ESCAPE`.
+const PROBE_ESCAPES: [[&[u8]; 2]; 2] = [[br"\u007f", br"\u007F"], [br"\u000a", br"\u000A"]];
+const INVALID_ESCAPE: &[u8] = br"\q";
+const UNICODE_ESCAPE_BYTES: usize = 6;
+
+/// The tokens of one vocabulary that the decoder needs.
+pub struct EscapeTokens {
+    environment: TokEnv,
+    /// By byte.
+    byte_tokens: Vec<Option<u32>>,
+    /// Those that contain `\/` or `\u`.
+    escape_tokens: Vec<u32>,
+}
+
+impl EscapeTokens {
+    pub fn new(environment: TokEnv) -> Self {
+        let trie = environment.tok_trie();
+        let byte_tokens = (0..=u8::MAX).map(|byte| trie.token_id(&[byte])).collect();
+        let has_escape = |&id: &u32| trie.token(id).windows(2).any(|pair| matches!(pair, br"\/" | br"\u"));
+        let escape_tokens = (0..trie.vocab_size() as u32).filter(has_escape).collect();
+        Self { environment, byte_tokens, escape_tokens }
+    }
+}
+
+#[derive(Clone, Default)]
+enum EscapeState {
+    #[default]
+    Outside,
+    /// After a backslash that the matcher has received.
+    Verbatim,
+    /// The start of an escape, which the matcher has not received.
+    Incomplete(Vec<u8>),
+}
+
+pub struct EscapeDecoder {
+    matcher: Matcher,
+    tokens: Arc<EscapeTokens>,
+    state: EscapeState,
+}
+
+impl EscapeDecoder {
+    pub fn new(matcher: Matcher, tokens: Arc<EscapeTokens>) -> Self {
+        Self { matcher, tokens, state: EscapeState::Outside }
+    }
+
+    pub fn compute_mask(&mut self) -> Result<SimpleVob, GrammarError> {
+        let tokens = self.tokens.clone();
+        let trie = tokens.environment.tok_trie();
+        let (mut mask, candidates) = match self.state {
+            EscapeState::Incomplete(_) => (trie.alloc_token_set(), (0..trie.vocab_size() as u32).collect()),
+            _ => (self.matcher.compute_mask_or_eos().map_err(convert_error)?, tokens.escape_tokens.clone()),
+        };
+        for id in candidates {
+            match self.decode_token(trie.token(id)) {
+                Some((text, _)) if self.is_unchanged(&text, trie.token(id)) => {}
+                result => mask.set(id as usize, result.is_some_and(|(text, _)| self.accepts_text(&text))),
+            }
+        }
+        self.matcher.get_error().map_or(Ok(mask), |error| Err(convert_error(error)))
+    }
+
+    pub fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
+        let tokens = self.tokens.clone();
+        let trie = tokens.environment.tok_trie();
+        // llguidance stops where only a stop token can follow, and then refuses even that token.
+        if self.matcher.is_stopped() && !self.matcher.is_error() && trie.eos_tokens().contains(&id) {
+            return Ok(());
+        }
+        let build_error = || convert_error(format!("token {id} cannot follow"));
+        let (text, state) = self.decode_token(trie.token(id)).ok_or_else(build_error)?;
+        let ids = match self.is_unchanged(&text, trie.token(id)) {
+            true => vec![id],
+            false => {
+                Some(self.list_byte_tokens(&text)).filter(|ids| ids.len() == text.len()).ok_or_else(build_error)?
+            }
+        };
+        self.state = state;
+        self.matcher.consume_tokens(&ids).map_err(convert_error)
+    }
+
+    fn is_unchanged(&self, text: &[u8], token: &[u8]) -> bool {
+        text == token && !matches!(self.state, EscapeState::Incomplete(_))
+    }
+
+    /// The text for the matcher, and the state after `token`. `None` if no character that can follow has such an escape.
+    fn decode_token(&mut self, token: &[u8]) -> Option<(Vec<u8>, EscapeState)> {
+        if token.is_empty() && matches!(self.state, EscapeState::Incomplete(_)) {
+            return None;
+        }
+        let (mut text, mut state) = (Vec::new(), self.state.clone());
+        for &byte in token {
+            state = match state {
+                EscapeState::Outside if byte == b'\\' && self.can_start_escape(&text) => {
+                    EscapeState::Incomplete(vec![byte])
+                }
+                EscapeState::Incomplete(mut escape) => {
+                    escape.push(byte);
+                    append_escape(escape, &mut text)?
+                }
+                EscapeState::Outside if byte == b'\\' => {
+                    text.push(byte);
+                    EscapeState::Verbatim
+                }
+                EscapeState::Outside | EscapeState::Verbatim => {
+                    text.push(byte);
+                    EscapeState::Outside
+                }
+            };
+        }
+        if let EscapeState::Incomplete(escape) = &state {
+            list_code_points(escape).into_iter().find(|range| self.accepts_any_character(&text, range.clone()))?;
+        }
+        Some((text, state))
+    }
+
+    /// Whether `text` ends in a JSON string in which llguidance would allow `\u00`.
+    fn can_start_escape(&mut self, text: &[u8]) -> bool {
+        let mut accepts_escape = |escape: &[u8]| self.accepts_text(&[text, escape].concat());
+        accepts_escape(br"\u00")
+            && !accepts_escape(INVALID_ESCAPE)
+            && PROBE_ESCAPES.into_iter().any(|spellings| spellings.into_iter().all(&mut accepts_escape))
+    }
+
+    fn accepts_any_character(&mut self, text: &[u8], code_points: RangeInclusive<u32>) -> bool {
+        let mut code_point = *code_points.start();
+        while let Some(character) = char::from_u32(code_point).filter(|_| code_point <= *code_points.end()) {
+            let extended_text = [text, &encode_character(character)].concat();
+            let refused_count = extended_text.len() - self.count_accepted_bytes(&extended_text);
+            if refused_count == 0 {
+                return true;
+            }
+            // Skips the characters that share the refused UTF-8 prefix. Each later byte holds six bits.
+            code_point = (code_point | ((1 << (6 * (refused_count.min(character.len_utf8()) - 1))) - 1)) + 1;
+        }
+        false
+    }
+
+    fn accepts_text(&mut self, text: &[u8]) -> bool {
+        self.count_accepted_bytes(text) == text.len()
+    }
+
+    /// The matcher keeps an error, and reports it with the next mask or token.
+    fn count_accepted_bytes(&mut self, text: &[u8]) -> usize {
+        let ids = self.list_byte_tokens(text);
+        self.matcher.validate_tokens(&ids).unwrap_or(0)
+    }
+
+    /// Ends before the first byte that is no token.
+    fn list_byte_tokens(&self, text: &[u8]) -> Vec<u32> {
+        text.iter().map_while(|&byte| self.tokens.byte_tokens[usize::from(byte)]).collect()
+    }
+}
+
+/// Appends llguidance's spelling of `escape` to `text` if it is complete. `None` if it is invalid.
+fn append_escape(escape: Vec<u8>, text: &mut Vec<u8>) -> Option<EscapeState> {
+    match escape[1] {
+        b'/' => text.push(b'/'),
+        b'"' | b'\\' | b'b' | b'f' | b'n' | b'r' | b't' => text.extend(escape),
+        b'u' => match list_code_points(&escape).first()? {
+            range if range.start() == range.end() => text.extend(encode_character(char::from_u32(*range.start())?)),
+            _ => return Some(EscapeState::Incomplete(escape)),
+        },
+        _ => return None,
+    }
+    Some(EscapeState::Outside)
+}
+
+fn encode_character(character: char) -> Vec<u8> {
+    match character {
+        '"' | '\\' => vec![b'\\', character as u8],
+        _ if character.is_ascii_control() => format!(r"\u{:04x}", u32::from(character)).into_bytes(),
+        _ => character.to_string().into_bytes(),
+    }
+}
+
+/// The characters whose `\uXXXX` escape or surrogate pair starts with `escape`.
+fn list_code_points(escape: &[u8]) -> Vec<RangeInclusive<u32>> {
+    let (first, second) = escape.split_at(escape.len().min(UNICODE_ESCAPE_BYTES));
+    let (Some(first), Some(second)) = (parse_code_units(first), parse_code_units(second)) else { return Vec::new() };
+    let intersect = |units: &RangeInclusive<u32>, start: u32, end: u32| {
+        Some(start.max(*units.start())..=end.min(*units.end())).filter(|range| !range.is_empty())
+    };
+    let combine = |high: &u32, low: &u32| 0x10000 + ((high - 0xD800) << 10) + (low - 0xDC00);
+    let pairs = intersect(&first, 0xD800, 0xDBFF).zip(intersect(&second, 0xDC00, 0xDFFF));
+    let pairs = pairs.map(|(high, low)| combine(high.start(), low.start())..=combine(high.end(), low.end()));
+    [intersect(&first, 0, 0xD7FF), intersect(&first, 0xE000, 0xFFFF), pairs].into_iter().flatten().collect()
+}
+
+/// The UTF-16 code units whose escape starts with `escape`.
+fn parse_code_units(escape: &[u8]) -> Option<RangeInclusive<u32>> {
+    let (marker, digits) = escape.split_at(escape.len().min(2));
+    let prefix = digits.iter().try_fold(0, |value, &digit| Some(value << 4 | char::from(digit).to_digit(16)?))?;
+    let missing_bits = 4 * (4 - digits.len());
+    br"\u".starts_with(marker).then(|| prefix << missing_bits..=((prefix + 1) << missing_bits) - 1)
+}

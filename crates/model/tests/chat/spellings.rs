@@ -1,0 +1,154 @@
+//! A grammar allows the spellings of a valid JSON value that models copy, and none of an invalid value.
+
+use super::*;
+
+fn create_matcher(schema: &Value) -> GrammarMatcher {
+    let schema = json!({"type": "array", "items": schema, "minItems": 1, "maxItems": 1});
+    let input = ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() };
+    let grammar = ChatTemplate::new("", None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().grammar.unwrap();
+    GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(&grammar).unwrap()
+}
+
+fn list_allowed_tokens(matcher: &mut GrammarMatcher) -> Vec<u32> {
+    let mut logits = vec![0.0; TOKENIZER.get_token_count()];
+    matcher.mask_logits(&mut logits).unwrap();
+    (0..logits.len() as u32).filter(|&id| logits[id as usize] == 0.0).collect()
+}
+
+/// Follows the masks with the longest tokens of `value`, and checks that a replay without masks agrees.
+fn is_value_allowed(schema: &Value, value: &str) -> bool {
+    let (mut matcher, mut replay, text) = (create_matcher(schema), create_matcher(schema), format!("[{value}]"));
+    let mut rest = text.as_bytes();
+    while !rest.is_empty() {
+        let tokens = list_allowed_tokens(&mut matcher).into_iter().map(|id| (id, TOKENIZER.get_token_bytes(id)));
+        let tokens = tokens.filter(|(_, bytes)| rest.starts_with(bytes));
+        let Some((id, bytes)) = tokens.max_by_key(|(_, bytes)| bytes.len()) else { return false };
+        matcher.accept_token(id).unwrap();
+        replay.accept_token(id).unwrap();
+        rest = &rest[bytes.len()..];
+    }
+    [matcher, replay].iter_mut().all(|matcher| list_allowed_tokens(matcher) == TOKENIZER.get_stop_tokens())
+}
+
+/// Samples among the tokens that consist of `alphabet`, wherever the mask has one.
+fn generate_value(schema: &Value, alphabet: &str, random: &mut impl Rng) -> Value {
+    let (mut matcher, mut text) = (create_matcher(schema), Vec::new());
+    while !text.ends_with(b"]") || serde_json::from_slice::<Value>(&text).is_err() {
+        let allowed = list_allowed_tokens(&mut matcher);
+        assert!(!allowed.is_empty() && allowed != TOKENIZER.get_stop_tokens(), "{}", text.escape_ascii());
+        let is_preferred =
+            |&id: &u32| TOKENIZER.get_token_bytes(id).iter().all(|byte| alphabet.as_bytes().contains(byte));
+        let preferred: Vec<u32> = allowed.iter().copied().filter(is_preferred).collect();
+        let candidates = if preferred.is_empty() { allowed } else { preferred };
+        let id = candidates[random.random_range(0..candidates.len())];
+        matcher.accept_token(id).unwrap();
+        text.extend(TOKENIZER.get_token_bytes(id));
+    }
+    serde_json::from_slice::<Value>(&text).unwrap()[0].take()
+}
+
+#[test]
+fn string_may_have_any_escape_of_a_valid_character() {
+    let text = r#""M\u00fcnchen \u6771\u4EAC \ud83d\ude00 \u0026 a\/b \u0022\u005c\u000a\\u\n""#;
+    let length = serde_json::from_str::<String>(text).unwrap().chars().count();
+    for (schema, text, expected) in [
+        (json!({}), text, true),
+        (json!({"minLength": length, "maxLength": length}), text, true),
+        (json!({"maxLength": length - 1}), text, false),
+        (json!({"minLength": length + 1}), text, false),
+        (json!({"pattern": "München"}), text, true),
+        (json!({"pattern": "^[^<>]*$"}), text, true),
+        (json!({"pattern": "^[^&]*$"}), text, false),
+        (json!({"pattern": "^[^/]*$"}), text, false),
+        (json!({}), r#""\ud83d""#, false),
+        (json!({}), r#""\ude00""#, false),
+        (json!({}), r#""\u00g0""#, false),
+        (json!({}), r#"{"gr\u00f6\u00dfe":1}"#, true),
+        (json!({"properties": {"a": {"type": "string"}}}), r#"{"\u0062":1}"#, true),
+        (json!({"properties": {"a": {"type": "string"}}}), r#"{"\u0061":1}"#, false),
+    ] {
+        assert_eq!(is_value_allowed(&schema, text), expected, "{schema} {text}");
+    }
+}
+
+#[test]
+fn every_allowed_escape_leads_to_a_valid_string() {
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    for pattern in ["^[^/a]{3}$", "^[\\nü東😀/]{4}$", "^[\\x00-\\x7f]{3}$", "^[\\\\u0-9a-fA-F]{8}$"] {
+        for _ in 0..20 {
+            let value = generate_value(&json!({"type": "string", "pattern": pattern}), "\\u/0d8c", &mut random);
+            assert!(regex::Regex::new(pattern).unwrap().is_match(value.as_str().unwrap()), "{pattern} {value}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug json-spelling-masked")]
+fn constant_may_have_an_escape() {
+    assert!(
+        is_value_allowed(&json!({"enum": ["München", "Mainz"]}), r#""M\u00fcnchen""#),
+        "known bug json-spelling-masked"
+    );
+}
+
+type NumberCase = (Value, fn(f64) -> bool);
+
+fn list_number_cases() -> [NumberCase; 9] {
+    let build_schema = |mut keywords: Value| {
+        keywords["type"] = json!(["number", "null"]);
+        keywords
+    };
+    [
+        (build_schema(json!({"minimum": 0})), |number| number >= 0.0),
+        (build_schema(json!({"exclusiveMinimum": 0})), |number| number > 0.0),
+        (build_schema(json!({"exclusiveMaximum": 0})), |number| number < 0.0),
+        (build_schema(json!({"minimum": 1500.5})), |number| number >= 1500.5),
+        (build_schema(json!({"minimum": 0, "maximum": 1})), |number| (0.0..=1.0).contains(&number)),
+        (build_schema(json!({"minimum": 0.0025, "maximum": 0.9})), |number| (0.0025..=0.9).contains(&number)),
+        (build_schema(json!({"exclusiveMinimum": 1e-5, "exclusiveMaximum": 150})), |number| {
+            number > 1e-5 && number < 150.0
+        }),
+        (build_schema(json!({"minimum": -90, "maximum": 1e6})), |number| (-90.0..=1e6).contains(&number)),
+        (json!({"allOf": [{"type": "number", "minimum": 0.5}, {"maximum": 150}]}), |number| {
+            (0.5..=150.0).contains(&number)
+        }),
+    ]
+}
+
+#[test]
+fn restricted_number_may_have_an_exponent_and_trailing_zeros() {
+    let numbers = "0.50 0.900 1.0 150.00 1e-05 1.0e-5 1.01E-5 9.9e-6 3e-4 2.5e-3 2.49e-3 5e-1 9.0e-1 9.01e-1 1e0 1.5e2 1.5E+02 \
+        1.501e2 1.5005e3 1.5004e3 1e6 1.000001e6 6.02e23 1e300 1e-300 -1e-7 -9e1 -9.01e1 -2e30 -0.50";
+    for (schema, is_valid) in list_number_cases() {
+        for number in numbers.split(' ') {
+            assert_eq!(is_value_allowed(&schema, number), is_valid(number.parse().unwrap()), "{schema} {number}");
+        }
+    }
+    for (schema, number, expected) in [
+        (json!({"type": "integer", "minimum": 0}), "1.0", false),
+        (json!({"type": "integer", "minimum": 0}), "1e2", false),
+        (json!({"enum": [0.5, 1]}), "0.50", true),
+        (json!({"enum": [0.5, 1]}), "1.0", true),
+        (json!({"multipleOf": 0.1}), "1.50", true),
+        (json!({"multipleOf": 0.01}), "3.14159e3", false),
+    ] {
+        assert_eq!(is_value_allowed(&schema, number), expected, "{schema} {number}");
+    }
+}
+
+#[test]
+fn every_allowed_number_is_valid() {
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    for (schema, is_valid) in list_number_cases() {
+        for _ in 0..50 {
+            let value = generate_value(&schema, "[]0159.eE+-", &mut random);
+            assert!(is_valid(value.as_f64().unwrap()), "{schema} {value}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug json-spelling-masked")]
+fn restricted_number_may_have_a_mantissa_above_10() {
+    assert!(is_value_allowed(&json!({"type": "number", "minimum": 0}), "25e3"), "known bug json-spelling-masked");
+}
