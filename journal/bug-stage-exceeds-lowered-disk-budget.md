@@ -15,4 +15,8 @@ the others can take all of its layers without losing slots. The shards are then 
 
 **Cost.** A new field in each node's gossip. If the pool needs the node, even for fewer layers, or has a forced placement, the node keeps serving above its `--disk`, with the warning.
 
-**Test.** `stage_whose_shards_exceed_a_lowered_disk_budget_is_reported_and_replaced` in crates/layerpool/tests/disks/copies.rs.
+**What remains.** If no placement fits the budgets, the node must either exceed `--disk` or stop the service, and it keeps serving. If one fits in which the node has
+fewer layers, it is not found, because the planner counts the shards of a node's present stages as free. That was not attempted: every repair relies on the same rule.
+
+**Tests.** `needed_stage_gives_up_the_layers_that_exceed_its_disk_budget` in the simulator is expected to fail. The fix has
+`stage_whose_shards_exceed_a_lowered_disk_budget_is_reported_and_replaced` in crates/layerpool/tests/disks/copies.rs.

@@ -9,6 +9,7 @@ use layerpool_membership::{
 use layerpool_planner::{Hop, Workload, compute_stage_memory, get_required_budget_bytes};
 use layerpool_types::{
     Availability, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeFacts, NodeId, ShardProfile, ShardSet,
+    StorageFacts,
 };
 use rand::Rng;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -91,6 +92,8 @@ pub struct Machine {
     pub id: NodeId,
     pub name: String,
     pub budget_bytes: u64,
+    pub disk_budget_bytes: u64,
+    pub storage: StorageFacts,
     pub availability: Availability,
     pub resume_count: u64,
     /// The current process has received SIGTERM.
@@ -125,6 +128,8 @@ impl Machine {
             id: generate_node_id(index, random),
             name: format!("node-{index}"),
             budget_bytes: compute_budget_bytes(layer_count),
+            disk_budget_bytes: 1 << 40,
+            storage: StorageFacts::default(),
             availability: Availability::Available,
             resume_count: 0,
             is_terminating: false,
@@ -148,7 +153,8 @@ impl Machine {
         Arc::new(NodeFacts {
             name: self.name.clone(),
             budget_bytes: self.budget_bytes,
-            disk_budget_bytes: 1 << 40,
+            disk_budget_bytes: self.disk_budget_bytes,
+            storage: self.storage.clone(),
             speed: Some(SPEED),
             cpu_share_percent: self.cpu_share_percent,
             availability: self.availability,

@@ -9,6 +9,8 @@ mod checker;
 #[cfg(test)]
 mod commands;
 #[cfg(test)]
+mod disk_budgets;
+#[cfg(test)]
 mod faults;
 #[cfg(test)]
 mod forks;
