@@ -14,8 +14,7 @@ again, and nothing served for 193 s beside two idle machines. Status blamed a pa
 **Cost.** A node that recovers from a stall loads its layers again. A thread that hangs between two steps is still not detected;
 only ptrace is known to cause that.
 
-**A lead.** In one of four later runs on a single node, the leader blamed the node's hop to itself just before the refusal, and the answer failed.
-Earlier builds do that too. Ignoring a hop whose ends are one node was not tried.
+A single node could still be [blamed for its hop to itself](bug-stalled-node-blames-own-hop.md).
 
 **Tests.** `one_failed_check_is_no_stall` covers the checks. No test in the suites stops a thread for a minute; the tester's
 script showed the rest.

@@ -144,6 +144,8 @@ impl Diagnoses {
             {
                 hop_faults.extend(diagnosis.silent_nodes.iter().map(|node| ((leader, *node), HopFault::Silent)));
             }
+            // A node drops the link to itself when its computation stalls, and then refuses the chain with that reason.
+            hop_faults.retain(|(from, to), _| from != to);
             diagnosis.update_failed_hops(step, health, &hop_faults);
             let find_age = |time| answers.find_age(&chain.stages.first()?.node, &id, time);
             diagnosis.answer_age = diagnosis.interruption_time.and_then(find_age);

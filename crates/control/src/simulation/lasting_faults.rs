@@ -210,3 +210,17 @@ fn failed_path_is_checked_again_when_one_of_its_ends_restarts() {
         Ok(())
     });
 }
+
+#[test]
+fn node_that_drops_the_link_to_itself_is_not_blamed_for_a_failed_hop() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK)], false);
+    world.blocked_pairs.insert((0, 0));
+    world.wait_until(10, |world| !world.is_fully_serving());
+    let id = world.machines[0].id;
+    world.assert_throughout(20, |world| {
+        let state = &world.checker.newest;
+        let time = state.header.clock_milliseconds;
+        let penalty = state.policy.get_row(&()).map_or(0.0, |policy| policy.get_hop_penalty((id, id), time));
+        state.list_failed_paths().next().is_none() && penalty == 0.0
+    });
+}
