@@ -14,6 +14,6 @@ streams wait for 60 s. Only the first stage knew whether there were any.
 answers "unknown" while it is not loaded, and for 5 s afterwards. If the chain had requests, the exiting node then waits as long
 as their routers do. Waiting that long in every case was rejected: stopping an idle cluster one machine at a time would take a minute each.
 
-**Cost.** A new frame, twice for each busy period. If the first stage dies for good during a stream, Ctrl-C takes [up to 70 s](bug-interrupt-awaits-ended-stream.md).
+**Cost.** A new frame, twice for each busy period. If the first stage loses power during a stream, Ctrl-C takes [up to 70 s](bug-interrupt-awaits-ended-stream.md).
 
 **Test.** `interrupted_stage_waits_for_a_stream_whose_first_stage_is_frozen` and `interrupted_stage_finishes_a_stream_whose_first_stage_restarts`.

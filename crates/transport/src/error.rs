@@ -33,6 +33,13 @@ pub enum ConnectError {
     Incompatible { address: SocketAddr, reason: Incompatibility },
 }
 
+impl ConnectError {
+    /// Whether the machine answered that nothing listens at the address.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+}
+
 impl From<ConnectError> for io::Error {
     fn from(error: ConnectError) -> Self {
         io::Error::other(error)

@@ -1,5 +1,6 @@
 //! A running node: connects the crates to each other.
 
+mod absent_routers;
 mod access;
 mod admin;
 mod backend;

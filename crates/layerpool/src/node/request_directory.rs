@@ -5,11 +5,11 @@
 
 use super::context::NodeContext;
 use anyhow::{Context, ensure};
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use layerpool_api::{OpenRequests, RequestSummary};
 use layerpool_membership::MemberState;
 use layerpool_pipeline::StageHost;
-use layerpool_transport::{Connection, Service, read_message, write_message};
+use layerpool_transport::{ConnectError, Connection, Service, read_message, write_message};
 use layerpool_types::{ChainId, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -28,6 +28,8 @@ const CACHE_TIME_PER_MEMBER: Duration = Duration::from_millis(5);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a query to all members together. Its sum with `QUERY_TIMEOUT` is less than a suspension of admission.
 const BROADCAST_TIMEOUT: Duration = Duration::from_millis(500);
+/// As long as a running first stage awaits a silent router.
+const DEAD_ROUTER_TIMEOUT: Duration = Duration::from_secs(39);
 const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
@@ -114,16 +116,22 @@ impl RequestDirectory {
     }
 
     /// Whether a request that is at least `min_age` old may be open on another node. That is assumed of a node that does
-    /// not answer, unless it has announced its termination, or is dead and not `first_node`, whose return streams await.
+    /// not answer, unless it has announced its termination, or is dead and its machine refuses connections. Once `min_age`
+    /// exceeds `DEAD_ROUTER_TIMEOUT`, the only dead node that counts is `first_node`, whose return streams await.
     pub async fn may_have_older_request(&self, min_age: Duration, first_node: NodeId) -> bool {
         let members = self.context.get_members();
         let peers = members.iter().filter(|(node, member)| {
-            let is_absent = member.facts.is_terminating || member.state == MemberState::Dead && **node != first_node;
+            let is_overdue = min_age > DEAD_ROUTER_TIMEOUT && **node != first_node;
+            let is_absent = member.facts.is_terminating || member.state == MemberState::Dead && is_overdue;
             **node != self.context.get_id() && !is_absent
         });
-        let queries = Vec::from_iter(peers.map(|(node, _)| self.send_query(*node, Query::HasOlderRequest(min_age))));
+        let queries = Vec::from_iter(peers.map(|(node, member)| {
+            let is_dead = member.state == MemberState::Dead;
+            let query = self.send_query(*node, Query::HasOlderRequest(min_age));
+            query.map(move |reply| reply.unwrap_or_else(|error| !(is_dead && is_connection_refused(&error))))
+        }));
         let replies = futures::stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERY_COUNT);
-        timeout(BROADCAST_TIMEOUT, replies.any(|reply| std::future::ready(reply.unwrap_or(true)))).await.unwrap_or(true)
+        timeout(BROADCAST_TIMEOUT, replies.any(std::future::ready)).await.unwrap_or(true)
     }
 
     /// The first live voter, or else the first live member, so that nodes agree on it without a quorum.
@@ -194,6 +202,10 @@ impl RequestDirectory {
         };
         timeout(QUERY_TIMEOUT, exchange).await?
     }
+}
+
+fn is_connection_refused(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(ConnectError::is_refusal)
 }
 
 /// Yields at least one datagram, so that the collector learns of the last request's end.

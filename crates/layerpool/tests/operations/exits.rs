@@ -172,6 +172,56 @@ async fn interrupted_stage_finishes_a_stream_whose_first_stage_restarts() -> Res
     cluster.nodes[last_index].wait_for_clean_exit(TIMEOUT).await
 }
 
+/// Restarts the first of two needed stages while the node of a stream's client is frozen, and resumes that node 22 s
+/// after the restart. The last stage gets Ctrl-C before the freeze, or else after the restart. Returns whether
+/// it exited during the freeze.
+async fn restart_first_stage_during_client_freeze(is_interrupted_first: bool) -> Result<bool> {
+    let mut cluster = start_nodes(prepare_cluster(&[160_000_000, 160_000_000, 1_000_000])?).await?;
+    let status = cluster.wait_for_status("every node votes", TIMEOUT, |status| status.voters.len() == 3).await?;
+    assert_eq!(status.chains[0].stages.len(), 2);
+    let [first_index, last_index] = [0, 1].map(|index| cluster.find_node(&status.chains[0].stages[index].node));
+    let (first_index, last_index) = (first_index?, last_index?);
+    let stream = start_long_stream(&cluster.nodes[2]).await?;
+    if is_interrupted_first {
+        cluster.nodes[last_index].interrupt_process()?;
+        wait_for_refusal(&cluster.nodes[last_index]).await?;
+    }
+    cluster.nodes[2].pause_process()?;
+    if !is_interrupted_first {
+        let is_client_dead = async || {
+            let status = cluster.nodes[last_index].endpoint.fetch_status().await?;
+            ensure!(status.members.iter().any(|member| member.state == "dead"));
+            Ok(())
+        };
+        wait_until("the client's node is dead", TIMEOUT, is_client_dead).await?;
+    }
+    cluster.nodes[first_index].kill_process();
+    cluster.nodes[first_index].start_process()?;
+    if !is_interrupted_first {
+        wait_until("the first stage answers", TIMEOUT, async || check_answer(&cluster.nodes[first_index]).await)
+            .await?;
+        cluster.nodes[last_index].interrupt_process()?;
+    }
+    if cluster.nodes[last_index].wait_for_clean_exit(Duration::from_secs(22)).await.is_ok() {
+        return Ok(true);
+    }
+    cluster.nodes[2].resume_process()?;
+    assert_eq!(stream.await?.outcome, Outcome::Completed);
+    cluster.nodes[last_index].wait_for_clean_exit(TIMEOUT).await.map(|()| false)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interrupted_stage_finishes_the_stream_of_a_frozen_node_after_a_restart_of_the_first_stage() {
+    assert!(!restart_first_stage_during_client_freeze(true).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug restarted-stage-forgets-streams")]
+async fn interrupt_after_a_restart_of_the_first_stage_finishes_the_stream_of_a_node_that_was_already_dead() {
+    let has_exited = restart_first_stage_during_client_freeze(false).await.unwrap();
+    assert!(!has_exited, "known bug restarted-stage-forgets-streams");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn young_stream_outlasts_a_restart_by_sigterm_beside_a_spare() -> Result<()> {
     let mut cluster = prepare_cluster(&[5_000_000, 160_000_000, 160_000_000, 160_000_000])?;
@@ -248,7 +298,6 @@ async fn interrupted_stage_does_not_wait_for_a_stream_that_ended_with_the_first_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug interrupt-awaits-ended-stream")]
 async fn interrupted_stage_does_not_wait_for_a_stream_that_ended_with_a_killed_first_stage() {
     let mut cluster = start_pair([160_000_000; 2]).await.unwrap();
     let status = cluster.nodes[0].endpoint.fetch_status().await.unwrap();
@@ -258,5 +307,5 @@ async fn interrupted_stage_does_not_wait_for_a_stream_that_ended_with_a_killed_f
     assert_ne!(stream.await.unwrap().outcome, Outcome::Completed);
     cluster.nodes[1 - first_index].interrupt_process().unwrap();
     let result = cluster.nodes[1 - first_index].wait_for_clean_exit(Duration::from_secs(40)).await;
-    assert!(result.is_ok(), "known bug interrupt-awaits-ended-stream: {result:?}");
+    assert!(result.is_ok(), "{result:?}");
 }

@@ -10,7 +10,7 @@ use crate::{
         hop_health::{DeliverySample, HopHealth, PADDING_BYTES},
     },
 };
-use layerpool_transport::{ConnectError, Connection, Service, Transport, write_message};
+use layerpool_transport::{Connection, Service, Transport, write_message};
 use layerpool_types::{ChainId, HopFault, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -156,9 +156,7 @@ impl OutboundLink {
     async fn open_connection(&self) -> Result<Option<Connection>, HopFault> {
         match self.transport.connect_to_node(self.node, Service::ChainLink).await {
             Ok(connection) => request_link(connection, self.address).await.map_err(|_| HopFault::Silent),
-            Err(ConnectError::Io { error, .. }) if error.kind() == io::ErrorKind::ConnectionRefused => {
-                Err(HopFault::Closed)
-            }
+            Err(error) if error.is_refusal() => Err(HopFault::Closed),
             Err(_) => Err(HopFault::Silent),
         }
     }

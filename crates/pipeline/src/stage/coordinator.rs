@@ -40,6 +40,9 @@ pub enum CoordinatorCommand {
         id: RequestId,
         resumption_period: Duration,
     },
+    /// A router is unreachable, and may have a stream of an earlier process. Starts `RESUMPTION_PERIOD` again, unless
+    /// that has ended or this stage has seen its chain pending. Such a stream then counts as a request.
+    ExtendResumptionPeriod,
     StorePrefix(CacheScope, Vec<u32>),
     ClearCache,
     /// Refuses new requests for `SUSPENSION_PERIOD`. The reply is that of `Coordinator::count_requests`.
@@ -63,6 +66,8 @@ pub struct Coordinator {
     page_format: PageFormat,
     phase: ChainPhase,
     start_time: Instant,
+    /// Until when `ExtendResumptionPeriod` has extended the period that began at `start_time`.
+    extension_end: Option<Instant>,
     has_been_pending: bool,
     /// The chain became active after this stage had started, so no earlier process had requests.
     has_seen_activation: bool,
@@ -84,6 +89,7 @@ impl Coordinator {
             page_format: config.page_format,
             phase: ChainPhase::Pending,
             start_time: Instant::now(),
+            extension_end: None,
             has_been_pending: false,
             has_seen_activation: false,
             suspension_end: None,
@@ -102,7 +108,8 @@ impl Coordinator {
     /// resume theirs.
     pub fn count_requests(&self) -> Option<usize> {
         let deadlines = self.resumption_deadlines.values().chain(self.deliveries.values().map(|(_, end)| end));
-        let count = self.clients.len() + deadlines.filter(|end| Instant::now() < **end).count();
+        let count =
+            self.clients.len() + deadlines.chain(&self.extension_end).filter(|end| Instant::now() < **end).count();
         (count > 0 || self.start_time.elapsed() > RESUMPTION_PERIOD).then_some(count)
     }
 
@@ -160,6 +167,12 @@ impl Coordinator {
                 let stream_id = self.clients.get(&id).map(|client| client.stream_id).or(finished_id);
                 self.resumption_deadlines.extend(stream_id.map(|stream_id| (stream_id, now + resumption_period)));
                 self.cancel_request(id);
+            }
+            CoordinatorCommand::ExtendResumptionPeriod => {
+                let now = Instant::now();
+                if !self.has_been_pending && now < self.extension_end.unwrap_or(self.start_time + RESUMPTION_PERIOD) {
+                    self.extension_end = Some(now + RESUMPTION_PERIOD);
+                }
             }
             CoordinatorCommand::StorePrefix(scope, tokens) => self.scheduler.store_prefix(scope, &tokens),
             CoordinatorCommand::ClearCache => self.scheduler.clear_cache(),
@@ -233,13 +246,31 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug restarted-stage-forgets-streams")]
     fn restarted_first_stage_of_a_draining_chain_awaits_a_router_that_is_cut_off_for_fourteen_seconds() {
         let mut coordinator = Coordinator::new(CONFIG);
         coordinator.handle_command(CoordinatorCommand::SetPhase(ChainPhase::Draining));
-        assert!(!coordinator.is_drained());
-        coordinator.start_time -= Duration::from_secs(14);
-        assert!(!coordinator.is_drained(), "known bug restarted-stage-forgets-streams");
+        let advance_time = |coordinator: &mut Coordinator, duration| {
+            coordinator.start_time -= duration;
+            coordinator.extension_end = coordinator.extension_end.map(|end| end - duration);
+        };
+        for _ in 0..14 {
+            coordinator.handle_command(CoordinatorCommand::ExtendResumptionPeriod);
+            advance_time(&mut coordinator, Duration::from_secs(1));
+            assert!(!coordinator.is_drained());
+        }
+        advance_time(&mut coordinator, RESUMPTION_PERIOD);
+        coordinator.handle_command(CoordinatorCommand::ExtendResumptionPeriod);
+        assert!(coordinator.is_drained());
+    }
+
+    #[test]
+    fn stage_that_saw_its_chain_pending_awaits_no_unreachable_router() {
+        let mut coordinator = Coordinator::new(CONFIG);
+        for phase in [ChainPhase::Pending, ChainPhase::Active, ChainPhase::Draining] {
+            coordinator.handle_command(CoordinatorCommand::SetPhase(phase));
+        }
+        coordinator.handle_command(CoordinatorCommand::ExtendResumptionPeriod);
+        assert!(coordinator.is_drained());
     }
 
     #[test]

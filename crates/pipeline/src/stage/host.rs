@@ -267,6 +267,11 @@ impl RunningStage {
         _ = self.commands.send(StageCommand::Coordinate(CoordinatorCommand::SetPhase(phase)));
     }
 
+    /// See `CoordinatorCommand::ExtendResumptionPeriod`. Only a first stage reacts.
+    pub fn extend_resumption_period(&self) {
+        _ = self.commands.send(StageCommand::Coordinate(CoordinatorCommand::ExtendResumptionPeriod));
+    }
+
     pub fn watch_status(&self) -> watch::Receiver<StageStatus> {
         self.status.clone()
     }
