@@ -19,5 +19,8 @@ A hop that its own stage reports as degraded is judged as before.
 pass for 6 s counts as an absent node, which running answers await for 35 s instead of 10. A node that returns briefly twice, over 3 s apart
 and without the chain linking for 5 s, can still be taken for a failed hop.
 
+**An attempt at the remainder.** Starting the record anew after 3 s of silence, instead of 6, passes the three freezes and the rest of the simulator's tests. It was not kept:
+a node behind a saturated link is silent and back in the same rhythm, its repair must start within 30 s, and the `slow-path` fault case was not run with it.
+
 **Test.** `answers_outlast_two_freezes_with_a_short_return_between_them` in the simulator. The expected failure
 `answers_outlast_three_freezes_with_short_returns_between_them` shows the remainder.
