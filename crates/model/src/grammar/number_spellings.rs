@@ -103,10 +103,20 @@ impl<'a> SpellingBuilder<'a> {
         self.max_state_count = MAX_GRAMMAR_STATE_COUNT.min(self.digit_regexes.len() + MAX_LEXEME_STATE_COUNT);
         let numbers = RegexAst::Or(vec![self.build_scientific(start, "")?, self.build_scientific(start, "-")?]);
         if self.digit_regexes.len() < self.max_state_count {
-            let form = self.parse_regex(r"-?[1-9](\.[0-9]{1,17})?[eE][+-]?[0-9]+")?;
+            let mantissas = self.build_allowed_mantissas(start, RegexAst::Or(alternatives.clone()))?;
+            let form = RegexAst::Concat(vec![mantissas, self.parse_regex("[eE][+-]?[0-9]+")?]);
             alternatives.push(RegexAst::And(vec![numbers, form]));
         }
         Ok(Some(RegexAst::Or(alternatives)))
+    }
+
+    /// The fractions of `plain_numbers` from 1 to 10, and the first digits that `start` accepts. Any other mantissa could
+    /// be completed only by an exponent: a `maximum` of 5 would not mask `8.5`, but force `8.5e-05`.
+    fn build_allowed_mantissas(&mut self, start: ExprRef, plain_numbers: RegexAst) -> Result<RegexAst, GrammarError> {
+        let fractions = RegexAst::And(vec![plain_numbers, self.parse_regex(r"-?[1-9]\.[0-9]{1,17}")?]);
+        let digits = (1..=9).flat_map(|digit| [format!("{digit}"), format!("-{digit}")]);
+        let digits = digits.filter(|digit| self.advance_state(start, digit.as_bytes()) != ExprRef::NO_MATCH);
+        Ok(RegexAst::Or(digits.map(RegexAst::Literal).chain([fractions]).collect()))
     }
 
     /// The numbers with `sign` that `start` accepts, each as a mantissa from 1 to 10 and an exponent.

@@ -121,7 +121,12 @@ fn restricted_number_may_have_an_exponent_and_trailing_zeros() {
         1.501e2 1.5005e3 1.5004e3 1e6 1.000001e6 6.02e23 1e300 1e-300 -1e-7 -9e1 -9.01e1 -2e30 -0.50";
     for (schema, is_valid) in list_number_cases() {
         for number in numbers.split(' ') {
-            assert_eq!(is_value_allowed(&schema, number), is_valid(number.parse().unwrap()), "{schema} {number}");
+            let mantissa = number.split(['e', 'E']).next().unwrap();
+            let suffixes = if mantissa.contains('.') { &[""][..] } else { &["", "0000"] };
+            let is_mantissa_allowed =
+                suffixes.iter().any(|suffix| is_valid(format!("{mantissa}{suffix}").parse().unwrap()));
+            let expected = is_mantissa_allowed && is_valid(number.parse().unwrap());
+            assert_eq!(is_value_allowed(&schema, number), expected, "{schema} {number}");
         }
     }
     for (schema, number, expected) in [
@@ -134,6 +139,36 @@ fn restricted_number_may_have_an_exponent_and_trailing_zeros() {
     ] {
         assert_eq!(is_value_allowed(&schema, number), expected, "{schema} {number}");
     }
+}
+
+#[test]
+fn prefix_that_only_an_exponent_can_complete_is_masked() {
+    // The last byte of each prefix is the first that no plain number in the range has.
+    for (mut schema, prefix) in [
+        (json!({"maximum": 5}), "8"),
+        (json!({"maximum": 5}), "5.5"),
+        (json!({"exclusiveMaximum": 5}), "5"),
+        (json!({"minimum": 0, "maximum": 1}), "1.5"),
+        (json!({"exclusiveMinimum": 0, "exclusiveMaximum": 1}), "1"),
+        (json!({"minimum": 10}), "8."),
+        (json!({"minimum": 100, "maximum": 200}), "1."),
+        (json!({"minimum": -5}), "-8"),
+        (json!({"maximum": -10}), "-8."),
+    ] {
+        schema["type"] = json!("number");
+        let mut matcher = create_matcher(&schema);
+        for (index, byte) in format!("[{prefix}").bytes().enumerate() {
+            let id = list_allowed_tokens(&mut matcher).into_iter().find(|&id| TOKENIZER.get_token_bytes(id) == [byte]);
+            assert_eq!(id.is_some(), index < prefix.len(), "{schema} {prefix} at byte {index}");
+            id.into_iter().for_each(|id| matcher.accept_token(id).unwrap());
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug json-spelling-masked")]
+fn restricted_number_may_have_a_mantissa_outside_its_range() {
+    assert!(is_value_allowed(&json!({"type": "number", "maximum": 1}), "3e-4"), "known bug json-spelling-masked");
 }
 
 #[test]
