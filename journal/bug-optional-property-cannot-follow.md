@@ -9,8 +9,11 @@ The optional arguments of a constrained call behave alike.
 
 **Cause.** Constrained JSON has the schema's order, so `city` is masked after `name`.
 
-**Not fixed,** and not attempted. The manual promises that order, so allowing another would break programs that rely on it. llguidance has no option for it either, and a grammar
-for any order without repetition needs a rule for each subset of the properties.
+**Failed attempt.** llguidance has no option for another order, so the object was expanded into an `anyOf` of its permutations and sent to `layerpool reference`.
+With 2 and 3 properties, SmolLM2 then copied both. With 6, the schema had 150 KB and exceeded the worker's limits after one token. 400 tools with 3 properties
+each exceeded the 256 KiB of schemas. Expanding only small objects would leave the bug in all others, and break the order that the manual promises.
+
+**Not tried.** llguidance's parametric rules can track 64 properties in a grammar of linear size. Its JSON compiler does not use them, and its rules are private, so this needs a fork or another compiler for objects.
 
 **Workaround.** Make the property required, and allow `null`.
 

@@ -11,9 +11,18 @@ Id: s4-clients 7. Status: partly fixed.
 **Fix.** For the grammar and the parser, a string argument loses the keywords that would be the only reason for quotes: `x-` keywords, `example`, `readOnly`, `writeOnly`, a `minLength` of 0, and
 one of 1 in a tool that is not strict. That covers zod's `.min(1)` and pydantic's `min_length=1`, also for an optional argument.
 
-**What remains.** Other lengths, `pattern`, `format`, a strict `minLength` of 1, and any of the above behind a `$ref` still force quotes. An unquoted value is a sequence of lexemes, since it may contain closing
-tags, and a length or a pattern cannot span lexemes. Ignoring them would return arguments that violate the schema, which the quotes prevent. A grammar for them was not attempted.
+A string with only a `maxLength` or a `minLength` of 1 is one lazy lexeme without quotes, which enforces its length. It may be nullable, or a reference into `$defs`.
+SmolLM2 then returned both values unchanged.
 
-**Cost.** In these formats, a tool that is not strict can get an empty string despite `minLength: 1`.
+**Failed attempt.** A lexeme that intersected the length with "contains no closing tag" exceeded the worker's limits after 18 tokens, with `maxLength: 4000` and SmolLM2's vocabulary.
 
-**Tests.** `nonempty_or_annotated_tagged_string_needs_no_quotes` in crates/model/tests/chat/calls.rs. `tagged_string_with_a_maximum_length_needs_no_quotes` is the expected failure.
+**What remains.** These still force quotes:
+
+- `pattern`, `format` and a `minLength` above 1. The closing tag after a value that does not match yet would count as its text, so the argument would contain markup.
+- A length in a union with another type than `null`, behind a `$ref` together with an `x-` keyword, or in a tool that has a `$ref` at its top or to anything but its definitions.
+
+**Cost.** In these formats, a tool that is not strict can get an empty string despite `minLength: 1`. An unquoted string with a length ends at its first closing tag, which it could
+contain within quotes. With a one-layer model and 49,152 tokens, in a development build, a token of such a string took 1.5 ms instead of 0.5 ms.
+
+**Tests.** In crates/model/tests/chat/calls.rs: `nonempty_or_annotated_tagged_string_needs_no_quotes`, `tagged_string_with_a_maximum_length_needs_no_quotes`, `unquoted_string_length_is_enforced`,
+`every_allowed_unquoted_string_has_a_valid_length`. `tagged_string_with_a_pattern_needs_no_quotes` is the expected failure.

@@ -169,11 +169,15 @@ impl ChatTemplate {
         let format = renderer.tool_format;
         let mut input = Cow::Borrowed(input);
         // The grammar puts quotes around a restricted string, which the prompt of a tagged format does not show.
-        if input.is_constrained() && ArgumentTags::from_format(format).is_some() {
+        let has_tagged_grammar = input.is_constrained() && ArgumentTags::from_format(format).is_some();
+        if has_tagged_grammar {
             input.to_mut().tools.iter_mut().for_each(schema::simplify_string_arguments);
         }
+        let grammar = output_grammar::build_grammar(&input, reasoning, format)?;
+        if has_tagged_grammar {
+            input.to_mut().tools.iter_mut().for_each(schema::remove_string_bounds);
+        }
         let input = &*input;
-        let grammar = output_grammar::build_grammar(input, reasoning, format)?;
         let call_heads = grammar.is_some().then(|| output_grammar::list_call_heads(input, format));
         let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, call_heads));
         let mut output_parser = OutputParser::new(reasoning, tool_parser);

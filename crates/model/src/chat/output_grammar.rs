@@ -262,15 +262,20 @@ impl GrammarBuilder<'_> {
         if let Some(name) = required_names.iter().find(|&&name| object["properties"].get(name).is_none()) {
             return Err(ChatError::Schema(format!("the required property {name:?} is not in properties")));
         }
+        let bounded_strings = schema::find_bounded_strings(parameters);
         let (mut complete, mut string_prefix) = (String::new(), None);
         for (name, property) in object["properties"].as_object().unwrap_or(&Map::new()).iter().rev() {
-            let value = self.add_tagged_value(property, parameters, tags, is_strict)?;
+            let value = match bounded_strings.get(name) {
+                Some(string) => self.add_bounded_string(string, tags)?,
+                None => self.add_tagged_value(property, parameters, tags, is_strict)?,
+            };
             let repetition = if required_names.contains(&name.as_str()) { "" } else { "?" };
             // A lazy lexeme takes precedence over the continuation of the previous value.
             let head = self.add_rule("[lazy]", &quote_text(&tags.build_argument_head(name)))?;
             let argument = self.add_rule("", &format!("({head} {value}){repetition}"))?;
             complete.insert_str(0, &format!("{argument} "));
-            let own_prefix = (value == TEXT_RULE && !matches!(self.reasoning, ReasoningMode::Absent)).then_some(head);
+            let is_unquoted = value == TEXT_RULE || bounded_strings.contains_key(name);
+            let own_prefix = (is_unquoted && !matches!(self.reasoning, ReasoningMode::Absent)).then_some(head);
             let later_prefix = string_prefix.map(|prefix| format!("{argument} {prefix}"));
             let prefixes = own_prefix.into_iter().chain(later_prefix).collect::<Vec<_>>().join(" | ");
             string_prefix = (!prefixes.is_empty()).then(|| self.add_rule("", &prefixes)).transpose()?;
@@ -278,8 +283,24 @@ impl GrammarBuilder<'_> {
         Ok(CallExpressions { complete, string_prefix })
     }
 
+    /// An unquoted value with its padding and closing tag. A length cannot span lexemes, so the first closing tag ends it.
+    /// The repetition is in no intersection after its first bytes, since that would exceed the worker's memory limit.
+    fn add_bounded_string(&mut self, string: &schema::BoundedString, tags: ArgumentTags) -> Result<String, ChatError> {
+        let [start_padding, end_padding] = tags.value_padding.map(quote_text);
+        let end_padding = if end_padding.is_empty() { end_padding } else { end_padding + "?" };
+        let max_length = string.max_length.map(|length| length.to_string()).unwrap_or_default();
+        let null = if string.is_nullable { r#" | "null""# } else { "" };
+        let mut lexeme = format!("((/(?s:.{{0,{max_length}}})/{null}) {end_padding} {})", quote_text(tags.closing_tag));
+        if string.min_length > 0 {
+            lexeme += &format!(r#" & ~({end_padding} "</" TEXT)"#);
+        }
+        let value = self.add_rule("[lazy]", &lexeme)?;
+        let separator = quote_text(&tags.value_end.trim_start()[tags.closing_tag.len()..]);
+        self.add_rule("", &format!("{start_padding} {value} {separator}"))
+    }
+
     /// A value with its padding and closing tag. llguidance applies patterns and lengths to JSON strings only, so a string
-    /// that has them is written with quotes.
+    /// that has them and is no `BoundedString` is written with quotes.
     fn add_tagged_value(
         &mut self,
         property: &Value,

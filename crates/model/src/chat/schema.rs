@@ -1,7 +1,7 @@
 //! What the parser and the grammar need to know about a tool's JSON schema.
 
-use serde_json::{Map, Value};
-use std::collections::HashSet;
+use serde_json::{Map, Value, json};
+use std::collections::{HashMap, HashSet};
 
 /// Bounds the walk of a schema whose references form a cycle.
 const MAX_VISITED_SCHEMA_COUNT: usize = 4096;
@@ -9,6 +9,9 @@ const MAX_SCHEMA_DEPTH: usize = 64;
 /// The time and memory to compile an object or a pattern are quadratic in its size.
 const MAX_PROPERTY_COUNT: usize = 1000;
 const MAX_PATTERN_BYTES: usize = 2048;
+/// Of a `BoundedString`. With a larger `minLength`, the closing tag after a short value would count as its text.
+const MAX_UNQUOTED_MIN_LENGTH: u64 = 1;
+const MAX_UNQUOTED_MAX_LENGTH: u64 = i32::MAX as u64;
 /// Keywords that restrict no value.
 const ANNOTATIONS: [&str; 10] =
     ["title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id", "$defs", "definitions"];
@@ -121,6 +124,45 @@ pub fn simplify_string_arguments(tool: &mut Value) {
     for property in properties.into_iter().flat_map(Map::values_mut) {
         simplify_schema(property);
         property.get_mut("anyOf").and_then(Value::as_array_mut).into_iter().flatten().for_each(simplify_schema);
+    }
+}
+
+/// A string argument that only its length restricts, and that the grammar allows without quotes.
+pub struct BoundedString {
+    pub min_length: u64,
+    pub max_length: Option<u64>,
+    pub is_nullable: bool,
+}
+
+/// By argument name. Empty if a reference can lead to an argument, since `remove_string_bounds` would change its target.
+pub fn find_bounded_strings(parameters: &Value) -> HashMap<String, BoundedString> {
+    let is_definition = |target: &str| ["\"#/$defs/", "\"#/definitions/"].iter().any(|path| target.starts_with(path));
+    let is_supported =
+        parameters.get("$ref").is_none() && parameters.to_string().split("\"$ref\":").skip(1).all(is_definition);
+    let properties = parameters["properties"].as_object().filter(|_| is_supported).into_iter().flatten();
+    properties.filter_map(|(name, schema)| Some((name.clone(), parse_bounded_string(schema, parameters)?))).collect()
+}
+
+fn parse_bounded_string(schema: &Value, root: &Value) -> Option<BoundedString> {
+    let is_null = |schema: &&Value| schema["type"] == "null" && find_other_keyword(schema, &["type"]).is_none();
+    let (nulls, others): (Vec<_>, Vec<_>) = list_alternatives(schema, root).into_iter().partition(is_null);
+    let [string] = others[..] else { return None };
+    let has_null_type = [json!(["string", "null"]), json!(["null", "string"])].contains(&string["type"]);
+    let parse_length = |keyword| string.get(keyword).map_or(Some(None), |length| length.as_u64().map(Some));
+    let (min_length, max_length) = (parse_length("minLength")?.unwrap_or(0), parse_length("maxLength")?);
+    let is_bounded = (string["type"] == "string" || has_null_type)
+        && !accepts_any_string(string)
+        && find_other_keyword(string, &["type", "minLength", "maxLength"]).is_none()
+        && min_length <= MAX_UNQUOTED_MIN_LENGTH
+        && max_length.is_none_or(|length| (1..=MAX_UNQUOTED_MAX_LENGTH).contains(&length));
+    is_bounded.then_some(BoundedString { min_length, max_length, is_nullable: has_null_type || !nulls.is_empty() })
+}
+
+/// Makes the parser read each `BoundedString` of `tool` as unquoted text. The grammar enforces its length.
+pub fn remove_string_bounds(tool: &mut Value) {
+    for (name, string) in find_bounded_strings(&tool["function"]["parameters"]) {
+        let type_names = if string.is_nullable { json!(["string", "null"]) } else { json!("string") };
+        tool["function"]["parameters"]["properties"][name] = json!({"type": type_names});
     }
 }
 

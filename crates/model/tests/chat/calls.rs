@@ -625,15 +625,85 @@ fn nonempty_or_annotated_tagged_string_needs_no_quotes() {
         assert!(is_unquoted_string_allowed(&schema, is_strict), "{schema}");
     }
     let input = build_find_input(json!({"a": nonempty}), true);
-    for text in ["", "\"\""] {
-        assert!(!is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", text)])), "{text}");
+    assert!(!is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", "")])));
+    let events = parse_allowed_output(GLM, &input, &write_tagged_call(GLM, &[("a", "\"\"")]));
+    assert_eq!(events, [build_call(json!({"a": "\"\""}))]);
+}
+
+#[test]
+fn tagged_string_with_a_maximum_length_needs_no_quotes() {
+    for schema in [
+        json!({"type": "string", "maxLength": 100}),
+        json!({"type": "string", "minLength": 1}),
+        json!({"anyOf": [{"type": "string", "minLength": 1, "maxLength": 1_000_000}, {"type": "null"}]}),
+    ] {
+        assert!(is_unquoted_string_allowed(&schema, true), "{schema}");
+    }
+}
+
+fn build_bounded_string_input() -> ChatInput {
+    let properties = json!({
+        "a": {"$ref": "#/$defs/a"}, "b": {"type": ["string", "null"], "maxLength": 2}, "c": {"type": "string", "maxLength": 40},
+    });
+    let mut input =
+        ChatInput { tool_choice: ToolChoice::Function("find".into()), ..build_find_input(properties, true) };
+    input.tools[0]["function"]["parameters"]["$defs"] =
+        json!({"a": {"type": "string", "minLength": 1, "maxLength": 3}});
+    input
+}
+
+#[test]
+fn unquoted_string_length_is_enforced() {
+    let input = build_bounded_string_input();
+    for family in TAGGED_FAMILIES {
+        for text in ["1", "\n", "ü東😀", "\"\"", "<a>"] {
+            let output = write_tagged_call(family, &[("a", text), ("b", "null"), ("c", "null")]);
+            let expected = build_call(json!({"a": text, "b": null, "c": "null"}));
+            assert_eq!(parse_allowed_output(family, &input, &output), [expected]);
+        }
+        for text in ["", "abcd", "abc\n"] {
+            assert!(!is_output_allowed(family, &input, &write_tagged_call(family, &[("a", text)])), "{text:?}");
+        }
+    }
+}
+
+#[test]
+fn end_of_reasoning_abandons_a_bounded_string_only_in_a_draft() {
+    let input = ChatInput { enable_thinking: None, ..build_bounded_string_input() };
+    for family in [QWEN_CODER, GLM, MINIMAX] {
+        let call = write_tagged_call(family, &[("a", "1"), ("c", "a</think>b")]);
+        let output = format!("{}</think>{call}", call.split_once("</think>").unwrap().0);
+        let mut events = parse_allowed_output(&format!("{family}<think>"), &input, &output);
+        events.retain(|event| !matches!(event, Reasoning(_)));
+        assert_eq!(events, [build_call(json!({"a": "1", "c": "a</think>b"}))], "{family}");
+    }
+}
+
+#[test]
+fn every_allowed_unquoted_string_has_a_valid_length() {
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let input = build_bounded_string_input();
+    for family in TAGGED_FAMILIES {
+        let grammar =
+            ChatTemplate::new(family, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().grammar.unwrap();
+        for _ in 0..50 {
+            let output = generate_text(&grammar, &[], &mut random);
+            let events = parse_output(family, &input, &output);
+            let Some(ToolCall { arguments, .. }) = events.last() else { panic!("{output:?} gave {events:?}") };
+            let arguments: Value = arguments.parse().unwrap();
+            for (name, lengths) in [("a", 1..=3), ("b", 0..=2), ("c", 0..=40)] {
+                let value = arguments.get(name).filter(|value| name != "b" || !value.is_null());
+                let length = value.map(|value| value.as_str().unwrap().chars().count());
+                assert!(length.is_none_or(|length| lengths.contains(&length)), "{output:?}");
+            }
+        }
     }
 }
 
 #[test]
 #[should_panic(expected = "known bug restricted-tagged-string-needs-quotes")]
-fn tagged_string_with_a_maximum_length_needs_no_quotes() {
-    let is_allowed = is_unquoted_string_allowed(&json!({"type": "string", "maxLength": 100}), true);
+fn tagged_string_with_a_pattern_needs_no_quotes() {
+    let is_allowed = is_unquoted_string_allowed(&json!({"type": "string", "pattern": "a"}), true);
     assert!(is_allowed, "known bug restricted-tagged-string-needs-quotes");
 }
 
