@@ -208,8 +208,7 @@ pub(crate) fn build_view(
         let is_activated = pending_workload.is_some_and(|workload| is_complete(chain, workload));
         let phase = if is_resumed || is_activated { ChainPhase::Active } else { status.phase };
         let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage(chain) };
-        let is_replaced = status.is_broken
-            && status.successors.iter().any(|id| state.statuses.get_row(id).is_some_and(|other| other.is_repair));
+        let is_replaced = status.is_replaced_by_repair(state);
         ChainView { id, chain: chain.clone(), phase, is_broken, is_replaced, hops: status.hops.clone() }
     });
     let requested_workload = state.workloads.get_row(&WorkloadRole::Requested).cloned();

@@ -68,7 +68,9 @@ pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Ve
     tracing::info!("committing plan {epoch}: {reason}");
     let mut record = PlanRecord { epoch, unix_seconds: step.unix_seconds, reason, chains: Vec::new() };
     for Replacement { replaced, added, .. } in replacements {
-        let is_repair = replaced.iter().any(|id| state.statuses.get_row(id).is_some_and(|status| status.is_broken));
+        let is_repair = state.list_chains().filter(|(id, _, _)| replaced.contains(id)).any(|(_, chain, status)| {
+            status.is_broken || status.phase == ChainPhase::Pending && status.is_repair && is_chain_for(chain, workload)
+        });
         let mut ids = Vec::new();
         for layout in added {
             let chain = Arc::new(layout.into_chain(epoch, workload));
@@ -122,7 +124,9 @@ fn supersede_chain(state: &mut State, old_id: ChainId, added: &[ChainId]) {
     if get_phase(state, &old_id) == Some(ChainPhase::Pending) {
         remove_pending_chain(state, old_id, &successors);
     } else {
-        state.statuses.update_row(old_id, |status| status.successors = successors);
+        state
+            .statuses
+            .update_row(old_id, |status| (status.successors, status.is_repair) = (successors, status.is_broken));
     }
 }
 
@@ -254,7 +258,9 @@ fn find_abort_reason(state: &State, id: ChainId, chain: &Chain, diagnosis: &Diag
     } else {
         let can_stay =
             |status: &ChainStatus| !status.is_broken && status.successors.iter().all(|other| other.epoch == id.epoch);
-        let has_recovered = is_repair && predecessors.all(|(_, status)| can_stay(status));
+        let was_broken =
+            state.statuses.iter_rows().any(|(_, status)| status.is_repair && status.successors.contains(&id));
+        let has_recovered = is_repair && was_broken && predecessors.all(|(_, status)| can_stay(status));
         (has_recovered && !diagnosis.is_linked).then_some("the broken chain recovered")
     }
 }
@@ -313,8 +319,7 @@ fn retire_chain(state: &mut State, id: ChainId, diagnoses: &Diagnoses) {
     let has_answers = diagnoses
         .get_diagnosis(&id)
         .is_some_and(|diagnosis| diagnosis.answer_age.is_some() || diagnosis.has_unknown_answers);
-    let is_repair = |id: &ChainId| state.statuses.get_row(id).is_some_and(|status| status.is_repair);
-    let is_lost = |status: &ChainStatus| status.is_broken && (!has_answers || status.successors.iter().any(is_repair));
+    let is_lost = |status: &ChainStatus| status.is_broken && !has_answers || status.is_replaced_by_repair(state);
     if state.statuses.get_row(&id).is_some_and(|status| is_lost(status)) {
         state.remove_chain(&id);
     } else {

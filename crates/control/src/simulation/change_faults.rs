@@ -32,7 +32,7 @@ enum Fault {
 }
 
 impl World {
-    fn is_chain_linked(&self, id: ChainId) -> bool {
+    pub(super) fn is_chain_linked(&self, id: ChainId) -> bool {
         let first_process =
             self.checker.newest.chains.get_row(&id).and_then(|chain| self.find_process(chain.stages[0].node));
         let report = first_process.and_then(|process| process.worker.report.get(&id));
@@ -40,7 +40,7 @@ impl World {
     }
 
     /// Whether a router would end the waiting streams of the chain `id`.
-    fn is_chain_lost(&self, id: ChainId) -> bool {
+    pub(super) fn is_chain_lost(&self, id: ChainId) -> bool {
         let mut views = self.list_views().filter(|view| view.is_confirmed);
         views.any(|view| view.chains.iter().all(|chain| chain.id != id || chain.is_replaced))
     }

@@ -35,7 +35,7 @@ impl World {
     }
 
     /// Requests `workload`, and returns once its chains are pending. No transfer makes progress.
-    fn start_slow_change(&mut self, workload: Workload) {
+    pub(super) fn start_slow_change(&mut self, workload: Workload) {
         self.ticks_per_shard = u32::MAX;
         let replaced = self.get_process(0).view.get_request();
         self.run_request(0, Request::SetWorkload(workload.into(), replaced)).unwrap();

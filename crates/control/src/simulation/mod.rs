@@ -20,6 +20,8 @@ mod interrupted_changes;
 mod lasting_faults;
 mod machine;
 #[cfg(test)]
+mod overlapping_repairs;
+#[cfg(test)]
 mod removals;
 #[cfg(test)]
 mod running_answers;
