@@ -73,6 +73,11 @@ impl NodeContext {
         self.control.watch_view().borrow().clone()
     }
 
+    /// Whether the committed state admits this node and no other.
+    pub fn is_only_member(&self) -> bool {
+        self.get_view().nodes.iter().filter(|(_, record)| !record.is_removed).map(|(id, _)| *id).eq([self.get_id()])
+    }
+
     pub fn list_own_chains<'a>(&'a self, view: &'a ControlView) -> impl Iterator<Item = &'a ChainView> {
         view.chains.iter().filter(|chain| self.list_own_stages(&chain.chain).next().is_some())
     }

@@ -145,9 +145,10 @@ pub fn list_network_warnings(context: &NodeContext, members: &MemberMap, names: 
         ));
     }
     warnings.extend(describe_failed_paths(context.get_view().failed_paths.clone(), names));
-    warnings.extend(
-        context.membership.get_contact_error().map(|error| format!("no other member has been reached: {error}")),
-    );
+    // The addresses of former members are still contacted.
+    let is_last_member = context.is_only_member() && context.get_view().nodes.len() > 1;
+    let contact_error = context.membership.get_contact_error().filter(|_| !is_last_member);
+    warnings.extend(contact_error.map(|error| format!("no other member has been reached: {error}")));
     warnings
 }
 

@@ -75,9 +75,8 @@ impl PlanCommands {
 
     /// Returns once other nodes have this one's layers and KV pages, or once `is_cancelled`.
     async fn wait_until_drained(&self, is_cancelled: impl Fn() -> bool) -> anyhow::Result<()> {
-        let is_alone = self.context.get_view().nodes.values().filter(|record| !record.is_removed).count() == 1;
         ensure!(
-            !(is_alone && self.owner.has_own_layers()),
+            !(self.context.is_only_member() && self.owner.has_own_layers()),
             "the cluster has no other machine to take this one's layers"
         );
         self.wait_for_plan(|_| is_cancelled() || !self.owner.has_own_layers())

@@ -121,6 +121,28 @@ async fn paused_node_leaves_while_the_only_voter_is_off() -> Result<()> {
     node.wait_for_clean_exit(TIMEOUT).await
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_member_refuses_to_leave_and_names_the_remedy() -> Result<()> {
+    let cluster = start_nodes(prepare_cluster(&[400_000_000])?).await?;
+    let message = format!("{:#}", cluster.nodes[0].run_cli(&["leave"]).unwrap_err());
+    assert!(message.contains("stop the node and delete") && !message.contains("pause first"), "{message}");
+    check_answer(&cluster.nodes[0]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn last_member_reports_no_contact_error() -> Result<()> {
+    let mut cluster = start_pair([5_000_000, 400_000_000]).await?;
+    cluster.nodes[0].run_cli(&["leave"])?;
+    cluster.nodes[0].wait_for_clean_exit(TIMEOUT).await?;
+    let node = &mut cluster.nodes[1];
+    node.kill_process();
+    node.start_process()?;
+    wait_until("the node answers again", TIMEOUT, async || check_answer(node).await).await?;
+    let warnings = node.endpoint.fetch_status().await?.warnings;
+    assert!(!warnings.concat().contains("no other member has been reached"), "{warnings:?}");
+    Ok(())
+}
+
 /// Sends Ctrl-C to the last of two needed stages during a stream. Returns the indexes of both stages' nodes.
 async fn interrupt_last_stage() -> Result<(Cluster, [usize; 2], JoinHandle<RequestRecord>)> {
     let mut cluster = start_pair([160_000_000; 2]).await?;

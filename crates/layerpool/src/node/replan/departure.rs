@@ -51,6 +51,11 @@ impl PlanCommands {
     }
 
     pub(in crate::node) async fn leave_cluster(&self) -> anyhow::Result<String> {
+        ensure!(
+            !self.context.is_only_member(),
+            "this machine is the cluster's only member. To end the cluster, stop the node and delete {}",
+            self.context.data_directory.get_path().display()
+        );
         let is_cancelled = self.owner.start_drain();
         let _guard = self.leave_lock.lock().await;
         ensure!(!self.departure.initialized(), "this machine's node is exiting");
