@@ -11,7 +11,9 @@ Id: s4-core 2. Status: fixed once the machine knows of its removal.
 **Fix.** If the wait for the commit ends and the machine is removed, the command fails and says to run it on a member. The key is still refused on that machine while it runs.
 
 **What remains.** A machine that has not yet learned of its removal acts like one that is [cut off](bug-partitioned-node-accepts-revoked-key.md): it warns that the revocation is not committed.
+`leave` does not wait for such a revocation either, so it is lost unless a member has heard of it. No fix was tried, for lack of time.
 
 **Cost.** Exit status 1 in place of 0.
 
 **Test.** `revocation_fails_on_a_removed_machine` in crates/layerpool/tests/access/durability.rs.
+`uncommitted_revocation_outlasts_the_departure_of_its_origin` there is expected to fail.

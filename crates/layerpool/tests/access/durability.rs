@@ -339,6 +339,24 @@ async fn node_restricts_its_secrets_and_changes_no_file_of_the_user() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug revocation-on-removed-machine")]
+async fn uncommitted_revocation_outlasts_the_departure_of_its_origin() {
+    let mut cluster = start_loopback_cluster(2).await.unwrap();
+    let indices = find_pair_roles(&cluster).await.unwrap();
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices).unwrap();
+    let key = create_key(member, "Ana").unwrap();
+    leader.kill_process();
+    member.run_cli(&["pause"]).unwrap();
+    member.run_cli(&["keys", "revoke", "Ana"]).unwrap();
+    member.run_cli(&["leave"]).expect_err("no leader confirms the removal");
+    member.wait_for_clean_exit(TIMEOUT).await.unwrap();
+    leader.start_process().unwrap();
+    wait_until("the leader commits", TIMEOUT, async || create_key(leader, "Ben")).await.unwrap();
+    let result = check_error_code(&attach_key(&leader.endpoint, &key), Some("key_revoked")).await;
+    result.expect("known bug revocation-on-removed-machine");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn revocation_fails_on_a_removed_machine() -> Result<()> {
     let cluster = start_loopback_cluster(2).await?;
     let [leader, member] = find_pair_roles(&cluster).await?.map(|index| &cluster.nodes[index]);
