@@ -333,6 +333,7 @@ impl ControlNode {
             self.published_view = None;
         }
         self.fetcher.send_fetch(now, &committed, base, &self.members, outbox);
+        self.answers.update_voters(now, self.id, self.reporter.is_confirmed(), &committed, &self.members, outbox);
         self.answers.send_ages(now, &committed, outbox);
         self.reporter.advance_reporting(now, &committed, &self.members, outbox);
     }

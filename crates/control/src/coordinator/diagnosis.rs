@@ -148,7 +148,16 @@ impl Diagnoses {
             hop_faults.retain(|(from, to), _| from != to);
             diagnosis.update_failed_hops(step, health, &hop_faults);
             let find_age = |time| answers.find_age(&chain.stages.first()?.node, &id, time);
-            diagnosis.answer_age = diagnosis.interruption_time.and_then(find_age);
+            let estimate_age = |time| {
+                let first_node = &chain.stages.first().filter(|_| !health.is_cluster_restart)?.node;
+                // A first stage that has restarted during another stage's outage knows no answers, so its reports prove nothing.
+                let is_unlinked_leader = Some(*first_node) == state.header.leader
+                    && diagnosis.silent_nodes.iter().any(|node| !health.has_reported(node));
+                let report_time = health.find_report_time(first_node).filter(|_| !is_unlinked_leader);
+                answers.estimate_age(first_node, &id, status.phase, time, report_time)
+            };
+            diagnosis.answer_age =
+                diagnosis.interruption_time.and_then(|time| find_age(time).or_else(|| estimate_age(time)));
             let is_first_stage = chain.stages.first().map(|stage| stage.node) == state.header.leader;
             diagnosis.has_unknown_answers = is_first_stage && step.now < MAX_SAMPLE_AGE;
             diagnosis.answer_start_time = find_age(step.now).map(|age| step.now.saturating_sub(age));

@@ -72,6 +72,8 @@ struct NodeHealth {
 #[derive(Default)]
 pub(super) struct Health {
     nodes: BTreeMap<NodeId, NodeHealth>,
+    /// This leader has had a cold start, and no node had a chain at its first report. No answer has then survived.
+    pub is_cluster_restart: bool,
 }
 
 fn get_declaration(facts: &NodeFacts) -> Declaration {
@@ -79,6 +81,10 @@ fn get_declaration(facts: &NodeFacts) -> Declaration {
 }
 
 impl Health {
+    pub fn new(is_cold_start: bool) -> Self {
+        Self { is_cluster_restart: is_cold_start, ..Self::default() }
+    }
+
     /// Returns whether the report tells anything new.
     pub fn handle_report(
         &mut self,
@@ -89,6 +95,7 @@ impl Health {
         report: WorkerReport,
     ) -> bool {
         let node = self.nodes.entry(from).or_default();
+        self.is_cluster_restart &= node.contact.is_some() || report.is_empty();
         let was_silent = node.ping.take().is_some_and(|ping| ping.has_timed_out(now, PING_TIMEOUT));
         match &mut node.contact {
             Some(contact) if contact.start_id == start_id && sequence <= contact.sequence => {
@@ -215,7 +222,11 @@ impl Health {
     }
 
     pub fn has_reported_since(&self, id: &NodeId, time: Duration) -> bool {
-        self.nodes.get(id).and_then(|node| node.contact.as_ref()).is_some_and(|contact| contact.time > time)
+        self.find_report_time(id) > Some(time)
+    }
+
+    pub fn find_report_time(&self, id: &NodeId) -> Option<Duration> {
+        Some(self.nodes.get(id)?.contact.as_ref()?.time)
     }
 
     /// The start id of the process of `id` that has reported last.

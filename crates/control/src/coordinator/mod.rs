@@ -130,7 +130,7 @@ impl Coordinator {
             removals: BTreeMap::new(),
             access_changes: Vec::new(),
             barriers: Barriers::default(),
-            health: Health::default(),
+            health: Health::new(is_cold_start),
             merges: Merges::default(),
             diagnoses: Diagnoses::default(),
             voter_selector: VoterSelector::default(),

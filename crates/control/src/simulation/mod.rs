@@ -18,6 +18,8 @@ mod forks;
 mod interrupted_changes;
 #[cfg(test)]
 mod lasting_faults;
+#[cfg(test)]
+mod leader_changes;
 mod machine;
 #[cfg(test)]
 mod overlapping_repairs;
