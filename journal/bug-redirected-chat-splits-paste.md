@@ -9,8 +9,8 @@ Enter, and both without their tabs. A paste at the prompt was right.
 
 **Cause.** The editor turns bracketed paste off after each line. The chat turned it on again through standard output, and so left it off when that was no terminal.
 
-**Fix.** The sequence then goes to standard error, if that is a terminal.
+**Fix.** The sequence then goes to `/dev/tty`, which the editor uses too. A first fix wrote it to standard error, and so failed for `2>&1 | tee log`.
 
-**Cost.** None. If both streams are redirected, such a paste is still split.
+**Cost.** None.
 
-**Test.** `bracketed_paste_is_enabled_during_an_answer_with_redirected_output` in crates/layerpool/tests/commands/chat.rs.
+**Test.** `bracketed_paste_is_enabled_during_an_answer_with_redirected_output` and `bracketed_paste_is_enabled_during_an_answer_with_redirected_standard_error` in crates/layerpool/tests/commands/chat.rs.

@@ -10,7 +10,7 @@ use layerpool_platform::{ResizeSignalGuard, TypeAheadMode, reset_interrupt_handl
 use rustyline::error::ReadlineError;
 use rustyline::{Behavior, Config, DefaultEditor};
 use serde_json::{Value, json};
-use std::io::{ErrorKind, IsTerminal};
+use std::io::{ErrorKind, IsTerminal, Write};
 use std::time::Duration;
 
 const HELP_TEXT: &str = "/retry asks again, /trim drops the older half of the conversation, /new starts another, \
@@ -19,6 +19,8 @@ const HELP_TEXT: &str = "/retry asks again, /trim drops the older half of the co
 /// A terminal then marks pasted text, which the editor takes as one line, with its tabs and line ends.
 const ENABLE_BRACKETED_PASTE: &str = "\x1b[?2004h";
 const MODE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A key that follows Escape within this time is part of an escape sequence. By default rustyline has no timeout.
+const ESCAPE_TIMEOUT_MILLISECONDS: u16 = 100;
 /// The values of `TERM` for which rustyline reads plain lines.
 const PLAIN_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
 
@@ -70,7 +72,8 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let is_plain_terminal = std::env::var("TERM").is_ok_and(|name| PLAIN_TERMINALS.contains(&name.as_str()));
     let (has_editor, is_redirected) = (is_interactive && !is_plain_terminal, !std::io::stdout().is_terminal());
     let behavior = if has_editor && is_redirected { Behavior::PreferTerm } else { Behavior::Stdio };
-    let mut editor = DefaultEditor::with_config(Config::builder().behavior(behavior).build())?;
+    let config = Config::builder().behavior(behavior).keyseq_timeout(Some(ESCAPE_TIMEOUT_MILLISECONDS)).build();
+    let mut editor = DefaultEditor::with_config(config)?;
     if has_editor {
         // The editor receives Ctrl-C as a key. The first poll installs the only handler of the signal.
         reset_interrupt_handler();
@@ -175,12 +178,14 @@ async fn keep_type_ahead_mode(mode: Option<&TypeAheadMode>) -> std::io::Error {
     }
 }
 
-/// Writes to whichever of standard output and standard error is the terminal, so that no file gets the sequence.
+/// Writes to the terminal that the editor uses, so that no file gets the sequence.
 fn enable_bracketed_paste() {
     if cfg!(unix) && std::io::stdout().is_terminal() {
         write_output(ENABLE_BRACKETED_PASTE);
-    } else if cfg!(unix) && std::io::stderr().is_terminal() {
-        write_notice(ENABLE_BRACKETED_PASTE);
+    } else if cfg!(unix)
+        && let Ok(mut terminal) = std::fs::File::options().write(true).open("/dev/tty")
+    {
+        let _ = terminal.write_all(ENABLE_BRACKETED_PASTE.as_bytes());
     }
 }
 

@@ -306,6 +306,45 @@ fn bracketed_paste_is_enabled_during_an_answer_with_redirected_output() {
     chat.start_answer(&["Q1"], "A1");
 }
 
+#[test]
+fn bracketed_paste_is_enabled_during_an_answer_with_redirected_standard_error() {
+    for script in [r#""$@" 2>/dev/null"#, r#""$@" 2>&1 | /bin/cat"#] {
+        let mut chat = Chat::start_with_script(true, Some(script));
+        chat.enter_line("Q1");
+        chat.wait_for_output(PROMPT_START);
+        chat.start_answer(&["Q1"], "A1");
+    }
+}
+
+#[test]
+fn escape_key_does_not_consume_the_next_key() {
+    let mut chat = Chat::start_process(true);
+    chat.wait_for_output(PROMPT_START);
+    // A process that is not scheduled between the two keys reads them as Alt-Q, so the keys are repeated.
+    let is_key_echoed = (0..10).any(|_| {
+        chat.input.write_all(b"\x1b").unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        chat.input.write_all(b"Q").unwrap();
+        std::iter::from_fn(|| chat.output_bytes.recv_timeout(Duration::from_secs(1)).ok()).any(|byte| byte == b'Q')
+    });
+    assert!(is_key_echoed, "Escape consumed a key that followed after 500 ms");
+}
+
+#[test]
+#[should_panic(expected = "known bug escape-consumes-next-key")]
+fn escape_key_during_an_answer_does_not_consume_the_next_key() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let connection = chat.start_answer(&["Q1"], "A1");
+    chat.input.write_all(b"\x1b").unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    chat.input.write_all(b"Q2\r").unwrap();
+    chat.wait_for_output("Q2");
+    finish_answer(connection);
+    let (messages, _) = chat.requests.recv_timeout(TIMEOUT).unwrap();
+    assert_eq!(messages, ["Q1", "A1", "Q2"], "known bug escape-consumes-next-key");
+}
+
 /// The pauses keep the kernel from merging the signals.
 fn send_resize_signals(chat: &Chat, signal_count: usize) {
     for _ in 0..signal_count {
