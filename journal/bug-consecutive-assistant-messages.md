@@ -1,4 +1,4 @@
-# `/v1/messages` rendered consecutive assistant messages as separate turns
+# `/v1/messages` and `/v1/responses` rendered consecutive assistant messages as separate turns
 
 Id: s4-protocols 1. Status: fixed.
 
@@ -6,12 +6,12 @@ Id: s4-protocols 1. Status: fixed.
 
 **How it showed.** A client that appends each reply after `max_tokens` got a wrong or cut answer from the second continuation on.
 
-**Cause.** Anthropic's protocol combines such messages into one turn. Here the model saw an end of turn between the parts.
+**Cause.** Anthropic's protocol combines such messages into one turn, and a client of `/v1/responses` appends each reply's items in the same way. Here the model saw an end of turn between the parts.
 
 **Fix.** Their texts are joined without a separator, and so is their reasoning. A message stays apart if it follows calls, or if its reasoning follows text.
 
-**Not changed.** `/v1/responses` and chat completions keep such messages apart. Consecutive user messages stay apart too.
+**Not changed.** Chat completions keep such messages apart, as Transformers does. Consecutive user messages stay apart too.
 
-**Cost.** A history with such messages gives another prompt, which is computed once more.
+**Cost.** A history with such messages gives another prompt, which is computed once more. Two complete messages are joined without a separator too.
 
-**Test.** `consecutive_assistant_messages_are_one_turn_in_anthropics_protocol` in crates/api/tests/http/parameters.rs.
+**Test.** `consecutive_assistant_messages_are_one_turn_in_anthropics_protocol` and `consecutive_assistant_items_are_one_turn_in_responses` in crates/api/tests/http/parameters.rs.

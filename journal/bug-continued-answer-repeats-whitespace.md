@@ -1,6 +1,6 @@
 # A continued answer repeats the whitespace at which it was cut
 
-Id: s4-protocols 2. Status: open.
+Id: s4-protocols 2. Status: fixed.
 
 **Found by** a model-run test of the protocols, with SmolLM2-135M's weights and a template that trims messages, as Llama 3's does.
 
@@ -8,9 +8,9 @@ Id: s4-protocols 2. Status: open.
 
 **Cause.** The prompt omits the whitespace, as Transformers' does, so the model writes it again.
 
-**Not fixed,** for lack of time, and not attempted. The prompt should stay trimmed, since a trailing space harms the answer. The output parser could drop the start of the output as
-far as it equals the trimmed whitespace.
+**Fix.** The prompt stays trimmed, since a trailing space harms the answer. The output parser drops the start of the output as far as it equals the omitted whitespace.
+That includes a message of only whitespace, which no prompt has.
 
-**Workaround.** Remove trailing whitespace from the message before it is continued.
+**Cost.** Log-probabilities and usage still include the dropped whitespace.
 
-**Test.** `continuation_does_not_repeat_whitespace_that_the_template_trims` in crates/model/tests/chat/prompts.rs is the expected failure.
+**Test.** `continuation_does_not_repeat_whitespace_that_the_template_trims` and `continuation_loses_only_whitespace_that_the_prompt_omits` in crates/model/tests/chat/prompts.rs.

@@ -273,7 +273,8 @@ impl Completion {
     }
 
     fn finish_output(&mut self) -> Output {
-        let text = self.decoder.finish_text();
+        // A continuation generates a character that `max_tokens` has truncated again, so it must not become U+FFFD.
+        let text = if self.has_stop_token { self.decoder.finish_text() } else { String::new() };
         let mut events = self.parse_text(text);
         let finish_parser =
             if self.has_stop_token { OutputParser::finish_output } else { OutputParser::finish_truncated_output };

@@ -133,6 +133,31 @@ fn take_continuation_switch(fields: &mut Fields, input: &ChatInput) -> Result<bo
     }
 }
 
+/// Consecutive assistant messages are one turn, as when a client appends each part of an answer that `max_tokens` has cut.
+/// A message stays apart if it follows calls, or if its reasoning follows text.
+pub fn merge_assistant_messages(messages: impl Iterator<Item = Value>) -> Vec<Value> {
+    let mut merged: Vec<Value> = Vec::new();
+    for message in messages {
+        let is_same_turn = |previous: &&mut Value| {
+            (previous["role"] == "assistant" && message["role"] == "assistant")
+                && previous["tool_calls"].is_null()
+                && (message["reasoning_content"].is_null() || previous["content"] == "")
+        };
+        let Some(previous) = merged.last_mut().filter(is_same_turn) else {
+            merged.push(message);
+            continue;
+        };
+        for key in ["content", "reasoning_content", "tool_calls"] {
+            match (previous.get_mut(key), &message[key]) {
+                (_, Value::Null) => {}
+                (Some(Value::String(text)), Value::String(suffix)) => text.push_str(suffix),
+                (_, value) => previous[key] = value.clone(),
+            }
+        }
+    }
+    merged
+}
+
 /// Takes `role`, which must be one of `roles`.
 pub fn take_role(fields: &mut Fields, roles: &[&'static str]) -> Result<&'static str, ApiError> {
     fields.take_choice("role", roles).map(|role| if role == "developer" { "system" } else { role })

@@ -104,6 +104,32 @@ async fn consecutive_assistant_messages_are_one_turn_in_anthropics_protocol() {
 }
 
 #[tokio::test]
+async fn consecutive_assistant_items_are_one_turn_in_responses() {
+    let mut fixture = Fixture::start_server(None).await;
+    let question = json!({"role": "user", "content": "Count"});
+    let build_text = |text| json!({"role": "assistant", "content": [{"type": "output_text", "text": text}]});
+    let build_reasoning = |text| json!({"type": "reasoning", "summary": [{"type": "summary_text", "text": text}]});
+    for (input, expected_suffix) in [
+        (json!([question, build_text("1"), build_text(", 2"), build_text(", 3")]), "1, 2, 3"),
+        (json!([question, build_reasoning("1"), build_reasoning(", 2")]), "<think>\n1, 2"),
+    ] {
+        let prompt = fixture.start_job("/v1/responses", json!({"input": input})).await.0.get_prompt_text();
+        assert!(prompt.ends_with(&format!("Count<|im_end|>\n<|im_start|>assistant\n{expected_suffix}")), "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn character_that_max_tokens_truncates_is_omitted() {
+    let mut fixture = Fixture::start_server(None).await;
+    for (max_tokens, expected) in [(2, "a"), (3, "a"), (4, "a東")] {
+        let body = build_chat(json!({"max_tokens": max_tokens}));
+        let response = read_json(fixture.request_answer(CHAT_PATH, body, "a東b").await).await;
+        assert_eq!(response["choices"][0]["message"]["content"], expected);
+        assert_eq!(response["usage"]["completion_tokens"], max_tokens);
+    }
+}
+
+#[tokio::test]
 async fn no_tool_result_blocks_a_conversation() {
     let mut fixture = Fixture::start_server(None).await;
     for (content, expected) in [

@@ -165,7 +165,7 @@ impl ChatTemplate {
     pub fn encode_chat(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Result<ChatPrompt, ChatError> {
         let has_tools = !input.tools.is_empty();
         let renderer = self.tool_renderer.as_ref().filter(|_| has_tools).unwrap_or(&self.default_renderer);
-        let (text, reasoning) = render_prompt(renderer, tokenizer, input)?;
+        let RenderedPrompt { text, reasoning, answer_prefix } = render_prompt(renderer, tokenizer, input)?;
         let format = renderer.tool_format;
         let mut input = Cow::Borrowed(input);
         // The grammar puts quotes around a restricted string, which the prompt of a tagged format does not show.
@@ -181,29 +181,38 @@ impl ChatTemplate {
         let call_heads = grammar.is_some().then(|| output_grammar::list_call_heads(input, format));
         let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, call_heads));
         let mut output_parser = OutputParser::new(reasoning, tool_parser);
-        output_parser.strips_prefix_space = tokenizer.adds_prefix_space() && !input.continues_final_message;
+        let continues_text = !answer_prefix.trim().is_empty() || matches!(reasoning, ReasoningMode::Continued);
+        output_parser.strips_prefix_space = tokenizer.adds_prefix_space() && !continues_text;
+        output_parser.continue_answer(&answer_prefix, &text);
         output_parser.has_response_schema = input.response_schema.is_some();
         let tokens = tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
         Ok(ChatPrompt { tokens, output_parser, grammar })
     }
 }
 
-/// Returns the escaped prompt, and the state of reasoning at its end.
-fn render_prompt(
-    renderer: &Renderer,
-    tokenizer: &Tokenizer,
-    input: &ChatInput,
-) -> Result<(String, ReasoningMode), ChatError> {
+/// Its texts are escaped.
+struct RenderedPrompt {
+    text: String,
+    /// The state at the end of `text`.
+    reasoning: ReasoningMode,
+    /// The content of the final message if the output continues its answer, and otherwise empty.
+    answer_prefix: String,
+}
+
+fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) -> Result<RenderedPrompt, ChatError> {
     let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
     let mut messages: Vec<Value> =
         input.messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
     call_order::align_results_with_calls(&mut messages);
     let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
     // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.
-    let (mut continues_answer, mut reasoning_prefix) = (false, None);
+    let (mut continues_answer, mut answer_prefix, mut reasoning_prefix) = (false, String::new(), None);
     if let Some(message) = messages.last_mut().filter(|_| input.continues_final_message) {
         reasoning_prefix = find_unfinished_reasoning(message).map(str::to_owned);
-        continues_answer = reasoning_prefix.is_none() && !history::get_content(message).trim().is_empty();
+        if reasoning_prefix.is_none() {
+            answer_prefix = history::get_content(message).to_owned();
+        }
+        continues_answer = !answer_prefix.trim().is_empty();
         match continues_answer {
             true => history::append_content(message, "", CONTINUATION_TAG),
             false => drop(messages.pop()),
@@ -214,7 +223,7 @@ fn render_prompt(
         history::describe_response_schema(&mut messages, &escape(&response.schema));
     }
     // With thinking off, a template would close the block that is to be continued.
-    let enable_thinking = input.enable_thinking.map(|is_enabled| is_enabled || reasoning_prefix.is_some());
+    let enable_thinking = if reasoning_prefix.is_some() { Some(true) } else { input.enable_thinking };
     let [bos_text, eos_text] = tokenizer.get_boundary_texts().map(|text| escape::mark_control_tokens(tokenizer, &text));
     let mut variables = renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, enable_thinking);
     variables.insert("add_generation_prompt".to_owned(), (!continues_answer).into());
@@ -255,7 +264,7 @@ fn render_prompt(
     } else {
         ReasoningMode::Absent
     };
-    Ok((text, reasoning))
+    Ok(RenderedPrompt { text, reasoning, answer_prefix })
 }
 
 /// The reasoning, perhaps empty, of an assistant message that has begun it and not its answer.

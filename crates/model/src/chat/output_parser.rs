@@ -82,6 +82,8 @@ pub struct OutputParser {
     tool_parser: Option<ToolParser>,
     /// Whether a space at the start of the output is SentencePiece's prefix, and not text.
     pub(super) strips_prefix_space: bool,
+    /// The whitespace at the end of a continued message that the prompt omits, and that the output may still repeat.
+    omitted_whitespace: String,
     /// Whether the answer is either JSON or calls, so that a marker after its start is part of a string.
     pub(super) has_response_schema: bool,
     /// Follows the answer's text. `None` before there is any.
@@ -103,15 +105,30 @@ impl OutputParser {
             follows_marker: matches!(reasoning, ReasoningMode::Started),
             tool_parser,
             strips_prefix_space: false,
+            omitted_whitespace: String::new(),
             has_response_schema: false,
             code_tracker: None,
             separator: String::new(),
         }
     }
 
-    /// The size of the tools' schemas.
+    /// Sets the state for an output that follows `content`, a message that the client has, with which `prompt` ends.
+    pub(super) fn continue_answer(&mut self, content: &str, prompt: &str) {
+        let (text, whitespace) = content.split_at(content.trim_end().len());
+        if text.is_empty() || !prompt.ends_with(whitespace) {
+            self.omitted_whitespace = whitespace.to_owned();
+        }
+        let parts = content.trim_start().strip_prefix(THINK_START).and_then(|rest| rest.split_once(THINK_END));
+        let answer = parts.map_or(content, |(_, answer)| answer);
+        if self.tool_parser.is_some() && !answer.trim().is_empty() {
+            self.state = State::Text;
+            self.code_tracker.get_or_insert_default().push_text(answer);
+        }
+    }
+
+    /// The size of the tools' schemas and of the omitted whitespace.
     pub fn count_retained_bytes(&self) -> usize {
-        self.tool_parser.as_ref().map_or(0, ToolParser::count_retained_bytes)
+        self.tool_parser.as_ref().map_or(0, ToolParser::count_retained_bytes) + self.omitted_whitespace.len()
     }
 
     pub fn is_reasoning(&self) -> bool {
@@ -119,9 +136,21 @@ impl OutputParser {
     }
 
     pub fn push_text(&mut self, text: &str) -> Vec<OutputEvent> {
-        self.buffer += text.strip_prefix(' ').filter(|_| self.strips_prefix_space).unwrap_or(text);
+        let new_text = text.strip_prefix(' ').filter(|_| self.strips_prefix_space).unwrap_or(text);
         self.strips_prefix_space &= text.is_empty();
+        let new_text = self.strip_repeated_whitespace(new_text);
+        self.buffer += new_text;
         self.parse_buffer(Progress::Running)
+    }
+
+    fn strip_repeated_whitespace<'a>(&mut self, text: &'a str) -> &'a str {
+        let pairs = text.chars().zip(self.omitted_whitespace.chars());
+        let byte_count: usize = pairs.take_while(|(left, right)| left == right).map(|(left, _)| left.len_utf8()).sum();
+        self.omitted_whitespace.drain(..byte_count);
+        if byte_count < text.len() {
+            self.omitted_whitespace = String::new();
+        }
+        &text[byte_count..]
     }
 
     /// For an output that the model has ended.

@@ -100,6 +100,20 @@ fn sentencepiece_prefix_is_not_part_of_a_new_answer() {
 }
 
 #[test]
+fn sentencepiece_prefix_is_stripped_only_if_the_continued_message_is_empty() {
+    let options = TokenizerOptions { alphabet: Alphabet::Characters(SpacePrefix::Always), ..Default::default() };
+    let vocabulary = Vocabulary::new(&[("a", TokenKind::Normal)], MergeSource::Scores(vec![0.0]), options).unwrap();
+    let (tokenizer, template) = (Tokenizer::new(&vocabulary).unwrap(), ChatTemplate::new("a", None).unwrap());
+    for (content, expected) in
+        [("", crate::OutputEvent::Text("a".into())), ("<think>a", crate::OutputEvent::Reasoning(" a".into()))]
+    {
+        let messages = vec![json!({"role": "user", "content": "a"}), json!({"role": "assistant", "content": content})];
+        let input = ChatInput { messages, continues_final_message: true, ..Default::default() };
+        assert_eq!(template.encode_chat(&tokenizer, &input).unwrap().output_parser.push_text(" a"), [expected]);
+    }
+}
+
+#[test]
 fn marker_of_a_call_in_a_flattened_history_is_a_control_token() {
     let merges = MergeSource::Pairs(Box::new(std::iter::empty()));
     let vocabulary = Vocabulary::new(&[("[TOOL_CALLS]", TokenKind::Control)], merges, Default::default()).unwrap();

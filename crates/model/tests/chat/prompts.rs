@@ -239,14 +239,77 @@ fn thinking_model_with_the_instruct_template_and_another_name_supports_the_switc
 }
 
 #[test]
-#[should_panic(expected = "known bug continued-answer-repeats-whitespace")]
 fn continuation_does_not_repeat_whitespace_that_the_template_trims() {
     let source = "{% for m in messages %}{{ m.content | trim }};{% endfor %}";
     let input = ChatInput { continues_final_message: true, ..build_history(&[("user", "q"), ("assistant", "48, ")]) };
     assert_eq!(render_template(source, &input).unwrap(), "q;48,");
-    assert_eq!(
-        parse_output(source, &input, " 18"),
-        [Text("18".into())],
-        "known bug continued-answer-repeats-whitespace"
-    );
+    assert_eq!(parse_output(source, &input, " 18"), [Text("18".into())]);
+}
+
+fn build_continuation(content: &str) -> ChatInput {
+    ChatInput { continues_final_message: true, ..build_history(&[("user", "q"), ("assistant", content)]) }
+}
+
+#[test]
+fn continuation_loses_only_whitespace_that_the_prompt_omits() {
+    let trimming_source = PLAIN.replace("m.content", "m.content | trim");
+    for (source, content, output, expected) in [
+        (&*trimming_source, "a\n", "\n\nb\n", "\nb\n"),
+        (&trimming_source, "a\n  ", "\n b c", "b c"),
+        (&trimming_source, "a ", "\n b", "\n b"),
+        (&trimming_source, "a\u{2003}\u{2003}", "\u{2003}\u{2002}b", "\u{2002}b"),
+        (&trimming_source, "a", " b", " b"),
+        (PLAIN, "a\n", "\nb", "\nb"),
+        (PLAIN, "\n", "\nb", "b"),
+    ] {
+        assert_eq!(parse_output(source, &build_continuation(content), output), [Text(expected.into())], "{content:?}");
+    }
+    assert_eq!(parse_output(&trimming_source, &build_continuation("<think>a\n"), "\nb"), [Reasoning("\nb".into())]);
+}
+
+#[test]
+fn unfinished_reasoning_enables_a_thinking_switch_that_is_off_by_default() {
+    let source = format!("{PLAIN}{{{{ '<think>' if thinking else '</think>' }}}}");
+    assert_eq!(render_template(&source, &build_continuation("<think>1")).unwrap(), "[user]q;[assistant]<think>1");
+}
+
+const HERMES_CALL: &str = r#"<tool_call>{"name": "find", "arguments": {}}</tool_call>"#;
+
+fn parse_continuation_with_tools(family: &str, content: &str, output: &str) -> Vec<OutputEvent> {
+    let input = ChatInput { tools: build_input().tools, ..build_continuation(content) };
+    parse_output(&format!("{family}{PLAIN}"), &input, output)
+}
+
+#[test]
+fn example_in_a_continued_answer_is_not_a_call() {
+    for (family, content, output) in [
+        (HERMES, "Example:\n```xml\n", format!("{HERMES_CALL}\n```")),
+        (HERMES, "Example:\n``", format!("`\n{HERMES_CALL}\n```")),
+        (HERMES, "<think>a</think>```\n", format!("{HERMES_CALL}\n```")),
+        (HERMES, "Write `", format!("{HERMES_CALL}`.")),
+        (LLAMA, "Example:", r#" {"name": "find", "parameters": {}}"#.to_owned()),
+    ] {
+        assert_eq!(parse_continuation_with_tools(family, content, &output), [Text(output)]);
+    }
+}
+
+#[test]
+fn continued_answer_can_make_a_call() {
+    for (family, content, output) in [
+        (HERMES, "```\na\n", format!("```\n{HERMES_CALL}\n```\nb\n```")),
+        (HERMES, "<think>\n```\n</think>a", format!("{HERMES_CALL}\n```\nb\n```")),
+        (HERMES, "```\na\n", HERMES_CALL.to_owned()),
+        (LLAMA, "\n", r#"{"name": "find", "parameters": {}}"#.to_owned()),
+    ] {
+        let events = parse_continuation_with_tools(family, content, &output);
+        assert!(events.contains(&build_call(json!({}))), "{content:?}: {events:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug continued-call-stays-text")]
+fn continuation_completes_a_truncated_call() {
+    let (content, output) = HERMES_CALL.split_at(HERMES_CALL.len() / 2);
+    let events = parse_continuation_with_tools(HERMES, content, output);
+    assert_eq!(events, [build_call(json!({}))], "known bug continued-call-stays-text");
 }

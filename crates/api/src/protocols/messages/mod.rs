@@ -2,7 +2,7 @@
 
 mod response;
 
-use super::chat_input::{self, Conversation};
+use super::chat_input::{self, Conversation, merge_assistant_messages};
 use super::fields::Fields;
 use super::{Protocol, parameters};
 use crate::ServedModel;
@@ -106,31 +106,6 @@ fn convert_message(mut fields: Fields) -> Result<Vec<Value>, ApiError> {
         messages.push(message);
     }
     Ok(messages)
-}
-
-/// Consecutive assistant messages are one turn, as when a client appends each part of an answer that `max_tokens` has cut.
-/// A message stays apart if it follows calls, or if its reasoning follows text.
-fn merge_assistant_messages(messages: impl Iterator<Item = Value>) -> Vec<Value> {
-    let mut merged: Vec<Value> = Vec::new();
-    for message in messages {
-        let is_same_turn = |previous: &&mut Value| {
-            (previous["role"] == "assistant" && message["role"] == "assistant")
-                && previous["tool_calls"].is_null()
-                && (message["reasoning_content"].is_null() || previous["content"] == "")
-        };
-        let Some(previous) = merged.last_mut().filter(is_same_turn) else {
-            merged.push(message);
-            continue;
-        };
-        for key in ["content", "reasoning_content", "tool_calls"] {
-            match (previous.get_mut(key), &message[key]) {
-                (_, Value::Null) => {}
-                (Some(Value::String(text)), Value::String(suffix)) => text.push_str(suffix),
-                (_, value) => previous[key] = value.clone(),
-            }
-        }
-    }
-    merged
 }
 
 /// Also returns whether parallel calls are allowed.

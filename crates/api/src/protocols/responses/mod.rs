@@ -86,7 +86,7 @@ impl Responses {
                 }
             }
         })?;
-        Ok(messages)
+        Ok(chat_input::merge_assistant_messages(messages.into_iter()))
     }
 }
 
