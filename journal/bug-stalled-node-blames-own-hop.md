@@ -11,6 +11,9 @@ even if both ends are one process.
 
 **Fix.** Such a link still interrupts the chain, but never counts as a failed hop or path. The refusal names the cause.
 
-**Cost.** A node that cannot connect to itself for another reason is replaced by the check for progress, after two minutes.
+**A firewall on that link** (s4-break-control 5). A model-run test of this fix blocked a sole stage's packets to itself, and nothing served for over 100 s beside two spares.
+The check for progress now replaces such a node after 40 s instead of two minutes.
 
-**Test.** `node_that_drops_the_link_to_itself_is_not_blamed_for_a_failed_hop` in the simulator. The run with a stopped thread was not repeated.
+**Cost.** Status then says that the node made no progress, and no longer names its path to itself.
+
+**Tests.** `node_that_drops_the_link_to_itself_is_not_blamed_for_a_failed_hop` and `spare_replaces_a_node_that_cannot_connect_to_itself` in the simulator. The run with a stopped thread was not repeated.

@@ -28,6 +28,8 @@ const INTERRUPTED_REPORT_AGE: Duration = Duration::from_millis(1500);
 const PENDING_PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A chain that is not serving has stalled once no stage's report changes for at least this long.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// The stall timeout of a loaded node that cannot connect to itself. It exceeds the outages that streams outlast.
+const OWN_HOP_TIMEOUT: Duration = Duration::from_secs(40);
 /// A hard disk's rate while it reads several files at once.
 const SLOW_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
 /// A node that refused or stalled for a reason that its declared budgets do not show gets no layers for this long.
@@ -211,6 +213,17 @@ impl Diagnosis {
         self.reports.iter().filter_map(select_fault).collect()
     }
 
+    fn select_stall_timeout(&self, chain: &Chain) -> Duration {
+        let has_own_hop_fault = self.reports.iter().any(
+            |(node, report)| matches!(report, ChainReport::Loaded { hop_fault: Some((next, _)), .. } if next == node),
+        );
+        if has_own_hop_fault && chain.stages.iter().all(|stage| self.is_loaded(&stage.node)) {
+            OWN_HOP_TIMEOUT
+        } else {
+            compute_stall_timeout(chain)
+        }
+    }
+
     fn is_loaded(&self, node: &NodeId) -> bool {
         matches!(self.reports.get(node), Some(ChainReport::Loaded { .. }))
     }
@@ -298,7 +311,7 @@ impl Diagnosis {
             health.readmit_node(node, id);
         }
         let is_stalled = self.is_interrupted
-            && step.now >= self.progress_time + compute_stall_timeout(chain)
+            && step.now >= self.progress_time + self.select_stall_timeout(chain)
             && health.is_excluded(&node);
         let removal = step.draft.is_removed(&node).then_some("it was removed");
         declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).map(str::to_owned)
@@ -331,7 +344,7 @@ impl Diagnosis {
         let is_draining = self.is_fetched && !self.waiting_nodes.is_empty();
         if self.is_linked || is_draining || !self.silent_nodes.is_empty() {
             self.progress_time = step.now;
-        } else if step.now >= self.progress_time + compute_stall_timeout(chain) && !self.is_faulty() {
+        } else if step.now >= self.progress_time + self.select_stall_timeout(chain) && !self.is_faulty() {
             let mut stalled: Vec<_> =
                 nodes.iter().filter(|node| !self.is_loaded(node) && !self.is_waiting(node)).collect();
             stalled.extend(chain.stages.first().map(|stage| &stage.node).filter(|_| stalled.is_empty()));

@@ -7,6 +7,7 @@ use super::{
     world::World,
 };
 use crate::state::WorkloadRole;
+use layerpool_types::Availability;
 use rand::seq::SliceRandom;
 use std::time::Duration;
 
@@ -223,4 +224,16 @@ fn node_that_drops_the_link_to_itself_is_not_blamed_for_a_failed_hop() {
         let penalty = state.policy.get_row(&()).map_or(0.0, |policy| policy.get_hop_penalty((id, id), time));
         state.list_failed_paths().next().is_none() && penalty == 0.0
     });
+}
+
+#[test]
+fn spare_replaces_a_node_that_cannot_connect_to_itself() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK); 2], false);
+    world.install_model_files(1);
+    world.set_availability(1, Availability::Paused);
+    world.wait_until(60, |world| world.is_fully_serving() && world.list_stage_machines() == [0]);
+    world.blocked_pairs.insert((0, 0));
+    world.wait_until(10, |world| !world.is_fully_serving());
+    world.set_availability(1, Availability::Available);
+    world.wait_until(80, World::is_fully_serving);
 }
