@@ -14,6 +14,9 @@ one of 1 in a tool that is not strict. That covers zod's `.min(1)` and pydantic'
 A string with only a `maxLength` or a `minLength` of 1 is one lazy lexeme without quotes, which enforces its length. It may be nullable, or a reference into `$defs`.
 SmolLM2 then returned both values unchanged.
 
+**A regression, fixed.** A model-run test of that lexeme showed that `minLength: 1` masked every value that starts with `</`, such as `</body>`. Only the format's own closing tag is masked there now
+(`nonempty_tagged_string_may_start_with_another_closing_tag`).
+
 **Failed attempt.** A lexeme that intersected the length with "contains no closing tag" exceeded the worker's limits after 18 tokens, with `maxLength: 4000` and SmolLM2's vocabulary.
 
 **What remains.** These still force quotes:

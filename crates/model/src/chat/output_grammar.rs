@@ -292,7 +292,7 @@ impl GrammarBuilder<'_> {
         let null = if string.is_nullable { r#" | "null""# } else { "" };
         let mut lexeme = format!("((/(?s:.{{0,{max_length}}})/{null}) {end_padding} {})", quote_text(tags.closing_tag));
         if string.min_length > 0 {
-            lexeme += &format!(r#" & ~({end_padding} "</" TEXT)"#);
+            lexeme += &format!(" & ~({end_padding} {} TEXT)", quote_text(tags.closing_tag));
         }
         let value = self.add_rule("[lazy]", &lexeme)?;
         let separator = quote_text(&tags.value_end.trim_start()[tags.closing_tag.len()..]);

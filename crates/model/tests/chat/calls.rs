@@ -641,6 +641,17 @@ fn tagged_string_with_a_maximum_length_needs_no_quotes() {
     }
 }
 
+#[test]
+fn nonempty_tagged_string_may_start_with_another_closing_tag() {
+    let input = build_find_input(json!({"a": {"type": "string", "minLength": 1}}), true);
+    for family in TAGGED_FAMILIES {
+        for text in ["</body></html>", "\n</p>"] {
+            let events = parse_allowed_output(family, &input, &write_tagged_call(family, &[("a", text)]));
+            assert_eq!(events, [build_call(json!({"a": text}))]);
+        }
+    }
+}
+
 fn build_bounded_string_input() -> ChatInput {
     let properties = json!({
         "a": {"$ref": "#/$defs/a"}, "b": {"type": ["string", "null"], "maxLength": 2}, "c": {"type": "string", "maxLength": 40},
