@@ -12,6 +12,9 @@ Id: s4-protocols 1. Status: fixed.
 
 **Not changed.** Chat completions keep such messages apart, as Transformers does. Consecutive user messages stay apart too.
 
-**Cost.** A history with such messages gives another prompt, which is computed once more. Two complete messages are joined without a separator too.
+**Cost.** A history with such messages gives another prompt, which is computed once more. Two complete messages without a `status` are joined without a separator too.
+
+**A regression, fixed.** A model-run test of the fix showed that `/v1/responses` also joined items with the status `completed`, so `12` and `3 items` became `123 items`.
+Such an item now ends its turn (`completed_assistant_item_ends_its_turn_in_responses`).
 
 **Test.** `consecutive_assistant_messages_are_one_turn_in_anthropics_protocol` and `consecutive_assistant_items_are_one_turn_in_responses` in crates/api/tests/http/parameters.rs.

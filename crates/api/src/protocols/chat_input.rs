@@ -10,6 +10,7 @@ use crate::intake::count_values;
 use axum::http::StatusCode;
 use layerpool_model::{ChatInput, ResponseSchema, THINKING_VARIABLES, ToolChoice};
 use serde_json::{Map, Value, json};
+use std::collections::HashSet;
 
 const MAX_MESSAGE_COUNT: usize = 20_000;
 const MAX_TOOL_COUNT: usize = 512;
@@ -134,12 +135,16 @@ fn take_continuation_switch(fields: &mut Fields, input: &ChatInput) -> Result<bo
 }
 
 /// Consecutive assistant messages are one turn, as when a client appends each part of an answer that `max_tokens` has cut.
-/// A message stays apart if it follows calls, or if its reasoning follows text.
-pub fn merge_assistant_messages(messages: impl Iterator<Item = Value>) -> Vec<Value> {
+/// A message stays apart if it follows calls, if its reasoning follows text, or if `turn_start_indexes` has its index.
+pub fn merge_assistant_messages(
+    messages: impl Iterator<Item = Value>,
+    turn_start_indexes: &HashSet<usize>,
+) -> Vec<Value> {
     let mut merged: Vec<Value> = Vec::new();
-    for message in messages {
+    for (index, message) in messages.enumerate() {
         let is_same_turn = |previous: &&mut Value| {
             (previous["role"] == "assistant" && message["role"] == "assistant")
+                && !turn_start_indexes.contains(&index)
                 && previous["tool_calls"].is_null()
                 && (message["reasoning_content"].is_null() || previous["content"] == "")
         };

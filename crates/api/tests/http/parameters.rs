@@ -119,6 +119,21 @@ async fn consecutive_assistant_items_are_one_turn_in_responses() {
 }
 
 #[tokio::test]
+async fn completed_assistant_item_ends_its_turn_in_responses() {
+    let mut fixture = Fixture::start_server(None).await;
+    let question = json!({"role": "user", "content": "Count"});
+    let reasoning =
+        json!({"type": "reasoning", "status": "completed", "summary": [{"type": "summary_text", "text": "0"}]});
+    let build_text = |text, status| json!({"role": "assistant", "status": status, "content": text});
+    for (status, is_joined) in [("completed", false), ("incomplete", true)] {
+        let input = json!([question, reasoning, build_text("12", status), build_text("34", "completed"), question]);
+        let prompt = fixture.start_job("/v1/responses", json!({"input": input})).await.0.get_prompt_text();
+        assert!(prompt.contains("12") && prompt.contains("34"), "{prompt}");
+        assert_eq!(prompt.contains("1234"), is_joined, "{prompt}");
+    }
+}
+
+#[tokio::test]
 async fn character_that_max_tokens_truncates_is_omitted() {
     let mut fixture = Fixture::start_server(None).await;
     for (max_tokens, expected) in [(2, "a"), (3, "a"), (4, "a東")] {

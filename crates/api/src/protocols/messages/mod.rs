@@ -12,6 +12,7 @@ use crate::generation::{ParameterNames, Request};
 use layerpool_model::ToolChoice;
 use response::MessageEncoder;
 use serde_json::{Value, json};
+use std::collections::HashSet;
 
 const PARAMETER_NAMES: ParameterNames =
     ParameterNames { input: "messages", stop: "stop_sequences", response_schema: "output_config.format" };
@@ -35,7 +36,10 @@ impl Protocol for Messages {
         let mut output_config = fields.take_object_or_empty("output_config")?;
         let beta_schema = chat_input::take_response_schema(&mut fields, "output_format")?;
         let conversation = Conversation {
-            messages: system.into_iter().chain(merge_assistant_messages(turns.into_iter().flatten())).collect(),
+            messages: system
+                .into_iter()
+                .chain(merge_assistant_messages(turns.into_iter().flatten(), &HashSet::new()))
+                .collect(),
             tools: fields.take_objects("tools", |mut tool| {
                 tool.require_neutral("type", &json!("custom"))?;
                 chat_input::convert_function(tool, "input_schema")

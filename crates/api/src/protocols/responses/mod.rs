@@ -67,10 +67,21 @@ impl Responses {
             Value::Array(items) => items,
             _ => return Err(fields.build_error("input", "expected a string or an array of items")),
         };
+        let mut turn_start_indexes = HashSet::new();
+        let mut add_item = |item: Fields| {
+            let is_completed = item.get_value("status") == "completed";
+            append_item(&mut messages, item)?;
+            if is_completed {
+                turn_start_indexes.insert(messages.len());
+            } else {
+                turn_start_indexes.remove(&messages.len());
+            }
+            Ok(())
+        };
         let mut referenced_ids = HashSet::new();
         fields.convert_objects("input", items, |mut item| {
             if item.get_value("type") != "item_reference" {
-                return append_item(&mut messages, item);
+                return add_item(item);
             }
             let id: String = item.take_required("id")?;
             // Otherwise a small body could expand without limit.
@@ -78,7 +89,7 @@ impl Responses {
                 return Err(item.build_error("id", format!("the item {id:?} is referenced twice")));
             }
             match self.item_cache.get_item(scope, &id) {
-                Some(cached_item) => append_item(&mut messages, Fields::new(item.build_path("id"), cached_item)?),
+                Some(cached_item) => add_item(Fields::new(item.build_path("id"), cached_item)?),
                 None if id.starts_with(REASONING_ID_PREFIX) => Ok(()),
                 None => {
                     let reason = format!("this node does not have the item {id:?}; set store to false, so that the client sends whole items");
@@ -86,7 +97,7 @@ impl Responses {
                 }
             }
         })?;
-        Ok(chat_input::merge_assistant_messages(messages.into_iter()))
+        Ok(chat_input::merge_assistant_messages(messages.into_iter(), &turn_start_indexes))
     }
 }
 
