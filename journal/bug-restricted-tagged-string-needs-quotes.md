@@ -22,6 +22,8 @@ SmolLM2 then returned both values unchanged.
 **What remains.** These still force quotes:
 
 - `pattern`, `format` and a `minLength` above 1. The closing tag after a value that does not match yet would count as its text, so the argument would contain markup.
+- A `minLength` of 1 with a `maxLength` above 4,096. Unquoted, one of 32,768 exceeded the worker's limits with SmolLM2's vocabulary, so that part of the fix was undone
+  (`nonempty_tagged_string_with_a_large_maximum_length_is_quoted`).
 - A length in a union with another type than `null`, behind a `$ref` together with an `x-` keyword, or in a tool that has a `$ref` at its top or to anything but its definitions.
 
 **Cost.** In these formats, a tool that is not strict can get an empty string despite `minLength: 1`. An unquoted string with a length ends at its first closing tag, which it could

@@ -12,6 +12,8 @@ const MAX_PATTERN_BYTES: usize = 2048;
 /// Of a `BoundedString`. With a larger `minLength`, the closing tag after a short value would count as its text.
 const MAX_UNQUOTED_MIN_LENGTH: u64 = 1;
 const MAX_UNQUOTED_MAX_LENGTH: u64 = i32::MAX as u64;
+/// The lexeme of a nonempty string is an intersection, which exceeds the worker's limits at a `maxLength` of 32,768.
+const MAX_UNQUOTED_NONEMPTY_MAX_LENGTH: u64 = 4096;
 /// Keywords that restrict no value.
 const ANNOTATIONS: [&str; 10] =
     ["title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id", "$defs", "definitions"];
@@ -150,11 +152,12 @@ fn parse_bounded_string(schema: &Value, root: &Value) -> Option<BoundedString> {
     let has_null_type = [json!(["string", "null"]), json!(["null", "string"])].contains(&string["type"]);
     let parse_length = |keyword| string.get(keyword).map_or(Some(None), |length| length.as_u64().map(Some));
     let (min_length, max_length) = (parse_length("minLength")?.unwrap_or(0), parse_length("maxLength")?);
+    let length_limit = if min_length == 0 { MAX_UNQUOTED_MAX_LENGTH } else { MAX_UNQUOTED_NONEMPTY_MAX_LENGTH };
     let is_bounded = (string["type"] == "string" || has_null_type)
         && !accepts_any_string(string)
         && find_other_keyword(string, &["type", "minLength", "maxLength"]).is_none()
         && min_length <= MAX_UNQUOTED_MIN_LENGTH
-        && max_length.is_none_or(|length| (1..=MAX_UNQUOTED_MAX_LENGTH).contains(&length));
+        && max_length.is_none_or(|length| (1..=length_limit).contains(&length));
     is_bounded.then_some(BoundedString { min_length, max_length, is_nullable: has_null_type || !nulls.is_empty() })
 }
 

@@ -635,7 +635,8 @@ fn tagged_string_with_a_maximum_length_needs_no_quotes() {
     for schema in [
         json!({"type": "string", "maxLength": 100}),
         json!({"type": "string", "minLength": 1}),
-        json!({"anyOf": [{"type": "string", "minLength": 1, "maxLength": 1_000_000}, {"type": "null"}]}),
+        json!({"anyOf": [{"type": "string", "minLength": 1, "maxLength": 4096}, {"type": "null"}]}),
+        json!({"type": "string", "maxLength": 1_000_000}),
     ] {
         assert!(is_unquoted_string_allowed(&schema, true), "{schema}");
     }
@@ -650,6 +651,13 @@ fn nonempty_tagged_string_may_start_with_another_closing_tag() {
             assert_eq!(events, [build_call(json!({"a": text}))]);
         }
     }
+}
+
+#[test]
+fn nonempty_tagged_string_with_a_large_maximum_length_is_quoted() {
+    let input = build_find_input(json!({"a": {"type": "string", "minLength": 1, "maxLength": 32_768}}), true);
+    let events = parse_allowed_output(GLM, &input, &write_tagged_call(GLM, &[("a", "\"text\"")]));
+    assert_eq!(events, [build_call(json!({"a": "text"}))]);
 }
 
 fn build_bounded_string_input() -> ChatInput {
