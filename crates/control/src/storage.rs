@@ -107,7 +107,15 @@ impl Storage {
             }
             _ => return Err(StorageError::UnknownVersion(version)),
         };
-        record.map(Some).ok_or(StorageError::Corrupt)
+        let (cluster_id, mut state) = record.ok_or(StorageError::Corrupt)?;
+        // Formats 1 to 3 store no creation time.
+        state.is_restored |= version <= 3 && self.is_modified_before_creation();
+        Ok(Some((cluster_id, state)))
+    }
+
+    /// True for a copy that has kept the original's modification time, as with `cp -a`, until its first write.
+    fn is_modified_before_creation(&self) -> bool {
+        self.path.metadata().and_then(|metadata| Ok(metadata.modified()? < metadata.created()?)).unwrap_or(false)
     }
 
     /// The sum of the creation times of the file and its directory, since a backup of hard links shares only the first.

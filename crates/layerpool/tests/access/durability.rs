@@ -148,6 +148,54 @@ async fn key_that_the_owner_chooses_for_a_link_outlasts_an_earlier_stop() -> Res
     check_error_code(&link, None).await
 }
 
+/// Restores a pair's member from a backup that precedes its link, and returns whether the leader accepts the link's key.
+/// With `stops_sharing`, the member runs `share --stop` before the restore, while the leader is off.
+async fn is_link_valid_after_restore(stops_sharing: bool) -> Result<bool> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    let (directory, backup) = (member.data_directory.clone(), member.host_directory.join("backup"));
+    member.kill_process();
+    layerpool_testbed::run_to_completion(std::process::Command::new("cp").arg("-R").arg(&directory).arg(&backup))?;
+    member.start_process()?;
+    let link = wait_until("the member shares", TIMEOUT, async || share_on_loopback(member)).await?;
+    let link = Endpoint { api_key: link.api_key, ..leader.endpoint.clone() };
+    wait_until("the link is committed", TIMEOUT, async || {
+        ensure!(leader.run_cli(&["keys", "list"])?.contains("link of"), "`keys list` has no link");
+        check_error_code(&link, None).await
+    })
+    .await?;
+    if stops_sharing {
+        leader.kill_process();
+        member.run_cli(&["share", "--stop"])?;
+    }
+    member.kill_process();
+    fs::remove_dir_all(&directory)?;
+    fs::rename(backup, directory)?;
+    if stops_sharing {
+        leader.start_process()?;
+    }
+    member.start_process()?;
+    // No event shows that a revocation will not follow.
+    _ = wait_until("the link ends", TIMEOUT / 2, async || check_error_code(&link, Some("sharing_ended")).await).await;
+    if check_error_code(&link, None).await.is_ok() {
+        return Ok(true);
+    }
+    check_error_code(&link, Some("sharing_ended")).await.map(|()| false)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug restored-node-revokes-link")]
+async fn committed_link_outlasts_a_restore_from_before_its_creation() {
+    assert!(is_link_valid_after_restore(false).await.unwrap(), "known bug restored-node-revokes-link");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uncommitted_stop_outlasts_a_restore_from_before_the_link() -> Result<()> {
+    assert!(!is_link_valid_after_restore(true).await?);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn command_that_is_neither_stored_nor_committed_fails_and_can_be_repeated() -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;

@@ -5,9 +5,11 @@ use anyhow::{Result, ensure};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Endpoint, Isolation, Node, Testbed,
     load::{ChatClient, create_single_turn_request},
-    run_to_completion, wait_until,
+    run_to_completion, skip_unless, wait_until,
 };
 use layerpool_transport::{ClusterCredentials, JoinCode};
+use serde_json::Value;
+use std::time::{Duration, SystemTime};
 use std::{fs, path::Path, process::Command};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-2");
@@ -108,13 +110,14 @@ async fn only_member_that_has_lost_its_state_serves_under_a_new_epoch() -> Resul
     Ok(())
 }
 
+async fn change_model(cluster: &mut Cluster, layer_count: u32) -> Result<u64> {
+    let epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
+    cluster.nodes[0].run_cli(&["model", "set", &format!("synthetic:micro,layers={layer_count}")])?;
+    Ok(cluster.wait_for_status("the new plan serves", TIMEOUT, |status| status.epoch > epoch).await?.epoch)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_sole_voter_repeats_no_epoch() -> Result<()> {
-    async fn change_model(cluster: &mut Cluster, layer_count: u32) -> Result<u64> {
-        let epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
-        cluster.nodes[0].run_cli(&["model", "set", &format!("synthetic:micro,layers={layer_count}")])?;
-        Ok(cluster.wait_for_status("the new plan serves", TIMEOUT, |status| status.epoch > epoch).await?.epoch)
-    }
     let mut cluster = start_creator(1).await?;
     let (directory, backup) = (cluster.nodes[0].data_directory.clone(), cluster.nodes[0].host_directory.join("backup"));
     cluster.nodes[0].kill_process();
@@ -127,6 +130,58 @@ async fn restored_sole_voter_repeats_no_epoch() -> Result<()> {
     cluster.nodes[0].start_process()?;
     assert!(change_model(&mut cluster, 5).await? > 2);
     Ok(())
+}
+
+/// Restores the second release's directory, and returns the epoch of the next plan.
+async fn change_model_after_restore(preserves_times: bool) -> Result<u64> {
+    let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
+    if preserves_times {
+        let file = fs::File::open(cluster.nodes[0].data_directory.join("control.redb"))?;
+        file.set_modified(SystemTime::now() - Duration::from_secs(3600))?;
+    }
+    cluster.start_remaining_nodes()?;
+    change_model(&mut cluster, 3).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_version_2_with_its_modification_time_repeats_no_epoch() -> Result<()> {
+    let test_name = "backup_of_version_2_with_its_modification_time_repeats_no_epoch";
+    let creation_time = prepare_cluster(FIXTURE_DIRECTORY)?.nodes[0].data_directory.metadata()?.created();
+    if skip_unless(creation_time.is_ok_and(|time| time > SystemTime::UNIX_EPOCH), test_name, "file creation times") {
+        return Ok(());
+    }
+    let first_epoch = change_model_after_restore(true).await?;
+    assert!(change_model_after_restore(true).await? > first_epoch);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug pre-upgrade-backup-repeats-epoch")]
+async fn backup_of_version_2_without_its_modification_time_repeats_no_epoch() {
+    let first_epoch = change_model_after_restore(false).await.unwrap();
+    let second_epoch = change_model_after_restore(false).await.unwrap();
+    assert!(second_epoch > first_epoch, "known bug pre-upgrade-backup-repeats-epoch");
+}
+
+/// Returns the budget after an upgrade with `--memory 200MB`. The second release stored `stored_bytes` in the same
+/// field for `--memory` and for `layerpool memory`.
+async fn fetch_budget_after_upgrade(stored_bytes: u64) -> Result<Option<u64>> {
+    let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
+    let path = cluster.nodes[0].data_directory.join("settings.json");
+    let mut settings: Value = serde_json::from_slice(&fs::read(&path)?)?;
+    settings["memory_bytes"] = stored_bytes.into();
+    fs::write(path, settings.to_string())?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let status: Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
+    Ok(status["members"][0]["budget_bytes"].as_u64())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug upgrade-undoes-memory-command")]
+async fn upgrade_with_the_first_memory_option_keeps_the_limit_of_the_memory_command() {
+    let budget_bytes = fetch_budget_after_upgrade(150_000_000).await.unwrap().unwrap();
+    assert_eq!(budget_bytes, 150_000_000, "known bug upgrade-undoes-memory-command");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
