@@ -20,6 +20,9 @@ exponents, and no `e` is forced. In 30 copied numbers under nine ranges, SmolLM2
 **What remains.** A valid number with another mantissa is still changed: `3e-4` with `maximum: 1`, or `1.5e2` with `minimum: 100`. A mask cannot tell
 these from the invalid `3` and `1.5`. [Other spellings](bug-json-spelling-masked.md) stay masked too.
 
+A model-run test judged this remainder worse than the regression, since it changes valid values: all nine that it tried, four of them into zeros up to `max_tokens`.
+It is kept because c50e309 does the same, whereas a forced exponent is new, and can turn an amount of `5.5` under `minimum: 10` into `5.5e10`.
+
 **Cost.** A number that its own exponent puts out of range is corrected there: `2e3` with `maximum: 5` became `2e-3` instead of `2.0`. A seed can give another text.
 
 **Tests.** `spellings::restricted_number_may_have_an_exponent_and_trailing_zeros`, `spellings::every_allowed_number_is_valid`,

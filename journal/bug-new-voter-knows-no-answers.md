@@ -16,6 +16,8 @@ of that time, if the chain activated later, after its own `recover`, or after a 
 by the nodes' first reports, which then name no chain. The reports of a leader that is itself the first stage count only once all silent stages have reported to it.
 
 **Cost.** The absent first stage of an idle chain is awaited for 35 s if the leader became a voter, or restarted, during that outage.
+A model-run test (s4-break-leaders 1) showed the same wait, instead of 1.5 s, when a leader that is the first stage dies within 13 s of a restart of all nodes.
+A restarted first stage sends no empty sample, so the next leader cannot tell that the chain is idle. No fix was tried.
 
 **Limits.** A leader that restarts and is elected again waits 20 s, not 35 s, if no stage on another machine answers. It cannot tell that from a restart
 of the whole cluster, after which a spare must take over in 20 s.
