@@ -8,8 +8,8 @@ Id: s4-clients 6. Status: fixed.
 
 **Cause.** The parser read `arguments` or `parameters`, took their absence for `{}`, and ignored other keys.
 
-**Fix.** A call with empty arguments is malformed, and so returned as text, if it has a further key other than `id`, `type` and `index`. A call with arguments keeps
-ignoring other keys.
+**Fix.** A call with empty arguments is malformed, and so returned as text, if it has a further key other than `id`, `type` and `index`. So is a call with arguments, if that key
+is a declared parameter that they omit, such as `dry_run`. A model that read the first fix pointed out this case. Other keys are ignored.
 
 **Cost.** A call without arguments to which the model adds a key of its own, such as `reason`, is now text.
 

@@ -144,7 +144,7 @@ impl ToolParser {
             if is_json {
                 let json;
                 (json, text) = split_after_json(text)?;
-                calls = parse_json_calls(json).ok_or(Mismatch::from_remaining_text(text))?;
+                calls = parse_json_calls(json, &self.schemas).ok_or(Mismatch::from_remaining_text(text))?;
             } else {
                 calls.push(self.take_call(format, &mut text, is_final, is_reasoning)?);
             }
@@ -225,18 +225,26 @@ pub fn is_name_character(character: char) -> bool {
 }
 
 /// `json` is one call or an array of calls.
-fn parse_json_calls<'a>(json: &str) -> Option<Vec<(String, Arguments<'a>)>> {
+fn parse_json_calls<'a>(json: &str, schemas: &BTreeMap<String, String>) -> Option<Vec<(String, Arguments<'a>)>> {
     type Fields<'a> = BTreeMap<String, &'a RawValue>;
     let calls = serde_json::from_str(json).or_else(|_| serde_json::from_str(json).map(|call: Fields| vec![call]));
     let parse_call = |call: &Fields| {
         let arguments_key = if call.contains_key("arguments") { "arguments" } else { "parameters" };
         let arguments = call.get(arguments_key).map_or("{}", |arguments| arguments.get());
         let quoted_arguments = serde_json::from_str::<String>(arguments).ok();
-        let name = serde_json::from_str(call.get("name")?.get()).ok()?;
+        let name: String = serde_json::from_str(call.get("name")?.get()).ok()?;
         let arguments = parse_json_arguments(quoted_arguments.as_deref().unwrap_or(arguments))?;
-        // The model has then written the arguments beside the name, or under another key.
-        let is_misplaced = matches!(&arguments, Arguments::Json(json) if json == "{}")
-            && call.keys().any(|key| ![arguments_key, "name", "id", "type", "index"].contains(&key.as_str()));
+        let Arguments::Json(json) = &arguments else { return None };
+        let is_omitted_parameter = |key: &String| {
+            let schema = schemas.get(&name).and_then(|schema| schema.parse::<Value>().ok());
+            schema.is_some_and(|schema| schema["properties"].get(key).is_some())
+                && serde_json::from_str::<Fields>(json).is_ok_and(|fields| !fields.contains_key(key))
+        };
+        // The model has then written arguments beside the name, or under another key.
+        let is_misplaced = call.keys().any(|key| {
+            ![arguments_key, "name", "id", "type", "index"].contains(&key.as_str())
+                && (json == "{}" || is_omitted_parameter(key))
+        });
         (!is_misplaced).then_some((name, arguments))
     };
     calls.ok()?.iter().map(parse_call).collect()

@@ -551,13 +551,19 @@ proptest! {
 #[test]
 fn call_with_misplaced_arguments_is_text() {
     let write_call = |fields| format!("<tool_call>\n{{\"name\": \"find\"{fields}}}\n</tool_call>");
-    for fields in [r#", "days": 2"#, r#", "args": {"days": 2}"#, r#", "arguments": {}, "days": 2"#] {
+    for fields in [
+        r#", "days": 2"#,
+        r#", "args": {"days": 2}"#,
+        r#", "arguments": {}, "days": 2"#,
+        r#", "arguments": {"days": 2}, "exact": true"#,
+    ] {
         assert_eq!(parse_output(HERMES, &build_input(), &write_call(fields)), [Text(write_call(fields))]);
     }
     for (fields, expected) in [
         ("", "{}"),
         (r#", "type": "function", "id": "a", "parameters": {}"#, "{}"),
         (r#", "arguments": {"days": 2}, "reason": "a""#, r#"{"days":2}"#),
+        (r#", "arguments": {"days": 2}, "days": 2"#, r#"{"days":2}"#),
     ] {
         assert_eq!(parse_output(HERMES, &build_input(), &write_call(fields)), [build_raw_call(expected)]);
     }
