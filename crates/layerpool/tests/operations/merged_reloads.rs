@@ -27,8 +27,7 @@ async fn recover_node(node: &Node) -> Result<()> {
     wait_until("the node recovers", TIMEOUT, async || node.run_cli(&["recover"])).await.map(drop)
 }
 
-/// Stops every other node, and lets the source reload an edit in a history that no other node has.
-async fn reload_in_fork(cluster: &mut Cluster, path: &Path) -> Result<()> {
+async fn start_with_copies(cluster: &mut Cluster, path: &Path) -> Result<()> {
     // With its own copy, each member can serve alone.
     cluster.start_creator().await?;
     let copy_path = path.with_file_name("copy.gguf");
@@ -38,6 +37,12 @@ async fn reload_in_fork(cluster: &mut Cluster, path: &Path) -> Result<()> {
     for node in &cluster.nodes {
         wait_until("the member answers", TIMEOUT, async || check_answer(node).await).await?;
     }
+    Ok(())
+}
+
+/// Stops every other node, and lets the source reload an edit in a history that no other node has.
+async fn reload_in_fork(cluster: &mut Cluster, path: &Path) -> Result<()> {
+    start_with_copies(cluster, path).await?;
     cluster.nodes.iter_mut().for_each(Node::kill_process);
     restart_with_role(&mut cluster.nodes[0], path, b"ASSISTANT")?;
     restore_leader(&cluster.nodes[0]).await?;
@@ -111,4 +116,63 @@ async fn backup_that_a_recovered_node_selects_outlasts_the_merge() -> Result<()>
     let client = ChatClient::new(&cluster.nodes[1].endpoint, TIMEOUT);
     let record = client.complete_request(create_single_turn_request(20, 8, 1)).await?;
     reference.verify_records(&[record]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug former-source-replaces-backup")]
+async fn edit_of_a_former_source_is_not_followed() {
+    let is_reloaded = select_backup_and_edit_source().await.unwrap();
+    assert!(!is_reloaded, "known bug former-source-replaces-backup");
+}
+
+/// Returns whether the edit serves.
+async fn select_backup_and_edit_source() -> Result<bool> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    let backup_path = path.with_file_name("backup.gguf");
+    fs::copy(&path, &backup_path)?;
+    start_serving(&mut cluster).await?;
+    cluster.nodes[1].run_cli(&["model", "set", &backup_path.display().to_string()])?;
+    restart_with_role(&mut cluster.nodes[0], &path, b"ASSISTANT")?;
+    Ok(wait_for_reference_answer(&cluster).await.is_ok())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug former-source-undoes-merged-command")]
+async fn merged_command_outlasts_the_return_of_a_former_source() {
+    let is_reloaded = merge_command_and_restart_source().await.unwrap();
+    assert!(!is_reloaded, "known bug former-source-undoes-merged-command");
+}
+
+/// Returns whether the source replaces the backup that a discarded history has selected.
+async fn merge_command_and_restart_source() -> Result<bool> {
+    let (mut cluster, path) = prepare_file_cluster(3)?;
+    start_with_copies(&mut cluster, &path).await?;
+    write_role(&path, b"ASSISTANT")?;
+    cluster.nodes[0].run_cli(&["model", "set", &cluster.options.model])?;
+    let option = format!("--sessions={SESSION_COUNT}");
+    cluster.nodes.iter().try_for_each(|node| node.run_cli(&["model", "set", &option]).map(drop))?;
+    cluster.nodes.iter_mut().for_each(Node::kill_process);
+    cluster.options.model = path.with_file_name("copy.gguf").display().to_string();
+    cluster.nodes[1].start_process()?;
+    restore_leader(&cluster.nodes[1]).await?;
+    cluster.nodes[1].run_cli(&["model", "set", &cluster.options.model])?;
+    cluster.nodes[1].kill_process();
+    cluster.nodes[2].start_process()?;
+    restore_leader(&cluster.nodes[2]).await?;
+    cluster.nodes[1].start_process()?;
+    let reference = Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?;
+    let client = ChatClient::new(&cluster.nodes[2].endpoint, TIMEOUT);
+    let request_answer = async || client.complete_request(create_single_turn_request(20, 8, 1)).await;
+    wait_until("the backup serves", TIMEOUT, async || reference.verify_records(&[request_answer().await?]).await)
+        .await?;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill_process);
+    cluster.nodes[2].start_process()?;
+    restore_leader(&cluster.nodes[2]).await?;
+    cluster.nodes[0].start_process()?;
+    let detect_change = async || {
+        let result = reference.verify_records(&[request_answer().await?]).await;
+        anyhow::ensure!(result.is_err(), "the backup serves");
+        Ok(())
+    };
+    Ok(wait_until("the answer changes", TIMEOUT, detect_change).await.is_ok())
 }
