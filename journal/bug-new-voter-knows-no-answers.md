@@ -18,6 +18,7 @@ by the nodes' first reports, which then name no chain. The reports of a leader t
 **Cost.** The absent first stage of an idle chain is awaited for 35 s if the leader became a voter, or restarted, during that outage.
 A model-run test (s4-break-leaders 1) showed the same wait, instead of 1.5 s, when a leader that is the first stage dies within 13 s of a restart of all nodes.
 A restarted first stage sends no empty sample, so the next leader cannot tell that the chain is idle. No fix was tried.
+Its expected failure is `spare_replaces_an_idle_leader_at_once_after_a_restart_of_all_nodes`.
 
 **Limits.** A leader that restarts and is elected again waits 20 s, not 35 s, if no stage on another machine answers. It cannot tell that from a restart
 of the whole cluster, after which a spare must take over in 20 s.

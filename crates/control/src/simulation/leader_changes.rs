@@ -165,3 +165,20 @@ fn leader_restarted_during_an_outage_awaits_the_only_stage() {
         result.map_err(|_| "known bug new-voter-knows-no-answers".into())
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug new-voter-knows-no-answers")]
+fn spare_replaces_an_idle_leader_at_once_after_a_restart_of_all_nodes() {
+    for seed in 0..100 {
+        let mut world = World::start_serving(seed, &[(4, WIRED_LINK); 5], true);
+        (0..5).for_each(|index| world.install_model_files(index));
+        (0..5).for_each(|index| world.start_process(index));
+        world.wait_until(60, World::is_fully_serving);
+        let (leader, epoch) = (world.get_leader_index(), world.get_epoch());
+        if leader == world.list_stage_machines()[0] {
+            world.kill_processes([leader]);
+            world.run_seconds(25);
+            assert!(world.get_epoch() > epoch, "known bug new-voter-knows-no-answers");
+        }
+    }
+}
