@@ -254,8 +254,8 @@ fn describe_discarded_plans(replaced: &State, adopted: &State, kept: Option<&Arc
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{simulation::build_workload, state::Entry};
-    use layerpool_types::KeyKind;
+    use crate::{PlanRecord, simulation::build_workload, state::Entry};
+    use layerpool_types::{Chain, KeyKind};
 
     fn commit_change(entry: &Entry, change: impl FnOnce(&mut State)) -> Entry {
         let mut draft = State::clone(entry);
@@ -340,6 +340,47 @@ mod tests {
         let expected = Workload { session_count: 2, ..build_workload(2) };
         assert_eq!(combine_requests(&reloaded, &set_sessions(&base, 2)).as_deref(), Some(&expected));
         assert_eq!(combine_requests(&base, &reloaded), None);
+    }
+
+    /// Plans and serves `workload` as earlier releases did: without a request time or a record of the model change.
+    fn serve_untimed_request(entry: &Entry, workload: Workload) -> Entry {
+        commit_change(entry, |state| {
+            state.header.epoch += 1;
+            let epoch = state.header.epoch;
+            let Workload { model, session_count: slot_count, context_tokens, .. } = workload;
+            let chains = vec![Chain { epoch, model, slot_count, context_tokens, stages: Vec::new() }.into()];
+            state.plans.insert_row(epoch, PlanRecord { epoch, unix_seconds: 1, reason: String::new(), chains });
+            state.workloads.insert_row(WorkloadRole::Requested, workload.clone());
+            state.serve_workload(workload.into());
+        })
+    }
+
+    fn serve_untimed_models(entry: &Entry, model_indices: &[u8]) -> Entry {
+        model_indices.iter().fold(entry.clone(), |entry, &index| serve_untimed_request(&entry, build_workload(index)))
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug merge-undoes-untimed-request")]
+    fn merge_keeps_an_untimed_model_change() {
+        let base = serve_untimed_models(&Entry::default(), &[0]);
+        let changed = serve_untimed_models(&base, &[2]);
+        assert_eq!(compute_merged_request(&changed, &base).0, 2, "known bug merge-undoes-untimed-request");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug merge-undoes-untimed-request")]
+    fn merge_keeps_an_untimed_option_change() {
+        let base = serve_untimed_models(&Entry::default(), &[0]);
+        let changed = serve_untimed_request(&base, Workload { session_count: 77, ..build_workload(0) });
+        assert_eq!(compute_merged_request(&changed, &base), (0, 77), "known bug merge-undoes-untimed-request");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug merge-undoes-untimed-request")]
+    fn merge_keeps_an_untimed_change_to_a_previously_planned_model() {
+        let base = serve_untimed_models(&Entry::default(), &[2, 0]);
+        let changed = serve_untimed_models(&base, &[2]);
+        assert_eq!(compute_merged_request(&changed, &base).0, 2, "known bug merge-undoes-untimed-request");
     }
 
     /// Serves each of `requests`: a command with the given Unix time, or a reload if that is `None`.
