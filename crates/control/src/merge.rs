@@ -7,7 +7,7 @@
 //! requested workloads, the later one remains.
 
 use crate::{
-    DiscardedHistory, NodeRecord,
+    DiscardedHistory, NodeRecord, PlanRecord,
     access::{AccessChange, get_cache_generation},
     commands::get_request_revision,
     message::Command,
@@ -166,7 +166,27 @@ fn find_later_request<'a>(replaced: &'a State, adopted: &State) -> Option<&'a Ar
     let other = adopted.workloads.get_row(&WorkloadRole::Requested);
     let is_later = replaced.get_request_times().served > adopted.get_request_time();
     let differs = |own: &&Arc<Workload>| other.is_none_or(|other| !own.is_same_request(other));
-    replaced.workloads.get_row(&WorkloadRole::Served).filter(|_| is_later).filter(differs)
+    let served = replaced.workloads.get_row(&WorkloadRole::Served).filter(differs)?;
+    (is_later || is_later_untimed_request(served, replaced, adopted)).then_some(served)
+}
+
+/// Earlier releases stored no request times. Returns whether the plans show that only `replaced` has changed the model
+/// since the newest common plan, to that of `served`. An ancestor of `adopted` has no plan after the common one.
+fn is_later_untimed_request(served: &Workload, replaced: &State, adopted: &State) -> bool {
+    let requests = [replaced, adopted].map(|state| state.workloads.get_row(&WorkloadRole::Requested));
+    let [Some(replaced_request), Some(adopted_request)] = requests else { return false };
+    let has_request_time = replaced.get_request_time() != 0 || adopted.get_request_time() != 0;
+    let mut model_changes = list_model_changes(replaced, adopted).chain(list_model_changes(adopted, replaced));
+    if has_request_time || model_changes.next().is_some() || !replaced_request.is_same_request(served) {
+        return false;
+    }
+    let has_model = |plan: &PlanRecord, model| plan.chains.iter().any(|chain| chain.model == model);
+    let common_plan = replaced.plans.iter_rows().rfind(|(epoch, plan)| adopted.plans.get_row(epoch) == Some(plan));
+    common_plan.is_some_and(|(common_epoch, common_plan)| {
+        has_model(common_plan, adopted_request.model)
+            && replaced.plans.iter_rows().any(|(epoch, plan)| epoch > common_epoch && has_model(plan, served.model))
+            && !adopted.plans.iter_rows().any(|(_, plan)| has_model(plan, served.model))
+    })
 }
 
 /// The request that must replace that of `adopted`, if any. It is the later command's, but if either history has
@@ -254,7 +274,7 @@ fn describe_discarded_plans(replaced: &State, adopted: &State, kept: Option<&Arc
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{PlanRecord, simulation::build_workload, state::Entry};
+    use crate::{simulation::build_workload, state::Entry};
     use layerpool_types::{Chain, KeyKind};
 
     fn commit_change(entry: &Entry, change: impl FnOnce(&mut State)) -> Entry {
@@ -360,11 +380,43 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug merge-undoes-untimed-request")]
     fn merge_keeps_an_untimed_model_change() {
         let base = serve_untimed_models(&Entry::default(), &[0]);
         let changed = serve_untimed_models(&base, &[2]);
-        assert_eq!(compute_merged_request(&changed, &base).0, 2, "known bug merge-undoes-untimed-request");
+        for (adopted, expected_model) in [
+            (base.clone(), 2),
+            (serve_untimed_models(&base, &[0, 0]), 2),
+            (serve_untimed_models(&base, &[3]), 3),
+            (serve_requests(&base, &[(0, Some(5))]), 0),
+        ] {
+            assert_eq!(compute_merged_request(&changed, &adopted).0, expected_model);
+        }
+        let pending =
+            commit_change(&changed, |state| state.workloads.insert_row(WorkloadRole::Requested, build_workload(0)));
+        assert_eq!(combine_requests(&pending, &base), None);
+    }
+
+    #[test]
+    fn untimed_request_of_a_lagging_member_is_never_merged() {
+        let model_indices = [0, 2, 0, 3, 3, 0, 4];
+        let build_state = |plan_count: usize, retained_count: usize| {
+            commit_change(&serve_untimed_models(&Entry::default(), &model_indices[..plan_count]), |state| {
+                (1..=plan_count.saturating_sub(retained_count) as u64).for_each(|epoch| state.plans.remove_row(&epoch));
+            })
+        };
+        for retained_count in 1..=model_indices.len() {
+            for adopted_count in 1..=model_indices.len() {
+                for replaced_count in 1..=adopted_count {
+                    let plan_counts = [replaced_count, adopted_count];
+                    let [replaced, adopted] = plan_counts.map(|count| build_state(count, retained_count));
+                    assert_eq!(
+                        combine_requests(&replaced, &adopted),
+                        None,
+                        "{plan_counts:?}, {retained_count} retained"
+                    );
+                }
+            }
+        }
     }
 
     #[test]
