@@ -278,6 +278,17 @@ fn invariants_hold_and_service_returns() {
 }
 
 #[test]
+#[should_panic(expected = "known bug simulated-cluster-does-not-settle")]
+fn cluster_settles_after_a_removal_an_old_disk_and_an_empty_disk() {
+    for seed in [643_061, 638_606] {
+        if let Err(failure) = run_seed(seed, None) {
+            assert!(failure.starts_with("no recovery"), "{failure}");
+            panic!("known bug simulated-cluster-does-not-settle: {failure}");
+        }
+    }
+}
+
+#[test]
 fn same_seed_gives_same_state() {
     let run_world = || {
         let mut world = World::new(5, &[(5, WIRELESS_LINK); 6], None);

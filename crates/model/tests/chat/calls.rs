@@ -569,6 +569,14 @@ fn call_with_misplaced_arguments_is_text() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known bug call-loses-misplaced-arguments")]
+fn call_with_a_misplaced_parameter_named_index_is_text() {
+    let input = build_find_input(json!({"days": {"type": "integer"}, "index": {"type": "integer"}}), false);
+    let call = format!("<tool_call>\n{}\n</tool_call>", r#"{"name": "find", "arguments": {"days": 2}, "index": 1}"#);
+    assert_eq!(parse_output(HERMES, &input, &call), [Text(call)], "known bug call-loses-misplaced-arguments");
+}
+
 fn is_response_allowed(schema: Value, output: &str) -> bool {
     let input = ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() };
     is_output_allowed("", &input, output)
