@@ -11,6 +11,7 @@ into an empty directory, a third model also answered as `epoch-2`.
 A file that the earlier release wrote in place was modified after its creation, so an ordinary upgrade keeps its epoch numbers.
 
 **What remains.** `cp -R` gives the copy a new modification time, and so does starting the earlier release on it.
+A model-run test of the fix also repeated an epoch, in three of four tries, by killing this release at its first write to the copy.
 
 **Rejected.** Counting every file of formats 1 to 3 as a copy, which gives 13-digit plan numbers to every cluster of one or two machines
 that upgrades. Comparing the creation time with that of the newest plan, which does so for a sole voter that joined after that plan or was once moved to another disk.

@@ -25,3 +25,12 @@ A third gave 1.02, also within that range:
 | --- | --- | --- | --- |
 | `c50e309` | 22.1, 17.9, 20.7 | 3.3, 4.8, 3.7 | 22.0, 24.6, 22.3 |
 | `fb60404` | 19.9, 21.1, 21.0 | 3.3, 2.9, 3.7 | 24.6, 22.7, 21.3 |
+
+A fourth gave 1.02 again. Its wire time per decoded token was 1.6 to 1.7 ms instead of 1.2 to 1.3 ms, which was not traced:
+
+| Commit | Tokens/s per session | p95 time to the first token, s | Compute per decoded token, ms |
+| --- | --- | --- | --- |
+| `c50e309` | 20.0, 22.3, 20.1 | 3.3, 3.3, 4.5 | 23.5, 21.9, 22.4 |
+| `1229260` | 20.5, 20.7, 20.5 | 3.9, 3.5, 3.4 | 22.5, 21.7, 23.4 |
+
+An exit by SIGTERM takes 0.3 s instead of 0.01 s, so stopping the nodes one after another can move an idle chain to a ready spare.

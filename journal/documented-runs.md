@@ -31,3 +31,16 @@ At 520d9dd, six topologies with 12 faults each and `--seed 750000` passed too; 5
 `working-day` passed at dd28ffe with all of an unlimited cache's hits. Its follow-up p95 was 13.0 s, on two cores beside builds and tests; the difference from the documented 1.8 s was not traced.
 
 `testbed scale` passed at 8eee36c, with 13,175 exact requests and no false death. All slots served 66.9 s after 100 deaths.
+
+## The latest runs
+
+They shared 32 cores with each other and with compilers.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `testbed faults --seed 830000`, ten clusters at a time on 16 cores | 1229260 | 1,050 faults, 84,483 requests, no violation |
+| `testbed cases` | 1229260 | 30 of 33; [three failed](bug-failures-on-overloaded-cores.md) |
+| `testbed durability`, two real-size layers | 90bed23 | Passed |
+| `working-day` | b2864db | Passed. Follow-up p50 2.6 s and p95 10.6 s; c50e309 beside it had 2.7 s and 8.9 s |
+| Simulator, seeds 630000 to 649999 | 90bed23 | [Two did not settle](bug-simulated-cluster-does-not-settle.md) |
+| Model-run upgrades from both releases, with the chat page in Chromium | 1229260 | Passed |
