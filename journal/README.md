@@ -109,4 +109,4 @@ the day; `docs/` has the current ones.
 
 ## Bugs
 
-Each `bug-NAME.md` says who found one bug, how it showed, its cause, the fix and its cost, and the test. Its second paragraph has the status. [Their cost in speed](cost-of-fixes.md) was measured together.
+Each file of `bugs/` says who found one bug, how it showed, its cause, the fix and its cost, and the test. Its second paragraph has the status. [Their cost in speed](cost-of-fixes.md) was measured together.

@@ -9,8 +9,8 @@ three times. All answers equalled the reference.
 | `44c3997` | 18.5, 19.0, 21.0 | 3.8, 4.8, 5.1 | 24.0, 23.1, 20.5 |
 
 The ratio of the medians is 0.84, and the pairs give 0.76, 0.84 and 0.99. The VM's memory bandwidth varied by a quarter between runs, so the size of the loss is
-uncertain. It was not traced to one fix. The changes on this path are the [fixed mmap threshold](bug-page-buffers-stay-resident.md), the
-[references to single KV pages](bug-aliased-kv-references.md) and the allocator's check for a [heap limit](bug-schema-unbounded-cost.md). Nothing was tuned.
+uncertain. It was not traced to one fix. The changes on this path are the [fixed mmap threshold](bugs/page-buffers-stay-resident.md), the
+[references to single KV pages](bugs/aliased-kv-references.md) and the allocator's check for a [heap limit](bugs/schema-unbounded-cost.md). Nothing was tuned.
 
 A second comparison, after more fixes, did not repeat that loss. Its ratio of the medians is 0.98, within the range of `c50e309`:
 

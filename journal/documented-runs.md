@@ -20,7 +20,7 @@ When a tenth of the nodes got almost no CPU time while the cluster formed, live 
 ## Fault campaigns
 
 The documented campaign ran at 52af331 with `--seed 730000`, on eight cores, in 56 minutes: 1,032 faults, 87,702 requests and one violation.
-In it, [status omitted a machine](bug-status-omits-excluded-machine.md). That was the first campaign of a thousand faults with stored pages;
+In it, [status omitted a machine](bugs/status-omits-excluded-machine.md). That was the first campaign of a thousand faults with stored pages;
 [fault-runs.md](fault-runs.md) has the earlier ones. The simulator passed seeds 600000 to 619999 at that commit, and all 33 of `testbed cases`
 passed at 62792aa, three at a time.
 `testbed faults --during-changes --topologies tight,mixed --clusters 2 --faults-per-cluster 8 --seed 500` passed on two shared cores: 16 faults, of which 14 came during a
@@ -39,8 +39,8 @@ They shared 32 cores with each other and with compilers.
 | Check | Commit | Result |
 | --- | --- | --- |
 | `testbed faults --seed 830000`, ten clusters at a time on 16 cores | 1229260 | 1,050 faults, 84,483 requests, no violation |
-| `testbed cases` | 1229260 | 30 of 33; [three failed](bug-failures-on-overloaded-cores.md) |
+| `testbed cases` | 1229260 | 30 of 33; [three failed](bugs/failures-on-overloaded-cores.md) |
 | `testbed durability`, two real-size layers | 90bed23 | Passed |
 | `working-day` | b2864db | Passed. Follow-up p50 2.6 s and p95 10.6 s; c50e309 beside it had 2.7 s and 8.9 s |
-| Simulator, seeds 630000 to 649999 | 90bed23 | [Two did not settle](bug-simulated-cluster-does-not-settle.md) |
+| Simulator, seeds 630000 to 649999 | 90bed23 | [Two did not settle](bugs/simulated-cluster-does-not-settle.md) |
 | Model-run upgrades from both releases, with the chat page in Chromium | 1229260 | Passed |

@@ -18,7 +18,7 @@ loss on two hops, more than one token in ten meets a loss.
 
 A message of k pieces gets 2 + k/4 recovery pieces. A decode frame has no predecessor in flight, so it needs no order,
 only a serial number against duplicates. Wired hops keep TCP, which costs less CPU time. The first rule for
-them, no loss and under 3 ms, failed under load (`waiting.md`). They are now [probed for loss](bug-fast-lossy-hop.md).
+them, no loss and under 3 ms, failed under load (`waiting.md`). They are now [probed for loss](bugs/fast-lossy-hop.md).
 
 ## Measurement
 

@@ -19,4 +19,4 @@ shared part, and the hits by tier and the read timeout could be arbitrary.
 
 Of the nine, two change a tie between equal matches or an empty match, two move the limit of 1,024 conversations by at most two, two derive a key that names nothing, and three change when a
 resumed stream's old segments are deleted.
-Eight of them [now fail a test](bug-surviving-cache-mutants.md), and one is equivalent.
+Eight of them [now fail a test](bugs/surviving-cache-mutants.md), and one is equivalent.

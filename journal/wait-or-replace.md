@@ -49,7 +49,7 @@ These were calculated, not run at that size.
 | Eviction | It freed the blocks on a network thread, under the index lock. The last handle is now closed on a blocking thread, outside it |
 | Buffer I/O: 20 s | A buffer is at most 512 KiB; fine |
 | Confirming a copy: 108 s; a stalled load: 472 s | Both already scale |
-| One layer's batch: 60 s | A late chunk of a 30,000-token prompt takes about 1.5 s on one thread, and 25 s at a CPU share of 6%. A core three times slower would exceed it, so it now [counts from the latest task](bug-slow-layer-drops-links.md) |
+| One layer's batch: 60 s | A late chunk of a 30,000-token prompt takes about 1.5 s on one thread, and 25 s at a CPU share of 6%. A core three times slower would exceed it, so it now [counts from the latest task](bugs/slow-layer-drops-links.md) |
 
 ## A restart under young answers
 

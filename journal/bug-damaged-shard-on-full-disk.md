@@ -1,17 +1,0 @@
-# A damaged shard on a full disk was never fetched again
-
-Id: s3-operator-5 (a regression). Status: fixed.
-
-**Found by** a model-run test of the operator's commands.
-
-**How it showed.** A stage's shard had a block of zeros or was truncated, and its disk had less free space than one shard. Every plan failed with "No space left on device",
-also after a restart, although the source was present.
-
-**Cause.** Such a file is kept, since a user may still be copying it (bug-preallocated-shard-deleted.md), and the download needs a second file of the same size.
-
-**Fix.** When a download finds the disk full, the node deletes a damaged or unreadable file of a shard that it needs, and tries again. As for any eviction of such a file, a peer
-or its own source must first confirm an intact copy.
-
-**Cost.** If no intact copy can be confirmed, as with a source file that was deleted while in use, the file stays and the download fails until there is space.
-
-**Test.** `download_takes_the_space_of_its_damaged_file_on_a_full_disk` in crates/store/tests/exchange/copies.rs, which needs root.

@@ -1,26 +1,0 @@
-# `recover` discarded confirmed removals, revocations and keys
-
-Id: F14 (KB1). Status: fixed, except for the fork itself, which cannot be prevented.
-
-Found by a model-run test of the control plane, after it had been a documented limit.
-
-**Symptom.** A laptop that was cut off ran `recover`, as its status advised. When it returned, a revoked key worked again, a new
-key was lost, and a removed machine was a member.
-
-**Cause.** Every node adopts the state with the highest version, whole.
-
-**Why the fork remains.** The laptop receives the same messages, none, whether the voters are destroyed or unreachable. `recover`
-must succeed in the first case, so it does in the second, while the voters rightly go on committing.
-
-**Fix.** Members, keys, removals, revocations and cache generations only accumulate. Whenever a node replaces its state, it stores
-those that the new one lacks in the same write, enforces them, and sends them to the leader until they are committed. A merged
-removal rotates the secret again; a removed voter is replaced first. Comparing contents needs no record of ancestry, and also
-covers forks within one generation. Plans cannot be merged: the state records them, and status names them for a
-week. The [later `model set`](bug-merge-discards-model.md) remains.
-
-[Another fix](bug-merge-beyond-revoked-key-limit.md) extends this beyond 1,000 revoked keys.
-
-**Cost.** Each commit compares the tables of members and keys once more. Storage format 3.
-
-**Tests.** `changes_behind_a_partition_survive_a_recovery_and_restarts`, `merge_removes_a_voter_of_the_surviving_history`,
-`node_that_only_lags_merges_nothing`; the expected failure `plan_behind_a_partition_survives_a_recovery`.

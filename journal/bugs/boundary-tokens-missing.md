@@ -1,0 +1,27 @@
+# BOS and EOS were missing from prompts unless `tokenizer_config.json` named them
+
+Id: s3-clients-3 (of F44's kind). Status: fixed, with one kept difference.
+
+Found by a model-run test of clients, which compared generated model directories with Transformers 5.27. No published model with a trigger was found.
+
+**How it showed.** `{{ bos_token }}` and `{{ eos_token }}` were empty if only `special_tokens_map.json` or the defaults of `LlamaTokenizer` named
+them, so turns had no separator. `{{ pad_token }}` was always empty. A raw prompt got `bos_token` in place of the post-processor's tokens, or nothing.
+
+**Cause.** The reader took both roles from one file, and from the post-processor only the fact that it starts with a token.
+
+**Fix.** The map and the class's defaults complete the configuration. A template that names another configured `*_token` gets its definition
+as a first line. The post-processor's tokens are stored in the metadata's extension, unless they are none or BOS alone.
+
+A model-run test of this fix found that a key that is no identifier broke the template, and that `model_specific_special_tokens` were
+still empty. Both are fixed. A token with `lstrip` that only the map names is now refused, as it is elsewhere.
+
+**Rejected.** Refusing such post-processors and templates would stop models that serve today.
+
+**Kept difference.** If `tokenizer_config.json` has both roles, the map is not read, although it wins in Transformers when there is no
+`added_tokens_decoder`. Transformers writes both files from the same values. No earlier release downloaded the map, so requiring it
+would keep such a hub model from opening after an upgrade without the hub.
+
+**Cost.** A model with a trigger gets another hash and is reloaded; the others keep theirs. A hub model whose map is now needed downloads it once, [if the hub answers](offline-upgrade-needs-token-map.md).
+
+**Tests.** `template_gets_the_tokens_of_the_token_map_of_the_class_and_of_other_roles` and `raw_prompt_gets_the_tokens_of_the_post_processor`
+in crates/model/src/tests/safetensors.rs.

@@ -1,0 +1,20 @@
+# A schema masks some spellings of valid JSON values
+
+Id: s4-clients 1 and 5 (the remainder). Status: open.
+
+**Found by** the model that fixed [escapes](json-escape-corrupted.md) and [exponents](bounded-number-changed.md). The output is valid, and each
+value has an allowed spelling. A model that insists on a masked one can end with another value.
+
+- A constant, a declared property name, and a string whose format or pattern allows neither a line feed nor U+007F have no `\/` or `\uXXXX`.
+  The escape is masked before its digits, so the model chooses among the valid characters. The decoder recognizes a JSON string by the escapes
+  that llguidance accepts; it cannot tell these strings from an unquoted constant or a function name, where an escape would be invalid.
+- An integer has no exponent or fraction: `1e3` ends as `1`. Go's and Rust's JSON decoders refuse both for an integer field.
+- A number with a bound has an exponent only after a mantissa from 1 to 10: `25e3` ends as `25`. Other mantissas would make
+  any digits a valid prefix, so that `maximum: 100` would no longer stop `150` but force `150e-1`. For the same reason the mantissa must be
+  in the range, or the first digit of a number in it: `3e-4` is masked with `maximum: 1`. [Allowing it failed](bounded-number-changed.md).
+- A number with `multipleOf` or constants has no exponent. An attempt that allowed it made all digits valid prefixes: with `multipleOf: 0.25`,
+  SmolLM2 went from `1.5` on to `1.50000000000000015e+0018`. Nor has a range, once the distinct ranges of its grammar have taken 10,000 states;
+  with ten times that limit, 1,000 ranges took 45 MB more.
+- U+007F must be escaped.
+
+**Tests.** `spellings::constant_may_have_an_escape`, `spellings::restricted_number_may_have_a_mantissa_outside_its_range` and `spellings::restricted_number_may_have_a_mantissa_above_10` are expected to fail.
