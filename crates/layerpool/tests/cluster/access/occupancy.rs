@@ -1,7 +1,7 @@
 //! One client that occupies connections or memory with incomplete requests and large responses.
 
-use crate::limits::send_bytes;
-use crate::*;
+use super::limits::send_bytes;
+use super::*;
 use layerpool_platform::FIXED_OVERHEAD_BYTES;
 use layerpool_testbed::load::{ChatClient, create_single_turn_request};
 use serde_json::json;

@@ -1,5 +1,4 @@
 //! The service, with stand-ins for systemd's programs and a real node on loopback.
-#![cfg(target_os = "linux")]
 
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};

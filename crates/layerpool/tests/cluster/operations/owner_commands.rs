@@ -1,8 +1,5 @@
 //! A later `memory`, `pause` or `resume` wins over an earlier command.
 
-#[path = "exits.rs"]
-mod exits;
-
 use super::{BUDGET, CONTEXT_TOKENS, TIMEOUT, find_chain_member, start_cluster};
 use anyhow::{Result, ensure};
 use layerpool_testbed::{Cluster, ClusterOptions, Isolation, Node, Testbed, wait_until};

@@ -1,6 +1,6 @@
 //! Ctrl-C and `leave` finish the open requests and refuse new ones before the process exits.
 
-use crate::{TIMEOUT, check_answer};
+use super::{TIMEOUT, check_answer};
 use anyhow::{Context, Result, ensure};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Node, Process, Testbed,

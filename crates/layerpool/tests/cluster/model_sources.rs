@@ -1,5 +1,4 @@
 //! Real and unusual model sources on real processes over loopback.
-#![cfg(target_os = "linux")]
 
 use anyhow::Result;
 use layerpool_model::SyntheticSpec;

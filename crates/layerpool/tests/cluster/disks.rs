@@ -1,7 +1,5 @@
 //! Disk budgets, full disks and model files that change: the cluster serves or says why not, and plans do not loop.
-#![cfg(target_os = "linux")]
 
-#[path = "disks/copies.rs"]
 mod copies;
 
 use anyhow::{Result, ensure};

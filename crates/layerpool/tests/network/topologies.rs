@@ -1,5 +1,4 @@
 //! Networks that break similar tools, in namespaces. Times are printed, and the timeouts are far above them.
-#![cfg(target_os = "linux")]
 
 use anyhow::{Context, Result, ensure};
 use layerpool_testbed::load::{ChatClient, LoadOptions, Outcome, RunningLoad, create_single_turn_request};

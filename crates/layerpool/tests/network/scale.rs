@@ -1,5 +1,4 @@
 //! 100 nodes in shaped namespaces. `testbed scale` runs the same phases at any size.
-#![cfg(target_os = "linux")]
 
 use layerpool_testbed::scale::{Phase, run_scale};
 use layerpool_testbed::{Isolation, TestbedOptions, skip_unless_root};

@@ -1,6 +1,6 @@
 //! The shared address, and the owner's controls on a full disk.
 
-use crate::*;
+use super::*;
 use layerpool_api::SharingStatus;
 use layerpool_testbed::load::Outcome;
 use layerpool_testbed::{Namespace, Network, TestbedOptions, bench::wait_for_backups, faults::Disk, skip_unless_root};

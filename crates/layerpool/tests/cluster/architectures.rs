@@ -1,5 +1,4 @@
 //! Every architecture, and a change of a model's metadata, on real processes over loopback.
-#![cfg(target_os = "linux")]
 
 use anyhow::Result;
 use layerpool_model::SyntheticSpec;

@@ -1,5 +1,4 @@
 //! The main job on real processes over loopback: exact output, failover, restart and a pool that is too small.
-#![cfg(target_os = "linux")]
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, future::join_all};

@@ -1,6 +1,6 @@
 //! Keys as cluster state, the cache scope, and the cluster's request list.
 
-use crate::*;
+use super::*;
 use layerpool_testbed::load::{Outcome, create_chat_request, create_message};
 use serde_json::json;
 

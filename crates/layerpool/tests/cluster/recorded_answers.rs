@@ -1,5 +1,4 @@
 //! Traffic of real proportions on a small cluster, checked by `layerpool reference --check`.
-#![cfg(target_os = "linux")]
 
 use anyhow::Result;
 use layerpool_testbed::load::{ConversationLoad, RequestRecord, ScheduleOptions, TurnSchedule, write_json_lines};

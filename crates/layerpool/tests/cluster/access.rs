@@ -1,5 +1,4 @@
 //! Many people on one cluster: their keys, the shared address, and limits that keep one client from stopping others.
-#![cfg(target_os = "linux")]
 
 mod durability;
 mod keys;

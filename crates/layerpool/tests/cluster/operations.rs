@@ -1,15 +1,10 @@
 //! What owners do to a running cluster, through the command line: pause, drain, leave, remove, change the model.
-#![cfg(target_os = "linux")]
 
-#[path = "operations/hub_sources.rs"]
+mod exits;
 mod hub_sources;
-#[path = "operations/interrupted_changes.rs"]
 mod interrupted_changes;
-#[path = "operations/merged_reloads.rs"]
 mod merged_reloads;
-#[path = "operations/model_changes.rs"]
 mod model_changes;
-#[path = "operations/owner_commands.rs"]
 mod owner_commands;
 
 use anyhow::{Context, Result, ensure};

@@ -1,6 +1,6 @@
 //! Revocations and settings outlast restarts and full disks, and storing them changes no file of the user.
 
-use crate::*;
+use super::*;
 use layerpool_testbed::{faults::Disk, skip_unless, skip_unless_root};
 use std::{fs, os::unix::fs::PermissionsExt};
 

@@ -1,6 +1,6 @@
 //! One client with too many connections, requests or bytes.
 
-use crate::*;
+use super::*;
 use futures::future::{try_join, try_join_all};
 use layerpool_platform::FIXED_OVERHEAD_BYTES;
 use layerpool_testbed::load::Outcome;

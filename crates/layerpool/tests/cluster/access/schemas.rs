@@ -1,6 +1,6 @@
 //! Any schema ends in an answer or `invalid_schema`, within the limits of the grammar workers.
 
-use crate::{TIMEOUT, request_answer, start_nodes};
+use super::{TIMEOUT, request_answer, start_nodes};
 use anyhow::{Result, ensure};
 use http_body_util::BodyExt;
 use layerpool_testbed::load::{ChatClient, Outcome, RequestRecord, create_single_turn_request};

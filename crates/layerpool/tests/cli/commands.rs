@@ -1,7 +1,5 @@
 //! Commands that need no cluster of their own: the demo, and clients without a node.
-#![cfg(target_os = "linux")]
 
-#[path = "commands/chat.rs"]
 mod chat;
 
 use std::io::{BufRead, BufReader};

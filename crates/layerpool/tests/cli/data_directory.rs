@@ -5,9 +5,7 @@
 //! with a smaller scratch size than this release needs. The second release wrote `data-directory-2`, which has a valid
 //! key, a revoked key and a removed machine, and was killed. They must never be regenerated: a release that
 //! changes a format migrates them, and adds a fixture of its own.
-#![cfg(target_os = "linux")]
 
-#[path = "data_directory/control_state.rs"]
 mod control_state;
 
 use anyhow::Result;

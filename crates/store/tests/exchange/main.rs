@@ -1,6 +1,5 @@
 //! Stores that exchange shards over loopback connections.
 
-#[path = "exchange/copies.rs"]
 mod copies;
 
 use futures::future::join_all;

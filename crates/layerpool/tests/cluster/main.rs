@@ -1,0 +1,10 @@
+//! Clusters of real processes.
+#![cfg(target_os = "linux")]
+
+mod access;
+mod architectures;
+mod disks;
+mod model_sources;
+mod operations;
+mod recorded_answers;
+mod serving;

@@ -1,0 +1,5 @@
+//! Clusters in shaped network namespaces.
+#![cfg(target_os = "linux")]
+
+mod scale;
+mod topologies;
