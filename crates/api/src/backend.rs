@@ -1,7 +1,10 @@
 //! What the HTTP layer needs from the node behind it.
 
 use crate::{AdminCommand, AdminError, ClusterStatus, PlanRecord};
-use layerpool_model::{ChatTemplate, GrammarCompiler, ModelError, ModelMetadata, SamplingDefaults, Tokenizer};
+use layerpool_chat::ChatTemplate;
+use layerpool_grammar::GrammarCompiler;
+use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults};
+use layerpool_tokenizer::Tokenizer;
 use layerpool_types::{CacheScope, ContentHash, GenerationEvent, GenerationRequest, SamplingParameters};
 use std::sync::Arc;
 use tokio::sync::mpsc;

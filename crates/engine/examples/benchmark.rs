@@ -5,7 +5,7 @@
 use anyhow::Result;
 use clap::Parser;
 use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards, measure_speed};
-use layerpool_model::{ModelCache, ModelSource, open_model};
+use layerpool_hub::{ModelCache, ModelSource, open_model};
 use layerpool_roofline::{ColdMemory, ThreadGroup};
 use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters};
 use rand::{Rng, SeedableRng};

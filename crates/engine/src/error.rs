@@ -11,7 +11,7 @@ pub enum EngineError {
     #[error("unsupported model: {0}")]
     UnsupportedShape(#[from] ShapeError),
     #[error(transparent)]
-    InvalidVocabulary(#[from] layerpool_model::ModelError),
+    InvalidVocabulary(#[from] layerpool_tokenizer::VocabularyError),
     /// The reader failed, or its length differs from the header's. Fetching the shard again can help.
     #[error("cannot read shard {key:?}: {source}")]
     ShardRead { key: ShardKey, source: io::Error },

@@ -5,8 +5,8 @@
 
 mod logit_processor;
 
+use layerpool_grammar::GrammarCompiler;
 use layerpool_kernels::{Isa, apply_softmax, find_maximum};
-use layerpool_model::GrammarCompiler;
 use layerpool_types::{SampledToken, SamplingParameters};
 use logit_processor::LogitProcessor;
 use std::cell::RefCell;

@@ -6,7 +6,8 @@
 
 use layerpool_engine::{Isa, Reference};
 use layerpool_kernels::TensorType;
-use layerpool_model::{LatentShape, ModelFile, Preset, SyntheticSpec, Tokenizer};
+use layerpool_model::{LatentShape, ModelFile, Preset, SyntheticSpec};
+use layerpool_tokenizer::Tokenizer;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use std::io::Write;

@@ -2,7 +2,9 @@
 #![expect(clippy::disallowed_methods, reason = "no result of the engine depends on this file's arithmetic")]
 
 use layerpool_engine::Sampler;
-use layerpool_model::{GrammarCompiler, SyntheticSpec, Tokenizer};
+use layerpool_grammar::GrammarCompiler;
+use layerpool_model::SyntheticSpec;
+use layerpool_tokenizer::Tokenizer;
 use layerpool_types::{RepetitionPenalty, SampledToken, SamplingParameters};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};

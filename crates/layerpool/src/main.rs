@@ -35,7 +35,7 @@ fn abort_on_panic() {
 fn main() -> ExitCode {
     layerpool_platform::fix_mmap_threshold();
     abort_on_panic();
-    layerpool_model::enable_grammar_workers(commands::GRAMMAR_WORKER_COMMAND);
+    layerpool_grammar::enable_grammar_workers(commands::GRAMMAR_WORKER_COMMAND);
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() => error.exit(),

@@ -1,4 +1,4 @@
-//! Feeds every parser of the model crate. Any panic, timeout or large allocation is a defect.
+//! Feeds the parsers of model files and of generated text. Any panic, timeout or large allocation is a defect.
 //!
 //! ```sh
 //! cd crates/model && cargo fuzz run --sanitizer none parsers -- -max_total_time=600 -max_len=16384 -timeout=10
@@ -7,7 +7,11 @@
 //! The first byte selects the parser. Seed the corpus with the header of a small model in each format.
 #![no_main]
 
+use layerpool_chat::{ChatInput, ChatTemplate};
+use layerpool_grammar::StreamDecoder;
+use layerpool_hub::ModelSource;
 use layerpool_model::*;
+use layerpool_tokenizer::{Tokenizer, Vocabulary};
 use std::io::Read;
 use std::sync::LazyLock;
 

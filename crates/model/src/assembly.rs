@@ -7,10 +7,9 @@ use crate::expert_groups::restore_expert_groups;
 use crate::fused_tensors::split_fused_tensors;
 use crate::properties::Properties;
 use crate::tensor_list::{list_tensors, list_weight_shards, qualify_name};
-use crate::{
-    ModelError, ModelFile, ModelHeader, ModelMetadata, Result, RopeLayout, SamplingDefaults, TensorInfo, Vocabulary,
-};
+use crate::{ModelError, ModelFile, ModelHeader, ModelMetadata, Result, RopeLayout, SamplingDefaults, TensorInfo};
 use layerpool_kernels::TensorType;
+use layerpool_tokenizer::Vocabulary;
 use layerpool_types::ShardKey;
 use std::collections::BTreeMap;
 

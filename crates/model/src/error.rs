@@ -1,5 +1,7 @@
 //! The errors of reading a model.
 
+use layerpool_tokenizer::VocabularyError;
+
 /// Why a model cannot be read. Retrying can help only with `Io` and `Hub`.
 #[derive(Debug, thiserror::Error)]
 pub enum ModelError {
@@ -17,23 +19,34 @@ pub enum ModelError {
 
 pub type Result<T, E = ModelError> = std::result::Result<T, E>;
 
+impl From<VocabularyError> for ModelError {
+    fn from(error: VocabularyError) -> Self {
+        match error {
+            VocabularyError::Invalid(message) => Self::Invalid(message),
+            VocabularyError::Unsupported { feature, name } => Self::Unsupported { feature, name },
+        }
+    }
+}
+
 impl ModelError {
     pub(crate) fn refuse_feature(feature: &'static str, name: impl Into<String>) -> Self {
         Self::Unsupported { feature, name: name.into() }
     }
 
     /// Returns a function for `map_err` that attaches `path` to an I/O error.
-    pub(crate) fn attach_path(path: impl AsRef<std::path::Path>) -> impl Fn(std::io::Error) -> Self {
+    pub fn attach_path(path: impl AsRef<std::path::Path>) -> impl Fn(std::io::Error) -> Self {
         move |cause| Self::Io { path: path.as_ref().display().to_string(), cause }
     }
 }
 
 /// Formats a [`ModelError::Invalid`].
+#[macro_export]
 macro_rules! invalid {
     ($($argument:tt)*) => { $crate::ModelError::Invalid(format!($($argument)*)) };
 }
 
 /// Returns a [`ModelError::Invalid`] unless the condition holds.
+#[macro_export]
 macro_rules! require {
     ($condition:expr, $($argument:tt)*) => {
         let is_satisfied: bool = $condition;
@@ -43,4 +56,4 @@ macro_rules! require {
     };
 }
 
-pub(crate) use {invalid, require};
+pub use {invalid, require};

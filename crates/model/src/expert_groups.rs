@@ -1,7 +1,8 @@
 //! The expert groups of DeepSeek's models, which GGUF files from before October 2025 omit.
 
-use crate::tokenizer::DEEPSEEK_V3_PATTERNS;
-use crate::{ExpertGating, ModelConfig, Vocabulary};
+use crate::{ExpertGating, ModelConfig};
+use layerpool_tokenizer::DEEPSEEK_V3_PATTERNS;
+use layerpool_tokenizer::Vocabulary;
 
 const GROUP_COUNT: usize = 8;
 const V2_EXPERT_COUNT: usize = 160;

@@ -3,7 +3,7 @@
 use crate::assembly::assemble_model;
 use crate::bytes::{Extent, open_file};
 use crate::error::{invalid, require};
-use crate::hub::hugging_face::{find_repository_name, find_snapshot};
+use crate::snapshot::{find_repository_name, find_snapshot};
 use crate::{ModelError, ModelFile, Result, gguf, safetensors};
 use layerpool_types::ContentHash;
 use std::collections::BTreeSet;

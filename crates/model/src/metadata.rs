@@ -6,7 +6,8 @@
 use crate::expert_groups::{infer_expert_groups, restore_expert_groups};
 use crate::former_defaults::{correct_former_defaults, correct_latent_epsilon, has_former_defaults};
 use crate::gguf::BOS_TEMPLATE_PREFIX;
-use crate::{ModelError, ModelHeader, Result, SamplingDefaults, Vocabulary};
+use crate::{ModelError, ModelHeader, Result, SamplingDefaults};
+use layerpool_tokenizer::Vocabulary;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};

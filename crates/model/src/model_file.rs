@@ -30,7 +30,7 @@ pub struct ModelFile {
 }
 
 impl ModelFile {
-    pub(crate) fn new(metadata: ModelMetadata, shards: BTreeMap<ShardKey, Extent>) -> Self {
+    pub fn new(metadata: ModelMetadata, shards: BTreeMap<ShardKey, Extent>) -> Self {
         Self {
             header: metadata.header.clone(),
             metadata: metadata.into(),
@@ -45,15 +45,15 @@ impl ModelFile {
         }
     }
 
-    pub(crate) fn with_file_versions(self, file_versions: Vec<FileVersion>) -> Self {
+    pub fn with_file_versions(self, file_versions: Vec<FileVersion>) -> Self {
         Self { file_versions, ..self }
     }
 
-    pub(crate) fn with_verification_records(self, verification_records: Vec<PathBuf>) -> Self {
+    pub fn with_verification_records(self, verification_records: Vec<PathBuf>) -> Self {
         Self { verification_records, ..self }
     }
 
-    pub(crate) fn with_verification(self, is_verified: bool) -> Self {
+    pub fn with_verification(self, is_verified: bool) -> Self {
         Self { is_verified, ..self }
     }
 
@@ -63,7 +63,7 @@ impl ModelFile {
         self.is_verified
     }
 
-    pub(crate) fn with_unpinned_revision(self, has_unpinned_revision: bool) -> Self {
+    pub fn with_unpinned_revision(self, has_unpinned_revision: bool) -> Self {
         Self { has_unpinned_revision, ..self }
     }
 
@@ -72,7 +72,7 @@ impl ModelFile {
         self.has_unpinned_revision
     }
 
-    pub(crate) fn with_earlier_records(self, has_earlier_records: bool) -> Self {
+    pub fn with_earlier_records(self, has_earlier_records: bool) -> Self {
         Self { has_earlier_records, ..self }
     }
 
@@ -87,7 +87,7 @@ impl ModelFile {
     }
 
     /// Keeps the manifest under `cache_directory`. `version` changes whenever the model's files do.
-    pub(crate) fn with_manifest_cache(self, cache_directory: &Path, version: ContentHash) -> Self {
+    pub fn with_manifest_cache(self, cache_directory: &Path, version: ContentHash) -> Self {
         let cache_key = ContentHash::hash_value(&(version, self.get_metadata()));
         Self {
             metadata: OnceLock::new(),
@@ -96,12 +96,12 @@ impl ModelFile {
         }
     }
 
-    pub(crate) fn locate_chunks(&self) -> BTreeSet<FileRange> {
+    pub fn locate_chunks(&self) -> BTreeSet<FileRange> {
         locate_chunks(&self.shards)
     }
 
     /// Marks the model as read from a hub, and hashes the chunks that `known_hashes` lacks.
-    pub(crate) fn into_remote(self, known_hashes: &KnownHashes, progress: ProgressCallback) -> Result<Self> {
+    pub fn into_remote(self, known_hashes: &KnownHashes, progress: ProgressCallback) -> Result<Self> {
         Ok(Self { remote_manifest: Some(self.complete_manifest(known_hashes, progress)?), ..self })
     }
 

@@ -31,7 +31,7 @@ pub struct Progress {
 pub type ProgressCallback<'a> = &'a (dyn Fn(Progress) + Sync);
 
 /// Sums the work of several threads into reports whose `done_bytes` never decreases.
-pub(crate) struct ProgressCounter<'a> {
+pub struct ProgressCounter<'a> {
     progress: Mutex<Progress>,
     callback: ProgressCallback<'a>,
 }
@@ -55,7 +55,7 @@ impl<'a> ProgressCounter<'a> {
 }
 
 /// Maps `items` on temporary threads and stops at the first error.
-pub(crate) fn map_in_parallel<Item: Sync, Output: Send>(
+pub fn map_in_parallel<Item: Sync, Output: Send>(
     items: &[Item],
     job: impl Fn(&Item) -> Result<Output> + Send + Sync,
 ) -> Result<Vec<Output>> {

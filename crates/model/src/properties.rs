@@ -2,7 +2,7 @@
 
 use crate::Result;
 use crate::error::invalid;
-use crate::text_list::TextList;
+use layerpool_tokenizer::TextList;
 use std::collections::BTreeMap;
 
 /// The largest count or dimension. It keeps the product of two far from overflow.

@@ -3,7 +3,7 @@
 use crate::cost::MachineCosts;
 use anyhow::{Result, ensure};
 use layerpool_fleet::Fleet;
-use layerpool_model::{ModelCache, ModelSource, read_header};
+use layerpool_hub::{ModelCache, ModelSource, read_header};
 use layerpool_planner::{
     ForcedStage, Pool, Workload, build_node_id, get_node_index, plan_formation, predict_first_token_seconds,
     predict_tokens_per_second, scale_fleet,

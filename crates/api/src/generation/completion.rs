@@ -10,7 +10,8 @@ use crate::error::ApiError;
 use crate::open_requests::OutputCharge;
 use crate::routes::convert_failure;
 use axum::http::StatusCode;
-use layerpool_model::{OutputEvent, OutputParser, StreamDecoder};
+use layerpool_chat::{OutputEvent, OutputParser};
+use layerpool_grammar::StreamDecoder;
 use layerpool_types::{FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason};
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -253,7 +254,8 @@ impl Completion {
     /// Most control tokens decode to no text, but a stop string can name one.
     fn match_control_token(&mut self, id: u32, output: &mut Output) {
         let model = self.request.model.clone();
-        let Some(text) = model.tokenizer.get_hidden_text(id).filter(|text| self.stop_filter.names_control_token(text))
+        let Some(text) = layerpool_grammar::get_hidden_text(&model.tokenizer, id)
+            .filter(|text| self.stop_filter.names_control_token(text))
         else {
             return;
         };

@@ -3,7 +3,7 @@
 use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
-use layerpool_model::{ChatError, ChatInput, OutputParser};
+use layerpool_chat::{ChatError, ChatInput, OutputParser};
 use layerpool_types::{ContentHash, GenerationRequest, SamplingParameters};
 use serde_json::Number;
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use crate::error::ApiError;
 use crate::generation::{ValidRequest, build_schema_error};
 use crate::routes::convert_failure;
 use axum::http::StatusCode;
-use layerpool_model::GrammarError;
+use layerpool_grammar::GrammarError;
 use layerpool_types::GenerationError;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::oneshot, time::timeout};

@@ -20,7 +20,7 @@ use crate::routes::convert_failure;
 use crate::server::ApiState;
 use axum::body::{Body, HttpBody};
 use body::{BodyPermit, discard_body, read_body};
-use layerpool_model::OutputParser;
+use layerpool_chat::OutputParser;
 use layerpool_types::GenerationError;
 use std::sync::Arc;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use crate::error::ApiError;
 use crate::generation::Input;
 use crate::intake::count_values;
 use axum::http::StatusCode;
-use layerpool_model::{ChatInput, ResponseSchema, THINKING_VARIABLES, ToolChoice};
+use layerpool_chat::{ChatInput, ResponseSchema, THINKING_VARIABLES, ToolChoice};
 use serde_json::{Map, Value, json};
 use std::collections::HashSet;
 

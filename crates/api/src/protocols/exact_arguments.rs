@@ -1,6 +1,6 @@
 //! Keeps the digits of call arguments that a request has as an object, whose large numbers a `Value` rounds.
 
-use layerpool_model::has_inexact_number;
+use layerpool_chat::has_inexact_number;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;

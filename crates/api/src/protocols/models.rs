@@ -6,7 +6,8 @@ use crate::server::ApiState;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use layerpool_model::{ChatTemplate, SamplingDefaults};
+use layerpool_chat::ChatTemplate;
+use layerpool_model::SamplingDefaults;
 use serde::Serialize;
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 
 use crate::support::ScriptedBackend;
 use crate::{CHAT_PATH, Fixture, TEXT_PATH, build_chat, read_json};
-use layerpool_model::Tokenizer;
+use layerpool_tokenizer::Tokenizer;
 use layerpool_types::{GenerationEvent, SampledToken};
 use reqwest::Method;
 use serde_json::{Value, json};

@@ -1,7 +1,8 @@
 //! A backend whose events are written by the caller, with a byte-level tokenizer.
 
 use layerpool_api::{AdminCommand, AdminError, Backend, ClusterStatus, PlanRecord, ServedModel, async_trait};
-use layerpool_model::{ModelMetadata, SyntheticSpec, Tokenizer};
+use layerpool_model::{ModelMetadata, SyntheticSpec};
+use layerpool_tokenizer::Tokenizer;
 use layerpool_types::{CacheScope, ContentHash, FinishReason, GenerationEvent, GenerationRequest, SampledToken};
 use std::sync::Arc;
 use tokio::sync::{mpsc, watch};

@@ -1,6 +1,6 @@
 //! The changes to logits that depend on earlier tokens: penalties and the grammar's mask.
 
-use layerpool_model::{GrammarCompiler, GrammarError, GrammarMatcher};
+use layerpool_grammar::{GrammarCompiler, GrammarError, GrammarMatcher};
 use layerpool_types::SamplingParameters;
 use std::collections::BTreeMap;
 

@@ -77,7 +77,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Service(command) => service::run_service_command(command),
         Command::Demo(options) => run_future(demo::run_demo(options)),
         Command::Reference(options) => reference::run_reference(options),
-        Command::GrammarWorker => Ok(layerpool_model::run_grammar_worker()?),
+        Command::GrammarWorker => Ok(layerpool_grammar::run_grammar_worker()?),
     }?;
     terminal::check_output()
 }

@@ -8,7 +8,8 @@ use super::values::parse_token_count;
 use crate::node::source::format_absolute_source;
 use anyhow::Context;
 use layerpool_api::AdminCommand;
-use layerpool_model::{ModelSource, PresetVariant};
+use layerpool_hub::ModelSource;
+use layerpool_model::PresetVariant;
 use layerpool_types::format_size;
 use std::path::PathBuf;
 

@@ -16,7 +16,7 @@ use crate::node::{
 use anyhow::{Context, ensure};
 use clap::{ArgAction, builder::BoolishValueParser};
 use layerpool_engine::Isa;
-use layerpool_model::ModelSource;
+use layerpool_hub::ModelSource;
 use layerpool_planner::ForcedStage;
 use layerpool_transport::{ClusterCredentials, JoinCode};
 use layerpool_types::{format_size, parse_budget};

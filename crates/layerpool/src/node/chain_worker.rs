@@ -12,10 +12,11 @@ use anyhow::Context;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::select_all};
 use layerpool_control::ChainView;
 use layerpool_engine::{EngineError, LoadedShard, StageModel, build_profile, load_shard};
-use layerpool_model::{ModelHeader, ModelMetadata, Vocabulary};
+use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{RunningStage, StageResources};
 use layerpool_planner::{compute_node_bytes, get_shard_disk_bytes, get_usable_bytes};
 use layerpool_store::Priority;
+use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
     Availability, Chain, ChainId, ChainPhase, ChainReport, MIN_PATH_BITS_PER_SECOND, ModelProfile, ShardSet,
     format_size,

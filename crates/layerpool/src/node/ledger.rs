@@ -3,7 +3,7 @@
 use super::owner::Limits;
 use layerpool_api::count_spare_headroom_bytes;
 use layerpool_engine::LoadedShard;
-use layerpool_model::{count_grammar_budget_bytes, set_grammar_budget};
+use layerpool_grammar::{count_grammar_budget_bytes, set_grammar_budget};
 use layerpool_planner::{get_shard_resident_bytes, get_usable_bytes};
 use layerpool_types::{ContentHash, ModelProfile, ShardKey, ShardSet};
 use parking_lot::Mutex;

@@ -24,10 +24,8 @@ use anyhow::{bail, ensure};
 use download_check::DownloadShortfall;
 use layerpool_api::Progress;
 use layerpool_engine::build_profile;
-use layerpool_model::{
-    Activity, ModelCache, ModelFile, ModelHeader, ModelMetadata, ModelSource, ProgressCallback, inspect_model,
-    open_model,
-};
+use layerpool_hub::{ModelCache, ModelSource, inspect_model, open_model};
+use layerpool_model::{Activity, ModelFile, ModelHeader, ModelMetadata, ProgressCallback};
 use layerpool_planner::Workload;
 use layerpool_platform::IdleSleepBlock;
 use layerpool_store::{Holdings, Priority, ShardExchange, Store};

@@ -14,7 +14,8 @@ use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel};
 use crate::error::{invalid, require};
 use crate::file_set::FileOpener;
 use crate::properties::Properties;
-use crate::{ModelError, Result, SamplingDefaults, Vocabulary};
+use crate::{ModelError, Result, SamplingDefaults};
+use layerpool_tokenizer::Vocabulary;
 use reader::read_file;
 use std::collections::BTreeMap;
 

@@ -2,8 +2,8 @@
 
 use crate::error::require;
 use crate::properties::Properties;
-use crate::tokenizer::*;
 use crate::{ModelError, Result};
+use layerpool_tokenizer::*;
 
 pub fn read_vocabulary(properties: &Properties) -> Result<Vocabulary> {
     let texts = properties.get_texts("tokenizer.ggml.tokens")?.iter_texts();
@@ -61,7 +61,7 @@ pub fn read_vocabulary(properties: &Properties) -> Result<Vocabulary> {
         let bos_token = options.bos_token.filter(|_| options.adds_bos);
         options.prompt_affixes = Some([bos_token, options.eos_token].map(Vec::from_iter));
     }
-    Vocabulary::new(&tokens.collect::<Vec<_>>(), merges, options)
+    Ok(Vocabulary::new(&tokens.collect::<Vec<_>>(), merges, options)?)
 }
 
 fn configure_pre_tokenizer(name: &str, options: &mut TokenizerOptions) -> Result<()> {

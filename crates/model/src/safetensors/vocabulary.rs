@@ -2,9 +2,9 @@
 
 use super::special_tokens::{get_class_name, get_token_text};
 use crate::error::{invalid, require};
-use crate::text_list::TextList;
-use crate::tokenizer::*;
 use crate::{ModelError, Result};
+use layerpool_tokenizer::TextList;
+use layerpool_tokenizer::*;
 use rustc_hash::FxHashMap;
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -177,7 +177,7 @@ pub fn read_vocabulary(
     });
     let stop_ids = stop_ids.as_array().map_or(std::slice::from_ref(stop_ids), Vec::as_slice);
     options.stop_tokens.extend(stop_ids.iter().filter_map(|id| u32::try_from(id.as_u64()?).ok()));
-    Vocabulary::new(&tokens, MergeSource::Chunks(merge_chunks), options)
+    Ok(Vocabulary::new(&tokens, MergeSource::Chunks(merge_chunks), options)?)
 }
 
 /// The tokens that the post-processor puts before and after a text. `None` if it has no valid template.

@@ -18,9 +18,9 @@ use crate::cache_file::{create_parent_directory, get_partial_path};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::properties::{Properties, Property};
 use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};
-use crate::tokenizer::encode_byte_level;
 use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
 use layerpool_kernels::TensorType;
+use layerpool_tokenizer::encode_byte_level;
 use layerpool_types::{ContentHash, format_size};
 use std::fs::File;
 use std::io::{self, Write};
@@ -121,16 +121,16 @@ impl SyntheticSpec {
     }
 
     /// Changes whenever the model's bytes do.
-    pub(crate) fn compute_version(&self) -> ContentHash {
+    pub fn compute_version(&self) -> ContentHash {
         ContentHash::hash_value(&(GENERATOR_VERSION, format!("{self:?}")))
     }
 
-    pub(crate) fn build_file(&self) -> Result<Extent> {
+    pub fn build_file(&self) -> Result<Extent> {
         let (properties, tensors) = self.build_content()?;
         Ok(gguf::build_file(&properties, &tensors))
     }
 
-    pub(crate) fn build_content(&self) -> Result<(Properties, Vec<(String, StoredTensor)>)> {
+    pub fn build_content(&self) -> Result<(Properties, Vec<(String, StoredTensor)>)> {
         let architecture = find_architecture(&self.architecture)?;
         let hyperparameters = self.build_hyperparameters(architecture);
         let vocabulary_size = self.vocabulary_size.max(MIN_VOCABULARY_SIZE);

@@ -96,7 +96,7 @@ fn stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declar
 #[test]
 #[should_panic(expected = "known bug former-defaults")]
 fn stored_metadata_gets_the_default_of_an_omitted_config_key() {
-    let expected = open_files(&super::safetensors::build_directory()).unwrap().get_metadata().clone();
+    let expected = open_files(&build_directory()).unwrap().get_metadata().clone();
     let mut stored = expected.clone();
     stored.header.config.experts.as_mut().unwrap().normalizes_weights = true;
     let decoded = ModelMetadata::decode_bytes(&postcard::to_stdvec(&stored).unwrap()).unwrap();

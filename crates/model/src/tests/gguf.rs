@@ -1,12 +1,11 @@
 use super::*;
 use crate::bytes::Extent;
-use crate::{Activity, ModelCache, ModelMetadata, ModelSource, Preset, open_model, read_header};
+use crate::{ModelMetadata, Preset};
 use layerpool_kernels::TensorType;
 use layerpool_types::{ContentHash, ShardKey, ShardSource};
 use proptest::prelude::*;
 use std::io::{Seek, SeekFrom, Write};
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 fn open_bytes(bytes: Vec<u8>) -> Result<ModelFile> {
     open_files(&[("m.gguf".to_owned(), bytes)].into())
@@ -45,56 +44,6 @@ fn manifest_hashes_the_shards_and_is_equal_for_every_representation() {
             assert_eq!(&ModelMetadata::decode_bytes(&bytes).unwrap(), model.get_metadata());
             assert!(shard.byte_count <= model.get_header().metadata_bytes);
         }
-    }
-}
-
-#[test]
-fn manifest_is_cached_until_the_file_or_the_entry_changes() {
-    let directory = tempfile::tempdir().unwrap();
-    let (path, cache) = (directory.path().join("m.gguf"), ModelCache::new(directory.path()));
-    let hash_model = || {
-        let hashed_bytes = AtomicU64::new(0);
-        let model = open_model(&ModelSource::Path(path.clone()), &cache, &|_| {}).unwrap();
-        let manifest = model.compute_manifest(&|progress| {
-            assert_eq!(progress.activity, Activity::Hashing);
-            hashed_bytes.store(progress.done_bytes, Ordering::Relaxed);
-        });
-        (manifest.unwrap(), hashed_bytes.into_inner())
-    };
-    let spec = SyntheticSpec::build_small("llama");
-    spec.write_file(&path, &|_| {}).unwrap();
-    let (manifest, hashed_bytes) = hash_model();
-    assert_eq!(hashed_bytes, manifest.shards.iter().map(|shard| shard.byte_count).sum::<u64>());
-    assert_eq!(hash_model(), (manifest.clone(), 0));
-
-    let entry_path = directory.path().join("manifests").read_dir().unwrap().next().unwrap().unwrap().path();
-    let mut entry = std::fs::read(&entry_path).unwrap();
-    *entry.last_mut().unwrap() ^= 1;
-    std::fs::write(entry_path, entry).unwrap();
-    assert_eq!(hash_model(), (manifest.clone(), hashed_bytes));
-
-    SyntheticSpec { seed: 1, ..spec }.write_file(&path, &|_| {}).unwrap();
-    assert_ne!(hash_model().0, manifest);
-}
-
-#[test]
-fn presets_have_their_documented_sizes() {
-    let cache = ModelCache::new("unused");
-    for (preset, megabytes) in [
-        (Preset::Micro, 4),
-        (Preset::Sparse, 127),
-        (Preset::Tiny, 421),
-        (Preset::Dense, 4147),
-        (Preset::Moe, 4242),
-        (Preset::Studio, 420_402),
-    ] {
-        let header = read_header(&ModelSource::Synthetic(preset.into()), &cache).unwrap();
-        assert_eq!((header.config.layer_count, header.count_weight_bytes() / 1_000_000), (96, megabytes));
-    }
-    // The published files of DeepSeek V3 have 713 and 404 GB.
-    for (variant, gigabytes) in [("studio,layers=12", 54), ("deepseek", 713), ("deepseek,quant=Q4_K_M", 404)] {
-        let model = open_model(&ModelSource::Synthetic(variant.parse().unwrap()), &cache, &|_| {}).unwrap();
-        assert_eq!(model.get_header().count_weight_bytes() / 1_000_000_000, gigabytes, "{variant}");
     }
 }
 
@@ -247,8 +196,8 @@ fn chat_prompt_has_one_bos_if_the_file_asks_for_it() {
             keys.set_value("tokenizer.chat_template", template.to_owned());
         };
         let metadata = open_edited("llama", edit).unwrap().get_metadata().clone();
-        let tokenizer = crate::Tokenizer::new(&metadata.vocabulary).unwrap();
-        let template = crate::ChatTemplate::new(&metadata.chat_template.unwrap(), None).unwrap();
+        let tokenizer = layerpool_tokenizer::Tokenizer::new(&metadata.vocabulary).unwrap();
+        let template = layerpool_chat::ChatTemplate::new(&metadata.chat_template.unwrap(), None).unwrap();
         let tokens = template.encode_chat(&tokenizer, &Default::default()).unwrap().tokens;
         assert_eq!(tokens, tokenizer.encode_prompt(expected));
     }
@@ -264,7 +213,8 @@ fn raw_prompt_ends_with_eos_if_the_file_asks_for_it() {
             keys.set_value("tokenizer.ggml.add_eos_token", adds_eos);
         };
         let shard = open_edited("llama", edit).unwrap().get_metadata().encode_bytes();
-        let tokenizer = crate::Tokenizer::new(&ModelMetadata::decode_bytes(&shard).unwrap().vocabulary).unwrap();
+        let tokenizer =
+            layerpool_tokenizer::Tokenizer::new(&ModelMetadata::decode_bytes(&shard).unwrap().vocabulary).unwrap();
         assert_eq!(tokenizer.encode_prompt("a"), tokenizer.encode_with_control_tokens(expected, |text| text.into()));
     }
 }

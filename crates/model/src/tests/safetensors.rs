@@ -6,59 +6,6 @@ use serde_json::{Value, json};
 
 const EXPERT_BYTES: usize = 2 * 32 * 32;
 
-/// Each tensor is BF16, and all its bytes have the given value.
-fn write_safetensors(tensors: &[(String, Vec<usize>, u8)]) -> Vec<u8> {
-    let (mut header, mut data) = (json!({"__metadata__": {"format": "pt"}}), Vec::new());
-    for (name, shape, value) in tensors {
-        let start = data.len();
-        data.resize(start + 2 * shape.iter().product::<usize>(), *value);
-        header[name] = json!({"dtype": "BF16", "shape": shape, "data_offsets": [start, data.len()]});
-    }
-    let header = header.to_string().into_bytes();
-    [&(header.len() as u64).to_le_bytes()[..], &header, &data].concat()
-}
-
-/// A one-layer `qwen3_moe` model in two files. Its 11 experts sort differently by name and by index.
-pub fn build_directory() -> Files {
-    let config = json!({
-        "model_type": "qwen3_moe", "num_hidden_layers": 1, "hidden_size": 32, "intermediate_size": 64, "num_attention_heads": 1,
-        "max_position_embeddings": 512, "rms_norm_eps": 1e-6, "rope_theta": 100, "rope_scaling": null, "num_experts": 11,
-        "num_experts_per_tok": 2, "moe_intermediate_size": 32, "num_key_value_heads": 1, "tie_word_embeddings": true,
-    });
-    let tokenizer = json!({
-        "added_tokens": [{"id": 4, "content": "<end>", "special": true}],
-        "pre_tokenizer": {"type": "ByteLevel", "add_prefix_space": false},
-        "model": {"vocab": {"a": 0, "Ġ": 1, "Ġa": 2, "b": 3}, "merges": ["Ġ a"]},
-    });
-    let mut shared =
-        vec![("model.embed_tokens.weight".to_owned(), vec![8, 32], 0), ("model.norm.weight".to_owned(), vec![32], 0)];
-    let qualify = |stem: &str| format!("model.layers.0.{stem}.weight");
-    shared.extend(
-        ["input_layernorm", "post_attention_layernorm", "self_attn.q_norm", "self_attn.k_norm"]
-            .map(|stem| (qualify(stem), vec![32], 0)),
-    );
-    shared.extend(["q", "k", "v", "o"].map(|role| (qualify(&format!("self_attn.{role}_proj")), vec![32, 32], 0)));
-    shared.push((qualify("mlp.gate"), vec![11, 32], 0));
-    let list_matrices = |expert| {
-        ["gate", "up", "down"].map(|role| (qualify(&format!("mlp.experts.{expert}.{role}_proj")), vec![32, 32], expert))
-    };
-    let experts: Vec<_> = (0..11).flat_map(list_matrices).collect();
-    let index = json!({"weight_map": {&shared[0].0: "model-1.safetensors", &experts[0].0: "model-2.safetensors"}});
-    let files = [
-        ("config.json", format!("\u{feff}{config:#}").replace('\n', "\r\n").into_bytes()),
-        ("generation_config.json", json!({"eos_token_id": [3]}).to_string().into_bytes()),
-        ("tokenizer.json", tokenizer.to_string().into_bytes()),
-        (
-            "tokenizer_config.json",
-            json!({"eos_token": {"content": "<end>"}, "chat_template": "T"}).to_string().into_bytes(),
-        ),
-        ("model.safetensors.index.json", index.to_string().into_bytes()),
-        ("model-1.safetensors", write_safetensors(&shared)),
-        ("model-2.safetensors", write_safetensors(&experts)),
-    ];
-    files.map(|(name, bytes)| (name.to_owned(), bytes)).into()
-}
-
 fn open_with_setting(file_name: &str, key: &str, value: Value) -> Result<ModelFile> {
     let mut files = build_directory();
     let mut content: Value =
@@ -245,8 +192,9 @@ fn template_gets_the_tokens_of_the_token_map_of_the_class_and_of_other_roles() {
     ] {
         config["chat_template"] = source.into();
         let metadata = open_special_tokens(config.clone(), token_map.clone(), &["A"]);
-        let template = crate::ChatTemplate::new(&metadata.chat_template.unwrap(), None).unwrap();
-        let input = crate::ChatInput { messages: vec![json!({"role": "user", "content": "a"})], ..Default::default() };
+        let template = layerpool_chat::ChatTemplate::new(&metadata.chat_template.unwrap(), None).unwrap();
+        let input =
+            layerpool_chat::ChatInput { messages: vec![json!({"role": "user", "content": "a"})], ..Default::default() };
         let prompt = template.encode_chat(&Tokenizer::new(&metadata.vocabulary).unwrap(), &input).unwrap();
         assert_eq!(prompt.tokens, expected_ids, "{config}");
     }
@@ -277,7 +225,7 @@ fn qwen_tokenizer_class_replaces_the_normalizer_and_the_pre_tokenizer() {
     tokenizer["added_tokens"].as_array_mut().unwrap().push(default_token);
     tokenizer["normalizer"] = json!({"type": "NFC"});
     tokenizer["pre_tokenizer"] = json!({"type": "Sequence", "pretokenizers": [
-        {"type": "Split", "pattern": {"Regex": crate::tokenizer::QWEN2_PATTERN}, "behavior": "Isolated"},
+        {"type": "Split", "pattern": {"Regex": layerpool_tokenizer::QWEN2_PATTERN}, "behavior": "Isolated"},
         {"type": "ByteLevel", "add_prefix_space": false, "use_regex": false},
     ]});
     files.insert("tokenizer.json".to_owned(), tokenizer.to_string().into_bytes());
@@ -323,7 +271,7 @@ fn hidden_end_of_generation_token_stops_and_is_not_stored_as_a_stop_token() {
             json!([{"id": 4, "content": "<end>", "special": true}, {"id": 5, "content": text, "special": is_special}]);
         let model = open_with_setting("tokenizer.json", "added_tokens", tokens).unwrap();
         let vocabulary = &model.get_metadata().vocabulary;
-        assert_eq!(crate::Tokenizer::new(vocabulary).unwrap().get_stop_tokens(), expected, "{text}");
+        assert_eq!(layerpool_tokenizer::Tokenizer::new(vocabulary).unwrap().get_stop_tokens(), expected, "{text}");
         // The model's hash covers the stored list.
         assert_eq!(serde_json::to_value(vocabulary).unwrap()["options"]["stop_tokens"], json!([3, 4]));
     }

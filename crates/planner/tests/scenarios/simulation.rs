@@ -1,7 +1,7 @@
 //! A leader reduced to its loop of deciding, measuring, transferring and committing, in steps of one second.
 
 use layerpool_fleet::Fleet;
-use layerpool_model::{ModelCache, read_header};
+use layerpool_hub::{ModelCache, read_header};
 use layerpool_planner::*;
 use layerpool_types::*;
 use std::collections::BTreeSet;

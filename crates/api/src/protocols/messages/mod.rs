@@ -9,7 +9,7 @@ use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::generation::{ParameterNames, Request};
-use layerpool_model::ToolChoice;
+use layerpool_chat::ToolChoice;
 use response::MessageEncoder;
 use serde_json::{Value, json};
 use std::collections::HashSet;

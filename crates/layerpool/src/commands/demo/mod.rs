@@ -12,7 +12,7 @@ use crate::node::defaults::resolve_cache_directory;
 use anyhow::{Context, bail};
 use layerpool_api::{AdminCommand, ClusterState, ClusterStatus};
 use layerpool_fleet::{Fleet, Machine};
-use layerpool_model::{ModelCache, ModelSource, open_model};
+use layerpool_hub::{ModelCache, ModelSource, open_model};
 use layerpool_planner::{compute_stage_memory, sum_model_disk_bytes};
 use layerpool_types::{ModelProfile, format_size};
 use processes::ProcessGroup;

@@ -11,7 +11,7 @@ use crate::node::{data_directory::ModelRequest, defaults::DEFAULT_SESSION_COUNT}
 use anyhow::{Context, bail};
 use layerpool_api::{ChainState, ClusterStatus, MemberState, MemberStatus};
 use layerpool_fleet::Fleet;
-use layerpool_model::ModelSource;
+use layerpool_hub::ModelSource;
 use layerpool_planner::{
     ChainLayout, Hop, HopMeasurement, Pool, PoolNode, Workload, build_node_id, get_node_index, plan_formation,
     scale_fleet,

@@ -8,7 +8,7 @@ use crate::commands::client::ApiClient;
 use crate::commands::terminal::{sanitize_line, write_notice, write_output};
 use anyhow::{Context, ensure};
 use layerpool_engine::{RecordedAnswer, StreamingReference, build_profile, divide_answers};
-use layerpool_model::Tokenizer;
+use layerpool_tokenizer::Tokenizer;
 use layerpool_types::{FinishReason, GenerationEvent, GenerationRequest, SampledToken};
 use serde_json::{Map, Value};
 use std::collections::HashMap;

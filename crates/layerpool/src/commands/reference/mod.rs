@@ -14,7 +14,8 @@ use layerpool_api::{
     start_api,
 };
 use layerpool_engine::{ComputePool, Reference, StreamingReference};
-use layerpool_model::{ModelCache, ModelSource, Tokenizer, open_model};
+use layerpool_hub::{ModelCache, ModelSource, open_model};
+use layerpool_tokenizer::Tokenizer;
 use layerpool_types::{ContentHash, GenerationError, GenerationEvent, GenerationRequest};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;

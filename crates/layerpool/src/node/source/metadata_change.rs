@@ -11,7 +11,8 @@ use super::{
 };
 use crate::node::{data_directory::ModelRequest, defaults::resolve_cache_directory};
 use layerpool_control::ControlView;
-use layerpool_model::{ModelCache, ModelFile, ModelSource};
+use layerpool_hub::{ModelCache, ModelSource};
+use layerpool_model::ModelFile;
 use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, Manifest, ShardKey, ShardSource};
 use std::{collections::BTreeMap, sync::Arc};

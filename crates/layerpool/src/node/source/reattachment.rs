@@ -2,7 +2,7 @@
 
 use super::{ShardSupply, metadata_change::compare_weights};
 use anyhow::Context;
-use layerpool_model::ModelSource;
+use layerpool_hub::ModelSource;
 use layerpool_types::ContentHash;
 use std::{sync::Arc, time::Duration};
 

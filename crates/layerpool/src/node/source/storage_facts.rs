@@ -1,7 +1,7 @@
 //! Tells the cluster about a full disk and about a model file that no longer supplies the model.
 
 use super::ShardSupply;
-use layerpool_model::ModelSource;
+use layerpool_hub::ModelSource;
 use layerpool_types::{ContentHash, StorageFacts, format_size};
 use std::{sync::Arc, time::Duration};
 

@@ -1,0 +1,117 @@
+//! Answers JSON requests about one model, a line each, for the comparisons in `tools/`.
+//!
+//! Usage: `evaluate MODEL_PATH`. Each answer has the result, or `error`, and the `seconds` that it took.
+
+use layerpool_chat::{ChatInput, ChatTemplate, OutputEvent, ToolChoice};
+use layerpool_engine::{Isa, Reference};
+use layerpool_grammar::GrammarCompiler;
+use layerpool_model::ModelFile;
+use layerpool_tokenizer::Tokenizer;
+use serde_json::{Value, json};
+use std::sync::Arc;
+use std::time::Instant;
+
+#[derive(serde::Deserialize)]
+#[serde(untagged)]
+enum Request {
+    Prompt {
+        text: String,
+    },
+    Chat {
+        template: String,
+        messages: Vec<Value>,
+        #[serde(default)]
+        tools: Vec<Value>,
+        enable_thinking: Option<bool>,
+        #[serde(default)]
+        continue_final_message: bool,
+        unix_seconds: i64,
+        /// Tool calls, which are checked against the grammar and parsed.
+        output: Option<String>,
+        /// Whether `output` is only parsed.
+        #[serde(default)]
+        is_output_free: bool,
+    },
+    Logits {
+        tokens: Vec<u32>,
+    },
+    Perplexity {
+        scored_text: String,
+        token_count: usize,
+    },
+}
+
+fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Request) -> anyhow::Result<Value> {
+    Ok(match request {
+        Request::Prompt { text } => json!({"tokens": tokenizer.encode_prompt(&text)}),
+        Request::Chat {
+            template,
+            messages,
+            tools,
+            enable_thinking,
+            continue_final_message,
+            unix_seconds,
+            output,
+            is_output_free,
+        } => {
+            let input = ChatInput {
+                messages,
+                tools,
+                enable_thinking,
+                unix_seconds,
+                continues_final_message: continue_final_message,
+                tool_choice: if output.is_some() && !is_output_free { ToolChoice::Required } else { ToolChoice::Auto },
+                allows_parallel_tool_calls: true,
+                ..Default::default()
+            };
+            let mut prompt = ChatTemplate::new(&template, None)?.encode_chat(tokenizer, &input)?;
+            let Some(output) = output else { return Ok(json!({"tokens": prompt.tokens})) };
+            if let Some(grammar) = prompt.grammar {
+                let mut matcher = GrammarCompiler::new(tokenizer.clone()).compile_grammar(&grammar)?;
+                for id in tokenizer.encode_text(&output).into_iter().chain([tokenizer.get_stop_tokens()[0]]) {
+                    matcher.accept_token(id).map_err(|error| anyhow::anyhow!("{output:?}: {error}"))?;
+                }
+            }
+            let events = [prompt.output_parser.push_text(&output), prompt.output_parser.finish_output()].concat();
+            let calls = events.into_iter().map(|event| match event {
+                OutputEvent::ToolCall { name, arguments } => {
+                    Ok(json!({"name": name, "arguments": arguments.parse::<Value>()?}))
+                }
+                event => anyhow::bail!("expected a tool call, got {event:?}"),
+            });
+            json!({"calls": calls.collect::<anyhow::Result<Value>>()?})
+        }
+        Request::Logits { tokens } => {
+            let mut rows = vec![Vec::new(); tokens.len()];
+            let mut reference = Reference::load_model(model, tokens.len() as u32, 1, Isa::detect_best())?;
+            reference.evaluate_tokens(&tokens, |position, logits| rows[position] = logits.to_vec())?;
+            json!({"logits": rows})
+        }
+        Request::Perplexity { scored_text, token_count } => {
+            let tokens = tokenizer.encode_prompt(&scored_text);
+            anyhow::ensure!(tokens.len() > token_count, "scored_text has only {} tokens", tokens.len());
+            let (thread_count, mut losses) = (std::thread::available_parallelism()?.get(), Vec::new());
+            let mut reference = Reference::load_model(model, token_count as u32, thread_count, Isa::detect_best())?;
+            reference.evaluate_tokens(&tokens[..token_count], |position, logits| {
+                let expected = logits[tokens[position + 1] as usize];
+                losses.push(logits.iter().map(|logit| f64::from(logit - expected).exp()).sum::<f64>().ln());
+            })?;
+            json!({"perplexity": (losses.iter().sum::<f64>() / token_count as f64).exp()})
+        }
+    })
+}
+
+fn main() -> anyhow::Result<()> {
+    let path = std::env::args_os().nth(1).ok_or_else(|| anyhow::anyhow!("usage: evaluate MODEL_PATH"))?;
+    let model = ModelFile::open_path(path.as_ref())?;
+    let tokenizer = Arc::new(Tokenizer::new(&model.get_metadata().vocabulary)?);
+    for line in std::io::stdin().lines() {
+        let request = serde_json::from_str(&line?)?;
+        let start = Instant::now();
+        let mut answer =
+            answer_request(&model, &tokenizer, request).unwrap_or_else(|error| json!({"error": error.to_string()}));
+        answer["seconds"] = start.elapsed().as_secs_f64().into();
+        println!("{answer}");
+    }
+    Ok(())
+}

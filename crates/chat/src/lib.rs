@@ -1,0 +1,287 @@
+//! From chat messages to prompt tokens, and from generated text to the parts of a reply.
+
+mod argument_type;
+mod assembled_tokens;
+mod call_order;
+mod call_writer;
+mod code_tracker;
+mod escape;
+mod history;
+mod jinja;
+mod jinja_filters;
+mod jinja_modulo;
+mod json;
+mod json_text;
+mod model_name;
+mod output_grammar;
+mod output_parser;
+mod renderer;
+mod scanner;
+mod schema;
+mod schema_limits;
+mod tagged_arguments;
+mod tool_parser;
+
+pub use json_text::has_inexact_number;
+pub use output_parser::{OutputEvent, OutputParser};
+pub use renderer::THINKING_VARIABLES;
+
+use assembled_tokens::replace_texts;
+use layerpool_grammar::{THINK_END, THINK_START};
+use layerpool_tokenizer::Tokenizer;
+use output_parser::ReasoningMode;
+use renderer::Renderer;
+use serde_json::{Map, Value};
+use std::borrow::Cow;
+use tagged_arguments::ArgumentTags;
+use tool_parser::ToolParser;
+
+/// Marks the end of a final message in the rendered text. Its space shows whether the template trims the message.
+const CONTINUATION_TAG: &str = "CONTINUE_FINAL_MESSAGE_TAG ";
+
+/// Retrying cannot help.
+#[derive(Debug, thiserror::Error)]
+pub enum ChatError {
+    /// The template is malformed, or it rejects the messages.
+    #[error("chat template: {0}")]
+    Template(String),
+    /// No grammar can be built for the response schema or the tools.
+    #[error("{0}")]
+    Schema(String),
+}
+
+impl From<minijinja::Error> for ChatError {
+    fn from(error: minijinja::Error) -> Self {
+        Self::Template(error.to_string())
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ChatInput {
+    /// Objects in OpenAI's form: `role`, `content` as a string, and perhaps `reasoning_content` and `tool_calls`.
+    pub messages: Vec<Value>,
+    /// Whether the output continues the last message, which is the assistant's, instead of starting a new one.
+    pub continues_final_message: bool,
+    /// In OpenAI's form. If any function is `strict`, all calls are constrained to their schemas.
+    pub tools: Vec<Value>,
+    pub tool_choice: ToolChoice,
+    pub allows_parallel_tool_calls: bool,
+    pub response_schema: Option<ResponseSchema>,
+    /// The date that the template sees.
+    pub unix_seconds: i64,
+    /// `None` keeps the template's default.
+    pub enable_thinking: Option<bool>,
+    /// Further template variables (`chat_template_kwargs`).
+    pub variables: Map<String, Value>,
+}
+
+impl ChatInput {
+    /// Whether the reply must be JSON or a tool call.
+    pub fn has_forced_format(&self) -> bool {
+        self.response_schema.is_some() || self.tool_choice != ToolChoice::Auto
+    }
+
+    fn is_constrained(&self) -> bool {
+        self.has_forced_format() || self.tools.iter().any(|tool| tool["function"]["strict"] == true)
+    }
+
+    fn allows_several_calls(&self) -> bool {
+        self.allows_parallel_tool_calls && !matches!(self.tool_choice, ToolChoice::Function(_))
+    }
+
+    /// The functions that `tool_choice` allows.
+    fn list_callable_functions(&self) -> impl Iterator<Item = &Value> {
+        self.tools.iter().map(|tool| &tool["function"]).filter(|function| match &self.tool_choice {
+            ToolChoice::Function(name) => function["name"] == **name,
+            ToolChoice::Auto | ToolChoice::Required => true,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum ToolChoice {
+    #[default]
+    Auto,
+    Required,
+    /// Exactly one call of the function with this name.
+    Function(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct ResponseSchema {
+    pub schema: Value,
+    /// Whether a keyword that cannot be enforced is an error. Otherwise it is ignored.
+    pub is_strict: bool,
+}
+
+pub struct ChatPrompt {
+    pub tokens: Vec<u32>,
+    /// Set up for the template's output format, the tools and the reasoning state at the end of the prompt.
+    pub output_parser: OutputParser,
+    /// For [`layerpool_grammar::GrammarCompiler`]. `None` if the output is free.
+    pub grammar: Option<String>,
+}
+
+pub struct ChatTemplate {
+    default_renderer: Renderer,
+    tool_renderer: Option<Renderer>,
+}
+
+impl ChatTemplate {
+    /// `tool_source` is the model's `tool_use` template, which Transformers selects for a conversation with tools.
+    pub fn new(source: &str, tool_source: Option<&str>) -> Result<Self, ChatError> {
+        Ok(Self {
+            default_renderer: Renderer::new(source)?,
+            tool_renderer: tool_source.map(Renderer::new).transpose()?,
+        })
+    }
+
+    /// A thinking model can have the template of Qwen3-Instruct-2507, and then only its name tells them apart.
+    pub fn with_model_name(mut self, name: &str) -> Self {
+        let is_thinking_model = model_name::implies_thinking(name);
+        for renderer in std::iter::once(&mut self.default_renderer).chain(&mut self.tool_renderer) {
+            let capabilities = &mut renderer.capabilities;
+            capabilities.thinks_without_switch |=
+                is_thinking_model && renderer.has_reasoning && !capabilities.has_thinking_switch;
+        }
+        self
+    }
+
+    /// Whether `ChatInput::enable_thinking` can change the prompt.
+    pub fn supports_thinking(&self) -> bool {
+        let capabilities = &self.default_renderer.capabilities;
+        capabilities.thinks_without_switch || capabilities.has_thinking_switch
+    }
+
+    pub fn thinks_by_default(&self) -> bool {
+        let capabilities = &self.default_renderer.capabilities;
+        if capabilities.has_thinking_switch {
+            capabilities.is_switch_on_by_default
+        } else {
+            capabilities.thinks_without_switch
+        }
+    }
+
+    /// Special-token text in `input` stays text.
+    pub fn encode_chat(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Result<ChatPrompt, ChatError> {
+        let has_tools = !input.tools.is_empty();
+        let renderer = self.tool_renderer.as_ref().filter(|_| has_tools).unwrap_or(&self.default_renderer);
+        let RenderedPrompt { text, reasoning, answer_prefix } = render_prompt(renderer, tokenizer, input)?;
+        let format = renderer.tool_format;
+        let mut input = Cow::Borrowed(input);
+        // The grammar puts quotes around a restricted string, which the prompt of a tagged format does not show.
+        let has_tagged_grammar = input.is_constrained() && ArgumentTags::from_format(format).is_some();
+        if has_tagged_grammar {
+            input.to_mut().tools.iter_mut().for_each(schema::simplify_string_arguments);
+        }
+        let grammar = output_grammar::build_grammar(&input, reasoning, format)?;
+        if has_tagged_grammar {
+            input.to_mut().tools.iter_mut().for_each(schema::remove_string_bounds);
+        }
+        let input = &*input;
+        let call_heads = grammar.is_some().then(|| output_grammar::list_call_heads(input, format));
+        let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, call_heads));
+        let mut output_parser = OutputParser::new(reasoning, tool_parser);
+        let continues_text = !answer_prefix.trim().is_empty() || matches!(reasoning, ReasoningMode::Continued);
+        output_parser.strips_prefix_space = tokenizer.adds_prefix_space() && !continues_text;
+        output_parser.continue_answer(&answer_prefix, &text);
+        output_parser.has_response_schema = input.response_schema.is_some();
+        let tokens = tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
+        Ok(ChatPrompt { tokens, output_parser, grammar })
+    }
+}
+
+/// Its texts are escaped.
+struct RenderedPrompt {
+    text: String,
+    /// The state at the end of `text`.
+    reasoning: ReasoningMode,
+    /// The content of the final message if the output continues its answer, and otherwise empty.
+    answer_prefix: String,
+}
+
+fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) -> Result<RenderedPrompt, ChatError> {
+    let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
+    let mut messages: Vec<Value> =
+        input.messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
+    call_order::align_results_with_calls(&mut messages);
+    let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
+    // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.
+    let (mut continues_answer, mut answer_prefix, mut reasoning_prefix) = (false, String::new(), None);
+    if let Some(message) = messages.last_mut().filter(|_| input.continues_final_message) {
+        reasoning_prefix = find_unfinished_reasoning(message).map(str::to_owned);
+        if reasoning_prefix.is_none() {
+            answer_prefix = history::get_content(message).to_owned();
+        }
+        continues_answer = !answer_prefix.trim().is_empty();
+        match continues_answer {
+            true => history::append_content(message, "", CONTINUATION_TAG),
+            false => drop(messages.pop()),
+        }
+    }
+    let message_count = messages.len();
+    if let Some(response) = &input.response_schema {
+        history::describe_response_schema(&mut messages, &escape(&response.schema));
+    }
+    // With thinking off, a template would close the block that is to be continued.
+    let enable_thinking = if reasoning_prefix.is_some() { Some(true) } else { input.enable_thinking };
+    let [bos_text, eos_text] = tokenizer.get_boundary_texts().map(|text| escape::mark_control_tokens(tokenizer, &text));
+    let mut variables = renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, enable_thinking);
+    variables.insert("add_generation_prompt".to_owned(), (!continues_answer).into());
+    let marked_renderer = renderer.mark_control_tokens(tokenizer)?;
+    let mut request_variables = variables.clone();
+    request_variables.extend(input.variables.iter().map(|(name, value)| (name.clone(), escape(value))));
+    let text = marked_renderer.render_chat(messages, tools, &request_variables)?;
+    let mut text = assembled_tokens::resolve_control_tokens(tokenizer, &text, || {
+        let mut messages = input.messages[..message_count].iter().map(replace_texts).collect();
+        if input.response_schema.is_some() {
+            history::describe_response_schema(&mut messages, &Value::Null);
+        }
+        let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(replace_texts).collect() };
+        // A template may refuse a placeholder where it expects one of a few words, so those get their default.
+        let other_variables = input.variables.iter().filter(|(_, value)| !value.is_string());
+        variables.extend(other_variables.map(|(name, value)| (name.clone(), replace_texts(value))));
+        marked_renderer.render_chat(messages, tools, &variables)
+    })?;
+
+    let is_open = text.trim_end().ends_with(THINK_START);
+    let block_start = if is_open { String::new() } else { format!("{THINK_START}\n") };
+    let lacks_switch = is_open || renderer.capabilities.thinks_without_switch;
+    let reasoning = if continues_answer {
+        cut_at_continuation_tag(&mut text)?;
+        ReasoningMode::Absent
+    } else if let Some(reasoning) = reasoning_prefix {
+        text += &format!("{block_start}{reasoning}");
+        if reasoning.is_empty() { ReasoningMode::Started } else { ReasoningMode::Continued }
+    } else if text.trim_end().ends_with(THINK_END) {
+        ReasoningMode::Absent
+    } else if input.enable_thinking == Some(false) && lacks_switch {
+        text += &format!("{block_start}\n{THINK_END}\n\n");
+        ReasoningMode::Absent
+    } else if is_open {
+        ReasoningMode::Started
+    } else if renderer.has_reasoning {
+        ReasoningMode::Optional
+    } else {
+        ReasoningMode::Absent
+    };
+    Ok(RenderedPrompt { text, reasoning, answer_prefix })
+}
+
+/// The reasoning, perhaps empty, of an assistant message that has begun it and not its answer.
+fn find_unfinished_reasoning(message: &Value) -> Option<&str> {
+    match history::get_content(message).trim_start() {
+        "" => message["reasoning_content"].as_str().filter(|reasoning| !reasoning.is_empty()),
+        content => {
+            content.strip_prefix(THINK_START).filter(|reasoning| !reasoning.contains(THINK_END)).map(str::trim_start)
+        }
+    }
+}
+
+fn cut_at_continuation_tag(text: &mut String) -> Result<(), ChatError> {
+    let index = text.rfind(CONTINUATION_TAG.trim_end()).ok_or_else(|| {
+        ChatError::Template("the final message is not rendered, so it cannot be continued".to_owned())
+    })?;
+    text.truncate(if text[index..].starts_with(CONTINUATION_TAG) { index } else { text[..index].trim_end().len() });
+    Ok(())
+}

@@ -1,0 +1,253 @@
+//! One Jinja template, and what it can render. That is found by rendering small conversations, not from its source.
+
+use super::history::{self, CallEncoding};
+use super::jinja_modulo::replace_modulo_operators;
+use super::{ChatError, escape, jinja};
+use layerpool_grammar::tool_format::{HERMES, ToolFormat};
+use layerpool_grammar::{THINK_END, THINK_START};
+use layerpool_tokenizer::Tokenizer;
+use minijinja::Environment;
+use minijinja::value::Serde;
+use serde_json::{Map, Value, json};
+use std::collections::BTreeSet;
+
+const TEMPLATE_NAME: &str = "chat_template";
+/// Qwen's name for the switch, and DeepSeek's and Granite's.
+pub const THINKING_VARIABLES: [&str; 2] = ["enable_thinking", "thinking"];
+/// No template contains these texts.
+const PROBE_TEXT: &str = "probe7181";
+const SECOND_PROBE_TEXT: &str = "probe7182";
+/// A variable of Qwen3's templates. Those of its thinking models have a switch or open the block in the prompt. The first
+/// template of Qwen3-Instruct-2507 does neither, and only retains the code that renders earlier reasoning.
+const QWEN3_VARIABLE: &str = "last_query_index";
+
+pub struct Renderer {
+    environment: Environment<'static>,
+    pub tool_format: &'static ToolFormat,
+    /// Whether a reply may start with a reasoning block.
+    pub has_reasoning: bool,
+    pub capabilities: Capabilities,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Capabilities {
+    pub has_thinking_switch: bool,
+    /// Whether turning the switch off changes the prompt.
+    pub is_switch_on_by_default: bool,
+    /// Whether the model thinks unless the prompt closes the block.
+    pub thinks_without_switch: bool,
+    renders_system_message: bool,
+    renders_second_system_message: bool,
+    /// Whether it renders a system message that follows a message of another role.
+    renders_later_system_message: bool,
+    renders_tools: bool,
+    /// `None` if the template renders no tool calls.
+    call_encoding: Option<CallEncoding>,
+    renders_tool_results: bool,
+    refuses_two_texts_in_a_turn: bool,
+}
+
+impl Renderer {
+    pub fn new(source: &str) -> Result<Self, ChatError> {
+        let mut environment = jinja::build_environment()?;
+        let translated_source = replace_modulo_operators(&environment, TEMPLATE_NAME, jinja::translate_source(source))?;
+        environment.add_template_owned(TEMPLATE_NAME, translated_source)?;
+        let native_format = ToolFormat::detect_format(source);
+        let mut renderer = Self {
+            environment,
+            tool_format: native_format.unwrap_or(&HERMES),
+            has_reasoning: source.contains(THINK_START) || source.contains(THINK_END),
+            capabilities: Capabilities::default(),
+        };
+        renderer.capabilities = renderer.probe_capabilities(native_format.is_some(), source.contains(QWEN3_VARIABLE));
+        Ok(renderer)
+    }
+
+    /// A copy that marks the control tokens which the template's source spells.
+    pub fn mark_control_tokens(&self, tokenizer: &Tokenizer) -> Result<Self, ChatError> {
+        let source = escape::mark_control_tokens(tokenizer, self.environment.get_template(TEMPLATE_NAME)?.source());
+        let mut environment = self.environment.clone();
+        environment.add_template_owned(TEMPLATE_NAME, source)?;
+        Ok(Self { environment, ..*self })
+    }
+
+    /// A template's own rendering of tools is used only if the calls that it asks for can be parsed.
+    fn probe_capabilities(&self, has_native_format: bool, is_qwen3: bool) -> Capabilities {
+        let render = |messages: &[Value], tools: &Value, thinking: Option<bool>| {
+            let mut variables = build_common_variables(["", ""], 0, thinking);
+            variables.insert("add_generation_prompt".to_owned(), true.into());
+            self.render_template(messages, tools, &variables).unwrap_or_default()
+        };
+        let build_message = |role, content| json!({"role": role, "content": content});
+        let build_tools = |name| json!([{"type": "function", "function": {"name": name, "description": "a", "parameters": {"type": "object", "properties": {}}}}]);
+        let (user, system) = (build_message("user", "a"), build_message("system", PROBE_TEXT));
+        let answer = build_message("assistant", "a");
+        let question = std::slice::from_ref(&user);
+        let renders_tool_turn = |encoding: CallEncoding, name, result| {
+            let function = json!({"name": name, "arguments": {"a": 1}});
+            let mut call = build_message("assistant", "");
+            call["tool_calls"] = json!([{"id": "000000000", "type": "function", "function": function}]);
+            encoding.encode_calls(&mut call);
+            let result = json!({"role": "tool", "content": result, "tool_call_id": "000000000"});
+            let mut messages = [user.clone(), call, result];
+            history::convert_call_ids(&mut messages, self.tool_format);
+            render(&messages, &build_tools("a"), None).contains(PROBE_TEXT)
+        };
+        let call_encoding = [(false, false), (true, false), (false, true), (true, true)]
+            .map(|(has_text_arguments, has_null_content)| CallEncoding { has_text_arguments, has_null_content })
+            .into_iter()
+            .find(|&encoding| has_native_format && renders_tool_turn(encoding, PROBE_TEXT, "a"));
+        let [default_text, on_text, off_text] =
+            [None, Some(true), Some(false)].map(|thinking| render(question, &Value::Null, thinking));
+        let render_systems_around = |middle: &[Value]| {
+            let system = std::slice::from_ref(&system);
+            render(
+                &[system, middle, &[build_message("system", SECOND_PROBE_TEXT)], question].concat(),
+                &Value::Null,
+                None,
+            )
+        };
+        let has_both_probes = |text: String| text.contains(PROBE_TEXT) && text.contains(SECOND_PROBE_TEXT);
+        Capabilities {
+            has_thinking_switch: on_text != off_text,
+            is_switch_on_by_default: default_text != off_text,
+            thinks_without_switch: self.has_reasoning
+                && on_text == off_text
+                && (!is_qwen3 || default_text.contains(THINK_START)),
+            renders_system_message: render(&[system.clone(), user.clone()], &Value::Null, None).contains(PROBE_TEXT),
+            renders_second_system_message: has_both_probes(render_systems_around(&[])),
+            renders_later_system_message: has_both_probes(render_systems_around(&[user.clone(), answer.clone()])),
+            renders_tools: has_native_format && render(question, &build_tools(PROBE_TEXT), None).contains(PROBE_TEXT),
+            renders_tool_results: has_native_format
+                && renders_tool_turn(call_encoding.unwrap_or_default(), "a", PROBE_TEXT),
+            call_encoding,
+            refuses_two_texts_in_a_turn: render(
+                &[user.clone(), answer.clone(), answer, user.clone()],
+                &Value::Null,
+                None,
+            )
+            .is_empty(),
+        }
+    }
+
+    /// Supplies what the template would omit, and flattens a history that it refuses. `tools` is null or an array.
+    pub fn render_chat(
+        &self,
+        mut messages: Vec<Value>,
+        mut tools: Value,
+        variables: &Map<String, Value>,
+    ) -> Result<String, ChatError> {
+        let (capabilities, format) = (&self.capabilities, self.tool_format);
+        history::convert_call_ids(&mut messages, format);
+        if !capabilities.renders_tools && !tools.is_null() {
+            history::describe_tools(&mut messages, &tools.take(), format);
+        }
+        let has_later_system_message = !messages.is_sorted_by_key(|message| message["role"] != "system");
+        if !(if has_later_system_message {
+            capabilities.renders_later_system_message
+        } else {
+            capabilities.renders_second_system_message
+        }) {
+            history::merge_system_messages(&mut messages);
+        }
+        if !capabilities.renders_system_message && messages.first().is_some_and(|message| message["role"] == "system") {
+            messages[0]["role"] = "user".into();
+            history::merge_consecutive_messages(&mut messages, &["user"]);
+        }
+        for message in &mut messages {
+            match capabilities.call_encoding {
+                Some(encoding) if !encoding.has_null_content || history::get_content(message).is_empty() => {
+                    encoding.encode_calls(message)
+                }
+                _ => history::move_calls_to_content(message, format),
+            }
+            if !capabilities.renders_tool_results {
+                history::convert_result_to_user_message(message);
+            }
+        }
+        let render_completely = |messages: &mut Vec<Value>, tools: &Value| {
+            let mut omitted_indexes = self.find_omitted_texts(messages, tools, variables)?;
+            if capabilities.refuses_two_texts_in_a_turn {
+                history::merge_turn_texts(messages, &mut omitted_indexes);
+            }
+            history::relocate_texts(messages, &omitted_indexes, format);
+            self.render_template(messages, tools, variables)
+        };
+        render_completely(&mut messages, &tools).or_else(|error| {
+            if history::add_default_fields(&mut tools)
+                && let Ok(text) = render_completely(&mut messages, &tools)
+            {
+                return Ok(text);
+            }
+            history::flatten_messages(&mut messages, format);
+            render_completely(&mut messages, &tools).map_err(|_| error)
+        })
+    }
+
+    /// The indexes of the system messages and of the messages with calls whose text the template omits. That depends
+    /// on the conversation: Mistral's templates render the system message only if a user message is last.
+    fn find_omitted_texts(
+        &self,
+        messages: &mut [Value],
+        tools: &Value,
+        variables: &Map<String, Value>,
+    ) -> Result<BTreeSet<usize>, ChatError> {
+        let is_probed = |message: &Value| {
+            (message["role"] == "system" || message["tool_calls"].is_array())
+                && !history::get_content(message).trim().is_empty()
+        };
+        let mut indexes: BTreeSet<usize> = (0..messages.len()).filter(|&index| is_probed(&messages[index])).collect();
+        if indexes.is_empty() {
+            return Ok(indexes);
+        }
+        let format_probe = |index| format!("{PROBE_TEXT}{index}.");
+        indexes.iter().for_each(|&index| history::append_content(&mut messages[index], "", &format_probe(index)));
+        let text = self.render_template(messages, tools, variables);
+        for &index in &indexes {
+            if let Value::String(content) = &mut messages[index]["content"] {
+                content.truncate(content.len() - format_probe(index).len());
+            }
+        }
+        for index in text?.split(PROBE_TEXT).skip(1).filter_map(|tail| tail.split_once('.')?.0.parse().ok()) {
+            indexes.remove(&index);
+        }
+        Ok(indexes)
+    }
+
+    fn render_template(
+        &self,
+        messages: &[Value],
+        tools: &Value,
+        variables: &Map<String, Value>,
+    ) -> Result<String, ChatError> {
+        #[derive(serde::Serialize)]
+        struct Context<'a> {
+            #[serde(flatten)]
+            variables: &'a Map<String, Value>,
+            messages: &'a [Value],
+            tools: &'a Value,
+        }
+        Ok(self.environment.get_template(TEMPLATE_NAME)?.render(Serde(Context { variables, messages, tools }))?)
+    }
+}
+
+/// `boundary_texts` are those of BOS and EOS.
+pub fn build_common_variables(
+    boundary_texts: [&str; 2],
+    unix_seconds: i64,
+    enable_thinking: Option<bool>,
+) -> Map<String, Value> {
+    let [bos_text, eos_text] = boundary_texts.map(Value::from);
+    let switches =
+        enable_thinking.into_iter().flat_map(|is_enabled| THINKING_VARIABLES.map(|name| (name, is_enabled.into())));
+    [
+        ("bos_token", bos_text),
+        ("eos_token", eos_text),
+        ("documents", Value::Null),
+        (jinja::TIME_VARIABLE, unix_seconds.into()),
+    ]
+    .into_iter()
+    .chain(switches)
+    .map(|(name, value)| (name.to_owned(), value))
+    .collect()
+}

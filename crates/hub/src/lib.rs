@@ -1,0 +1,342 @@
+//! Model sources, and models on a Hugging Face hub.
+//!
+//! The first use of a revision name pins it to a commit (`pin`). Later uses read that commit's stored file list, so
+//! they see the same files and need no network once the files are downloaded.
+//!
+//! An opened model consists of verified bytes only. Each file is a local copy that matched the hub's checksum
+//! (`download`), or was streamed once to check it (`scan`) and is compared with that stream as it is read (`relay`).
+
+mod checksum;
+mod client;
+mod download;
+mod full_disk;
+mod hugging_face;
+mod listing;
+mod pin;
+mod relay;
+mod remote_file;
+mod retry;
+mod scan;
+mod source;
+#[cfg(test)]
+mod tests;
+
+pub use source::*;
+
+use checksum::Verifier;
+use client::HubClient;
+use full_disk::retry_on_full_disk;
+use layerpool_model::bytes::{Extent, FileRange, open_file};
+use layerpool_model::cache_file::{create_parent_directory, write_file_atomically};
+use layerpool_model::file_set::FileSet;
+use layerpool_model::manifest::KnownHashes;
+use layerpool_model::progress::{ProgressCounter, map_in_parallel};
+use layerpool_model::safetensors::TOKEN_MAP_NAME;
+use layerpool_model::snapshot::get_repository_directory;
+use layerpool_model::{Activity, ModelError, ModelFile, ModelHeader, ProgressCallback, Result};
+use layerpool_types::ContentHash;
+use listing::ListedFile;
+use parking_lot::Mutex;
+use pin::RevisionPin;
+use relay::{CursorPool, RelayedFile};
+use remote_file::RemoteFile;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// A relay's reads hold an upload slot or a stage's memory, and the store repeats those that fail.
+const RELAY_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A transfer that found the disk full resumes with this much free space.
+const MIN_RESUME_BYTES: u64 = 1 << 20;
+
+/// A file of the pinned commit.
+struct HubFile {
+    /// Its position in `Repository::files`.
+    index: usize,
+    listed: ListedFile,
+    remote: RemoteFile,
+    download_path: PathBuf,
+    /// Where the cache of Hugging Face's tools would have it.
+    hugging_face_path: Option<PathBuf>,
+    /// The records of its verification have this path and an extension.
+    state_path: PathBuf,
+    /// The record of a verification that could not be stored. The next opening of the model verifies the file again.
+    unstored_record: Mutex<Option<String>>,
+}
+
+impl HubFile {
+    fn get_state_path(&self, extension: &str) -> PathBuf {
+        self.state_path.with_added_extension(extension)
+    }
+
+    fn build_verifier(&self) -> io::Result<Verifier> {
+        let mut checksum = self.listed.find_checksum();
+        if checksum.is_none() && self.listed.size > 0 {
+            checksum = self.remote.fetch_checksum()?;
+            if checksum.is_none() {
+                tracing::warn!("the hub publishes no checksum for {}, so it cannot be verified", self.listed.name);
+            }
+        }
+        Ok(Verifier::new(checksum, self.listed.size))
+    }
+}
+
+struct Repository {
+    client: Arc<HubClient>,
+    /// `OWNER/REPO`.
+    name: String,
+    commit: String,
+    /// Where to store `commit`, if it comes from the Hugging Face cache and is not pinned yet.
+    commit_path: Option<PathBuf>,
+    files: Vec<HubFile>,
+    /// The parent of the downloads and verification records of all commits.
+    directory: PathBuf,
+    cache: ModelCache,
+    /// The result of `is_token_map_unavailable`, so that every reading of the model has the same files.
+    omits_token_map: OnceLock<bool>,
+}
+
+impl Repository {
+    pub fn pin_revision(cache: &ModelCache, name: &str, revision: Option<&str>) -> Result<Self> {
+        let (client, revision) = (Arc::new(HubClient::new(cache)?), revision.unwrap_or("main"));
+        let directory = cache.directory.join("hub").join(name);
+        let hugging_face_directory =
+            cache.hugging_face_directory.as_ref().map(|cache| get_repository_directory(cache, name));
+        let pin = RevisionPin {
+            client: &client,
+            name,
+            revision,
+            directory: &directory,
+            hugging_face_directory: hugging_face_directory.as_deref(),
+        };
+        let (listing, commit_path) =
+            retry_on_full_disk(cache.hub_outage_timeout, &|_| {}, || true, || pin.resolve_listing())?;
+        let commit = listing.commit;
+        let build_file = |(index, listed): (usize, ListedFile)| HubFile {
+            index,
+            remote: RemoteFile::new(client.clone(), name, &commit, &listed),
+            download_path: directory.join(&commit).join(&listed.name),
+            hugging_face_path: hugging_face_directory
+                .as_ref()
+                .map(|directory| hugging_face::get_file_path(directory, &commit, &listed)),
+            state_path: directory.join(format!("{commit}.state")).join(&listed.name),
+            unstored_record: Mutex::default(),
+            listed,
+        };
+        let files = listing.files.into_iter().enumerate().map(build_file).collect();
+        let (name, cache, omits_token_map) = (name.to_owned(), cache.clone(), OnceLock::new());
+        Ok(Self { client, name, commit, commit_path, files, directory, cache, omits_token_map })
+    }
+
+    /// Returns the header, which is not verified, and whether a file of the model has no local copy.
+    pub fn inspect_model(&self, quantization: Option<&str>) -> Result<(ModelHeader, bool)> {
+        let (model, files) = self.read_unverified_model(quantization)?;
+        Ok((model.get_header().clone(), files.iter().any(|file| file.list_copies().next().is_none())))
+    }
+
+    /// Validates the model's headers, then downloads its missing files. If their remaining bytes exceed the download limit
+    /// or the free disk space, it scans them instead, and the result reads them from the hub.
+    pub fn open_model(&self, quantization: Option<&str>, progress: ProgressCallback) -> Result<ModelFile> {
+        let (model, files) = self.read_unverified_model(quantization)?;
+        let chunks = model.locate_chunks();
+        drop(model);
+        let listed_files: Vec<_> = files.iter().map(|file| &file.listed).collect();
+        let version = ContentHash::hash_value(&(&self.name, &self.commit, listed_files));
+        // The verification replaces the records.
+        let has_earlier_records = files.iter().any(|file| file.has_earlier_record()) && self.has_newest_records();
+
+        let (file_count, mut missing_files) = (files.len(), files);
+        missing_files.retain(|file| file.find_verified_copy().is_none());
+        let present_files: Vec<_> =
+            missing_files.iter().copied().filter(|file| file.list_copies().count() > 0).collect();
+        let has_checksums = |file: &&HubFile| file.list_copies().all(|path| file.find_copy_checksum(path).is_some());
+        let is_verified = missing_files.len() == file_count && present_files.iter().all(has_checksums);
+        let timeout = self.cache.hub_outage_timeout;
+        let counter = ProgressCounter::new(Activity::Verifying, count_bytes(&present_files), progress);
+        map_in_parallel(&present_files, |file| {
+            file.verify_copies(&counter);
+            Ok(())
+        })?;
+        missing_files.retain(|file| file.find_verified_copy().is_none());
+
+        if missing_files.is_empty() || self.can_store_files(&missing_files)? {
+            retry_on_full_disk(
+                timeout,
+                progress,
+                || self.has_free_space(),
+                || {
+                    let counter = ProgressCounter::new(Activity::Downloading, count_bytes(&missing_files), progress);
+                    // `is_token_map_unavailable` takes weights without the map for an earlier release's download.
+                    let (token_maps, other_files): (Vec<&HubFile>, Vec<_>) =
+                        missing_files.iter().partition(|file| file.listed.name == TOKEN_MAP_NAME);
+                    token_maps.iter().try_for_each(|file| file.download_file(&counter))?;
+                    map_in_parallel(&other_files, |file| file.download_file(&counter))
+                },
+            )?;
+            let model = self.read_verified_model(quantization, &BTreeMap::new())?.with_verification(is_verified);
+            return Ok(model
+                .with_earlier_records(has_earlier_records)
+                .with_manifest_cache(&self.cache.directory, version));
+        }
+        let (relayed_files, known_hashes) = retry_on_full_disk(
+            timeout,
+            progress,
+            || self.has_free_space(),
+            || scan_files(&missing_files, &chunks, progress),
+        )?;
+        let model = self.read_verified_model(quantization, &relayed_files)?.with_verification(is_verified);
+        let model = model.with_manifest_cache(&self.cache.directory, version).into_remote(&known_hashes, progress)?;
+        self.client.set_outage_timeout(RELAY_OUTAGE_TIMEOUT.min(self.cache.hub_outage_timeout));
+        Ok(model)
+    }
+
+    /// Whether no other commit of the repository has been verified since this one.
+    fn has_newest_records(&self) -> bool {
+        let paths = std::fs::read_dir(&self.directory).into_iter().flatten().flatten().map(|entry| entry.path());
+        let state_paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "state"));
+        let newest_path = state_paths.max_by_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
+        newest_path.is_some_and(|path| path.file_stem().is_some_and(|stem| *stem == *self.commit))
+    }
+
+    /// Whether the tokenizer and the weights are cached, `token_map` never was, and one request for it fails. Earlier
+    /// releases did not download that file, and their models must open without the hub.
+    fn is_token_map_unavailable(&self, token_map: &HubFile) -> bool {
+        let has_copy = |file: &HubFile| file.list_copies().next().is_some();
+        let is_required =
+            |name: &str| name == "tokenizer.json" || name.starts_with("model") && name.ends_with(".safetensors");
+        let mut required_files = self.files.iter().filter(|file| is_required(&file.listed.name));
+        if has_copy(token_map) || token_map.get_record_path().exists() || !required_files.all(has_copy) {
+            return false;
+        }
+        let outage_timeout = self.client.get_outage_timeout();
+        self.client.set_outage_timeout(Duration::ZERO);
+        let is_unavailable = !token_map.remote.fetch_size().is_ok_and(|size| size != ListedFile::UNKNOWN_SIZE);
+        self.client.set_outage_timeout(outage_timeout);
+        if is_unavailable {
+            tracing::warn!(
+                "{} opens without {TOKEN_MAP_NAME}, which the hub does not supply now; prompts may lack BOS or EOS until a start with the hub",
+                self.name
+            );
+        }
+        is_unavailable
+    }
+
+    fn has_free_space(&self) -> bool {
+        fs4::available_space(&self.directory).map_or(true, |free_bytes| free_bytes >= MIN_RESUME_BYTES)
+    }
+
+    fn can_store_files(&self, files: &[&HubFile]) -> Result<bool> {
+        let partial_bytes = files.iter().map(|file| file.count_partial_bytes()).sum();
+        let free_bytes = create_parent_directory(&self.directory.join(&self.commit)).and_then(fs4::available_space);
+        let free_bytes = free_bytes.map_err(ModelError::attach_path(&self.directory))?;
+        Ok(count_bytes(files).saturating_sub(partial_bytes) <= self.cache.download_limit_bytes.min(free_bytes))
+    }
+
+    fn read_unverified_model(&self, quantization: Option<&str>) -> Result<(ModelFile, Vec<&HubFile>)> {
+        let open_remote_file =
+            |file: &HubFile| Ok(Extent::new(file.remote.clone(), file.listed.size).with_file_index(file.index));
+        let mut record_paths = Vec::new();
+        let mut result = self.read_model(quantization, |file| {
+            let Some(path) = file.find_verified_copy().or(file.list_copies().next()) else {
+                return open_remote_file(file);
+            };
+            record_paths.push(file.get_record_path());
+            Ok(open_file(path)?.0)
+        });
+        // If the hub's files can be read and the copies cannot, a copy is damaged. Verification then finds it.
+        if matches!(result, Err(ModelError::Invalid(_) | ModelError::Unsupported { .. })) && !record_paths.is_empty() {
+            self.client.set_outage_timeout(Duration::ZERO);
+            let remote_result = self.read_model(quantization, open_remote_file);
+            self.client.set_outage_timeout(self.cache.hub_outage_timeout);
+            if remote_result.is_ok() {
+                record_paths.iter().for_each(|path| _ = std::fs::remove_file(path));
+                result = remote_result;
+            }
+        }
+        if let Some(path) = self.commit_path.as_ref().filter(|_| result.is_ok() && self.cache.allows_offline_pin) {
+            let write_commit = || write_file_atomically(path, self.commit.as_bytes());
+            retry_on_full_disk(self.cache.hub_outage_timeout, &|_| {}, || true, write_commit)?;
+        }
+        result
+    }
+
+    fn read_verified_model(
+        &self,
+        quantization: Option<&str>,
+        relayed_files: &BTreeMap<usize, Extent>,
+    ) -> Result<ModelFile> {
+        let mut versions = Vec::new();
+        let open_verified_file = |file: &HubFile| match (relayed_files.get(&file.index), file.find_verified_copy()) {
+            (Some(extent), _) => Ok(extent.clone()),
+            (None, Some(path)) => {
+                let (extent, version) = open_file(path)?;
+                versions.push(version);
+                Ok(extent)
+            }
+            (None, None) => Err(ModelError::Hub(format!("{} changed while it was verified", self.name))),
+        };
+        let (model, files) = self.read_model(quantization, open_verified_file)?;
+        let records = files.into_iter().map(HubFile::get_record_path).collect();
+        let model = model.with_unpinned_revision(self.commit_path.is_some() && !self.cache.allows_offline_pin);
+        Ok(model.with_file_versions(versions).with_verification_records(records))
+    }
+
+    /// Also returns the files that the model consists of.
+    fn read_model(
+        &self,
+        quantization: Option<&str>,
+        mut open_hub_file: impl FnMut(&HubFile) -> Result<Extent>,
+    ) -> Result<(ModelFile, Vec<&HubFile>)> {
+        let file_names = self.files.iter().map(|file| file.listed.name.clone()).collect();
+        let file_set = FileSet { name: self.name.clone(), source_prefix: format!("hf:{}:", self.name), file_names };
+        let mut used_files = BTreeMap::new();
+        let model = file_set.read_model(quantization, &mut |name| {
+            let file = self.files.iter().find(|file| file.listed.name == name);
+            let file = file.ok_or_else(|| ModelError::Hub(format!("{} has no file {name}", self.name)))?;
+            if name == TOKEN_MAP_NAME && *self.omits_token_map.get_or_init(|| self.is_token_map_unavailable(file)) {
+                return Ok(Extent::from_bytes(b"{}".to_vec()));
+            }
+            if file.listed.size == ListedFile::UNKNOWN_SIZE {
+                return Err(ModelError::Hub(format!(
+                    "the hub lists {name} in {}, but answered HTTP 403 or 404 for it; run `hf auth login` or set HF_TOKEN if the model is gated",
+                    self.name
+                )));
+            }
+            used_files.insert(file.index, file);
+            open_hub_file(file)
+        })?;
+        Ok((model, used_files.into_values().collect()))
+    }
+}
+
+/// Verifies `files` on the hub. Returns a reader for each by its index, and the hashes of `chunks`.
+fn scan_files(
+    files: &[&HubFile],
+    chunks: &BTreeSet<FileRange>,
+    progress: ProgressCallback,
+) -> Result<(BTreeMap<usize, Extent>, KnownHashes)> {
+    let counter = ProgressCounter::new(Activity::Hashing, count_bytes(files), progress);
+    let scans = map_in_parallel(files, |file| {
+        let own_chunks = chunks.iter().filter(|chunk| chunk.file_index == file.index);
+        let ranges: Vec<_> = own_chunks.map(|chunk| chunk.start..chunk.end).collect();
+        file.scan_file(&ranges, &counter).map_err(ModelError::attach_path(&file.listed.name))
+    })?;
+    let (mut extents, mut known_hashes, cursors) = (BTreeMap::new(), KnownHashes::new(), CursorPool::default());
+    for (&&HubFile { index: file_index, ref listed, ref remote, .. }, (hashes, chunk_hashes)) in files.iter().zip(scans)
+    {
+        let (name, length) = (listed.name.clone(), listed.size);
+        let file = RelayedFile { file_index, name, length, remote: remote.clone(), hashes, cursors: cursors.clone() };
+        extents.insert(file_index, Extent::new(file, length).with_file_index(file_index));
+        for (range, hash) in chunk_hashes {
+            known_hashes.insert(FileRange { file_index, start: range.start, end: range.end }, hash);
+        }
+    }
+    Ok((extents, known_hashes))
+}
+
+fn count_bytes(files: &[&HubFile]) -> u64 {
+    files.iter().fold(0, |sum, file| sum.saturating_add(file.listed.size))
+}

@@ -1,0 +1,284 @@
+//! Model files as other tools leave them on a user's disk.
+
+use super::hub::{FIRST_SPLIT, Fixture, assert_weights, build_spec};
+use super::mock_hub::compute_checksum;
+use super::*;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+fn write_files(directory: &Path, files: &Files) {
+    for (name, bytes) in files {
+        fs::create_dir_all(directory.join(name).parent().unwrap()).unwrap();
+        fs::write(directory.join(name), bytes).unwrap();
+    }
+}
+
+/// Stores `files` as `hf download` does, under the checksums of the hub's files. Returns the snapshot's directory.
+fn write_snapshot(fixture: &Fixture, commit: &str, files: &Files) -> PathBuf {
+    let directory = fixture.cache.hugging_face_directory.as_ref().unwrap().join("models--owner--model");
+    let snapshot = directory.join("snapshots").join(commit);
+    write_files(&directory, &[("refs/main".to_owned(), commit.into())].into());
+    write_files(&snapshot, files);
+    for (name, bytes) in files {
+        let blob_name = format!("blobs/{}", compute_checksum(name, &fixture.files[name]));
+        write_files(&directory, &[(blob_name.clone(), bytes.clone())].into());
+        #[cfg(unix)]
+        {
+            fs::remove_file(snapshot.join(name)).unwrap();
+            std::os::unix::fs::symlink(directory.join(blob_name), snapshot.join(name)).unwrap();
+        }
+    }
+    snapshot
+}
+
+#[test]
+fn hugging_face_cache_saves_the_download_even_from_another_commit() {
+    for commit in ["aa", "99"] {
+        let fixture = Fixture::start_with_splits();
+        write_snapshot(&fixture, commit, &fixture.files);
+        assert_weights(fixture.open_model("hf:owner/model"), 0);
+        assert_eq!(fixture.hub.lock_state().served_bytes, 0);
+    }
+}
+
+#[test]
+fn corrupt_file_in_the_hugging_face_cache_is_downloaded_and_left_unchanged() {
+    for listing_failures in [vec![], vec![404; 4]] {
+        let fixture = Fixture::start_with_splits();
+        let mut files = fixture.files.clone();
+        files.get_mut(FIRST_SPLIT).unwrap()[2_000_000] ^= 1;
+        let snapshot = write_snapshot(&fixture, "aa", &files);
+        // Without the hub's file list, the checksum is the target of a symbolic link.
+        fixture.hub.lock_state().failures = if cfg!(unix) { listing_failures } else { vec![] };
+        assert_weights(fixture.open_model("hf:owner/model"), 0);
+        assert_eq!(fixture.hub.lock_state().served_bytes, files[FIRST_SPLIT].len());
+        assert!(fs::read(snapshot.join(FIRST_SPLIT)).unwrap() == files[FIRST_SPLIT]);
+    }
+}
+
+#[test]
+fn snapshot_has_the_repository_name_and_needs_no_hub() {
+    let mut fixture = Fixture::start_hub(build_directory());
+    let snapshot = write_snapshot(&fixture, "aa", &fixture.files);
+    fixture.cache.hub_token = None;
+    for source in [snapshot.to_str().unwrap(), snapshot.ancestors().nth(2).unwrap().to_str().unwrap(), "hf:owner/model"]
+    {
+        assert_eq!(fixture.open_model(source).unwrap().get_header().name, "owner/model", "{source}");
+    }
+}
+
+#[test]
+fn directory_ignores_hidden_files_and_finds_splits_in_a_subdirectory() {
+    for stem in ["m", "Q8_0/m"] {
+        let (directory, mut files) = (tempfile::tempdir().unwrap(), write_splits(&build_spec(0), stem, 2));
+        let attributes: Files = files.keys().map(|name| (name.replace("m-", "._m-"), vec![0, 5, 22, 7])).collect();
+        files.extend(attributes);
+        write_files(directory.path(), &files);
+        assert_weights(ModelFile::open_path(directory.path()), 0);
+    }
+}
+
+#[test]
+fn every_source_that_an_error_suggests_opens_its_file() {
+    let stems = ["Q4_K_M/m", "old/Q4_K_M/m", "v2 (a+b)/m-Q4_K_M"];
+    let files = (0..).zip(stems).flat_map(|(seed, stem)| write_splits(&build_spec(seed), stem, 2)).collect();
+    let fixture = Fixture::start_hub(files);
+    let directory = fixture.directory.path().join("local");
+    write_files(&directory, &fixture.files);
+    for (source, expected_seeds) in
+        [("hf:owner/model", &[0, 1, 2][..]), ("hf:owner/model:Q9", &[0, 1, 2]), (directory.to_str().unwrap(), &[0, 2])]
+    {
+        let message = fixture.open_model(source).err().unwrap().to_string();
+        let suggestions: Vec<_> = message.split('"').skip(1).step_by(2).collect();
+        assert_eq!(suggestions.len(), expected_seeds.len(), "{message}");
+        for (suggestion, &seed) in suggestions.into_iter().zip(expected_seeds) {
+            assert_weights(fixture.open_model(suggestion), seed);
+        }
+    }
+}
+
+/// A cache without symbolic links, as on Windows, names no checksums.
+fn write_plain_snapshot(fixture: &Fixture, files: &Files) -> PathBuf {
+    let directory = fixture.cache.hugging_face_directory.as_ref().unwrap().join("models--owner--model");
+    write_files(&directory, &[("refs/main".to_owned(), "aa".into())].into());
+    write_files(&directory.join("snapshots/aa"), files);
+    directory.join("snapshots/aa")
+}
+
+fn damage_weights(files: &Files) -> Files {
+    let mut files = files.clone();
+    files.get_mut(FIRST_SPLIT).unwrap()[2_000_000] ^= 1;
+    files
+}
+
+#[test]
+fn file_that_was_used_without_a_checksum_is_verified_once_the_hub_has_one() {
+    for (has_earlier_record, omits_listed_checksums) in [(false, false), (true, false), (false, true)] {
+        let mut fixture = Fixture::start_with_splits();
+        fixture.hub.lock_state().omits_listed_checksums = omits_listed_checksums;
+        let snapshot = write_plain_snapshot(&fixture, &damage_weights(&fixture.files));
+        let token = fixture.cache.hub_token.take();
+        compute_manifest(&fixture.open_model("hf:owner/model").unwrap());
+        if has_earlier_record {
+            let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
+            fs::write(record_path, layerpool_model::bytes::open_file(&snapshot.join(FIRST_SPLIT)).unwrap().1.text)
+                .unwrap();
+        }
+        fixture.cache.hub_token = token;
+        assert_weights(fixture.open_model("hf:owner/model"), 0);
+    }
+}
+
+#[test]
+fn first_use_without_the_hub_pins_the_commit() {
+    let mut fixture = Fixture::start_with_splits();
+    let snapshot = write_snapshot(&fixture, "aa", &fixture.files);
+    fixture.hub.lock_state().commits.push(("bb".to_owned(), write_splits(&build_spec(1), "m", 2)));
+    let token = fixture.cache.hub_token.take();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    fs::write(snapshot.join("../../refs/main"), "bb").unwrap();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    fixture.cache.hub_token = token;
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+#[test]
+fn cached_file_with_a_damaged_header_is_downloaded() {
+    let fixture = Fixture::start_with_splits();
+    let mut files = fixture.files.clone();
+    files.get_mut(FIRST_SPLIT).unwrap()[..4096].fill(0);
+    write_snapshot(&fixture, "aa", &files);
+    crate::read_header(&"hf:owner/model".parse().unwrap(), &fixture.cache).unwrap();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+/// Replaces the file, and keeps its size and modification time.
+#[cfg(unix)]
+fn replace_silently(path: &Path, bytes: &[u8]) {
+    let read_version = || layerpool_model::bytes::open_file(path).unwrap().1;
+    let (version, modification_time) = (read_version(), path.metadata().unwrap().modified().unwrap());
+    // The file system's clock advances in steps.
+    while read_version().change_time == version.change_time {
+        fs::write(path, bytes).unwrap();
+        fs::File::options().write(true).open(path).unwrap().set_modified(modification_time).unwrap();
+    }
+    assert_eq!(read_version().text, version.text);
+}
+
+#[cfg(unix)]
+#[test]
+fn change_that_keeps_size_and_modification_time_is_noticed() {
+    let fixture = Fixture::start_with_splits();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    replace_silently(&fixture.get_cached_path(FIRST_SPLIT), &damage_weights(&fixture.files)[FIRST_SPLIT]);
+    fixture.open_model("hf:owner/model").unwrap();
+    assert!(fs::read(fixture.get_cached_path(FIRST_SPLIT)).unwrap() == fixture.files[FIRST_SPLIT]);
+
+    let directory = fixture.directory.path().join("local");
+    write_files(&directory, &fixture.files);
+    assert_weights(fixture.open_model(directory.to_str().unwrap()), 0);
+    for (name, bytes) in write_splits(&build_spec(1), "Q8_0/m-Q8_0", 2) {
+        replace_silently(&directory.join(name), &bytes);
+    }
+    assert_weights(fixture.open_model(directory.to_str().unwrap()), 1);
+}
+
+#[test]
+fn manifest_of_an_earlier_release_is_kept_only_if_samples_match() {
+    let fixture = Fixture::start_with_splits();
+    let directory = fixture.directory.path().join("local");
+    write_files(&directory, &fixture.files);
+    let model = fixture.open_model(directory.to_str().unwrap()).unwrap();
+    let expected = compute_manifest(&model);
+    let path = fs::read_dir(fixture.directory.path().join("manifests")).unwrap().next().unwrap().unwrap().path();
+    for seed in [0, 1] {
+        layerpool_model::cache_file::write_checked_value(
+            &path,
+            &compute_manifest(&build_spec(seed).open_model().unwrap()),
+        )
+        .unwrap();
+        let is_hashed = std::sync::atomic::AtomicBool::new(false);
+        let manifest =
+            model.compute_manifest(&|_| is_hashed.store(true, std::sync::atomic::Ordering::Relaxed)).unwrap();
+        assert_eq!((manifest == expected, is_hashed.into_inner()), (true, seed == 1));
+    }
+}
+
+#[test]
+fn splits_that_lack_an_optional_tensor_are_refused() {
+    let (mut properties, mut tensors) = build_spec(0).build_content().unwrap();
+    properties.set_value("split.count", 2);
+    properties.set_value("split.tensors.count", tensors.len());
+    tensors.retain(|(name, _)| name != "output.weight");
+    let mut second_properties = Properties::default();
+    second_properties.set_value("split.no", 1);
+    let files = [
+        ("m-00001-of-00002.gguf".to_owned(), write_gguf(&properties, &tensors[..3])),
+        ("m-00002-of-00002.gguf".to_owned(), write_gguf(&second_properties, &tensors[3..])),
+    ];
+    assert_error(open_files(&files.into()), "split.tensors.count");
+}
+
+#[test]
+fn corruption_that_a_reader_reports_is_repaired_at_the_next_use() {
+    let fixture = Fixture::start_with_splits();
+    let (model, path) = (fixture.open_model("hf:owner/model").unwrap(), fixture.get_cached_path(FIRST_SPLIT));
+    let old_version = layerpool_model::bytes::open_file(&path).unwrap().1;
+    fs::write(&path, &damage_weights(&fixture.files)[FIRST_SPLIT]).unwrap();
+    // A disk damages a file without changing its times.
+    let version = layerpool_model::bytes::open_file(&path).unwrap().1;
+    let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
+    let record = fs::read_to_string(&record_path).unwrap().replace(&old_version.text, &version.text);
+    fs::write(record_path, record.replace(&old_version.change_time, &version.change_time)).unwrap();
+    layerpool_types::ShardSource::report_corruption(&model);
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+#[cfg(unix)]
+#[test]
+fn record_of_an_earlier_release_covers_only_a_file_without_a_later_status_change() {
+    let fixture = Fixture::start_with_splits();
+    fixture.open_model("hf:owner/model").unwrap();
+    let path = fixture.get_cached_path(FIRST_SPLIT);
+    let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
+    let earlier_record = layerpool_model::bytes::open_file(&path).unwrap().1.text;
+    fs::write(&record_path, &earlier_record).unwrap();
+    let record_time = layerpool_platform::get_change_time(&path.metadata().unwrap()).unwrap();
+    fs::File::options().write(true).open(&record_path).unwrap().set_modified(record_time).unwrap();
+    fixture.open_model("hf:owner/model").unwrap();
+    assert_eq!(fs::read_to_string(&record_path).unwrap(), earlier_record, "the unchanged file was verified again");
+
+    replace_silently(&path, &damage_weights(&fixture.files)[FIRST_SPLIT]);
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+#[test]
+fn model_is_verified_only_by_a_download_or_a_checksum() {
+    let fixture = Fixture::start_with_splits();
+    let model = fixture.open_model("hf:owner/model").unwrap();
+    assert!(model.is_verified() && !fixture.open_model("hf:owner/model").unwrap().is_verified());
+    layerpool_types::ShardSource::report_corruption(&model);
+    assert!(fixture.open_model("hf:owner/model").unwrap().is_verified());
+
+    let mut fixture = Fixture::start_with_splits();
+    write_plain_snapshot(&fixture, &fixture.files);
+    fixture.cache.hub_token = None;
+    assert!(!fixture.open_model("hf:owner/model").unwrap().is_verified());
+}
+
+#[cfg(unix)]
+#[test]
+fn verified_file_is_used_although_its_record_cannot_be_written() {
+    let mut fixture = Fixture::start_with_splits();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
+    fs::remove_file(&record_path).unwrap();
+    fs::create_dir(&record_path).unwrap();
+    let hub_token = fixture.cache.hub_token.take();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+
+    replace_silently(&fixture.get_cached_path(FIRST_SPLIT), &damage_weights(&fixture.files)[FIRST_SPLIT]);
+    assert!(fixture.open_model("hf:owner/model").is_err());
+    fixture.cache.hub_token = hub_token;
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
