@@ -4,6 +4,7 @@
 
 mod access;
 mod answers;
+mod chain_status;
 mod commands;
 mod consensus;
 mod coordinator;
@@ -18,6 +19,7 @@ mod network;
 mod node;
 mod outages;
 mod reporter;
+mod selection;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(not(test), allow(dead_code, reason = "the fuzz target only forms a cluster"))]
 mod simulation;

@@ -1,5 +1,7 @@
 //! The replicated state. Each Raft entry is a whole state, so there is no log; it travels as a delta.
 
+pub use crate::chain_status::ChainStatus;
+
 use crate::{
     DiscardedHistory, NodeRecord, PlanRecord,
     table::{Table, TableDelta},
@@ -7,7 +9,7 @@ use crate::{
 use layerpool_membership::Beacon;
 use layerpool_planner::{PolicyState, Workload};
 use layerpool_transport::{Admission, ClusterSecret};
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, KeyId, KeyRecord, LinkEstimate, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ContentHash, KeyId, KeyRecord, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -108,32 +110,6 @@ pub struct RequestTimes {
     pub latest: u64,
     /// Of the command for the served workload.
     pub served: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChainStatus {
-    pub phase: ChainPhase,
-    pub is_broken: bool,
-    /// The chain was planned for a broken one, and is aborted if that one recovers first.
-    /// If `successors` is not empty, it means instead that this chain was broken when it was superseded.
-    pub is_repair: bool,
-    /// The chains that take this one's place once none of them is pending.
-    pub successors: Vec<ChainId>,
-    /// The hop after each stage, as measured before the commit or since a large change.
-    pub hops: Vec<Option<LinkEstimate>>,
-}
-
-impl ChainStatus {
-    /// Whether the chain remains once every pending chain has activated.
-    pub fn is_target(&self) -> bool {
-        self.phase != ChainPhase::Draining && self.successors.is_empty()
-    }
-
-    /// Whether the chain is broken and `state` has its repair, as opposed to a successor that repairs another chain.
-    pub fn is_replaced_by_repair(&self, state: &State) -> bool {
-        let is_repair = |id| state.statuses.get_row(id).is_some_and(|status| status.is_repair);
-        self.is_broken && self.is_repair && self.successors.iter().any(is_repair)
-    }
 }
 
 /// The planner's results about the pool as a whole.
@@ -262,65 +238,6 @@ impl State {
         if let Some(replaced) = self.header.rotated_secret.replace(secret).filter(|replaced| *replaced != secret) {
             self.replaced_secrets.insert_row(replaced, ());
         }
-    }
-
-    pub fn get_request_times(&self) -> RequestTimes {
-        self.request_times.get_row(&()).map(|times| **times).unwrap_or_default()
-    }
-
-    /// Makes `workload` the requested one, and records a change of model.
-    pub fn request_workload(&mut self, workload: Arc<Workload>, unix_seconds: u64) {
-        if self.workloads.get_row(&WorkloadRole::Requested).is_some_and(|other| other.model != workload.model) {
-            self.record_workload(WorkloadRole::Selected(self.version.index), &workload);
-        }
-        self.merge_workload(workload, unix_seconds);
-    }
-
-    fn record_workload(&mut self, role: WorkloadRole, workload: &Workload) {
-        let record = Workload { profile: Arc::default(), forced_placement: None, ..workload.clone() };
-        self.workloads.overwrite_row(role, record.into());
-    }
-
-    /// Makes `workload` the requested one. A change of the profile alone is no command, and keeps the times.
-    pub fn merge_workload(&mut self, workload: Arc<Workload>, unix_seconds: u64) {
-        let find_equal = |role| self.workloads.get_row(&role).filter(|other| other.is_same_request(&workload));
-        if find_equal(WorkloadRole::Requested).is_none_or(|other| other.profile == workload.profile) {
-            let RequestTimes { latest, served } = self.get_request_times();
-            let latest = unix_seconds.max(latest + 1);
-            let served = if find_equal(WorkloadRole::Served).is_some() { latest } else { served };
-            self.request_times.insert_row((), RequestTimes { latest, served });
-        }
-        self.workloads.overwrite_row(WorkloadRole::Requested, workload);
-    }
-
-    /// The time of the command for the requested workload.
-    pub fn get_request_time(&self) -> u64 {
-        let is_pending =
-            self.workloads.get_row(&WorkloadRole::Requested) != self.workloads.get_row(&WorkloadRole::Served);
-        if is_pending { self.get_request_times().latest } else { self.get_request_times().served }
-    }
-
-    /// Requests `workload`, the changed content of the requested one's source. That is no command, so it keeps the time.
-    pub fn reload_workload(&mut self, workload: Arc<Workload>) {
-        let request_time = self.get_request_time();
-        self.request_times.update_row((), |times| times.latest = request_time);
-        if let Some(former_model) = self.workloads.get_row(&WorkloadRole::Requested).map(|replaced| replaced.model) {
-            self.record_workload(WorkloadRole::Reloaded(self.version.index, former_model), &workload);
-        }
-        self.workloads.overwrite_row(WorkloadRole::Requested, workload);
-    }
-
-    /// The requested and the served workload.
-    pub fn iter_current_workloads(&self) -> impl Iterator<Item = &Arc<Workload>> {
-        [WorkloadRole::Requested, WorkloadRole::Served].into_iter().filter_map(|role| self.workloads.get_row(&role))
-    }
-
-    /// Makes `requested`, the requested workload, the served one.
-    pub fn serve_workload(&mut self, requested: Arc<Workload>) {
-        if self.workloads.get_row(&WorkloadRole::Served).is_none_or(|served| !served.is_same_request(&requested)) {
-            self.request_times.update_row((), |times| times.served = times.latest);
-        }
-        self.workloads.insert_row(WorkloadRole::Served, requested);
     }
 
     pub fn list_failed_paths(&self) -> impl Iterator<Item = (NodeId, NodeId)> {

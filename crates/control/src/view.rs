@@ -4,7 +4,7 @@ use crate::{
     AccessView,
     commands::get_request_revision,
     members::{Members, is_alive},
-    merge::get_model_revision,
+    selection::get_model_revision,
     state::{State, WorkloadRole},
 };
 use layerpool_planner::Workload;
