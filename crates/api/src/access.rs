@@ -2,8 +2,9 @@
 
 use crate::caller::{Caller, FORWARDING_HEADERS};
 use crate::error::ApiError;
-use crate::keys::KEY_PREFIX;
-use crate::server::ApiState;
+use crate::exposure::Exposure;
+use crate::key_format::KEY_PREFIX;
+use crate::state::ApiState;
 use crate::{KeyStatus, KeyType};
 use axum::Extension;
 use axum::extract::{ConnectInfo, Request, State};
@@ -23,17 +24,6 @@ const NEW_KEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Bounds the connections that invalid keys can occupy.
 static NEW_KEY_PERMITS: Semaphore = Semaphore::const_new(16);
-
-/// How far a listener is exposed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exposure {
-    /// Chat and status need no key, unless a proxy names a remote client. `Host` must name loopback.
-    Loopback,
-    /// Chat and status need a key.
-    Network,
-    /// As `Network`, with no administration routes.
-    Shared,
-}
 
 /// What a request may do. Every request has one as an extension, and a `Caller` too unless it is `Denied`.
 #[derive(Clone)]

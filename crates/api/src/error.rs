@@ -1,6 +1,7 @@
 //! Errors in OpenAI's shape, as HTTP responses and as stream events.
 
 use crate::AdminError;
+use axum::extract::rejection::JsonRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use layerpool_types::GenerationError;
@@ -118,4 +119,14 @@ impl From<AdminError> for ApiError {
             AdminError::Unavailable(message) => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
         }
     }
+}
+
+pub fn convert_rejection(rejection: JsonRejection) -> ApiError {
+    // The source omits the preamble about deserialization, which means nothing to a user of the dashboard.
+    let message = std::error::Error::source(&rejection).map_or_else(|| rejection.body_text(), ToString::to_string);
+    ApiError::new(rejection.status(), "invalid_json", message)
+}
+
+pub fn convert_failure(error: impl std::error::Error) -> ApiError {
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal_error", error.to_string())
 }

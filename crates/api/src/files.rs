@@ -60,7 +60,7 @@ impl ApiFiles {
 
     /// Returns the key in `file_name`, which is created if necessary. Only its owner can read it afterward.
     pub fn load_key(&self, file_name: &str) -> io::Result<String> {
-        let key = self.read_value(file_name)?.unwrap_or_else(crate::keys::generate_key);
+        let key = self.read_value(file_name)?.unwrap_or_else(crate::key_format::generate_key);
         self.write_value(file_name, &key)?;
         if let Some(Err(error)) =
             self.directory.as_ref().map(|directory| restrict_permissions(&directory.join(file_name)))

@@ -1,16 +1,14 @@
 //! The routes that create and list the cluster's keys.
 
-use crate::error::ApiError;
-use crate::routes::convert_rejection;
-use crate::server::ApiState;
+use crate::error::{ApiError, convert_rejection};
+use crate::key_format::generate_key;
+use crate::state::ApiState;
 use crate::{AdminError, KeyStatus, SharingStatus};
 use axum::Json;
 use axum::extract::{State, rejection::JsonRejection};
 use layerpool_types::KeyId;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-
-pub const KEY_PREFIX: &str = "lp-";
 
 /// The body of `POST /admin/keys`.
 #[derive(Serialize, Deserialize)]
@@ -25,10 +23,6 @@ pub struct CreateKeyReply {
     /// No machine stores this.
     pub key: String,
     pub sharing: SharingStatus,
-}
-
-pub fn generate_key() -> String {
-    format!("{KEY_PREFIX}{}", hex::encode(rand::random::<[u8; 16]>()))
 }
 
 pub async fn create_key(

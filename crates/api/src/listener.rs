@@ -5,9 +5,9 @@ mod table;
 
 pub use table::{Connection, ConnectionTable};
 
-use crate::access::Exposure;
+use crate::exposure::Exposure;
 use crate::routes::build_router;
-use crate::server::ApiState;
+use crate::state::ApiState;
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::ConnectInfo;

@@ -2,7 +2,7 @@
 
 use crate::access::Permission;
 use crate::activity::Activity;
-use crate::server::ApiState;
+use crate::state::ApiState;
 use crate::{ChainState, MemberState};
 use axum::Extension;
 use axum::extract::State;

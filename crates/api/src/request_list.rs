@@ -2,7 +2,7 @@
 
 use crate::access::Permission;
 use crate::caller::Caller;
-use crate::server::ApiState;
+use crate::state::ApiState;
 use crate::{RequestState, RequestSummary};
 use axum::extract::State;
 use axum::{Extension, Json};

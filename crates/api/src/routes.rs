@@ -1,13 +1,14 @@
 //! The route table, and the handlers that only pass data through.
 
 use crate::access::{
-    Exposure, Permission, allow_cross_origin, authenticate_request, require_admin_permission, require_chat_permission,
+    Permission, allow_cross_origin, authenticate_request, require_admin_permission, require_chat_permission,
     require_confirmed_key,
 };
 use crate::caller::Caller;
-use crate::error::ApiError;
+use crate::error::{ApiError, convert_failure, convert_rejection};
+use crate::exposure::Exposure;
 use crate::intake::{admit_chat_body, receive_admin_body};
-use crate::server::ApiState;
+use crate::state::ApiState;
 use crate::{
     AdminCommand, AdminReply, ClusterStatus, KeyType, ShareReply, ShareRequest, SharingStatus, dashboard, keys,
     metrics, protocols, request_list, sharing,
@@ -114,14 +115,4 @@ async fn get_sharing(State(state): SharedState, Extension(caller): Extension<Cal
     let policy = state.policy.borrow();
     let key = caller.key_id.and_then(|id| policy.keys.get(&id)).filter(|key| key.kind == KeyType::Personal);
     Json(SharingStatus { key_name: key.map(|key| key.name.clone()), ..policy.sharing.clone() })
-}
-
-pub fn convert_rejection(rejection: JsonRejection) -> ApiError {
-    // The source omits the preamble about deserialization, which means nothing to a user of the dashboard.
-    let message = std::error::Error::source(&rejection).map_or_else(|| rejection.body_text(), ToString::to_string);
-    ApiError::new(rejection.status(), "invalid_json", message)
-}
-
-pub fn convert_failure(error: impl std::error::Error) -> ApiError {
-    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal_error", error.to_string())
 }

@@ -1,14 +1,14 @@
-//! Starts the API, and holds the state that its handlers share.
+//! Starts the API.
 
-use crate::access::Exposure;
-use crate::activity::Activity;
 use crate::capacity::Capacity;
+use crate::exposure::Exposure;
 use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME};
-use crate::intake::{BodyQueues, GrammarQueue};
+use crate::intake::BodyQueues;
+use crate::item_cache::ItemCache;
 use crate::listener::{ConnectionTable, Listener};
-use crate::protocols::Responses;
-use crate::sharing::{self, SharedListeners};
-use crate::{AccessPolicy, Backend, Cluster, OpenRequests};
+use crate::sharing;
+use crate::state::ApiState;
+use crate::{Backend, Cluster};
 use parking_lot::Mutex;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -60,7 +60,7 @@ async fn start_server(
         admin_key: files.load_key(ADMIN_KEY_FILE_NAME)?,
         chat_key: Mutex::new(files.load_key(CHAT_KEY_FILE_NAME)?),
         activity: Arc::default(),
-        responses: Responses::default(),
+        item_cache: ItemCache::default(),
         capacity,
         body_queues: BodyQueues::default(),
         grammar_queue: Arc::default(),
@@ -119,31 +119,5 @@ impl Drop for ApiServer {
     fn drop(&mut self) {
         // The tasks hold the state that holds the shared listeners.
         self.state.shutdown.cancel();
-    }
-}
-
-pub struct ApiState {
-    pub backend: Arc<dyn Backend>,
-    pub cluster: Option<Arc<dyn Cluster>>,
-    pub policy: watch::Receiver<AccessPolicy>,
-    pub admin_key: String,
-    /// The key of this node's share link, and of `--api-listen` on a network address.
-    pub chat_key: Mutex<String>,
-    pub activity: Arc<Activity>,
-    /// Holds the output items of all listeners.
-    pub responses: Responses,
-    pub open_requests: Arc<OpenRequests>,
-    pub capacity: Capacity,
-    pub body_queues: BodyQueues,
-    pub grammar_queue: Arc<GrammarQueue>,
-    pub connections: Arc<ConnectionTable>,
-    pub shared_listeners: tokio::sync::Mutex<SharedListeners>,
-    pub shutdown: CancellationToken,
-    pub files: ApiFiles,
-}
-
-impl ApiState {
-    pub fn get_chat_key(&self) -> String {
-        self.chat_key.lock().clone()
     }
 }

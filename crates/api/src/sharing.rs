@@ -2,13 +2,13 @@
 //!
 //! The node's files, not the committed state, define its own link. So sharing starts and stops without a quorum.
 
-use crate::access::{Exposure, check_admitted_key};
-use crate::error::ApiError;
+use crate::access::check_admitted_key;
+use crate::error::{ApiError, convert_failure};
+use crate::exposure::Exposure;
 use crate::files::{ApiFiles, CHAT_KEY_FILE_NAME, SHARE_FILE_NAME};
-use crate::keys::generate_key;
+use crate::key_format::generate_key;
 use crate::listener::Listener;
-use crate::routes::convert_failure;
-use crate::server::ApiState;
+use crate::state::ApiState;
 use crate::{LocalSharing, ShareReply};
 use layerpool_types::KeyId;
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};

@@ -2,8 +2,7 @@
 
 use super::completion::{Completion, Output, Update};
 use super::fragments::{Fragment, FragmentList};
-use crate::error::ApiError;
-use crate::routes::convert_failure;
+use crate::error::{ApiError, convert_failure};
 use axum::body::{Body, Bytes};
 use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};

@@ -6,7 +6,7 @@ use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::intake::RequestSize;
 use crate::open_requests::OpenRequest;
-use crate::server::ApiState;
+use crate::state::ApiState;
 use layerpool_types::{GenerationError, GenerationEvent};
 use serde_json::Number;
 use std::sync::Arc;

@@ -1,7 +1,6 @@
 //! Bounds the memory of request bodies. Only a few are read at a time, and the others wait in their sockets.
 
-use crate::error::ApiError;
-use crate::routes::convert_failure;
+use crate::error::{ApiError, convert_failure};
 use axum::body::Body;
 use axum::http::StatusCode;
 use futures::{TryStreamExt, executor::ThreadPool, task::SpawnExt};

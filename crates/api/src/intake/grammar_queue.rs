@@ -2,9 +2,8 @@
 //! fault. This can take seconds, and so has a queue apart from the parser threads.
 
 use super::body::FairSemaphore;
-use crate::error::ApiError;
+use crate::error::{ApiError, convert_failure};
 use crate::generation::{ValidRequest, build_schema_error};
-use crate::routes::convert_failure;
 use axum::http::StatusCode;
 use layerpool_grammar::GrammarError;
 use layerpool_types::GenerationError;

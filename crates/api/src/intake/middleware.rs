@@ -5,7 +5,7 @@ use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::listener::Connection;
 use crate::open_requests::OutputCharge;
-use crate::server::ApiState;
+use crate::state::ApiState;
 use axum::Extension;
 use axum::body::HttpBody;
 use axum::extract::{Request, State};

@@ -1,6 +1,6 @@
 //! The open connections of all listeners, and which of them a new connection replaces when the table is full.
 
-use crate::access::Exposure;
+use crate::exposure::Exposure;
 use crate::open_requests::OpenRequest;
 use parking_lot::Mutex;
 use std::collections::HashMap;

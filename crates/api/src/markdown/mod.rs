@@ -9,8 +9,7 @@ mod size;
 mod tests;
 mod tree;
 
-use crate::error::ApiError;
-use crate::routes::convert_failure;
+use crate::error::{ApiError, convert_failure};
 use axum::Json;
 use axum::extract::DefaultBodyLimit;
 use axum::response::{IntoResponse, Response};

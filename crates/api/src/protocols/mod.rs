@@ -14,7 +14,7 @@ mod parameters;
 mod responses;
 mod result_parts;
 
-pub use responses::Responses;
+use responses::Responses;
 
 use crate::ServedModel;
 use crate::caller::Caller;
@@ -23,7 +23,7 @@ use crate::generation::{BodyParser, Completion, Encoder, Request, Resubmission, 
 use crate::intake::{RequestSize, receive_request};
 use crate::listener::Connection;
 use crate::open_requests::OutputCharge;
-use crate::server::ApiState;
+use crate::state::ApiState;
 use axum::body::Body;
 use axum::extract::{Extension, State};
 use axum::response::{IntoResponse, Response};
@@ -52,7 +52,7 @@ pub fn build_router(state: &ApiState) -> Router<Arc<ApiState>> {
     Router::new()
         .route("/v1/chat/completions", serve_protocol(completions::Endpoint::Chat))
         .route("/v1/completions", serve_protocol(completions::Endpoint::Text))
-        .route("/v1/responses", serve_protocol(state.responses.clone()))
+        .route("/v1/responses", serve_protocol(Responses { item_cache: state.item_cache.clone() }))
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
 }

@@ -2,7 +2,7 @@
 
 use crate::ServedModel;
 use crate::error::ApiError;
-use crate::server::ApiState;
+use crate::state::ApiState;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;

@@ -1,6 +1,5 @@
 //! OpenAI's `/v1/responses`, without stored responses or conversations.
 
-mod item_cache;
 mod response;
 
 use super::chat_input::{self, Conversation};
@@ -10,7 +9,7 @@ use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::generation::{ParameterNames, Request};
-use item_cache::ItemCache;
+use crate::item_cache::ItemCache;
 use layerpool_types::CacheScope;
 use response::{REASONING_ID_PREFIX, ResponseEncoder};
 use serde_json::{Value, json};
@@ -18,9 +17,9 @@ use std::collections::HashSet;
 
 const PARAMETER_NAMES: ParameterNames = ParameterNames { input: "input", stop: "stop", response_schema: "text.format" };
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Responses {
-    item_cache: ItemCache,
+    pub item_cache: ItemCache,
 }
 
 impl Protocol for Responses {

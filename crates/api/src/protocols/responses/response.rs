@@ -2,9 +2,9 @@
 //!
 //! The whole reasoning text is sent as its summary, which is the only form that all clients show.
 
-use super::item_cache::ItemCache;
 use crate::error::ApiError;
 use crate::generation::{Completion, Encoder, Fragment, Output, StopReason};
+use crate::item_cache::ItemCache;
 use crate::protocols::blocks::{Block, BlockEvent, BlockKind, append_output, encode_named_event};
 use crate::protocols::fields::Fields;
 use layerpool_types::CacheScope;
