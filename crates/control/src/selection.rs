@@ -9,6 +9,14 @@ use layerpool_types::ContentHash;
 use std::sync::Arc;
 
 impl State {
+    pub fn get_requested_workload(&self) -> Option<&Arc<Workload>> {
+        self.workloads.get_row(&WorkloadRole::Requested)
+    }
+
+    pub fn get_served_workload(&self) -> Option<&Arc<Workload>> {
+        self.workloads.get_row(&WorkloadRole::Served)
+    }
+
     pub fn get_request_times(&self) -> RequestTimes {
         self.request_times.get_row(&()).map(|times| **times).unwrap_or_default()
     }

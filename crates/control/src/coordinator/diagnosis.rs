@@ -10,7 +10,7 @@ use super::{
 use crate::{
     answers::{MAX_SAMPLE_AGE, RunningAnswers},
     outages::Outages,
-    state::{State, WorkloadRole},
+    state::State,
 };
 use layerpool_planner::{Hop, is_over_budget, list_hops};
 use layerpool_types::{
@@ -359,7 +359,7 @@ impl Diagnosis {
 /// Whether a node has a source of the requested model and none of the model of `chain`. Its refusal of `chain` then does
 /// not apply to the requested model, for which it needs no disk space.
 fn supplies_only_replacement(state: &State, facts: &NodeFacts, chain: &Chain) -> bool {
-    let (requested, models) = (state.workloads.get_row(&WorkloadRole::Requested), &facts.storage.source_models);
+    let (requested, models) = (state.get_requested_workload(), &facts.storage.source_models);
     requested.is_some_and(|requested| models.contains(&requested.model)) && !models.contains(&chain.model)
 }
 

@@ -6,7 +6,7 @@ mod served_repair;
 
 use crate::{
     members::{Members, is_alive},
-    state::{State, WorkloadRole},
+    state::State,
     view::is_chain_for,
 };
 use layerpool_planner::{
@@ -121,7 +121,7 @@ impl PlanJob {
     fn get_current_workload(&self, chains: &[CurrentChain]) -> &Arc<Workload> {
         let requested = &self.preconditions.workloads[0];
         let is_adopted = chains.iter().any(|current| is_chain_for(&current.chain, requested));
-        self.state.workloads.get_row(&WorkloadRole::Served).filter(|_| !is_adopted).unwrap_or(requested)
+        self.state.get_served_workload().filter(|_| !is_adopted).unwrap_or(requested)
     }
 
     fn build_proposal(&self, planners: &mut Planners, policy: &PolicyState, chains: &[CurrentChain]) -> Proposal {

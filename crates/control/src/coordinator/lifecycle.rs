@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     PlanRecord,
-    state::{ChainStatus, State, WorkloadRole},
+    state::{ChainStatus, State},
     view::is_chain_for,
 };
 use layerpool_planner::{ChainLayout, PlacementError, Workload};
@@ -45,7 +45,7 @@ pub(super) fn list_target_chains(state: &State) -> impl Iterator<Item = (ChainId
 
 /// Returns `state` without the pending chains that are no repair of the served workload, and the ids of those chains.
 pub(super) fn abort_planned_changes(state: &State) -> (State, Vec<ChainId>) {
-    let served = state.workloads.get_row(&WorkloadRole::Served);
+    let served = state.get_served_workload();
     let changes = state.list_chains().filter(|(_, chain, status)| {
         let is_served_repair = status.is_repair && served.is_some_and(|served| is_chain_for(chain, served));
         status.phase == ChainPhase::Pending && !is_served_repair
@@ -164,7 +164,7 @@ fn has_early_answer(diagnosis: &Diagnosis) -> bool {
 /// Whether the draining `chain` has the served workload, no chain of the newest plan is active, and only pending chains share its nodes.
 fn can_reactivate(state: &State, id: ChainId, chain: &Chain) -> bool {
     let others = state.list_chains().filter(|(other, _, status)| *other != id && status.phase != ChainPhase::Pending);
-    state.workloads.get_row(&WorkloadRole::Served).is_some_and(|served| is_chain_for(chain, served))
+    state.get_served_workload().is_some_and(|served| is_chain_for(chain, served))
         && list_target_chains(state).all(|(_, _, status)| status.phase == ChainPhase::Pending)
         && list_overlapping_chains(state, chain, &Vec::from_iter(others.map(|(id, _, _)| id))).is_empty()
 }
@@ -278,7 +278,7 @@ pub(super) fn remove_pending_chain(state: &mut State, id: ChainId, successors: &
 
 /// Requests are tokenized for one model, so the first active chain of a new one retires all chains of the old one.
 fn update_served_workload(state: &mut State, diagnoses: &Diagnoses) {
-    let Some(requested) = state.workloads.get_row(&WorkloadRole::Requested).cloned() else { return };
+    let Some(requested) = state.get_requested_workload().cloned() else { return };
     let active_chains = state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active);
     let (current, outdated): (Vec<_>, Vec<_>) = active_chains
         .map(|(id, chain, _)| (id, is_chain_for(chain, &requested)))

@@ -6,7 +6,6 @@ use super::{
     seeds::assert_seeds_pass,
     world::World,
 };
-use crate::state::WorkloadRole;
 use layerpool_types::Availability;
 use rand::seq::SliceRandom;
 use std::time::Duration;
@@ -52,7 +51,7 @@ impl World {
         self.run_for(Duration::from_secs(4))?;
         self.blocked_pairs = blocked_pairs;
         let is_committed = |world: &World| {
-            let requested = world.checker.newest.workloads.get_row(&WorkloadRole::Requested);
+            let requested = world.checker.newest.get_requested_workload();
             requested.is_some_and(|workload| **workload == build_workload(1))
         };
         for _ in 0..timeout_seconds / 5 {

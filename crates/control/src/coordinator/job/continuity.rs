@@ -1,7 +1,7 @@
 //! Plans that keep a cluster serving through a change of workload, where a first plan with all slots would not.
 
 use super::{PlanJob, is_chain_for};
-use crate::state::{ChainStatus, WorkloadRole};
+use crate::state::ChainStatus;
 use layerpool_planner::{Change, CurrentChain, Inputs, Planner, PolicyState, Workload};
 use layerpool_types::{Availability, ChainPhase, NodeId};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ impl PlanJob {
         policy: &PolicyState,
         chains: &[CurrentChain],
     ) -> Option<(&Arc<Workload>, Vec<Change>)> {
-        let served = self.state.workloads.get_row(&WorkloadRole::Served)?;
+        let served = self.state.get_served_workload()?;
         let has_active_chain = self.state.statuses.iter_rows().any(|(_, status)| status.phase == ChainPhase::Active);
         if has_active_chain || chains.iter().any(|current| !current.is_broken || is_chain_for(&current.chain, served)) {
             return None;

@@ -1,7 +1,7 @@
 //! Puts the repair of a broken chain before a planned change, whose transfer may take hours.
 
 use super::{PlanJob, Proposal, is_chain_for};
-use crate::{coordinator::lifecycle::abort_planned_changes, state::WorkloadRole};
+use crate::coordinator::lifecycle::abort_planned_changes;
 use layerpool_planner::{
     ChainLayout, ChangeKind, Decision, Inputs, PlacementError, Planner, PolicyState, Workload,
     estimate_transfer_seconds,
@@ -35,7 +35,7 @@ impl PlanJob {
             None => self.estimate_fetch_seconds(policy, &conflicting_chains),
         };
 
-        let (served, chains) = (state.workloads.get_row(&WorkloadRole::Served)?, self.list_current_chains(faults));
+        let (served, chains) = (state.get_served_workload()?, self.list_current_chains(faults));
         if change_seconds == 0.0 || !chains.iter().all(|current| is_chain_for(&current.chain, served)) {
             return None;
         }
