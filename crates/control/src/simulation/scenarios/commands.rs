@@ -1,6 +1,6 @@
 //! What a command reports, compared with what the cluster commits.
 
-use super::{machine::get_machine_index, scenarios::WIRED_FLEET, world::World};
+use crate::simulation::{machine::get_machine_index, steps::WIRED_FLEET, world::World};
 use crate::{ControlError, access::AccessChange, commands::Request};
 use layerpool_types::{KeyId, KeyKind, KeyRecord};
 use std::time::Duration;

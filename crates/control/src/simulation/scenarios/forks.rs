@@ -1,6 +1,6 @@
 //! Histories that a recovery or an old disk forks, and their merge. The checker refuses an epoch with two plans.
 
-use super::{
+use crate::simulation::{
     machine::{WIRED_LINK, build_workload, get_machine_index},
     world::World,
 };

@@ -1,48 +1,17 @@
 //! Faults while a change of plan fetches or drains, with tight memory and slow transfers.
 
-use super::{
+use crate::simulation::{
     WIRED_LINK, World, build_workload,
-    machine::{LAYER_COUNT, SESSION_COUNT, compute_budget_bytes, get_machine_index},
+    machine::{SESSION_COUNT, compute_budget_bytes, get_machine_index},
     seeds::assert_seeds_pass,
+    steps::build_other_workload,
 };
 use crate::{Workload, commands::Request};
-use layerpool_types::{Availability, ChainPhase, ChainReport, ShardKey, ShardSet};
+use layerpool_types::{Availability, ChainPhase, ChainReport};
 use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
 impl World {
-    /// Machine 0 has the model files and no memory. The others have every layer of model 0, and three can serve it.
-    pub(super) fn start_with_copies(seed: u64, host_count: usize) -> Self {
-        let fleet = Vec::from_iter([(0, WIRED_LINK)].into_iter().chain(vec![(4, WIRED_LINK); host_count]));
-        let mut world = World::start_serving(seed, &fleet, false);
-        let model = build_workload(0).model;
-        for index in 1..fleet.len() {
-            let shards = world.machines[0].shards[&model].clone();
-            world.machines[index].shards.insert(model, shards);
-            world.publish_facts(index);
-        }
-        world.run_seconds(2);
-        world
-    }
-
-    pub(super) fn list_phase_machines(&self, phase: ChainPhase) -> Vec<usize> {
-        let chains = self.checker.newest.list_chains().filter(|(_, _, status)| status.phase == phase);
-        chains.flat_map(|(_, chain, _)| &chain.stages).map(|stage| get_machine_index(stage.node)).collect()
-    }
-
-    pub(super) fn has_phase(&self, phase: ChainPhase) -> bool {
-        !self.list_phase_machines(phase).is_empty()
-    }
-
-    /// Requests `workload`, and returns once its chains are pending. No transfer makes progress.
-    pub(super) fn start_slow_change(&mut self, workload: Workload) {
-        self.ticks_per_shard = u32::MAX;
-        let replaced = self.get_process(0).view.get_request();
-        self.run_request(0, Request::SetWorkload(workload.into(), replaced)).unwrap();
-        self.wait_until(30, |world| world.has_phase(ChainPhase::Pending));
-        self.run_seconds(2);
-    }
-
     /// Returns once an answer of 25 minutes runs on a draining chain, for whose memory the pending one waits.
     fn start_blocking_drain(&mut self) {
         (self.request_time, self.answer_start_time) = (Duration::from_secs(1500), Some(self.now));
@@ -58,28 +27,10 @@ impl World {
         })
     }
 
-    fn list_stage_shards(&self, index: usize) -> ShardSet {
-        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
-        let own_stages = stages.filter(|stage| get_machine_index(stage.node) == index);
-        own_stages.flat_map(|stage| stage.list_shards(LAYER_COUNT)).collect()
-    }
-
-    /// Leaves a machine room for one layer less than it has.
-    pub(super) fn lower_budget(&mut self, index: usize) {
-        let layer_count = self.list_stage_shards(index).iter().filter(|key| matches!(key, ShardKey::Layer(_))).count();
-        self.machines[index].budget_bytes = compute_budget_bytes(layer_count as u32 - 1);
-        self.publish_facts(index);
-    }
-
     fn complete_change(&mut self) {
         (self.ticks_per_shard, self.request_time) = (1, Duration::from_secs(1));
         self.wait_until(90, World::has_all_slots);
     }
-}
-
-/// Another model with the sessions and context of model 0.
-pub(super) fn build_other_workload() -> Workload {
-    Workload { model: build_workload(1).model, ..build_workload(0) }
 }
 
 #[test]

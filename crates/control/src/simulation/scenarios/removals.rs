@@ -1,6 +1,6 @@
 //! What a node may believe about its own membership and state.
 
-use super::{
+use crate::simulation::{
     machine::{WIRED_LINK, get_machine_index},
     world::World,
 };
@@ -56,9 +56,11 @@ fn leave_succeeds_only_once_it_is_committed() {
         let leaver = (0..4).find(|index| !voters.contains(index)).unwrap();
         let (leader, id) = (get_machine_index(world.checker.newest.header.leader.unwrap()), world.machines[leaver].id);
         let followers: Vec<usize> = voters.into_iter().filter(|index| *index != leader).collect();
-        followers.iter().for_each(|index| world.machines[*index].write_delay = super::world::TICK_INTERVAL * 2);
+        followers
+            .iter()
+            .for_each(|index| world.machines[*index].write_delay = crate::simulation::world::TICK_INTERVAL * 2);
         world.submit_request(leaver, Request::RemoveNode(id));
-        world.run_for(super::world::TICK_INTERVAL * tick_count).unwrap();
+        world.run_for(crate::simulation::world::TICK_INTERVAL * tick_count).unwrap();
         world.kill_processes(followers);
         world.wait_until(25, |world| world.last_result.is_some());
         let has_succeeded = world.last_result.as_ref().is_some_and(Result::is_ok);

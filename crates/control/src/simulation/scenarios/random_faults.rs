@@ -1,11 +1,11 @@
 //! Random fleets under random faults. After the faults stop, the cluster must serve again.
 
-use super::{
+use crate::commands::Request;
+use crate::simulation::{
     machine::{LAYER_COUNT, WIRED_LINK, WIRELESS_LINK, generate_node_id},
     seeds::{assert_defect_caught, assert_seeds_pass},
     world::{Defect, World},
 };
-use crate::commands::Request;
 use layerpool_types::Availability;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -100,7 +100,7 @@ impl Run {
         let leader = self.world.checker.newest.header.leader.filter(|_| self.world.random.random_bool(0.3));
         leader.map_or_else(
             || self.world.random.random_range(0..self.world.machines.len()),
-            super::machine::get_machine_index,
+            crate::simulation::machine::get_machine_index,
         )
     }
 

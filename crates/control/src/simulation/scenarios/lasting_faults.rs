@@ -1,9 +1,9 @@
 //! Progress while a fault lasts: a faulty minority of voters, failed paths, and a node that refuses every plan.
 
-use super::{
+use crate::simulation::{
     machine::{WIRED_LINK, WIRELESS_LINK, build_workload, get_machine_index},
-    scenarios::WIRED_FLEET,
     seeds::assert_seeds_pass,
+    steps::WIRED_FLEET,
     world::World,
 };
 use layerpool_types::Availability;

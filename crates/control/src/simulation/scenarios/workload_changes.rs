@@ -1,6 +1,6 @@
 //! Commands that change the workload, in competition with each other and with faults.
 
-use super::{
+use crate::simulation::{
     WIRED_LINK, World, build_workload,
     machine::{CONTEXT_TOKENS, SESSION_COUNT},
 };

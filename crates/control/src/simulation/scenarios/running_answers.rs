@@ -1,6 +1,6 @@
 //! Whether a chain with running answers is awaited or replaced, and how long it may drain.
 
-use super::{machine::get_machine_index, scenarios::WIRED_FLEET, seeds::assert_seeds_pass, world::World};
+use crate::simulation::{machine::get_machine_index, seeds::assert_seeds_pass, steps::WIRED_FLEET, world::World};
 use layerpool_types::{Availability, ChainPhase};
 use std::time::Duration;
 
@@ -13,14 +13,6 @@ impl World {
         world.answer_start_time = Some(world.now);
         world.run_seconds(answer_seconds);
         world
-    }
-
-    /// Ends a process as SIGTERM does.
-    pub(super) fn terminate_process(&mut self, index: usize) {
-        self.machines[index].is_terminating = true;
-        self.publish_facts(index);
-        self.run_for(Duration::from_millis(300)).unwrap();
-        self.kill_processes([index]);
     }
 
     fn has_draining_chain(&self) -> bool {

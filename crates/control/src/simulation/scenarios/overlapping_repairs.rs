@@ -1,6 +1,6 @@
 //! Repairs that also replace an intact chain, or that overlap a planned change.
 
-use super::{WIRED_LINK, World, build_workload, interrupted_changes::build_other_workload, machine::get_machine_index};
+use crate::simulation::{WIRED_LINK, World, build_workload, machine::get_machine_index, steps::build_other_workload};
 use layerpool_types::{Availability, ChainId, ChainPhase};
 use std::time::Duration;
 

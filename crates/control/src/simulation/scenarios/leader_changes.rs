@@ -1,6 +1,6 @@
 //! What a new leader knows of running answers.
 
-use super::{WIRED_LINK, World, machine::get_machine_index, seeds::assert_seeds_pass};
+use crate::simulation::{WIRED_LINK, World, seeds::assert_seeds_pass};
 use layerpool_types::{Availability, ChainPhase};
 use std::time::Duration;
 
@@ -13,10 +13,6 @@ impl World {
         world.answer_start_time = Some(world.now);
         world.run_seconds(12);
         world
-    }
-
-    fn get_leader_index(&self) -> usize {
-        get_machine_index(self.checker.newest.header.leader.unwrap())
     }
 
     /// Freezes the leader until another voter leads.

@@ -1,98 +1,16 @@
 //! Named failures and the response that each must get. Times are simulated.
 
-use super::{
+use crate::simulation::{
     machine::{SESSION_COUNT, WIRED_LINK, WIRELESS_LINK, build_workload, compute_budget_bytes, get_machine_index},
     seeds::assert_seeds_pass,
+    steps::WIRED_FLEET,
     worker::{LOAD_TIME, SILENCE_TIMEOUT},
     world::World,
 };
 use crate::{ChainView, ControlError, commands::Request};
 use layerpool_transport::Incompatibility;
-use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
+use layerpool_types::{Availability, ChainPhase};
 use std::{collections::BTreeSet, time::Duration};
-
-/// Five machines of which any three hold the model.
-pub(super) const WIRED_FLEET: [(u32, LinkEstimate); 5] = [(4, WIRED_LINK); 5];
-
-impl World {
-    /// A cluster that serves, has its final voters and has finished its background copies.
-    pub(super) fn start_serving(seed: u64, fleet: &[(u32, LinkEstimate)], has_backups: bool) -> Self {
-        let mut world = World::new(seed, fleet, None);
-        world.has_backups = has_backups;
-        world.wait_until(10, World::has_recovered);
-        world.run_seconds(15);
-        world
-    }
-
-    #[track_caller]
-    pub(super) fn wait_until(&mut self, timeout_seconds: u64, condition: impl Fn(&World) -> bool) -> Duration {
-        let elapsed = self.run_until(Duration::from_secs(timeout_seconds), condition).unwrap();
-        let explanations: BTreeSet<&str> = self.list_views().map(|view| view.explanation.as_str()).collect();
-        assert!(elapsed.is_some(), "timed out after {timeout_seconds} s: {explanations:?}");
-        elapsed.unwrap_or_default()
-    }
-
-    #[track_caller]
-    pub(super) fn assert_throughout(&mut self, seconds: u64, condition: impl Fn(&World) -> bool) {
-        assert_eq!(self.run_until(Duration::from_secs(seconds), |world| !condition(world)), Ok(None));
-    }
-
-    pub(super) fn run_seconds(&mut self, seconds: u64) {
-        self.run_for(Duration::from_secs(seconds)).unwrap();
-    }
-
-    pub(super) fn is_fully_serving(&self) -> bool {
-        self.count_serving_slots() == SESSION_COUNT
-    }
-
-    pub(super) fn get_epoch(&self) -> u64 {
-        self.checker.newest.header.epoch
-    }
-
-    pub(super) fn list_chain_ids(&self) -> Vec<ChainId> {
-        self.checker.newest.chains.iter_rows().map(|(id, _)| id).collect()
-    }
-
-    pub(super) fn list_stage_machines(&self) -> Vec<usize> {
-        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
-        stages.map(|stage| get_machine_index(stage.node)).collect()
-    }
-
-    pub(super) fn list_voter_machines(&self) -> BTreeSet<usize> {
-        self.checker.newest.header.voters.iter_nodes().map(get_machine_index).collect()
-    }
-
-    /// A stage's machine other than the one with the model files.
-    pub(super) fn find_target(&self) -> usize {
-        self.list_stage_machines().into_iter().find(|index| *index != 0).unwrap()
-    }
-
-    pub(super) fn kill_processes(&mut self, indexes: impl IntoIterator<Item = usize>) {
-        indexes.into_iter().for_each(|index| self.machines[index].process = None);
-    }
-
-    pub(super) fn set_availability(&mut self, index: usize, availability: Availability) {
-        self.machines[index].availability = availability;
-        self.publish_facts(index);
-    }
-
-    pub(super) fn set_cpu_share(&mut self, index: usize, percent: Option<u8>) {
-        self.machines[index].cpu_share_percent = percent;
-        self.publish_facts(index);
-    }
-
-    pub(super) fn get_penalty(&self, node: NodeId) -> f64 {
-        let state = &self.checker.newest;
-        state.policy.get_row(&()).map_or(0.0, |policy| policy.get_node_penalty(node, state.header.clock_milliseconds))
-    }
-
-    #[track_caller]
-    pub(super) fn run_request(&mut self, index: usize, request: Request) -> Result<(), ControlError> {
-        self.submit_request(index, request);
-        self.wait_until(25, |world| world.last_result.is_some());
-        self.last_result.take().unwrap()
-    }
-}
 
 #[test]
 fn machines_that_start_together_give_one_plan() {

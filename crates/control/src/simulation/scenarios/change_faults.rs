@@ -1,13 +1,13 @@
 //! A fault at a random moment of a random change of plan, with tight memory, slow transfers and a long answer.
 
-use super::{
+use crate::simulation::{
     WIRED_LINK, World, build_workload,
-    interrupted_changes::build_other_workload,
     machine::{SESSION_COUNT, get_machine_index},
     seeds::assert_seeds_pass,
+    steps::build_other_workload,
 };
 use crate::{Workload, commands::Request};
-use layerpool_types::{Availability, ChainId, ChainPhase, ChainReport};
+use layerpool_types::{Availability, ChainId, ChainPhase};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, time::Duration};
@@ -32,19 +32,6 @@ enum Fault {
 }
 
 impl World {
-    pub(super) fn is_chain_linked(&self, id: ChainId) -> bool {
-        let first_process =
-            self.checker.newest.chains.get_row(&id).and_then(|chain| self.find_process(chain.stages[0].node));
-        let report = first_process.and_then(|process| process.worker.report.get(&id));
-        matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
-    }
-
-    /// Whether a router would end the waiting streams of the chain `id`.
-    pub(super) fn is_chain_lost(&self, id: ChainId) -> bool {
-        let mut views = self.list_views().filter(|view| view.is_confirmed);
-        views.any(|view| view.chains.iter().all(|chain| chain.id != id || chain.is_replaced))
-    }
-
     fn start_change(&mut self, change: Change, index: usize) {
         let workload = match change {
             Change::Model => build_other_workload(),

@@ -1,6 +1,6 @@
 //! Stages whose shards exceed a lowered `--disk`. A simulated machine evicts nothing.
 
-use super::{
+use crate::simulation::{
     machine::{LAYER_COUNT, WIRED_LINK, build_workload, get_machine_index},
     world::World,
 };

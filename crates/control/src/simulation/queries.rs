@@ -1,0 +1,73 @@
+//! What scenarios ask about the newest committed state and the nodes' views.
+
+use super::{
+    World,
+    machine::{LAYER_COUNT, SESSION_COUNT, get_machine_index},
+};
+use layerpool_types::{ChainId, ChainPhase, ChainReport, NodeId, ShardSet};
+use std::collections::BTreeSet;
+
+impl World {
+    pub fn is_fully_serving(&self) -> bool {
+        self.count_serving_slots() == SESSION_COUNT
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.checker.newest.header.epoch
+    }
+
+    pub fn list_chain_ids(&self) -> Vec<ChainId> {
+        self.checker.newest.chains.iter_rows().map(|(id, _)| id).collect()
+    }
+
+    pub fn list_stage_machines(&self) -> Vec<usize> {
+        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
+        stages.map(|stage| get_machine_index(stage.node)).collect()
+    }
+
+    pub fn list_voter_machines(&self) -> BTreeSet<usize> {
+        self.checker.newest.header.voters.iter_nodes().map(get_machine_index).collect()
+    }
+
+    /// A stage's machine other than the one with the model files.
+    pub fn find_target(&self) -> usize {
+        self.list_stage_machines().into_iter().find(|index| *index != 0).unwrap()
+    }
+
+    pub fn get_penalty(&self, node: NodeId) -> f64 {
+        let state = &self.checker.newest;
+        state.policy.get_row(&()).map_or(0.0, |policy| policy.get_node_penalty(node, state.header.clock_milliseconds))
+    }
+
+    pub fn list_phase_machines(&self, phase: ChainPhase) -> Vec<usize> {
+        let chains = self.checker.newest.list_chains().filter(|(_, _, status)| status.phase == phase);
+        chains.flat_map(|(_, chain, _)| &chain.stages).map(|stage| get_machine_index(stage.node)).collect()
+    }
+
+    pub fn has_phase(&self, phase: ChainPhase) -> bool {
+        !self.list_phase_machines(phase).is_empty()
+    }
+
+    pub fn list_stage_shards(&self, index: usize) -> ShardSet {
+        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
+        let own_stages = stages.filter(|stage| get_machine_index(stage.node) == index);
+        own_stages.flat_map(|stage| stage.list_shards(LAYER_COUNT)).collect()
+    }
+
+    pub fn get_leader_index(&self) -> usize {
+        get_machine_index(self.checker.newest.header.leader.unwrap())
+    }
+
+    pub fn is_chain_linked(&self, id: ChainId) -> bool {
+        let first_process =
+            self.checker.newest.chains.get_row(&id).and_then(|chain| self.find_process(chain.stages[0].node));
+        let report = first_process.and_then(|process| process.worker.report.get(&id));
+        matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
+    }
+
+    /// Whether a router would end the waiting streams of the chain `id`.
+    pub fn is_chain_lost(&self, id: ChainId) -> bool {
+        let mut views = self.list_views().filter(|view| view.is_confirmed);
+        views.any(|view| view.chains.iter().all(|chain| chain.id != id || chain.is_replaced))
+    }
+}

@@ -1,0 +1,15 @@
+//! The tests that run on the simulator, by subject.
+
+mod change_faults;
+mod commands;
+mod disk_budgets;
+mod forks;
+mod interrupted_changes;
+mod lasting_faults;
+mod leader_changes;
+mod overlapping_repairs;
+mod random_faults;
+mod removals;
+mod running_answers;
+mod single_faults;
+mod workload_changes;

@@ -1,0 +1,101 @@
+//! The steps of which scenarios consist: starting a cluster, commands, faults and waits. A violated invariant panics.
+
+use super::{WIRED_LINK, World, build_workload, machine::compute_budget_bytes};
+use crate::{ControlError, Workload, commands::Request};
+use layerpool_types::{Availability, ChainPhase, LinkEstimate, ShardKey};
+use std::{collections::BTreeSet, time::Duration};
+
+/// Five machines of which any three hold the model.
+pub const WIRED_FLEET: [(u32, LinkEstimate); 5] = [(4, WIRED_LINK); 5];
+
+/// Another model with the sessions and context of model 0.
+pub fn build_other_workload() -> Workload {
+    Workload { model: build_workload(1).model, ..build_workload(0) }
+}
+
+impl World {
+    /// A cluster that serves, has its final voters and has finished its background copies.
+    pub fn start_serving(seed: u64, fleet: &[(u32, LinkEstimate)], has_backups: bool) -> Self {
+        let mut world = World::new(seed, fleet, None);
+        world.has_backups = has_backups;
+        world.wait_until(10, World::has_recovered);
+        world.run_seconds(15);
+        world
+    }
+
+    /// Machine 0 has the model files and no memory. The others have every layer of model 0, and three can serve it.
+    pub fn start_with_copies(seed: u64, host_count: usize) -> Self {
+        let fleet = Vec::from_iter([(0, WIRED_LINK)].into_iter().chain(vec![(4, WIRED_LINK); host_count]));
+        let mut world = World::start_serving(seed, &fleet, false);
+        let model = build_workload(0).model;
+        for index in 1..fleet.len() {
+            let shards = world.machines[0].shards[&model].clone();
+            world.machines[index].shards.insert(model, shards);
+            world.publish_facts(index);
+        }
+        world.run_seconds(2);
+        world
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, timeout_seconds: u64, condition: impl Fn(&World) -> bool) -> Duration {
+        let elapsed = self.run_until(Duration::from_secs(timeout_seconds), condition).unwrap();
+        let explanations: BTreeSet<&str> = self.list_views().map(|view| view.explanation.as_str()).collect();
+        assert!(elapsed.is_some(), "timed out after {timeout_seconds} s: {explanations:?}");
+        elapsed.unwrap_or_default()
+    }
+
+    #[track_caller]
+    pub fn assert_throughout(&mut self, seconds: u64, condition: impl Fn(&World) -> bool) {
+        assert_eq!(self.run_until(Duration::from_secs(seconds), |world| !condition(world)), Ok(None));
+    }
+
+    pub fn run_seconds(&mut self, seconds: u64) {
+        self.run_for(Duration::from_secs(seconds)).unwrap();
+    }
+
+    #[track_caller]
+    pub fn run_request(&mut self, index: usize, request: Request) -> Result<(), ControlError> {
+        self.submit_request(index, request);
+        self.wait_until(25, |world| world.last_result.is_some());
+        self.last_result.take().unwrap()
+    }
+
+    pub fn kill_processes(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        indexes.into_iter().for_each(|index| self.machines[index].process = None);
+    }
+
+    /// Ends a process as SIGTERM does.
+    pub fn terminate_process(&mut self, index: usize) {
+        self.machines[index].is_terminating = true;
+        self.publish_facts(index);
+        self.run_for(Duration::from_millis(300)).unwrap();
+        self.kill_processes([index]);
+    }
+
+    pub fn set_availability(&mut self, index: usize, availability: Availability) {
+        self.machines[index].availability = availability;
+        self.publish_facts(index);
+    }
+
+    pub fn set_cpu_share(&mut self, index: usize, percent: Option<u8>) {
+        self.machines[index].cpu_share_percent = percent;
+        self.publish_facts(index);
+    }
+
+    /// Leaves a machine room for one layer less than it has.
+    pub fn lower_budget(&mut self, index: usize) {
+        let layer_count = self.list_stage_shards(index).iter().filter(|key| matches!(key, ShardKey::Layer(_))).count();
+        self.machines[index].budget_bytes = compute_budget_bytes(layer_count as u32 - 1);
+        self.publish_facts(index);
+    }
+
+    /// Requests `workload`, and returns once its chains are pending. No transfer makes progress.
+    pub fn start_slow_change(&mut self, workload: Workload) {
+        self.ticks_per_shard = u32::MAX;
+        let replaced = self.get_process(0).view.get_request();
+        self.run_request(0, Request::SetWorkload(workload.into(), replaced)).unwrap();
+        self.wait_until(30, |world| world.has_phase(ChainPhase::Pending));
+        self.run_seconds(2);
+    }
+}
