@@ -26,16 +26,16 @@ use std::{
 /// What this node has known as committed, and its committed state lacks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UnmergedChanges {
-    nodes: BTreeMap<NodeId, Arc<NodeRecord>>,
-    keys: BTreeMap<KeyId, Arc<KeyRecord>>,
-    cache_generation: Option<u64>,
-    replaced_secrets: BTreeSet<ClusterSecret>,
+    pub nodes: BTreeMap<NodeId, Arc<NodeRecord>>,
+    pub keys: BTreeMap<KeyId, Arc<KeyRecord>>,
+    pub cache_generation: Option<u64>,
+    pub replaced_secrets: BTreeSet<ClusterSecret>,
     /// The secret of a rotation that the committed state lacks.
-    rotated_secret: Option<ClusterSecret>,
+    pub rotated_secret: Option<ClusterSecret>,
     /// Descriptions, by the newest epoch of each history.
-    discarded_histories: BTreeMap<u64, String>,
+    pub discarded_histories: BTreeMap<u64, String>,
     /// A discarded request, and the revision of the earlier one that it replaces.
-    workload: Option<(Arc<Workload>, u64)>,
+    pub workload: Option<(Arc<Workload>, u64)>,
 }
 
 impl UnmergedChanges {

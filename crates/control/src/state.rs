@@ -172,11 +172,17 @@ macro_rules! define_state {
                 if delta.base_index > self.version.index {
                     return Err(DeltaError::BaseTooNew);
                 }
+                let checksum = delta.checksum;
+                let entry = self.apply_unverified_delta(delta);
+                if entry.checksum == checksum { Ok(entry) } else { Err(DeltaError::Diverged) }
+            }
+
+            /// `delta` must have been computed for this entry.
+            pub fn apply_unverified_delta(&self, delta: Delta) -> Entry {
                 let mut state = if delta.base_index == 0 { State::default() } else { State::clone(self) };
                 (state.version, state.header) = (delta.version, delta.header);
                 $(state.$table.apply_delta(delta.$table);)*
-                let entry = Entry::from(state);
-                if entry.checksum == delta.checksum { Ok(entry) } else { Err(DeltaError::Diverged) }
+                state.into()
             }
         }
     };

@@ -11,29 +11,39 @@ use layerpool_types::{ClusterId, NodeId};
 use redb::{
     Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, TableError, backends::InMemoryBackend,
 };
+use serde::{Deserialize, Serialize};
 use std::{
     io,
     path::{Path, PathBuf},
     time::{SystemTime, UNIX_EPOCH},
 };
 
-/// Increment this with every change to the encoding of `Record` or of anything that it contains.
-const FORMAT_VERSION: u32 = 4;
+/// `Record` is MessagePack with named fields, so a new field with `#[serde(default)]` needs no new version.
+const FORMAT_VERSION: u32 = 5;
 const FILE_NAME: &str = "control.redb";
 /// The one row holds the format version and the encoded record.
 const TABLE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("control");
 /// The file is read once, so a page cache would only add to the process's memory.
 const CACHE_BYTES: usize = 64 << 10;
 
-/// The cluster, the term, the vote, the committed state, the accepted state as a delta against it, the changes of
-/// discarded histories, and the creation time of the file, which a copy does not share.
-type Record<S, U> = (ClusterId, u64, Option<NodeId>, S, Option<Box<Delta>>, U, Option<SystemTime>);
+#[derive(Serialize, Deserialize)]
+struct Record {
+    cluster_id: ClusterId,
+    term: u64,
+    voted_for: Option<NodeId>,
+    committed: State,
+    /// The accepted state, if that is not `committed`.
+    accepted: Option<Box<Delta>>,
+    unmerged: UnmergedChanges,
+    /// A copy of the file has another.
+    creation_time: Option<SystemTime>,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     #[error(transparent)]
     Database(#[from] redb::Error),
-    #[error("its format version is {0}, and this release reads versions 1 to {FORMAT_VERSION}")]
+    #[error("its format version is {0}, and this release reads versions 1, 2, 4 and {FORMAT_VERSION}")]
     UnknownVersion(u32),
     #[error("its contents are corrupt; if the cluster has other members, delete it and they will supply the state")]
     Corrupt,
@@ -89,27 +99,28 @@ impl Storage {
         self.unshare_file()?;
         self.database = Some(self.take_database()?);
         let creation_time = if *is_restored { Some(UNIX_EPOCH) } else { self.read_creation_time() };
-        let delta = (accepted.version != committed.version).then(|| accepted.compute_delta(committed.version));
-        let record: Record<&State, &UnmergedChanges> =
-            (self.cluster_id, *term, *voted_for, committed, delta, unmerged, creation_time);
-        Ok(self.write_row(FORMAT_VERSION, &postcard::to_stdvec(&record).expect("plain data always serializes"))?)
+        let record = Record {
+            cluster_id: self.cluster_id,
+            term: *term,
+            voted_for: *voted_for,
+            committed: State::clone(committed),
+            accepted: (accepted.version != committed.version).then(|| accepted.compute_delta(committed.version)),
+            unmerged: unmerged.clone(),
+            creation_time,
+        };
+        Ok(self.write_row(FORMAT_VERSION, &rmp_serde::to_vec_named(&record).expect("plain data always serializes"))?)
     }
 
     /// The cluster is `None` in formats 1 and 2.
     fn read_record(&self) -> Result<Option<(Option<ClusterId>, DurableState)>, StorageError> {
         let Some((version, bytes)) = self.read_row()? else { return Ok(None) };
-        let record = match version {
-            1 => migration::version_1::decode_record(&bytes).map(|(state, _)| (None, state)),
-            2 => migration::version_2::decode_record(&bytes).map(|(state, _)| (None, state)),
-            3 => migration::decode_version_3(&bytes),
-            FORMAT_VERSION => {
-                decode_record(&bytes, self.read_creation_time()).map(|(cluster_id, state)| (Some(cluster_id), state))
-            }
-            _ => return Err(StorageError::UnknownVersion(version)),
+        let (cluster_id, mut state) = match version {
+            FORMAT_VERSION => decode_record(&bytes, self.read_creation_time())
+                .map(|(cluster_id, state)| (Some(cluster_id), state))
+                .ok_or(StorageError::Corrupt)?,
+            _ => migration::decode_released_record(version, &bytes)?,
         };
-        let (cluster_id, mut state) = record.ok_or(StorageError::Corrupt)?;
-        // Formats 1 to 3 store no creation time.
-        state.is_restored |= version <= 3 && self.is_modified_before_creation();
+        state.is_restored |= version < FORMAT_VERSION && self.is_modified_before_creation();
         Ok(Some((cluster_id, state)))
     }
 
@@ -226,11 +237,12 @@ impl Storage {
 
 /// Returns `None` if `bytes` are corrupt.
 fn decode_record(bytes: &[u8], creation_time: Option<SystemTime>) -> Option<(ClusterId, DurableState)> {
-    let (cluster_id, term, voted_for, committed, delta, unmerged, stored_time): Record<State, UnmergedChanges> =
-        postcard::from_bytes(bytes).ok()?;
+    let Record { cluster_id, term, voted_for, committed, accepted, unmerged, creation_time: stored_time } =
+        rmp_serde::from_slice(bytes).ok()?;
     let committed = Entry::from(committed);
-    let accepted = match delta {
-        Some(delta) => committed.apply_delta(*delta).ok()?,
+    let accepted = match accepted {
+        // The checksum covers the wire encoding, which changes with every added field.
+        Some(delta) => committed.apply_unverified_delta(*delta),
         None => committed.clone(),
     };
     let is_restored = stored_time.is_some() && stored_time != creation_time;
@@ -307,25 +319,6 @@ mod tests {
         assert!(matches!(storage.load_state(NODE), Err(StorageError::UnknownVersion(_))));
         storage.write_row(FORMAT_VERSION, &[1, 2, 3]).unwrap();
         assert!(matches!(storage.load_state(NODE), Err(StorageError::Corrupt)));
-    }
-
-    #[test]
-    fn format_3_is_migrated() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut storage = Storage::new(directory.path(), CLUSTER_ID);
-        let expected = DurableState::create_cluster(NODE).committed;
-        // The six fields of `UnmergedChanges` are empty, except for the cache generation.
-        let unmerged = ([0u8; 2], Some(9u64), [0u8; 3]);
-        // The 13 empty tables take three bytes each.
-        let state = (expected.version, &expected.header, [[0u8; 3]; 13]);
-        let record = (CLUSTER_ID, 5u64, Some(NODE), state, None::<Delta>, unmerged);
-        storage.write_row(3, &postcard::to_stdvec(&record).unwrap()).unwrap();
-        let loaded = storage.load_state(NODE).unwrap().unwrap();
-        assert_eq!(
-            (loaded.term, loaded.committed.get_checksum(), loaded.is_restored),
-            (5, expected.get_checksum(), false)
-        );
-        assert_eq!(crate::access::get_cache_generation(&loaded.build_enforced_state()), 9);
     }
 
     #[cfg(unix)]

@@ -1,4 +1,6 @@
 //! A map that can list what changed after a given state index.
+//!
+//! The released storage formats contain these structs, so their encoding must not change.
 
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -90,6 +92,19 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
             Arc::make_mut(&mut self.rows).remove(key);
             (self.changed_index, self.removal_index) = (UNSTAMPED, UNSTAMPED);
         }
+    }
+
+    /// Keeps the indices of the changes. A row for which `convert` returns `None` is omitted.
+    pub fn convert_rows<L: Ord, W>(&self, convert: impl Fn(K, &V) -> Option<(L, W)>) -> Table<L, W> {
+        let rows = self.rows.iter().filter_map(|(key, row)| {
+            let (key, value) = convert(*key, &row.value)?;
+            Some((key, Row { changed_index: row.changed_index, value: Arc::new(value) }))
+        });
+        Table { rows: Arc::new(rows.collect()), changed_index: self.changed_index, removal_index: self.removal_index }
+    }
+
+    pub fn convert_values<W>(&self, convert: impl Fn(&V) -> W) -> Table<K, W> {
+        self.convert_rows(|key, value| Some((key, convert(value))))
     }
 
     pub fn has_changes(&self) -> bool {

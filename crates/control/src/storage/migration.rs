@@ -1,119 +1,48 @@
-//! Reads format versions 1 to 3, which have only the tables listed here.
-//!
-//! The row types are the current ones. Before the encoding of one of them changes, copy its definition to this file.
+//! Reads the released formats: 1, 2 and 4.
 
-use crate::{
-    DiscardedHistory, NodeRecord, PlanRecord,
-    consensus::DurableState,
-    state::{ChainStatus, Entry, Header, State, Summary, Version, WorkloadRole},
-    table::{Table, TableDelta},
-};
-use layerpool_planner::{PolicyState, Workload};
-use layerpool_transport::ClusterSecret;
-use layerpool_types::{Chain, ChainId, ClusterId, ContentHash, KeyId, KeyRecord, NodeId, ShardSet};
-use serde::{Deserialize, Serialize};
+mod conversion;
+mod types;
 
-macro_rules! define_stored_types {
-    ($($table:ident: $key:ty => $value:ty,)*) => {
-        #[derive(Clone, Serialize, Deserialize)]
-        struct StoredState {
-            version: Version,
-            header: Header,
-            $($table: Table<$key, $value>,)*
-        }
+use super::StorageError;
+use crate::consensus::DurableState;
+use conversion::{convert_state, convert_unmerged_changes};
+use layerpool_types::ClusterId;
+use types::{Record, UnmergedChanges};
 
-        #[derive(Deserialize)]
-        struct StoredDelta {
-            version: Version,
-            base_index: u64,
-            checksum: ContentHash,
-            header: Header,
-            $($table: Option<TableDelta<$key, $value>>,)*
-        }
-
-        impl StoredState {
-            fn apply_delta(mut self, delta: StoredDelta) -> Option<Self> {
-                if delta.base_index == 0 {
-                    $(self.$table = Table::default();)*
-                }
-                (self.version, self.header) = (delta.version, delta.header);
-                $(self.$table.apply_delta(delta.$table);)*
-                (ContentHash::hash_value(&self) == delta.checksum).then_some(self)
-            }
-
-            fn into_entry(self) -> Entry {
-                State { version: self.version, header: self.header, $($table: self.$table,)* ..State::default() }.into()
-            }
-        }
-
-        /// Also returns the bytes that follow the states. Returns `None` if `bytes` are corrupt.
-        pub fn decode_record(bytes: &[u8]) -> Option<(DurableState, &[u8])> {
-            let ((term, voted_for, committed, delta), rest): ((_, _, StoredState, Option<StoredDelta>), _) =
-                postcard::take_from_bytes(bytes).ok()?;
-            let accepted = match delta {
-                Some(delta) => committed.clone().apply_delta(delta)?,
-                None => committed.clone(),
-            };
-            let (accepted, committed) = (accepted.into_entry(), committed.into_entry());
-            Some((DurableState { term, voted_for, accepted, committed, ..DurableState::default() }, rest))
-        }
+/// The cluster is `None` in formats 1 and 2.
+pub fn decode_released_record(version: u32, bytes: &[u8]) -> Result<(Option<ClusterId>, DurableState), StorageError> {
+    let add_defaults = |(record, _)| (None, record, UnmergedChanges::default());
+    let decoded = match version {
+        1 => types::version_1::decode_record(bytes).map(add_defaults),
+        2 => types::version_2::decode_record(bytes).map(add_defaults),
+        4 => decode_version_4(bytes),
+        _ => return Err(StorageError::UnknownVersion(version)),
     };
+    let (cluster_id, Record { term, voted_for, accepted, committed }, unmerged) =
+        decoded.ok_or(StorageError::Corrupt)?;
+    let [accepted, committed] = [accepted, committed].map(|state| convert_state(&state).into());
+    let unmerged = convert_unmerged_changes(unmerged);
+    Ok((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged, is_restored: false }))
 }
 
-/// A module for a format that has the tables of version 1 and then `$added`.
-macro_rules! define_format {
-    ($module:ident { $($added:tt)* }) => {
-        pub mod $module {
-            use super::*;
-
-            define_stored_types! {
-                workloads: WorkloadRole => Workload,
-                nodes: NodeId => NodeRecord,
-                chains: ChainId => Chain,
-                statuses: ChainId => ChainStatus,
-                backups: NodeId => ShardSet,
-                plans: u64 => PlanRecord,
-                policy: () => PolicyState,
-                summary: () => Summary,
-                $($added)*
-            }
-        }
-    };
-}
-
-define_format!(version_1 {});
-define_format!(version_2 {
-    keys: KeyId => KeyRecord,
-    cache_generation: () => u64,
-    failed_paths: () => Vec<(NodeId, NodeId)>,
-});
-define_format!(version_3 {
-    keys: KeyId => KeyRecord,
-    cache_generation: () => u64,
-    failed_paths: () => Vec<(NodeId, NodeId)>,
-    replaced_secrets: ClusterSecret => (),
-    discarded_histories: u64 => DiscardedHistory,
-});
-
-/// Version 3 also names its cluster, and ends with the unmerged changes.
-pub fn decode_version_3(bytes: &[u8]) -> Option<(Option<ClusterId>, DurableState)> {
+fn decode_version_4(bytes: &[u8]) -> Option<(Option<ClusterId>, Record, UnmergedChanges)> {
     let (cluster_id, bytes) = postcard::take_from_bytes(bytes).ok()?;
-    let (state, rest) = version_3::decode_record(bytes)?;
-    // They lack the last field, and zero is the encoding of `None`.
-    let unmerged = postcard::from_bytes(&[rest, &[0]].concat()).ok()?;
-    Some((Some(cluster_id), DurableState { unmerged, ..state }))
+    let (record, bytes) = types::version_4::decode_record(bytes)?;
+    Some((Some(cluster_id), record, postcard::from_bytes(bytes).ok()?))
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{version_1::decode_record, *};
+    use super::{types::*, *};
+    use crate::table::Table;
+    use layerpool_types::{ContentHash, NodeId};
 
     #[test]
     fn uncommitted_entry_is_migrated_and_its_checksum_verified() {
         let (node, header) = (NodeId([7; 32]), Header::default());
         let [base, version] = [1, 2].map(|index| Version { index, ..Version::default() });
         let mut nodes = Table::<NodeId, NodeRecord>::default();
-        nodes.insert_row(node, NodeRecord::default());
+        nodes.insert_row(node, NodeRecord { name: "a".into(), budget_bytes: 1, reason: "b".into(), is_removed: false });
         nodes.stamp_changes(version.index);
         let (empty, unchanged) = (&Table::<(), ()>::default(), None::<()>);
         let encode_record = |checksum: ContentHash| {
@@ -122,9 +51,10 @@ mod tests {
             postcard::to_stdvec(&(4u64, Some(node), (base, &header, [empty; 8]), Some(delta))).unwrap()
         };
         let checksum = ContentHash::hash_value(&(version, &header, empty, &nodes, [empty; 6]));
-        let state = decode_record(&encode_record(checksum)).unwrap().0;
-        assert_eq!((state.term, state.voted_for, state.accepted.version), (4, Some(node), version));
+        let state = decode_released_record(1, &encode_record(checksum)).unwrap().1;
+        assert_eq!((state.term, state.voted_for, state.accepted.version.index), (4, Some(node), 2));
         assert!(state.accepted.is_admitted(&node) && !state.committed.is_admitted(&node));
-        assert!(decode_record(&encode_record(ContentHash([0; 32]))).is_none());
+        let result = decode_released_record(1, &encode_record(ContentHash([0; 32])));
+        assert!(matches!(result, Err(StorageError::Corrupt)));
     }
 }

@@ -7,6 +7,7 @@
 //! changes a format migrates them, and adds a fixture of its own.
 
 mod control_state;
+mod upgrade;
 
 use anyhow::Result;
 use layerpool_testbed::{

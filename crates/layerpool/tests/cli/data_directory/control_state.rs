@@ -28,17 +28,17 @@ async fn start_creator(node_count: usize) -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     fs::create_dir_all(destination)?;
     run_to_completion(Command::new("cp").arg("-R").arg(source.join(".")).arg(destination)).map(drop)
 }
 
-async fn check_key(node: &Node, key: &str) -> Result<()> {
+pub async fn check_key(node: &Node, key: &str) -> Result<()> {
     let endpoint = Endpoint { api_key: Some(key.trim().to_owned()), ..node.endpoint.clone() };
     ChatClient::new(&endpoint, TIMEOUT).complete_request(create_single_turn_request(20, 4, 1)).await.map(drop)
 }
 
-fn get_credentials(node: &Node) -> Result<ClusterCredentials> {
+pub fn get_credentials(node: &Node) -> Result<ClusterCredentials> {
     Ok(node.run_cli(&["invite"])?.parse::<JoinCode>()?.credentials)
 }
 

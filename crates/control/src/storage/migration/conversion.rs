@@ -1,0 +1,180 @@
+//! Converts the released types to the current ones.
+//!
+//! The result depends only on the stored state, so nodes that stored equal states get equal checksums.
+
+use super::types as released;
+use crate::{
+    DiscardedHistory, NodeRecord, PlanRecord,
+    merge::UnmergedChanges,
+    state::{ChainStatus, Header, RequestTimes, State, Version, VoterSet, WorkloadRole},
+    table::Table,
+};
+use layerpool_planner::{ForcedStage, Workload};
+use layerpool_types::{
+    Chain, ChainId, ChainPhase, KeyKind, KeyRecord, LinkEstimate, ModelProfile, ShardKey, ShardProfile, Stage,
+    StageMemory,
+};
+use std::sync::Arc;
+
+pub fn convert_state(state: &released::State) -> State {
+    let released::Version { generation, voter_epoch, index, term } = state.version;
+    State {
+        version: Version { generation, voter_epoch, index, term },
+        header: convert_header(&state.header),
+        workloads: state
+            .workloads
+            .convert_rows(|role, workload| Some((convert_role(role), convert_workload(workload)))),
+        nodes: state.nodes.convert_values(convert_node),
+        chains: state.chains.convert_rows(|id, chain| Some((convert_chain_id(state, &id)?, convert_chain(chain)))),
+        statuses: (state.statuses)
+            .convert_rows(|id, status| Some((convert_chain_id(state, &id)?, convert_status(state, status)))),
+        backups: state.backups.convert_values(|shards| shards.iter().map(convert_shard_key).collect()),
+        plans: state.plans.convert_values(convert_plan),
+        // Penalties expire within minutes, and the next leader computes the summary.
+        policy: Table::default(),
+        summary: Table::default(),
+        keys: state.keys.convert_values(convert_key),
+        cache_generation: state.cache_generation.clone(),
+        failed_paths: state.failed_paths.clone(),
+        replaced_secrets: state.replaced_secrets.clone(),
+        discarded_histories: state.discarded_histories.convert_values(|history| DiscardedHistory {
+            unix_seconds: history.unix_seconds,
+            description: history.description.clone(),
+        }),
+        request_times: (state.request_times)
+            .convert_values(|times| RequestTimes { latest: times.latest, served: times.served }),
+    }
+}
+
+pub fn convert_unmerged_changes(changes: released::UnmergedChanges) -> UnmergedChanges {
+    UnmergedChanges {
+        nodes: changes.nodes.iter().map(|(id, record)| (*id, convert_node(record).into())).collect(),
+        keys: changes.keys.iter().map(|(id, record)| (*id, convert_key(record).into())).collect(),
+        cache_generation: changes.cache_generation,
+        replaced_secrets: changes.replaced_secrets,
+        rotated_secret: changes.rotated_secret,
+        discarded_histories: changes.discarded_histories,
+        workload: changes.workload.map(|(workload, revision)| (convert_workload(&workload).into(), revision)),
+    }
+}
+
+fn convert_header(header: &released::Header) -> Header {
+    Header {
+        leader: header.leader,
+        voters: VoterSet { current: header.current_voters.clone(), outgoing: header.outgoing_voters.clone() },
+        epoch: header.epoch,
+        active_epoch: header.active_epoch,
+        rotated_secret: header.rotated_secret,
+        clock_milliseconds: header.clock_milliseconds,
+    }
+}
+
+fn convert_role(role: released::WorkloadRole) -> WorkloadRole {
+    match role {
+        released::WorkloadRole::Requested => WorkloadRole::Requested,
+        released::WorkloadRole::Served => WorkloadRole::Served,
+        released::WorkloadRole::Reloaded(index, model) => WorkloadRole::Reloaded(index, model),
+        released::WorkloadRole::Selected(index) => WorkloadRole::Selected(index),
+    }
+}
+
+fn convert_workload(workload: &released::Workload) -> Workload {
+    let convert_stage =
+        |stage: &released::ForcedStage| ForcedStage { node: stage.node.clone(), layer_count: stage.layer_count };
+    Workload {
+        model: workload.model,
+        profile: Arc::new(convert_profile(&workload.profile)),
+        session_count: workload.session_count,
+        context_tokens: workload.context_tokens,
+        forced_placement: workload.forced_placement.as_ref().map(|stages| stages.iter().map(convert_stage).collect()),
+    }
+}
+
+fn convert_profile(profile: &released::ModelProfile) -> ModelProfile {
+    ModelProfile {
+        name: profile.name.clone(),
+        embedding: convert_shard_profile(&profile.embedding),
+        layers: profile.layers.iter().map(convert_shard_profile).collect(),
+        head: convert_shard_profile(&profile.head),
+        metadata_bytes: profile.metadata_bytes,
+        expert_count: profile.expert_count,
+        active_expert_count: profile.active_expert_count,
+        activation_bytes_per_token: profile.activation_bytes_per_token,
+        max_batch_rows: profile.max_batch_rows,
+        scratch_bytes: profile.scratch_bytes,
+        head_scratch_bytes: profile.head_scratch_bytes,
+        context_limit: profile.context_limit,
+    }
+}
+
+fn convert_shard_profile(shard: &released::ShardProfile) -> ShardProfile {
+    ShardProfile {
+        disk_bytes: shard.disk_bytes,
+        resident_bytes: shard.resident_bytes,
+        shared_read_bytes: shard.shared_read_bytes,
+        expert_bytes: shard.expert_bytes,
+        matrix_operations: shard.matrix_operations,
+        attention_operations: shard.attention_operations,
+        kv_bytes_per_token: shard.kv_bytes_per_token,
+    }
+}
+
+fn convert_node(record: &released::NodeRecord) -> NodeRecord {
+    let released::NodeRecord { name, budget_bytes, reason, is_removed } = record.clone();
+    NodeRecord { name, budget_bytes, reason, is_removed }
+}
+
+/// An id hashes the encoding of its chain. Returns `None` if `state` no longer has the chain.
+fn convert_chain_id(state: &released::State, id: &released::ChainId) -> Option<ChainId> {
+    Some(convert_chain(state.chains.get_row(id)?).compute_id())
+}
+
+fn convert_chain(chain: &released::Chain) -> Chain {
+    let released::Chain { epoch, model, slot_count, context_tokens, ref stages } = *chain;
+    Chain { epoch, model, slot_count, context_tokens, stages: stages.iter().map(convert_stage).collect() }
+}
+
+fn convert_stage(stage: &released::Stage) -> Stage {
+    let released::Stage { node, first_layer, layer_count, weight_bytes, cache_bytes, scratch_bytes } = *stage;
+    Stage { node, first_layer, layer_count, memory: StageMemory { weight_bytes, cache_bytes, scratch_bytes } }
+}
+
+fn convert_status(state: &released::State, status: &released::ChainStatus) -> ChainStatus {
+    let convert_hop = |hop: &released::LinkEstimate| {
+        let released::LinkEstimate { bits_per_second, round_trip_microseconds, loss_per_million } = *hop;
+        LinkEstimate { bits_per_second, round_trip_microseconds, loss_per_million }
+    };
+    ChainStatus {
+        phase: match status.phase {
+            released::ChainPhase::Pending => ChainPhase::Pending,
+            released::ChainPhase::Active => ChainPhase::Active,
+            released::ChainPhase::Draining => ChainPhase::Draining,
+        },
+        is_broken: status.is_broken,
+        is_repair: status.is_repair,
+        successors: status.successors.iter().filter_map(|id| convert_chain_id(state, id)).collect(),
+        hops: status.hops.iter().map(|hop| hop.as_ref().map(convert_hop)).collect(),
+    }
+}
+
+fn convert_plan(plan: &released::PlanRecord) -> PlanRecord {
+    let chains = plan.chains.iter().map(|chain| convert_chain(chain).into()).collect();
+    PlanRecord { epoch: plan.epoch, unix_seconds: plan.unix_seconds, reason: plan.reason.clone(), chains }
+}
+
+fn convert_shard_key(key: &released::ShardKey) -> ShardKey {
+    match *key {
+        released::ShardKey::Metadata => ShardKey::Metadata,
+        released::ShardKey::Embedding => ShardKey::Embedding,
+        released::ShardKey::Head => ShardKey::Head,
+        released::ShardKey::Layer(index) => ShardKey::Layer(index),
+    }
+}
+
+fn convert_key(record: &released::KeyRecord) -> KeyRecord {
+    let kind = match record.kind.clone() {
+        released::KeyKind::Personal { name } => KeyKind::Personal { name },
+        released::KeyKind::Link { node, listen } => KeyKind::Link { node, listen },
+    };
+    KeyRecord { kind, created_unix_seconds: record.created_unix_seconds, is_revoked: record.is_revoked }
+}
