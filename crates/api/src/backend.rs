@@ -47,8 +47,6 @@ pub struct ServedModel {
     pub(crate) tokenizer: Arc<Tokenizer>,
     pub(crate) grammar_compiler: GrammarCompiler,
     pub(crate) sampling_defaults: SamplingDefaults,
-    /// Selects other cache scopes than earlier releases used, whose pages of this model hold other values.
-    pub(crate) has_corrected_metadata: bool,
     /// The error explains why chat requests are refused; raw completions still work.
     pub(crate) template: Result<ChatTemplate, String>,
 }
@@ -70,7 +68,6 @@ impl ServedModel {
             context_tokens,
             grammar_compiler: GrammarCompiler::new(tokenizer.clone()),
             sampling_defaults: metadata.sampling,
-            has_corrected_metadata: metadata.is_corrected,
             tokenizer,
             template,
         })

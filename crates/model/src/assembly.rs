@@ -106,16 +106,13 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
     // The largest value has the longest encoding, which makes the measured size an upper bound.
     let header = ModelHeader { name, config, shards, metadata_bytes: u64::MAX };
     let chat_template = chat_templates.remove(DEFAULT_TEMPLATE_NAME);
-    let mut metadata = ModelMetadata {
-        header,
-        vocabulary,
-        chat_template,
-        named_chat_templates: chat_templates,
-        sampling,
-        is_corrected: false,
-    };
+    let mut metadata =
+        ModelMetadata { header, vocabulary, chat_template, named_chat_templates: chat_templates, sampling };
     metadata.header.metadata_bytes = metadata.encode_bytes().len() as u64;
-    extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
+    // Nodes still identify a file by its model hash, which format 1 keeps.
+    let bytes = metadata.list_encodings().take(2).last().expect("a model has an encoding").bytes;
+    let metadata = ModelMetadata::decode_bytes(&bytes)?;
+    extents.insert(ShardKey::Metadata, Extent::from_bytes(bytes));
     Ok(ModelFile::new(metadata, extents))
 }
 

@@ -25,6 +25,7 @@
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ModelConfig {
     /// The GGUF name of the architecture, for display.
     pub architecture: String,
@@ -42,12 +43,11 @@ pub struct ModelConfig {
     /// Width of the dense feed-forward network. Unused if every layer has experts.
     pub feed_forward_size: usize,
     pub norm_epsilon: f32,
-    /// Of the two latent norms, if it is not `norm_epsilon`. Stored in the metadata's extension.
-    #[serde(skip)]
+    /// Of the two latent norms, if it is not `norm_epsilon`.
     pub latent_norm_epsilon: Option<f32>,
     pub rope: RopeConfig,
-    /// The layers that do not apply `rope`. The metadata shard stores them in its extension.
-    #[serde(skip)]
+    /// The layers that do not apply `rope`.
+    #[serde(default)]
     pub unrotated_layers: Vec<usize>,
     /// Multiplies query-key products before the softmax. Includes the usual `1 / sqrt(key_size)`.
     pub attention_scale: f32,
@@ -60,6 +60,7 @@ pub struct ModelConfig {
 
 /// Rotary position embedding: pair `i` of a head is rotated by `position * frequencies[i]` radians.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RopeConfig {
     pub layout: RopeLayout,
     /// One per pair, with linear, Llama 3 or YaRN scaling applied. The first `2 * len` elements of a head are rotated.
@@ -79,6 +80,7 @@ pub enum RopeLayout {
 /// Routing: `scores = gating(ffn_gate_inp(x))`. The `active_count` experts with the highest `scores + exp_probs_b`
 /// are selected, and their outputs are weighted by `scores`, normalized if required, times `weight_scale`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ExpertConfig {
     pub count: usize,
     pub active_count: usize,
@@ -111,6 +113,7 @@ pub enum ExpertGating {
 ///   Together they are the cached key of all heads, and the first part is the value.
 /// - `attn_v_b` `[kv_rank, value_size, heads]` expands each head's attention result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LatentAttentionConfig {
     /// Zero if the query is not compressed.
     pub query_rank: usize,

@@ -11,7 +11,6 @@ mod config;
 pub mod error;
 mod expert_groups;
 pub mod file_set;
-mod former_defaults;
 mod fused_tensors;
 mod gguf;
 mod header;

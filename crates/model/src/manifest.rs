@@ -71,17 +71,14 @@ pub fn hash_chunk(content: &Extent, shard: &ShardManifest, offset: u64) -> Resul
     Ok(ContentHash(hasher.finalize().into()))
 }
 
-/// An entry is recomputed if it is missing or damaged, or was computed when the files had other `change_times`. One from
-/// an earlier release has none, and is kept if `is_plausible`.
+/// An entry is recomputed if it is missing or damaged, or was computed when the files had other `change_times`.
 pub fn read_or_compute_manifest(
     path: &Path,
     change_times: &[String],
-    is_plausible: impl FnOnce(&Manifest) -> Result<bool>,
     compute: impl FnOnce() -> Result<Manifest>,
 ) -> Result<Manifest> {
-    let manifest = match (read_checked_value::<(Manifest, Vec<String>)>(path), read_checked_value(path)) {
-        (Some((manifest, stored_times)), _) if stored_times == change_times => return Ok(manifest),
-        (None, Some(manifest)) if is_plausible(&manifest)? => manifest,
+    let manifest = match read_checked_value::<(Manifest, Vec<String>)>(path) {
+        Some((manifest, stored_times)) if stored_times == change_times => return Ok(manifest),
         _ => compute()?,
     };
     if let Err(error) = write_checked_value(path, &(&manifest, change_times)) {

@@ -88,7 +88,7 @@ impl ModelFile {
 
     /// Keeps the manifest under `cache_directory`. `version` changes whenever the model's files do.
     pub fn with_manifest_cache(self, cache_directory: &Path, version: ContentHash) -> Self {
-        let cache_key = ContentHash::hash_value(&(version, self.get_metadata()));
+        let cache_key = ContentHash::hash_value(&(version, &self.header.shards));
         Self {
             metadata: OnceLock::new(),
             manifest_path: Some(cache_directory.join("manifests").join(cache_key.to_string())),
@@ -136,13 +136,9 @@ impl ModelFile {
     fn complete_manifest(&self, known_hashes: &KnownHashes, progress: ProgressCallback) -> Result<Manifest> {
         let compute = || compute_manifest(&self.shards, known_hashes, progress);
         let Some(path) = &self.manifest_path else { return compute() };
-        // The cache key omits the metadata's extension, so that a new field does not rehash the weights.
+        // The cache key omits the metadata, so that a new field does not rehash the weights.
         let change_times = Vec::from_iter(self.file_versions.iter().map(|version| version.change_time.clone()));
-        // With `known_hashes`, samples would come from a hub, whose checksums are part of `path`.
-        let is_plausible = |manifest: &Manifest| {
-            Ok(!known_hashes.is_empty() || self.matches_manifest(&self.replace_metadata_shard(manifest.clone())?)?)
-        };
-        self.replace_metadata_shard(read_or_compute_manifest(path, &change_times, is_plausible, compute)?)
+        self.replace_metadata_shard(read_or_compute_manifest(path, &change_times, compute)?)
     }
 
     /// Gives `manifest` this model's metadata, and leaves its weights.
@@ -150,10 +146,10 @@ impl ModelFile {
         replace_metadata(manifest, self.shards[&ShardKey::Metadata].clone())
     }
 
-    /// The hash that the previous release gave this model, whose present manifest is `manifest`. For the exceptions,
-    /// see `ModelMetadata::encode_former_bytes`.
+    /// The hash that the previous release gave this model, whose present manifest is `manifest`.
     pub fn compute_former_hash(&self, manifest: &Manifest) -> Result<ContentHash> {
-        let content = Extent::from_bytes(self.decode_metadata().encode_former_bytes());
+        let content =
+            Extent::from_bytes(self.decode_metadata().list_encodings().last().expect("a model has an encoding").bytes);
         Ok(replace_metadata(manifest.clone(), content)?.compute_hash())
     }
 
@@ -188,7 +184,7 @@ impl ModelFile {
     }
 }
 
-fn replace_metadata(mut manifest: Manifest, content: Extent) -> Result<Manifest> {
+pub(crate) fn replace_metadata(mut manifest: Manifest, content: Extent) -> Result<Manifest> {
     let metadata_shard = [(ShardKey::Metadata, content)].into();
     manifest.shards.retain(|shard| shard.key != ShardKey::Metadata);
     manifest.shards.splice(..0, compute_manifest(&metadata_shard, &KnownHashes::new(), &|_| {})?.shards);

@@ -17,7 +17,8 @@ pub use patterns::*;
 pub use splitter::WHITESPACE_SUFFIX;
 pub use text_list::TextList;
 pub use vocabulary::{
-    Alphabet, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, parse_byte_token, split_merge,
+    Alphabet, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, VocabularyTables, parse_byte_token,
+    split_merge,
 };
 
 use crate::error::{Result, require};
@@ -77,7 +78,7 @@ pub struct Tokenizer {
 
 impl Tokenizer {
     pub fn new(vocabulary: &Vocabulary) -> Result<Self> {
-        let Vocabulary { tokens, merges, options } = vocabulary;
+        let Vocabulary { tables: VocabularyTables { tokens, merges }, options } = vocabulary;
         let is_byte_level = options.alphabet == Alphabet::Bytes;
         let mut byte_ids = [None; 256];
         for id in tokens.list_ids(if is_byte_level { TokenKind::Normal } else { TokenKind::Byte }) {
@@ -115,8 +116,8 @@ impl Tokenizer {
         let find_instance = |instances: &[Weak<Self>]| {
             instances.iter().filter_map(Weak::upgrade).find(|each| {
                 each.options == vocabulary.options
-                    && each.tokens == vocabulary.tokens
-                    && each.merges.merges == vocabulary.merges
+                    && each.tokens == vocabulary.tables.tokens
+                    && each.merges.merges == vocabulary.tables.merges
             })
         };
         if let Some(instance) = find_instance(&SHARED_INSTANCES.lock()) {
@@ -208,8 +209,7 @@ impl Tokenizer {
     }
 
     fn normalize_text<'a>(&self, text: &'a str, is_input_start: bool) -> Cow<'a, str> {
-        let needs_composing = (self.options.composes_characters || self.options.implies_composition)
-            && !unicode_normalization::is_nfc(text);
+        let needs_composing = self.options.composes_characters && !unicode_normalization::is_nfc(text);
         let text = if needs_composing { Cow::Owned(text.nfc().collect()) } else { Cow::Borrowed(text) };
         let Alphabet::Characters(prefix) = self.options.alphabet else { return text };
         let text = text.replace(SPACE_MARKER, " ");

@@ -51,21 +51,17 @@ pub enum SpacePrefix {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct TokenizerOptions {
     pub alphabet: Alphabet,
     /// Applied in order. Matches and the text between them are both words.
     pub split_patterns: Vec<String>,
     /// Whether text is converted to Unicode normalization form C.
     pub composes_characters: bool,
-    /// The same, for a format that the first releases read without it. The metadata shard stores it in its extension.
-    #[serde(skip)]
-    pub implies_composition: bool,
-    /// Whether special-token text in a raw prompt stays text. The metadata shard stores it in its extension.
-    #[serde(skip)]
+    /// Whether special-token text in a raw prompt stays text.
+    #[serde(default)]
     pub splits_special_tokens: bool,
-    /// The tokens before and after a raw prompt, where `adds_bos` cannot express them. The metadata shard stores them in
-    /// its extension.
-    #[serde(skip)]
+    /// The tokens before and after a raw prompt, where `adds_bos` cannot express them.
     pub prompt_affixes: Option<[Vec<u32>; 2]>,
     /// Whether a word that is a token is used without merging.
     pub prefers_whole_words: bool,
@@ -94,10 +90,17 @@ pub(super) struct Merge {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vocabulary {
-    /// Tokenizers share this and `merges`.
+    /// The metadata shard stores these separately.
+    #[serde(skip)]
+    pub tables: VocabularyTables,
+    pub options: TokenizerOptions,
+}
+
+/// Tokenizers share these. Metadata shards store their entries without names, so the fields cannot change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VocabularyTables {
     pub(super) tokens: Arc<TokenTable>,
     pub(super) merges: Arc<Vec<Merge>>,
-    pub(super) options: TokenizerOptions,
 }
 
 /// The decoded bytes of all tokens in one allocation.
@@ -213,31 +216,7 @@ impl Vocabulary {
                 derive_merges(&scores, &ids)
             }
         };
-        Ok(Self { tokens: table.into(), merges: merges.into(), options })
-    }
-
-    pub fn get_implied_composition(&self) -> bool {
-        self.options.implies_composition
-    }
-
-    pub fn get_special_token_splitting(&self) -> bool {
-        self.options.splits_special_tokens
-    }
-
-    pub fn set_special_token_splitting(&mut self, splits_special_tokens: bool) {
-        self.options.splits_special_tokens = splits_special_tokens;
-    }
-
-    pub fn get_prompt_affixes(&self) -> Option<[Vec<u32>; 2]> {
-        self.options.prompt_affixes.clone()
-    }
-
-    pub fn set_prompt_affixes(&mut self, prompt_affixes: Option<[Vec<u32>; 2]>) {
-        self.options.prompt_affixes = prompt_affixes;
-    }
-
-    pub fn set_implied_composition(&mut self, implies_composition: bool) {
-        self.options.implies_composition = implies_composition;
+        Ok(Self { tables: VocabularyTables { tokens: table.into(), merges: merges.into() }, options })
     }
 
     pub fn get_split_patterns(&self) -> &[String] {
@@ -246,18 +225,18 @@ impl Vocabulary {
 
     /// The text of BOS, if prompts start with it.
     pub fn get_added_bos_text(&self) -> Option<&str> {
-        str::from_utf8(self.tokens.get_bytes(self.options.bos_token.filter(|_| self.options.adds_bos)?)).ok()
+        str::from_utf8(self.tables.tokens.get_bytes(self.options.bos_token.filter(|_| self.options.adds_bos)?)).ok()
     }
 
     /// Adds unused tokens until every row of the embedding has one.
     pub fn pad_tokens(&mut self, row_count: usize) -> Result<()> {
-        let token_count = self.tokens.get_count();
+        let token_count = self.tables.tokens.get_count();
         require!(
             (token_count..=MAX_TOKEN_COUNT).contains(&row_count),
             "the embedding has {row_count} rows for {token_count} tokens"
         );
         (token_count..row_count)
-            .for_each(|_| Arc::make_mut(&mut self.tokens).push_token("", TokenKind::Unused, Alphabet::Bytes));
+            .for_each(|_| Arc::make_mut(&mut self.tables.tokens).push_token("", TokenKind::Unused, Alphabet::Bytes));
         Ok(())
     }
 }

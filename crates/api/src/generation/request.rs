@@ -90,8 +90,7 @@ impl Request {
             penalty.prompt_tokens =
                 prompt.tokens[prompt_token_count.saturating_sub(penalty.window_tokens as usize)..].to_vec();
         }
-        let mut cache_labels = vec![self.user, self.safety_identifier, self.cache_salt];
-        cache_labels.extend(model.has_corrected_metadata.then(|| Some("corrected metadata".to_owned())));
+        let cache_labels = vec![self.user, self.safety_identifier, self.cache_salt];
         let generation = GenerationRequest {
             prompt: prompt.tokens,
             max_tokens: self.max_tokens.min(u64::from(context_tokens) - prompt_token_count as u64) as u32,

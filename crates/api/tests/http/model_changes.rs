@@ -89,13 +89,3 @@ async fn new_request_waits_for_the_tokenizer() {
     let response = fixture.request_answer(CHAT_PATH, build_chat(json!({})), "Z").await;
     assert_eq!(read_json(response).await["model"], "second");
 }
-
-#[tokio::test]
-async fn corrected_metadata_selects_another_cache_scope() {
-    let ((mut fixture, backend), mut scopes) = (start_fixture().await, Vec::new());
-    for is_corrected in [false, false, true] {
-        replace_model(&backend, 0, |metadata| metadata.is_corrected = is_corrected);
-        scopes.push(fixture.start_job(CHAT_PATH, build_chat(json!({}))).await.0.request.cache_scope);
-    }
-    assert!(scopes[0] == scopes[1] && scopes[1] != scopes[2]);
-}

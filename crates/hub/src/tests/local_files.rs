@@ -184,27 +184,6 @@ fn change_that_keeps_size_and_modification_time_is_noticed() {
 }
 
 #[test]
-fn manifest_of_an_earlier_release_is_kept_only_if_samples_match() {
-    let fixture = Fixture::start_with_splits();
-    let directory = fixture.directory.path().join("local");
-    write_files(&directory, &fixture.files);
-    let model = fixture.open_model(directory.to_str().unwrap()).unwrap();
-    let expected = compute_manifest(&model);
-    let path = fs::read_dir(fixture.directory.path().join("manifests")).unwrap().next().unwrap().unwrap().path();
-    for seed in [0, 1] {
-        layerpool_model::cache_file::write_checked_value(
-            &path,
-            &compute_manifest(&build_spec(seed).open_model().unwrap()),
-        )
-        .unwrap();
-        let is_hashed = std::sync::atomic::AtomicBool::new(false);
-        let manifest =
-            model.compute_manifest(&|_| is_hashed.store(true, std::sync::atomic::Ordering::Relaxed)).unwrap();
-        assert_eq!((manifest == expected, is_hashed.into_inner()), (true, seed == 1));
-    }
-}
-
-#[test]
 fn splits_that_lack_an_optional_tensor_are_refused() {
     let (mut properties, mut tensors) = build_spec(0).build_content().unwrap();
     properties.set_value("split.count", 2);

@@ -69,7 +69,7 @@ fn configure_pre_tokenizer(name: &str, options: &mut TokenizerOptions) -> Result
         "gpt-2" => &[GPT2_PATTERN],
         "smollm" | "refact" | "starcoder" => &[r"\p{N}", GPT2_PATTERN],
         "qwen2" | "deepseek-r1-qwen" => {
-            options.implies_composition = true;
+            options.composes_characters = true;
             &[QWEN2_PATTERN]
         }
         "deepseek-v3" => &DEEPSEEK_V3_PATTERNS,

@@ -4,9 +4,9 @@ use super::gguf::open_edited;
 use super::*;
 use crate::bytes::Extent;
 use crate::properties::Property;
-use crate::{ExpertGating, ModelMetadata, SamplingDefaults};
+use crate::{ExpertGating, ModelMetadata};
 
-fn open_deepseek(expert_count: usize, edit: impl FnOnce(&mut Properties)) -> ModelMetadata {
+pub fn open_deepseek(expert_count: usize, edit: impl FnOnce(&mut Properties)) -> ModelMetadata {
     let spec = SyntheticSpec { expert_count, layer_count: 2, ..SyntheticSpec::build_small("deepseek2") };
     let (mut properties, tensors) = spec.build_content().unwrap();
     properties.0.retain(|key, _| !key.contains("expert_group"));
@@ -14,7 +14,7 @@ fn open_deepseek(expert_count: usize, edit: impl FnOnce(&mut Properties)) -> Mod
     open_files(&[("m.gguf".to_owned(), write_gguf(&properties, &tensors))].into()).unwrap().get_metadata().clone()
 }
 
-fn get_groups(metadata: &ModelMetadata) -> (usize, usize) {
+pub fn get_groups(metadata: &ModelMetadata) -> (usize, usize) {
     metadata.header.config.experts.as_ref().map(|experts| (experts.group_count, experts.active_group_count)).unwrap()
 }
 
@@ -35,16 +35,6 @@ fn omitted_expert_groups_are_those_of_the_published_model() {
 }
 
 #[test]
-fn stored_metadata_gets_its_groups_unless_the_file_declared_one() {
-    let metadata = open_deepseek(256, |keys| keys.set_value("deepseek2.expert_group_count", 1));
-    assert_eq!(get_groups(&metadata), (1, 1));
-    assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
-    // Earlier releases stored the postcard record alone, with one group if the key was absent.
-    let stored = ModelMetadata::decode_bytes(&postcard::to_stdvec(&metadata).unwrap()).unwrap();
-    assert_eq!(get_groups(&stored), (8, 4));
-}
-
-#[test]
 fn omitted_keys_of_kimi_k2_and_of_sigmoid_routers_have_the_published_values() {
     let get_rope = |expert_count, beta: Option<f64>| {
         let key = "deepseek2.rope.scaling.yarn_beta_fast";
@@ -58,64 +48,6 @@ fn omitted_keys_of_kimi_k2_and_of_sigmoid_routers_have_the_published_values() {
     assert_ne!(get_rope(384, None), get_rope(8, None));
     let metadata = open_deepseek(8, |keys| drop(keys.0.remove("deepseek2.expert_gating_func")));
     assert_eq!(metadata.header.config.experts.unwrap().gating, ExpertGating::Sigmoid);
-}
-
-#[test]
-fn stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declared_them() {
-    let open_kimi = |declared: &[(&str, Property)]| {
-        let spec = SyntheticSpec {
-            expert_count: 384,
-            layer_count: 2,
-            head_size: 128,
-            ..SyntheticSpec::build_small("deepseek2")
-        };
-        let (mut keys, tensors) = spec.build_content().unwrap();
-        keys.0.remove("deepseek2.expert_gating_func");
-        keys.set_value("deepseek2.rope.freq_base", 50_000.0);
-        keys.set_value("deepseek2.attention.layer_norm_rms_epsilon", 1e-6);
-        keys.set_value("deepseek2.rope.scaling.factor", 32.0);
-        keys.set_value("deepseek2.rope.scaling.original_context_length", 4096);
-        keys.0.extend(declared.iter().map(|(key, value)| (format!("deepseek2.{key}"), value.clone())));
-        open_files(&[("m.gguf".to_owned(), write_gguf(&keys, &tensors))].into()).unwrap().get_metadata().clone()
-    };
-    let expected = open_kimi(&[]).header.config;
-    for setting in
-        [("expert_gating_func", Property::Integer(1)), ("rope.scaling.yarn_beta_fast", Property::Float(32.0))]
-    {
-        let metadata = open_kimi(&[setting]);
-        assert_ne!(metadata.header.config, expected);
-        assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
-        // The first release stored this record alone for a file without the key.
-        let stored = ModelMetadata::decode_bytes(&postcard::to_stdvec(&metadata).unwrap()).unwrap();
-        assert_eq!(stored.header.config, expected);
-        assert!(stored.is_corrected);
-    }
-}
-
-/// The first release stored the same bytes for an omitted `norm_topk_prob` as for Qwen's published `true`.
-#[test]
-#[should_panic(expected = "known bug former-defaults")]
-fn stored_metadata_gets_the_default_of_an_omitted_config_key() {
-    let expected = open_files(&build_directory()).unwrap().get_metadata().clone();
-    let mut stored = expected.clone();
-    stored.header.config.experts.as_mut().unwrap().normalizes_weights = true;
-    let decoded = ModelMetadata::decode_bytes(&postcard::to_stdvec(&stored).unwrap()).unwrap();
-    assert!(decoded.header.config == expected.header.config, "known bug former-defaults");
-}
-
-#[test]
-fn extension_fields_survive_the_metadata_shard() {
-    let edit = |keys: &mut Properties, _: &mut NamedTensors| {
-        keys.set_value("general.sampling.temp", 0.6);
-        keys.set_value("general.sampling.top_k", 20);
-        keys.set_value("general.sampling.top_p", 7.0);
-        keys.set_value("tokenizer.chat_template.tool_use", "T".to_owned());
-    };
-    let metadata = open_edited("smollm3", edit).unwrap().get_metadata().clone();
-    assert_eq!(metadata.sampling, SamplingDefaults { temperature: Some(0.6), top_k: Some(20), ..Default::default() });
-    assert_eq!(metadata.named_chat_templates, [("tool_use".to_owned(), "T".to_owned())].into());
-    assert_eq!(metadata.header.config.unrotated_layers, [3]);
-    assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
 }
 
 #[test]
@@ -153,35 +85,6 @@ fn qwen_gguf_composes_characters_as_its_published_tokenizer_does() {
     assert_eq!(tokenizer.encode_text("e\u{301}"), tokenizer.encode_text("\u{e9}"));
 }
 
-/// The expected hashes are those that the previous release's program gave the same files.
-#[test]
-fn former_hash_is_that_of_the_previous_release() {
-    type PropertyEdit = fn(&mut Properties);
-    let cases: [(&str, PropertyEdit, &str); 3] = [
-        (
-            "llama",
-            |keys| keys.set_value("tokenizer.ggml.add_bos_token", true),
-            "c1bcccac1057820cf04123da1d6bd3be9ec3e06db2cdc99ea3f83c1d77e7e604",
-        ),
-        (
-            "qwen3",
-            |keys| keys.set_value("tokenizer.ggml.pre", "qwen2".to_owned()),
-            "87ef4f6aa9a2dd488306d351bfe57127a47960d0f0ade2916fcf9cea6e93c348",
-        ),
-        (
-            "deepseek2",
-            |keys| keys.set_value("deepseek2.attention.layer_norm_rms_epsilon", 1e-5),
-            "3ff31ec091c6eb01524cb5b269d901fc347964dd936e442842b5e81cbdf7394c",
-        ),
-    ];
-    for (architecture, edit, expected) in cases {
-        let model = open_edited(architecture, |keys, _| edit(keys)).unwrap();
-        let manifest = compute_manifest(&model);
-        assert_ne!(manifest.compute_hash().to_string(), expected, "{architecture}");
-        assert_eq!(model.compute_former_hash(&manifest).unwrap().to_string(), expected, "{architecture}");
-    }
-}
-
 #[test]
 fn fused_tensors_are_split() {
     assert_same_model("glm4moe", |_, tensors| {
@@ -214,13 +117,4 @@ fn latent_epsilon_changes_the_metadata_only_if_the_configured_one_differs() {
         assert_eq!(metadata.header.config.latent_norm_epsilon, expected);
         assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
     }
-}
-
-#[test]
-fn stored_metadata_gets_the_latent_epsilon() {
-    let metadata = open_deepseek(8, |keys| keys.set_value("deepseek2.attention.layer_norm_rms_epsilon", 1e-5));
-    // Earlier releases stored this record alone.
-    let stored = ModelMetadata::decode_bytes(&postcard::to_stdvec(&metadata).unwrap()).unwrap();
-    assert_eq!(stored.header.config.latent_norm_epsilon, Some(1e-6));
-    assert!(stored.is_corrected);
 }

@@ -2,6 +2,7 @@
 
 mod architectures;
 mod gguf;
+mod metadata;
 mod safetensors;
 
 use crate::assembly::StoredTensor;

@@ -212,7 +212,7 @@ fn raw_prompt_gets_the_tokens_of_the_post_processor() {
     ] {
         let vocabulary = open_special_tokens(config, json!({}), pieces).vocabulary;
         assert_eq!(Tokenizer::new(&vocabulary).unwrap().encode_prompt("a"), expected_ids, "{pieces:?}");
-        assert_eq!(vocabulary.get_prompt_affixes().is_some(), has_affixes, "{pieces:?}");
+        assert_eq!(vocabulary.options.prompt_affixes.is_some(), has_affixes, "{pieces:?}");
     }
 }
 
