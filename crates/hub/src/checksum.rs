@@ -66,7 +66,8 @@ impl Verifier {
         Some(())
     }
 
-    pub fn verify_checksum(self) -> io::Result<()> {
+    /// Returns the checksum of the bytes.
+    pub fn verify_checksum(self) -> io::Result<Checksum> {
         let (algorithm, actual) = match self.hasher {
             Hasher::Sha256(hasher) => ("SHA-256", hex::encode(hasher.finalize())),
             Hasher::GitBlob(hasher) => ("Git blob id", hex::encode(hasher.finalize())),
@@ -75,7 +76,7 @@ impl Verifier {
             Some(Checksum(expected)) if expected != actual => Err(io::Error::other(format!(
                 "its {algorithm} {actual} differs from the hub's file list, which has {expected}"
             ))),
-            _ => Ok(()),
+            _ => Ok(Checksum(actual)),
         }
     }
 }

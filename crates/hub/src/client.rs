@@ -28,6 +28,7 @@ pub struct HubClient {
     clients: [Client; 2],
     endpoint: Url,
     token: Option<String>,
+    is_offline: bool,
     outage_timeout: Mutex<Duration>,
 }
 
@@ -53,6 +54,7 @@ impl HubClient {
             clients: [build_client(redirect::Policy::default())?, build_client(within_hub)?],
             endpoint,
             token: cache.hub_token.clone(),
+            is_offline: cache.is_offline,
             outage_timeout: Mutex::new(cache.hub_outage_timeout),
         })
     }
@@ -97,6 +99,10 @@ impl HubClient {
         redirects: Redirects,
         transport_failure_kind: FailureKind,
     ) -> Result<Response, Failure> {
+        if self.is_offline {
+            let message = "it is not cached, and HF_HUB_OFFLINE or TRANSFORMERS_OFFLINE is set".to_owned();
+            return Err(Failure { message, kind: FailureKind::Permanent });
+        }
         let mut request = self.clients[redirects as usize].get(url.clone());
         // `reqwest` also removes the token when it follows a redirect to another origin.
         if let Some(token) = self.token.as_ref().filter(|_| url.origin() == self.endpoint.origin()) {

@@ -2,7 +2,7 @@
 
 use super::HubFile;
 use super::checksum::{Checksum, Verifier};
-use super::hugging_face::{find_blob_checksum, is_blob};
+use super::hugging_face::find_blob_checksum;
 use layerpool_model::bytes::{FileVersion, ReadAt, for_each_piece, open_file};
 use layerpool_model::cache_file::{get_partial_path, lock_path, write_file_atomically};
 use layerpool_model::progress::ProgressCounter;
@@ -24,20 +24,10 @@ impl HubFile {
         let record = unstored_record.or_else(|| fs::read_to_string(self.get_record_path()).ok())?;
         let is_recorded = |version: FileVersion| {
             let checksum = self.find_copy_checksum(&version.path);
-            // An earlier release recorded the version alone, also of a snapshot's file that it had no checksum for.
-            let had_checksum = version.path == self.download_path || is_blob(&version.path);
             let has_no_checksum = checksum.is_none() && record.starts_with(&format_record(&version, None));
-            let has_earlier_record = had_checksum && record == version.text && self.precedes_record(&version.path);
-            record == format_record(&version, checksum) || has_no_checksum || has_earlier_record
+            record == format_record(&version, checksum) || has_no_checksum
         };
         self.list_copies().find(|path| open_file(path).is_ok_and(|(_, version)| is_recorded(version)))
-    }
-
-    /// Whether the last status change of `path` is no later than the writing of the record.
-    fn precedes_record(&self, path: &Path) -> bool {
-        let change_time = path.metadata().ok().and_then(|metadata| layerpool_platform::get_change_time(&metadata));
-        let record_time = self.get_record_path().metadata().and_then(|metadata| metadata.modified()).ok();
-        change_time.zip(record_time).is_some_and(|(change_time, record_time)| change_time <= record_time)
     }
 
     /// Whether the record has the single line that an earlier release wrote.
@@ -49,8 +39,10 @@ impl HubFile {
         self.get_state_path("verified")
     }
 
+    /// The hub's checksum, or else the one that the file had when it was downloaded.
     pub fn find_copy_checksum(&self, path: &Path) -> Option<Checksum> {
-        self.listed.find_checksum().or_else(|| find_blob_checksum(path))
+        let read_download_checksum = || Checksum::parse_hex(&fs::read_to_string(self.get_state_path("checksum")).ok()?);
+        self.listed.find_checksum().or_else(|| find_blob_checksum(path)).or_else(read_download_checksum)
     }
 
     fn record_verified_version(&self, version: &FileVersion) {
@@ -77,10 +69,7 @@ impl HubFile {
                     counter.add_bytes(piece.len() as u64);
                     Ok(())
                 });
-                result
-                    .and_then(|()| verifier.verify_checksum())
-                    .map(|()| version)
-                    .map_err(ModelError::attach_path(path))
+                result.and_then(|()| verifier.verify_checksum()).map(|_| version).map_err(ModelError::attach_path(path))
             };
             match verify_copy() {
                 Ok(version) => return self.record_verified_version(&version),
@@ -127,9 +116,17 @@ impl HubFile {
         })?;
         file.sync_all()?;
         drop(file);
-        if let Err(error) = verifier.verify_checksum() {
+        let checksum = verifier.verify_checksum().or_else(|error| {
             fs::remove_file(&partial_path)?;
-            return Err(io::Error::other(format!("the download was deleted, because {error}")));
+            Err(io::Error::other(format!("the download was deleted, because {error}")))
+        })?;
+        if self.listed.find_checksum().is_none() {
+            write_file_atomically(&self.get_state_path("checksum"), checksum.get_hex().as_bytes()).map_err(
+                |error| match error {
+                    ModelError::Io { cause, .. } => cause,
+                    error => io::Error::other(error),
+                },
+            )?;
         }
         fs::rename(&partial_path, &self.download_path)
     }

@@ -30,10 +30,17 @@ pub fn find_cache_directory(read_variable: VariableReader) -> Option<PathBuf> {
     resolve_path(read_variable, &["HF_HUB_CACHE", "HUGGINGFACE_HUB_CACHE"], "hub")
 }
 
+fn is_true(value: String) -> bool {
+    ["1", "on", "yes", "true"].contains(&value.to_lowercase().as_str())
+}
+
+pub fn is_offline(read_variable: VariableReader) -> bool {
+    read_variable("HF_HUB_OFFLINE").or_else(|| read_variable("TRANSFORMERS_OFFLINE")).is_some_and(is_true)
+}
+
 /// The token in the environment, or else the one that `hf auth login` stored.
 pub fn find_token(read_variable: VariableReader) -> Option<String> {
     let read_stored_token = || {
-        let is_true = |value: String| ["1", "on", "yes", "true"].contains(&value.to_lowercase().as_str());
         if read_variable("HF_HUB_DISABLE_IMPLICIT_TOKEN").is_some_and(is_true) {
             return None;
         }
@@ -54,11 +61,6 @@ pub(super) fn find_blob_checksum(path: &Path) -> Option<Checksum> {
     Checksum::parse_hex(path.read_link().ok()?.file_name()?.to_str()?)
 }
 
-/// Whether `path` is a blob, which is named by its checksum, or a link to one.
-pub(super) fn is_blob(path: &Path) -> bool {
-    path.canonicalize().is_ok_and(|path| path.parent().is_some_and(|parent| parent.ends_with("blobs")))
-}
-
 /// The cached files of `revision`, which may be a part of the commit's files.
 pub(super) fn list_snapshot(repository_directory: &Path, revision: &str) -> Option<Listing> {
     let directory = find_snapshot(repository_directory, revision)?;
@@ -73,6 +75,19 @@ pub(super) fn list_snapshot(repository_directory: &Path, revision: &str) -> Opti
 mod tests {
     use super::*;
     use std::collections::HashMap;
+
+    #[test]
+    fn first_offline_variable_decides() {
+        for (variables, expected) in [
+            (&[][..], false),
+            (&[("HF_HUB_OFFLINE", "Yes")], true),
+            (&[("TRANSFORMERS_OFFLINE", "1")], true),
+            (&[("HF_HUB_OFFLINE", "0"), ("TRANSFORMERS_OFFLINE", "1")], false),
+        ] {
+            let read_variable = |name: &str| variables.iter().find(|entry| entry.0 == name).map(|entry| entry.1.into());
+            assert_eq!(is_offline(&read_variable), expected, "{variables:?}");
+        }
+    }
 
     #[test]
     fn variables_have_the_precedence_of_the_python_library() {

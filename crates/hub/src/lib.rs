@@ -31,19 +31,18 @@ use layerpool_model::cache_file::{create_parent_directory, write_file_atomically
 use layerpool_model::file_set::FileSet;
 use layerpool_model::manifest::KnownHashes;
 use layerpool_model::progress::{ProgressCounter, map_in_parallel};
-use layerpool_model::safetensors::TOKEN_MAP_NAME;
 use layerpool_model::snapshot::get_repository_directory;
 use layerpool_model::{Activity, ModelError, ModelFile, ModelHeader, ProgressCallback, Result};
 use layerpool_types::ContentHash;
 use listing::ListedFile;
 use parking_lot::Mutex;
-use pin::RevisionPin;
+use pin::{PinnedListing, RevisionPin};
 use relay::{CursorPool, RelayedFile};
 use remote_file::RemoteFile;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A relay's reads hold an upload slot or a stage's memory, and the store repeats those that fail.
@@ -91,16 +90,35 @@ struct Repository {
     commit: String,
     /// Where to store `commit`, if it comes from the Hugging Face cache and is not pinned yet.
     commit_path: Option<PathBuf>,
+    /// `files` are those of the Hugging Face cache, because the hub sent no list.
+    is_snapshot: bool,
     files: Vec<HubFile>,
     /// The parent of the downloads and verification records of all commits.
     directory: PathBuf,
     cache: ModelCache,
-    /// The result of `is_token_map_unavailable`, so that every reading of the model has the same files.
-    omits_token_map: OnceLock<bool>,
 }
 
 impl Repository {
-    pub fn pin_revision(cache: &ModelCache, name: &str, revision: Option<&str>) -> Result<Self> {
+    /// Waits through an outage of the hub only if the Hugging Face cache lacks the model.
+    pub fn locate_model(
+        cache: &ModelCache,
+        name: &str,
+        revision: Option<&str>,
+        quantization: Option<&str>,
+    ) -> Result<Self> {
+        let repository = Self::pin_revision(cache, name, revision, Duration::ZERO)?;
+        if repository.is_snapshot && repository.read_unverified_model(quantization).is_err() {
+            return Self::pin_revision(cache, name, revision, cache.hub_outage_timeout);
+        }
+        Ok(repository)
+    }
+
+    fn pin_revision(
+        cache: &ModelCache,
+        name: &str,
+        revision: Option<&str>,
+        snapshot_timeout: Duration,
+    ) -> Result<Self> {
         let (client, revision) = (Arc::new(HubClient::new(cache)?), revision.unwrap_or("main"));
         let directory = cache.directory.join("hub").join(name);
         let hugging_face_directory =
@@ -112,8 +130,8 @@ impl Repository {
             directory: &directory,
             hugging_face_directory: hugging_face_directory.as_deref(),
         };
-        let (listing, commit_path) =
-            retry_on_full_disk(cache.hub_outage_timeout, &|_| {}, || true, || pin.resolve_listing())?;
+        let PinnedListing { listing, commit_path, is_snapshot } =
+            retry_on_full_disk(cache.hub_outage_timeout, &|_| {}, || true, || pin.resolve_listing(snapshot_timeout))?;
         let commit = listing.commit;
         let build_file = |(index, listed): (usize, ListedFile)| HubFile {
             index,
@@ -127,8 +145,16 @@ impl Repository {
             listed,
         };
         let files = listing.files.into_iter().enumerate().map(build_file).collect();
-        let (name, cache, omits_token_map) = (name.to_owned(), cache.clone(), OnceLock::new());
-        Ok(Self { client, name, commit, commit_path, files, directory, cache, omits_token_map })
+        Ok(Self {
+            client,
+            name: name.to_owned(),
+            commit,
+            commit_path,
+            is_snapshot,
+            files,
+            directory,
+            cache: cache.clone(),
+        })
     }
 
     /// Returns the header, which is not verified, and whether a file of the model has no local copy.
@@ -169,11 +195,7 @@ impl Repository {
                 || self.has_free_space(),
                 || {
                     let counter = ProgressCounter::new(Activity::Downloading, count_bytes(&missing_files), progress);
-                    // `is_token_map_unavailable` takes weights without the map for an earlier release's download.
-                    let (token_maps, other_files): (Vec<&HubFile>, Vec<_>) =
-                        missing_files.iter().partition(|file| file.listed.name == TOKEN_MAP_NAME);
-                    token_maps.iter().try_for_each(|file| file.download_file(&counter))?;
-                    map_in_parallel(&other_files, |file| file.download_file(&counter))
+                    map_in_parallel(&missing_files, |file| file.download_file(&counter))
                 },
             )?;
             let model = self.read_verified_model(quantization, &BTreeMap::new())?.with_verification(is_verified);
@@ -199,29 +221,6 @@ impl Repository {
         let state_paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "state"));
         let newest_path = state_paths.max_by_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
         newest_path.is_some_and(|path| path.file_stem().is_some_and(|stem| *stem == *self.commit))
-    }
-
-    /// Whether the tokenizer and the weights are cached, `token_map` never was, and one request for it fails. Earlier
-    /// releases did not download that file, and their models must open without the hub.
-    fn is_token_map_unavailable(&self, token_map: &HubFile) -> bool {
-        let has_copy = |file: &HubFile| file.list_copies().next().is_some();
-        let is_required =
-            |name: &str| name == "tokenizer.json" || name.starts_with("model") && name.ends_with(".safetensors");
-        let mut required_files = self.files.iter().filter(|file| is_required(&file.listed.name));
-        if has_copy(token_map) || token_map.get_record_path().exists() || !required_files.all(has_copy) {
-            return false;
-        }
-        let outage_timeout = self.client.get_outage_timeout();
-        self.client.set_outage_timeout(Duration::ZERO);
-        let is_unavailable = !token_map.remote.fetch_size().is_ok_and(|size| size != ListedFile::UNKNOWN_SIZE);
-        self.client.set_outage_timeout(outage_timeout);
-        if is_unavailable {
-            tracing::warn!(
-                "{} opens without {TOKEN_MAP_NAME}, which the hub does not supply now; prompts may lack BOS or EOS until a start with the hub",
-                self.name
-            );
-        }
-        is_unavailable
     }
 
     fn has_free_space(&self) -> bool {
@@ -296,9 +295,6 @@ impl Repository {
         let model = file_set.read_model(quantization, &mut |name| {
             let file = self.files.iter().find(|file| file.listed.name == name);
             let file = file.ok_or_else(|| ModelError::Hub(format!("{} has no file {name}", self.name)))?;
-            if name == TOKEN_MAP_NAME && *self.omits_token_map.get_or_init(|| self.is_token_map_unavailable(file)) {
-                return Ok(Extent::from_bytes(b"{}".to_vec()));
-            }
             if file.listed.size == ListedFile::UNKNOWN_SIZE {
                 return Err(ModelError::Hub(format!(
                     "the hub lists {name} in {}, but answered HTTP 403 or 404 for it; run `hf auth login` or set HF_TOKEN if the model is gated",
@@ -308,7 +304,12 @@ impl Repository {
             used_files.insert(file.index, file);
             open_hub_file(file)
         })?;
-        Ok((model, used_files.into_values().collect()))
+        let source = ModelSource::Hub {
+            repository: self.name.clone(),
+            revision: Some(self.commit.clone()),
+            quantization: file_set.select_model_file(quantization)?.map(String::from),
+        };
+        Ok((model.with_exact_source(source.to_string()), used_files.into_values().collect()))
     }
 }
 

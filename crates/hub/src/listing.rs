@@ -14,7 +14,7 @@ pub struct Listing {
     pub files: Vec<ListedFile>,
 }
 
-#[derive(Clone, Deserialize, Serialize)]
+#[derive(Clone, PartialEq, Deserialize, Serialize)]
 pub struct ListedFile {
     #[serde(rename = "rfilename")]
     pub name: String,
@@ -27,7 +27,7 @@ pub struct ListedFile {
     pub blob_id: Option<String>,
 }
 
-#[derive(Clone, Deserialize, Serialize)]
+#[derive(Clone, PartialEq, Deserialize, Serialize)]
 pub struct LargeFile {
     sha256: String,
 }
@@ -58,5 +58,9 @@ pub fn parse_listing(origin: &str, bytes: &[u8]) -> Result<Listing> {
     listing.files.retain(|file| {
         file.name.split('/').all(|part| !["", ".", ".."].contains(&part) && !part.contains(['\\', ':']))
     });
+    // A gated repository masks the checksums of large files for a client without access.
+    for file in listing.files.iter_mut().filter(|file| file.find_checksum().is_none()) {
+        (file.lfs, file.blob_id) = (None, None);
+    }
     Ok(listing)
 }

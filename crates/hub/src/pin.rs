@@ -26,41 +26,64 @@ pub struct RevisionPin<'a> {
     pub hugging_face_directory: Option<&'a Path>,
 }
 
+pub struct PinnedListing {
+    pub listing: Listing,
+    /// `listing` has the files of the Hugging Face cache, which may be a part of the commit's.
+    pub is_snapshot: bool,
+    /// Where to store the commit if it is not pinned yet, once the Hugging Face cache has proved to hold the model.
+    pub commit_path: Option<PathBuf>,
+}
+
+impl From<Listing> for PinnedListing {
+    fn from(listing: Listing) -> Self {
+        Self { listing, is_snapshot: false, commit_path: None }
+    }
+}
+
 impl RevisionPin<'_> {
-    /// Also returns the path at which to store the commit, if that is not pinned yet. The caller does so once the
-    /// Hugging Face cache has proved to hold the model.
-    pub fn resolve_listing(&self) -> Result<(Listing, Option<PathBuf>)> {
+    /// If the Hugging Face cache has the revision, an outage of the hub is awaited for only `snapshot_timeout`.
+    pub fn resolve_listing(&self, snapshot_timeout: Duration) -> Result<PinnedListing> {
         let [listing_path, commit_path] =
             ["json", "commit"].map(|extension| self.directory.join(format!("{}.{extension}", self.revision)));
-        if let Some(bytes) = read_optional_file(&listing_path)? {
-            let mut listing = parse_listing(&listing_path.display().to_string(), &bytes)?;
+        let listing_path = self.find_commit_listing().unwrap_or(listing_path);
+        if let Some(mut listing) = read_listing(&listing_path)? {
             self.complete_stored_listing(&mut listing, &listing_path);
-            return Ok((listing, None));
+            return Ok(listing.into());
         }
         let commit = read_optional_file(&commit_path)?.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned());
         let revision = commit.as_deref().unwrap_or(self.revision);
         let snapshot = self.hugging_face_directory.and_then(|directory| list_snapshot(directory, revision));
         let outage_timeout = self.client.get_outage_timeout();
-        if commit.is_some() && snapshot.is_some() {
-            self.client.set_outage_timeout(Duration::ZERO);
+        if snapshot.is_some() {
+            self.client.set_outage_timeout(snapshot_timeout);
         }
         let result = self.fetch_listing(revision, snapshot.as_ref().map_or(&[], |snapshot| &snapshot.files));
         self.client.set_outage_timeout(outage_timeout);
         match (result, snapshot) {
             (Ok(listing), _) if commit.as_ref().is_none_or(|commit| *commit == listing.commit) => {
-                write_listing(&listing_path, &listing).map(|()| (listing, None))
+                write_listing(&listing_path, &listing).map(|()| listing.into())
             }
             (result, snapshot) => {
                 let error = result.err().unwrap_or(ModelError::Hub(format!("{} has no commit {revision}", self.name)));
                 let snapshot = snapshot.inspect(|_| tracing::warn!("{error}; using the Hugging Face cache alone"));
-                Ok((snapshot.ok_or(error)?, commit.is_none().then_some(commit_path)))
+                let commit_path = commit.is_none().then_some(commit_path);
+                Ok(PinnedListing { listing: snapshot.ok_or(error)?, is_snapshot: true, commit_path })
             }
         }
     }
 
-    /// Asks again for the files that a mirror did not have. The others remain usable without the mirror.
+    /// If `revision` is a commit, the stored list of any revision name that is pinned to it.
+    fn find_commit_listing(&self) -> Option<PathBuf> {
+        let paths = self.directory.read_dir().ok()?.flatten().map(|entry| entry.path());
+        let listing_paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "json"));
+        listing_paths
+            .filter(|path| matches!(read_listing(path), Ok(Some(listing)) if listing.commit == self.revision))
+            .min()
+    }
+
+    /// Asks again for the sizes and checksums that the hub did not send. The list remains usable without the hub.
     fn complete_stored_listing(&self, listing: &mut Listing, path: &Path) {
-        let is_incomplete = |file: &&mut ListedFile| file.size == ListedFile::UNKNOWN_SIZE;
+        let is_incomplete = |file: &&mut ListedFile| file.size == ListedFile::UNKNOWN_SIZE || lacks_checksum(file);
         let mut stored_files = Vec::from_iter(listing.files.iter_mut().filter(is_incomplete));
         if stored_files.is_empty() {
             return;
@@ -70,9 +93,8 @@ impl RevisionPin<'_> {
         self.client.set_outage_timeout(Duration::ZERO);
         let result = self.complete_files(&listing.commit, &files, &[]);
         self.client.set_outage_timeout(outage_timeout);
-        let Ok(files) = result else { return };
-        if files.iter().any(|file| file.size != ListedFile::UNKNOWN_SIZE) {
-            stored_files.iter_mut().zip(files).for_each(|(stored, file)| **stored = file);
+        if let Some(new_files) = result.ok().filter(|new_files| *new_files != files) {
+            stored_files.iter_mut().zip(new_files).for_each(|(stored, file)| **stored = file);
             _ = write_listing(path, listing).inspect_err(|error| tracing::warn!("{error}"));
         }
     }
@@ -117,14 +139,22 @@ impl RevisionPin<'_> {
         self.client.set_outage_timeout(CHECKSUM_OUTAGE_TIMEOUT.min(self.client.get_outage_timeout()));
         map_in_parallel(&files, |file| {
             let mut file = file.clone();
-            let has_content = ![0, ListedFile::UNKNOWN_SIZE].contains(&file.size);
-            if file.find_checksum().is_none() && has_content && may_belong_to_model(&file.name) {
+            if lacks_checksum(&file) {
                 file.blob_id =
                     open_file(&file).fetch_checksum().ok().flatten().map(|checksum| checksum.get_hex().to_owned());
             }
             Ok(file)
         })
     }
+}
+
+fn lacks_checksum(file: &ListedFile) -> bool {
+    let has_content = ![0, ListedFile::UNKNOWN_SIZE].contains(&file.size);
+    has_content && file.find_checksum().is_none() && may_belong_to_model(&file.name)
+}
+
+fn read_listing(path: &Path) -> Result<Option<Listing>> {
+    read_optional_file(path)?.map(|bytes| parse_listing(&path.display().to_string(), &bytes)).transpose()
 }
 
 fn write_listing(path: &Path, listing: &Listing) -> Result<()> {

@@ -22,9 +22,12 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FailureKind {
     /// Retried until the outage timeout, each time after `min_delay` or more.
-    Outage { min_delay: Duration },
+    Outage {
+        min_delay: Duration,
+    },
     /// Most likely permanent. It is retried for under a second, because proxies and caches also refuse sporadically.
     Refusal,
+    Permanent,
 }
 
 impl FailureKind {
@@ -84,6 +87,7 @@ impl Backoff {
         match kind {
             FailureKind::Outage { min_delay } => (elapsed < outage_timeout).then(|| delay.max(min_delay)),
             FailureKind::Refusal => (self.refusal_count < MAX_REFUSAL_COUNT).then_some(delay),
+            FailureKind::Permanent => None,
         }
     }
 }

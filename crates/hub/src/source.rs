@@ -75,6 +75,8 @@ pub struct ModelCache {
     pub download_limit_bytes: u64,
     pub hub_endpoint: String,
     pub hub_token: Option<String>,
+    /// No request is sent.
+    pub is_offline: bool,
     /// How long requests are retried while the hub is unavailable and sends no byte.
     pub hub_outage_timeout: Duration,
     /// Whether a revision that the hub cannot resolve is pinned to the commit of the Hugging Face cache.
@@ -93,6 +95,7 @@ impl ModelCache {
             download_limit_bytes: u64::MAX,
             hub_endpoint: read_variable("HF_ENDPOINT").unwrap_or_else(|| "https://huggingface.co".to_owned()),
             hub_token: hugging_face::find_token(&read_variable),
+            is_offline: hugging_face::is_offline(&read_variable),
             hub_outage_timeout: DEFAULT_HUB_OUTAGE_TIMEOUT,
             allows_offline_pin: true,
             hugging_face_directory: hugging_face::find_cache_directory(&read_variable),
@@ -110,7 +113,8 @@ pub fn read_header(source: &ModelSource, cache: &ModelCache) -> Result<ModelHead
 pub fn inspect_model(source: &ModelSource, cache: &ModelCache) -> Result<(ModelHeader, bool)> {
     match source {
         ModelSource::Hub { repository, revision, quantization } => {
-            Repository::pin_revision(cache, repository, revision.as_deref())?.inspect_model(quantization.as_deref())
+            Repository::locate_model(cache, repository, revision.as_deref(), quantization.as_deref())?
+                .inspect_model(quantization.as_deref())
         }
         _ => Ok((open_model(source, cache, &|_| {})?.get_header().clone(), false)),
     }
@@ -122,7 +126,7 @@ pub fn open_model(source: &ModelSource, cache: &ModelCache, progress: ProgressCa
         ModelSource::Synthetic(variant) => (variant.get_spec().open_model()?, variant.get_spec().compute_version()),
         ModelSource::Path(path) => read_local_model(path)?,
         ModelSource::Hub { repository, revision, quantization } => {
-            let repository = Repository::pin_revision(cache, repository, revision.as_deref())?;
+            let repository = Repository::locate_model(cache, repository, revision.as_deref(), quantization.as_deref())?;
             return repository.open_model(quantization.as_deref(), progress);
         }
     };

@@ -83,11 +83,16 @@ pub struct FileSet {
 impl FileSet {
     /// Opens the GGUF file for `quantization`; without one, the safetensors model or else the default GGUF file.
     pub fn read_model(&self, quantization: Option<&str>, opener: FileOpener) -> Result<ModelFile> {
-        assemble_model(if quantization.is_none() && safetensors::contains_model(&self.file_names) {
-            safetensors::read_model(&self.name, &self.file_names, opener)?
-        } else {
-            gguf::read_model(self.select_gguf_file(quantization)?, opener)?
+        assemble_model(match self.select_model_file(quantization)? {
+            None => safetensors::read_model(&self.name, &self.file_names, opener)?,
+            Some(file_name) => gguf::read_model(file_name, opener)?,
         })
+    }
+
+    /// The GGUF file that `read_model` opens, or `None` for the safetensors model.
+    pub fn select_model_file(&self, quantization: Option<&str>) -> Result<Option<&str>> {
+        let is_gguf = quantization.is_some() || !safetensors::contains_model(&self.file_names);
+        is_gguf.then(|| self.select_gguf_file(quantization)).transpose()
     }
 
     fn select_gguf_file(&self, quantization: Option<&str>) -> Result<&str> {

@@ -4,7 +4,7 @@ use crate::bytes::{Extent, FileRange, FileVersion};
 use crate::file_set::read_local_model;
 use crate::manifest::{KnownHashes, compute_manifest, hash_chunk, locate_chunks, read_or_compute_manifest};
 use crate::progress::map_in_parallel;
-use crate::{ModelHeader, ModelMetadata, ProgressCallback, Result, TensorInfo};
+use crate::{MetadataEncoding, ModelHeader, ModelMetadata, ProgressCallback, Result, TensorInfo};
 use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest, ShardSource};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -24,6 +24,7 @@ pub struct ModelFile {
     file_versions: Vec<FileVersion>,
     /// The files which say that a hub's files on this disk match their checksums.
     verification_records: Vec<PathBuf>,
+    exact_source: Option<String>,
     is_verified: bool,
     has_unpinned_revision: bool,
     has_earlier_records: bool,
@@ -39,6 +40,7 @@ impl ModelFile {
             remote_manifest: None,
             file_versions: Vec::new(),
             verification_records: Vec::new(),
+            exact_source: None,
             is_verified: false,
             has_unpinned_revision: false,
             has_earlier_records: false,
@@ -51,6 +53,15 @@ impl ModelFile {
 
     pub fn with_verification_records(self, verification_records: Vec<PathBuf>) -> Self {
         Self { verification_records, ..self }
+    }
+
+    pub fn with_exact_source(self, exact_source: String) -> Self {
+        Self { exact_source: Some(exact_source), ..self }
+    }
+
+    /// For a hub's model, `hf:OWNER/REPO@COMMIT[:FILE]`, which opens the same files whatever the hub lists later.
+    pub fn get_exact_source(&self) -> Option<&str> {
+        self.exact_source.as_deref()
     }
 
     pub fn with_verification(self, is_verified: bool) -> Self {
@@ -139,6 +150,14 @@ impl ModelFile {
         // The cache key omits the metadata, so that a new field does not rehash the weights.
         let change_times = Vec::from_iter(self.file_versions.iter().map(|version| version.change_time.clone()));
         self.replace_metadata_shard(read_or_compute_manifest(path, &change_times, compute)?)
+    }
+
+    /// This model's metadata in the format that has the content of `shard`.
+    pub fn find_metadata_encoding(&self, shard: &ShardManifest) -> Option<MetadataEncoding> {
+        self.decode_metadata().list_encodings().find(|encoding| {
+            let chunks = encoding.bytes.chunks(shard.chunk_bytes.max(1) as usize);
+            chunks.map(ContentHash::hash_bytes).eq(shard.chunk_hashes.iter().copied())
+        })
     }
 
     /// Gives `manifest` this model's metadata, and leaves its weights.

@@ -78,31 +78,6 @@ fn sharded_safetensors_work_offline() {
 }
 
 #[test]
-fn model_that_was_cached_without_its_token_map_opens_offline() {
-    let mut files = build_directory();
-    files.insert("tokenizer_config.json".to_owned(), b"{}".into());
-    files.insert("special_tokens_map.json".to_owned(), br#"{"bos_token": "<end>"}"#.into());
-    let mut fixture = Fixture::start_hub(files);
-    fixture.cache.hub_outage_timeout = std::time::Duration::from_secs(2);
-    let open_manifest = || compute_manifest(&fixture.open_model("hf:owner/model").unwrap());
-    let expected = open_manifest();
-    for name in ["special_tokens_map.json", "../aa.state/special_tokens_map.json.verified"] {
-        std::fs::remove_file(fixture.get_cached_path(name)).unwrap();
-    }
-    for status in [503, 401] {
-        fixture.hub.lock_state().failures = vec![status; 100];
-        let manifest = open_manifest();
-        assert!(manifest != expected && manifest.shards[1..] == expected.shards[1..]);
-    }
-    fixture.hub.lock_state().failures.clear();
-    assert!(open_manifest() == expected);
-    // A map that has been used is required.
-    std::fs::remove_file(fixture.get_cached_path("special_tokens_map.json")).unwrap();
-    fixture.hub.lock_state().failures = vec![401; 100];
-    assert!(fixture.open_model("hf:owner/model").is_err());
-}
-
-#[test]
 fn model_whose_first_download_failed_for_its_token_map_requires_that_map() {
     let (mut files, name) = (build_directory(), "special_tokens_map.json".to_owned());
     files.insert("tokenizer_config.json".to_owned(), b"{}".into());

@@ -14,7 +14,7 @@ fn write_files(directory: &Path, files: &Files) {
 }
 
 /// Stores `files` as `hf download` does, under the checksums of the hub's files. Returns the snapshot's directory.
-fn write_snapshot(fixture: &Fixture, commit: &str, files: &Files) -> PathBuf {
+pub fn write_snapshot(fixture: &Fixture, commit: &str, files: &Files) -> PathBuf {
     let directory = fixture.cache.hugging_face_directory.as_ref().unwrap().join("models--owner--model");
     let snapshot = directory.join("snapshots").join(commit);
     write_files(&directory, &[("refs/main".to_owned(), commit.into())].into());
@@ -105,7 +105,7 @@ fn write_plain_snapshot(fixture: &Fixture, files: &Files) -> PathBuf {
     directory.join("snapshots/aa")
 }
 
-fn damage_weights(files: &Files) -> Files {
+pub fn damage_weights(files: &Files) -> Files {
     let mut files = files.clone();
     files.get_mut(FIRST_SPLIT).unwrap()[2_000_000] ^= 1;
     files
@@ -113,13 +113,13 @@ fn damage_weights(files: &Files) -> Files {
 
 #[test]
 fn file_that_was_used_without_a_checksum_is_verified_once_the_hub_has_one() {
-    for (has_earlier_record, omits_listed_checksums) in [(false, false), (true, false), (false, true)] {
+    for (has_malformed_record, omits_listed_checksums) in [(false, false), (true, false), (false, true)] {
         let mut fixture = Fixture::start_with_splits();
         fixture.hub.lock_state().omits_listed_checksums = omits_listed_checksums;
         let snapshot = write_plain_snapshot(&fixture, &damage_weights(&fixture.files));
         let token = fixture.cache.hub_token.take();
         compute_manifest(&fixture.open_model("hf:owner/model").unwrap());
-        if has_earlier_record {
+        if has_malformed_record {
             let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
             fs::write(record_path, layerpool_model::bytes::open_file(&snapshot.join(FIRST_SPLIT)).unwrap().1.text)
                 .unwrap();
@@ -215,18 +215,12 @@ fn corruption_that_a_reader_reports_is_repaired_at_the_next_use() {
 
 #[cfg(unix)]
 #[test]
-fn record_of_an_earlier_release_covers_only_a_file_without_a_later_status_change() {
+fn file_with_a_malformed_record_is_verified_again() {
     let fixture = Fixture::start_with_splits();
     fixture.open_model("hf:owner/model").unwrap();
     let path = fixture.get_cached_path(FIRST_SPLIT);
     let record_path = fixture.directory.path().join(format!("hub/owner/model/aa.state/{FIRST_SPLIT}.verified"));
-    let earlier_record = layerpool_model::bytes::open_file(&path).unwrap().1.text;
-    fs::write(&record_path, &earlier_record).unwrap();
-    let record_time = layerpool_platform::get_change_time(&path.metadata().unwrap()).unwrap();
-    fs::File::options().write(true).open(&record_path).unwrap().set_modified(record_time).unwrap();
-    fixture.open_model("hf:owner/model").unwrap();
-    assert_eq!(fs::read_to_string(&record_path).unwrap(), earlier_record, "the unchanged file was verified again");
-
+    fs::write(&record_path, layerpool_model::bytes::open_file(&path).unwrap().1.text).unwrap();
     replace_silently(&path, &damage_weights(&fixture.files)[FIRST_SPLIT]);
     assert_weights(fixture.open_model("hf:owner/model"), 0);
 }

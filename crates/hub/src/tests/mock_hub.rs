@@ -25,6 +25,9 @@ pub struct HubState {
     /// Like some mirrors, the hub then publishes checksums only as entity tags.
     pub omits_listed_checksums: bool,
     pub omits_listed_sizes: bool,
+    pub omits_entity_tags: bool,
+    /// A client without the token then gets the file list, in which the checksums of large files are masked.
+    pub is_gated: bool,
     /// The hub redirects this many more requests for files to a maintenance page, which always has the status 200.
     pub maintenance_redirect_count: usize,
     pub has_plain_maintenance_page: bool,
@@ -126,7 +129,8 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
         let quota = format!("\"resolvers\";r=0;t={}", remaining.as_secs());
         return build_empty_reply(429).with_header(build_header("RateLimit", &quota));
     }
-    if find_header(request, "Authorization") != Some(&format!("Bearer {TOKEN}")) {
+    let has_token = find_header(request, "Authorization") == Some(&format!("Bearer {TOKEN}"));
+    if !(has_token || state.is_gated && request.url().starts_with("/api/")) {
         return build_empty_reply(401);
     }
     if let Some(path) = request.url().strip_prefix("/owner/model/resolve/") {
@@ -141,7 +145,11 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
         state.redirect_count += 1;
         let range = find_header(request, "Range").filter(|_| state.binds_signature_to_range).unwrap_or("any");
         let (commit, name) = path.split_once('/').unwrap();
-        let checksum = compute_checksum(name, state.get_content(commit, name));
+        let checksum = if state.omits_entity_tags {
+            String::new()
+        } else {
+            compute_checksum(name, state.get_content(commit, name))
+        };
         return build_empty_reply(302)
             .with_header(build_header("Location", &format!("{storage_endpoint}/{}/{path}?{range}", state.signature)))
             .with_header(build_header("X-Repo-Commit", commit))
@@ -158,6 +166,7 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
     };
     let describe_file = |(name, bytes): (&String, &Vec<u8>)| {
         let (size, checksum) = (bytes.len(), compute_checksum(name, bytes));
+        let checksum = if is_large_file(name) && !has_token { "*".repeat(64) } else { checksum };
         match is_large_file(name) {
             _ if state.omits_listed_sizes => json!({"rfilename": name}),
             _ if state.omits_listed_checksums => json!({"rfilename": name, "size": size}),

@@ -4,6 +4,7 @@ mod hub;
 mod hub_faults;
 mod local_files;
 mod mock_hub;
+mod pinning;
 mod sources;
 
 use layerpool_model::testing::*;

@@ -61,17 +61,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let mut chat_templates = read_templates(&tokenizer_config["chat_template"], file_names, opener)?;
     chat_templates.values_mut().for_each(|source| special_tokens::define_token_variables(source, &tokenizer_config));
 
-    let weight_files: BTreeSet<String> = if file_names.contains(WEIGHTS_NAME) {
-        [WEIGHTS_NAME.to_owned()].into()
-    } else {
-        read_json::<Index>(INDEX_NAME, opener)?.weight_map.into_values().collect()
-    };
-    let mut tensors = StoredTensors::new();
-    for file_name in weight_files {
-        // This also keeps an index from naming a path outside the directory.
-        require!(file_names.contains(&file_name), "{INDEX_NAME} lists {file_name:?}, which is missing");
-        reader::read_tensors(&file_name, opener(&file_name)?, &mut tensors)?;
-    }
+    let tensors = read_weights(file_names, opener)?;
     hyperparameters::check_optional_tensors(&config, &tensors)?;
     let is_tied = config["tie_word_embeddings"] == true;
     require!(
@@ -88,6 +78,30 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
         chat_templates,
         sampling: SamplingDefaults::from_generation_config(&generation_config),
     })
+}
+
+/// If several files have a tensor, the index selects one.
+fn read_weights(file_names: &BTreeSet<String>, opener: FileOpener) -> Result<StoredTensors> {
+    if file_names.contains(WEIGHTS_NAME) {
+        return reader::read_tensors(WEIGHTS_NAME, opener(WEIGHTS_NAME)?);
+    }
+    let Index { weight_map } = read_json(INDEX_NAME, opener)?;
+    let (mut tensors, mut superseded_names) = (StoredTensors::new(), Vec::new());
+    for file_name in BTreeSet::from_iter(weight_map.values()) {
+        // This also keeps an index from naming a path outside the directory.
+        require!(file_names.contains(file_name), "{INDEX_NAME} lists {file_name:?}, which is missing");
+        for (name, tensor) in reader::read_tensors(file_name, opener(file_name)?)? {
+            if weight_map.get(&name).is_some_and(|assigned_name| assigned_name != file_name) {
+                superseded_names.push(name);
+            } else {
+                require!(tensors.insert(name.clone(), tensor).is_none(), "{file_name} repeats the tensor {name:?}");
+            }
+        }
+    }
+    for name in &superseded_names {
+        require!(tensors.contains_key(name), "{INDEX_NAME} assigns {name:?} to {}, which lacks it", weight_map[name]);
+    }
+    Ok(tensors)
 }
 
 /// `configured` is a string or a list of named templates. Template files replace it.

@@ -19,8 +19,8 @@ struct Entry {
     data_offsets: (u64, u64),
 }
 
-/// Adds the file's tensors under their own names.
-pub fn read_tensors(name: &str, file: Extent, tensors: &mut StoredTensors) -> Result<()> {
+/// The file's tensors under their own names.
+pub fn read_tensors(name: &str, file: Extent) -> Result<StoredTensors> {
     let slice_part = |description: &str, offset: u64, length: u64| {
         let (file_bytes, end) = (file.get_length(), offset.saturating_add(length));
         let part = file.slice_range(offset, length);
@@ -35,6 +35,7 @@ pub fn read_tensors(name: &str, file: Extent, tensors: &mut StoredTensors) -> Re
     let mut entries: BTreeMap<String, &RawValue> =
         serde_json::from_slice(&header).map_err(|error| invalid!("{name}: {error}"))?;
     entries.remove("__metadata__");
+    let mut tensors = StoredTensors::new();
     for (tensor_name, entry) in entries {
         let description = format!("tensor {tensor_name:?}");
         let Entry { dtype, mut shape, data_offsets: (start, end) } =
@@ -52,10 +53,7 @@ pub fn read_tensors(name: &str, file: Extent, tensors: &mut StoredTensors) -> Re
             "{name}: {description} spans bytes {start} to {end}; expected {byte_count} bytes"
         );
         let data = slice_part(&description, start.saturating_add(LENGTH_BYTES + header_bytes), byte_count)?;
-        require!(
-            tensors.insert(tensor_name, StoredTensor { tensor_type, shape, data }).is_none(),
-            "{name} repeats the {description}"
-        );
+        tensors.insert(tensor_name, StoredTensor { tensor_type, shape, data });
     }
-    Ok(())
+    Ok(tensors)
 }

@@ -13,8 +13,8 @@ pub fn get_token_text(token: &Value) -> Option<&str> {
     token.as_str().or(token["content"].as_str())
 }
 
-/// Whether `special_tokens_map.json` applies. Transformers also reads it if `config` has both roles. It then repeats
-/// them, and requiring it would keep a hub model that an earlier release cached from opening offline.
+/// Whether `special_tokens_map.json` applies. Transformers also reads it if `config` has both roles. It then only
+/// repeats them.
 pub fn needs_token_map(config: &Value) -> bool {
     config.get("added_tokens_decoder").is_none() && BOUNDARY_ROLES.iter().any(|role| config.get(role).is_none())
 }

@@ -80,12 +80,12 @@ fn files_supply_the_metadata_of_released_manifests() {
         ),
     ];
     let is_incomplete = |model: &ModelFile, expected_hash: &str| {
-        let is_named = |bytes: &[u8]| {
-            let manifest =
-                crate::model_file::replace_metadata(compute_manifest(model), Extent::from_bytes(bytes.into()));
-            manifest.unwrap().compute_hash().to_string() == expected_hash
+        let build_manifest = |encoding: crate::MetadataEncoding| {
+            crate::model_file::replace_metadata(compute_manifest(model), Extent::from_bytes(encoding.bytes)).unwrap()
         };
-        model.get_metadata().list_encodings().find(|encoding| is_named(&encoding.bytes)).unwrap().is_incomplete
+        let mut manifests = model.get_metadata().list_encodings().map(build_manifest);
+        let manifest = manifests.find(|manifest| manifest.compute_hash().to_string() == expected_hash).unwrap();
+        model.find_metadata_encoding(&manifest.shards[0]).unwrap().is_incomplete
     };
     for (architecture, edit, hashes, lacks_settings) in cases {
         let model = open_edited(architecture, |keys, _| edit(keys)).unwrap();

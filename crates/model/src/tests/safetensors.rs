@@ -39,6 +39,25 @@ fn sharded_directory_is_presented_like_gguf() {
 }
 
 #[test]
+fn index_selects_among_the_copies_of_a_tensor() {
+    let (name, index_name) = ("model.norm.weight", "model.safetensors.index.json");
+    let read_norm = |file_name: &str| {
+        let mut files = build_directory();
+        files.entry(file_name.to_owned()).or_insert(write_safetensors(&[(name.to_owned(), vec![32], 7)]));
+        let mut index: Value = serde_json::from_slice(&files[index_name]).unwrap();
+        index["weight_map"][name] = file_name.into();
+        files.insert(index_name.to_owned(), index.to_string().into_bytes());
+        let mut bytes = [0; 64];
+        open_files(&files)?.open_shard(ShardKey::Head).read_exact(&mut bytes).unwrap();
+        Ok(bytes)
+    };
+    for file_name in ["a.safetensors", "z.safetensors"] {
+        assert_eq!(read_norm(file_name).unwrap(), [7; 64], "{file_name}");
+    }
+    assert_error(read_norm("model-2.safetensors"), "to model-2.safetensors, which lacks it");
+}
+
+#[test]
 fn generation_config_gives_the_sampling_defaults() {
     let read_sampling =
         |key, value| open_with_setting("generation_config.json", key, value).unwrap().get_metadata().sampling;
