@@ -14,13 +14,7 @@ mod utilization;
 pub use queue::{Job, JobQueue};
 pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 
-use crate::{
-    ring::{
-        frame::{Audit, Fence, Frame, SessionSetup, Work},
-        link::FrameSender,
-    },
-    stage::{stage_pages::PageWriter, statistics::Statistics},
-};
+use crate::ring::frame::{Audit, Fence, Frame, SessionSetup, Work};
 use cancellation::Cancellation;
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
 use layerpool_types::Chain;
@@ -30,7 +24,6 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::sync::mpsc;
 
 /// The compute thread looks for new work at this interval while it runs background tasks.
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_micros(50);
@@ -51,6 +44,29 @@ pub struct Submission {
     pub work: Work,
     pub input: WorkInput,
     pub received_at: Instant,
+}
+
+/// What a stage's protocol asks of its executor, in order.
+pub enum ExecutorCommand {
+    /// Forgets every session, and adopts the fence.
+    Reset(Option<Fence>),
+    Submit(Submission),
+    Audit(Fence, Audit),
+    /// `Frame::Cancel` for a slot.
+    CancelChunks(u32),
+    /// `Frame::Cancelled` for a slot.
+    ConfirmCancellation(u32),
+}
+
+/// An executor's clock and outputs, which a simulation replaces. Frames bypass the stage's protocol to save a wake-up.
+pub trait ExecutorContext: Send + Sync {
+    fn get_time(&self) -> Instant;
+    /// To the next stage.
+    fn send_frame(&self, frame: Frame);
+    /// `work` has passed all layers of the stage.
+    fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work);
+    fn report_violation(&self, fence: Fence, reason: String);
+    fn record_busy_time(&self, duration: Duration);
 }
 
 /// Work that a correct ring never delivers. It ends the incarnation.
@@ -83,10 +99,7 @@ pub struct Executor {
     fence: Option<Fence>,
     slots: Vec<Slot>,
     queue: JobQueue,
-    outbound: FrameSender,
-    page_writer: PageWriter,
-    violations: mpsc::UnboundedSender<(Fence, String)>,
-    statistics: Arc<Statistics>,
+    context: Arc<dyn ExecutorContext>,
 }
 
 impl Executor {
@@ -95,9 +108,7 @@ impl Executor {
         chain: Arc<Chain>,
         stage_index: usize,
         batch_limits: BatchLimits,
-        (outbound, page_writer): (FrameSender, PageWriter),
-        violations: mpsc::UnboundedSender<(Fence, String)>,
-        statistics: Arc<Statistics>,
+        context: Arc<dyn ExecutorContext>,
     ) -> Self {
         Self {
             resources,
@@ -106,16 +117,13 @@ impl Executor {
                 chain.stages[stage_index].get_layers(),
                 batch_limits,
                 chain.get_max_session_count(),
-                Instant::now(),
+                context.get_time(),
             ),
             chain,
             batch_limits,
             fence: None,
             slots: Vec::new(),
-            outbound,
-            page_writer,
-            violations,
-            statistics,
+            context,
         }
     }
 
@@ -131,10 +139,20 @@ impl Executor {
         self.queue.has_jobs()
     }
 
-    /// `wake_time` is how long the compute thread took to leave its idle wait for this submission.
-    pub fn accept_work(&mut self, pool: &mut ComputePool, submission: Submission, wake_time: Duration) {
-        if self.fence.is_some() {
-            self.enqueue_job(submission, wake_time).unwrap_or_else(|error| self.report_violation(pool, &error));
+    /// `idle_start` is when the compute thread began to wait, if it has had no work since.
+    pub fn handle_command(&mut self, pool: &mut ComputePool, command: ExecutorCommand, idle_start: Option<Instant>) {
+        match command {
+            ExecutorCommand::Reset(fence) => self.reset_sessions(pool, fence),
+            ExecutorCommand::Submit(_) if self.fence.is_none() => {}
+            ExecutorCommand::Submit(submission) => {
+                // Work that arrived during the previous step was queueing until its end.
+                let wake_time =
+                    idle_start.map_or(Duration::ZERO, |time| self.measure_time_since(time.max(submission.received_at)));
+                self.enqueue_job(submission, wake_time).unwrap_or_else(|error| self.report_violation(pool, &error));
+            }
+            ExecutorCommand::Audit(fence, audit) => self.forward_audit(fence, audit),
+            ExecutorCommand::CancelChunks(slot) => self.cancel_chunks(slot, Cancellation::DroppingChunks),
+            ExecutorCommand::ConfirmCancellation(slot) => self.cancel_chunks(slot, Cancellation::HoldingFrame),
         }
     }
 
@@ -142,10 +160,10 @@ impl Executor {
     /// Background tasks get at least `other_stage_time`, the time of the latest step of another stage on this node.
     pub fn run_step(&mut self, pool: &mut ComputePool, other_stage_time: Duration) {
         if self.has_work() {
-            let started_at = Instant::now();
+            let started_at = self.context.get_time();
             self.advance_jobs(pool, started_at, other_stage_time)
                 .unwrap_or_else(|error| self.report_violation(pool, &error));
-            self.statistics.record_busy_time(started_at.elapsed());
+            self.context.record_busy_time(self.measure_time_since(started_at));
         }
     }
 
@@ -153,18 +171,22 @@ impl Executor {
         &mut self.resources.model
     }
 
-    pub fn forward_audit(&self, fence: Fence, mut audit: Audit) {
+    fn measure_time_since(&self, start_time: Instant) -> Duration {
+        self.context.get_time() - start_time
+    }
+
+    fn forward_audit(&self, fence: Fence, mut audit: Audit) {
         let jobs = self.queue.slots.get(audit.slot as usize).into_iter().flatten();
         audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
         audit.is_found |= self.slots.get(audit.slot as usize).is_some_and(|slot| {
             slot.cancellation.is_some() || slot.sampler.as_ref().is_some_and(SessionSampler::has_unfinished_work)
         });
-        self.outbound.send_frame(Frame::Audit(fence, audit));
+        self.context.send_frame(Frame::Audit(fence, audit));
     }
 
     fn report_violation(&mut self, pool: &mut ComputePool, error: &Violation) {
         if let Some(fence) = self.fence {
-            _ = self.violations.send((fence, error.to_string()));
+            self.context.report_violation(fence, error.to_string());
         }
         self.reset_sessions(pool, None);
     }
@@ -181,11 +203,11 @@ impl Executor {
         }
         match &work.session_setup {
             Some(session_setup) if self.queue.slots[work.slot as usize].is_empty() => {
-                let (outbound, fence) = (self.outbound.clone(), self.fence.expect("jobs exist only under a fence"));
+                let (context, fence) = (self.context.clone(), self.fence.expect("jobs exist only under a fence"));
                 let sampler = SessionSampler::start_session(
                     SessionSetup::clone(session_setup),
                     self.resources.model.get_grammar_compiler(),
-                    Box::new(move |completion| outbound.send_frame(Frame::Completion(fence, completion))),
+                    Box::new(move |completion| context.send_frame(Frame::Completion(fence, completion))),
                 )?;
                 *slot = Slot { sampler: Some(sampler), ..Slot::default() };
                 if let Some(copy) = session_setup.page_copy {
@@ -256,7 +278,7 @@ impl Executor {
             }
             Some(Step::ContinueBackground) => {
                 pool.run_background_tasks(BACKGROUND_POLL_INTERVAL.max(other_stage_time));
-                self.queue.record_prompt_time(started_at.elapsed().as_secs_f32());
+                self.queue.record_prompt_time(self.measure_time_since(started_at).as_secs_f32());
             }
             None => {}
         }
@@ -273,26 +295,26 @@ impl Executor {
             })
             .collect();
         self.resources.model.run_layers(pool, batch.layer..batch.layer + 1, &mut segments)?;
-        self.queue.record_batch_time(batch, started_at.elapsed());
+        self.queue.record_batch_time(batch, self.measure_time_since(started_at));
         self.finish_layer(pool, batch)
     }
 
     fn finish_layer(&mut self, pool: &mut ComputePool, batch: &Batch) -> Result<(), Violation> {
         let jobs = self.queue.finish_layer(batch);
         let fence = self.fence.expect("jobs exist only under a fence");
-        jobs.iter().for_each(|job| self.page_writer.store_work(&mut self.resources.model, fence, &job.work));
+        jobs.iter().for_each(|job| self.context.store_work(&mut self.resources.model, fence, &job.work));
         if batch.layer + 1 == self.chain.get_layer_count() {
             return self.complete_jobs(pool, jobs);
         }
         for mut job in jobs {
-            self.queue.record_timing(&mut job, Duration::ZERO, Instant::now());
-            self.outbound.send_frame(Frame::Work(fence, job.work, job.activations));
+            self.queue.record_timing(&mut job, Duration::ZERO, self.context.get_time());
+            self.context.send_frame(Frame::Work(fence, job.work, job.activations));
         }
         Ok(())
     }
 
     fn complete_jobs(&mut self, pool: &mut ComputePool, jobs: Vec<Job>) -> Result<(), Violation> {
-        let started_at = Instant::now();
+        let started_at = self.context.get_time();
         let hidden_size = self.resources.model.get_hidden_size();
         let (mut job_indexes, mut rows) = (Vec::new(), Vec::new());
         for (job_index, Job { work, activations, .. }) in jobs.iter().enumerate() {
@@ -305,7 +327,7 @@ impl Executor {
             self.slots[work.slot as usize].sampler.iter_mut().for_each(|sampler| sampler.sample_row(work, logits));
         })?;
         for mut job in jobs {
-            self.queue.record_timing(&mut job, started_at.elapsed(), Instant::now());
+            self.queue.record_timing(&mut job, self.measure_time_since(started_at), self.context.get_time());
             self.slots[job.work.slot as usize].sampler.iter_mut().for_each(|sampler| sampler.complete_work(&job.work));
         }
         Ok(())

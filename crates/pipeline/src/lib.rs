@@ -14,9 +14,9 @@ mod stage;
 pub use executor::StageResources;
 pub use executor::compute::ComputeThread;
 pub use ring::datagram_relay::HopEstimator;
-pub use routing::router::{ABSENCE_TIMEOUT, RELINK_TIMEOUT, ResumableChain, Route, Router, RoutingTable};
-pub use stage::StageStatus;
+pub use routing::router::{ResumableChain, Route, Router, RoutingTable};
 pub use stage::host::{RunningStage, StageHost, get_page_format};
+pub use stage::protocol::StageStatus;
 
 /// A chain's decisions, which perform no I/O and read no clock, for callers that run them in virtual time.
 pub mod scheduling {

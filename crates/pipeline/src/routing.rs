@@ -1,6 +1,7 @@
 //! The path of a request from the client's node to the first stage of a chain.
 
 pub mod chain_selection;
+pub mod open_streams;
 pub mod request_server;
 pub mod retry_drafts;
 pub mod router;

@@ -1,7 +1,6 @@
 //! This node's part of one chain: fetch, reserve, load, run, and report each step to the leader.
 
 use super::{
-    absent_routers::wait_for_absent_routers,
     fetch_check::find_fetch_problem,
     ledger::{Reservation, ResidentShard},
     owner::Limits,
@@ -160,14 +159,7 @@ impl ChainWorker {
             stages.push((stage_index, stage));
         }
         drop((shards, reservation, vocabulary));
-        let (worker, chain, phase) = (self.worker.clone(), self.chain.clone(), *self.phases.borrow());
-        let wait_for_routers = async {
-            if let Some((0, stage)) = stages.first() {
-                wait_for_absent_routers(&worker.context, &chain, phase, stage).await;
-            }
-            Ok(())
-        };
-        Ok(tokio::try_join!(self.serve_stages(&stages), wait_for_routers)?.0)
+        self.serve_stages(&stages).await
     }
 
     /// While failed paths block the fetch, it continues and is reported as refused, so that the leader can plan around it.

@@ -1,6 +1,5 @@
 //! A running node: connects the crates to each other.
 
-mod absent_routers;
 mod access;
 mod admin;
 mod backend;
@@ -130,6 +129,7 @@ impl Node {
             transport.clone(),
             compute,
             pages.clone(),
+            path.join("leases"),
             Arc::new(move |peer| directory.estimate_hop(peer)),
             !settings.is_speculation_disabled,
         );
@@ -160,7 +160,7 @@ impl Node {
         if let Some(speed_monitor) = speed_monitor {
             tokio::spawn(speed_monitor.repeat_measurements(worker.clone()));
         }
-        let requests = RequestDirectory::start_service(context.clone(), host.clone());
+        let requests = RequestDirectory::start_service(context.clone());
         Ok(Arc::new(Self {
             access: AccessManager::start_service(context.clone())?,
             served_model: metadata::follow_served_model(context.clone(), shards.clone()),

@@ -5,12 +5,10 @@
 
 use super::context::NodeContext;
 use anyhow::{Context, ensure};
-use futures::{FutureExt, StreamExt};
 use layerpool_api::{OpenRequests, RequestSummary};
 use layerpool_membership::MemberState;
-use layerpool_pipeline::StageHost;
-use layerpool_transport::{ConnectError, Connection, Service, read_message, write_message};
-use layerpool_types::{ChainId, NodeId};
+use layerpool_transport::{Connection, Service, read_message, write_message};
+use layerpool_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
@@ -26,11 +24,6 @@ const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
 /// Limits the collector to 200 queries a second, even if every node has a viewer.
 const CACHE_TIME_PER_MEMBER: Duration = Duration::from_millis(5);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
-/// For a query to all members together. Its sum with `QUERY_TIMEOUT` is less than a suspension of admission.
-const BROADCAST_TIMEOUT: Duration = Duration::from_millis(500);
-/// As long as a running first stage awaits a silent router.
-const DEAD_ROUTER_TIMEOUT: Duration = Duration::from_secs(39);
-const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
 pub type RequestsByNode = BTreeMap<NodeId, Vec<RequestSummary>>;
@@ -49,10 +42,6 @@ enum Query {
     List,
     /// To the request's node, which answers whether it was open.
     Cancel(u64),
-    /// To the chain's first node, which answers with the number of its requests.
-    SuspendAdmission(ChainId),
-    /// To any node, which answers whether it has had a request open for at least this long.
-    HasOlderRequest(Duration),
 }
 
 /// The latest reports, by sender and part index.
@@ -62,16 +51,15 @@ struct CollectedReports(BTreeMap<NodeId, BTreeMap<usize, (Instant, Report)>>);
 pub struct RequestDirectory {
     pub open_requests: Arc<OpenRequests>,
     context: NodeContext,
-    host: Arc<StageHost>,
     collected: Mutex<CollectedReports>,
     /// Locked during a fetch, so that concurrent viewers share it.
     cached_list: tokio::sync::Mutex<Option<(Instant, Option<RequestsByNode>)>>,
 }
 
 impl RequestDirectory {
-    pub fn start_service(context: NodeContext, host: Arc<StageHost>) -> Arc<Self> {
+    pub fn start_service(context: NodeContext) -> Arc<Self> {
         let (open_requests, collected, cached_list) = Default::default();
-        let directory = Arc::new(Self { open_requests, context, host, collected, cached_list });
+        let directory = Arc::new(Self { open_requests, context, collected, cached_list });
         tokio::spawn(directory.clone().send_reports());
         tokio::spawn(directory.clone().serve_peers());
         directory
@@ -105,33 +93,6 @@ impl RequestDirectory {
             ensure!(was_open, describe_unknown());
         }
         Ok(format!("Cancelled request {id:016x}."))
-    }
-
-    /// As `StageHost::suspend_admission` on `first_node`.
-    pub async fn suspend_admission(&self, chain: ChainId, first_node: NodeId) -> anyhow::Result<Option<usize>> {
-        match first_node == self.context.get_id() {
-            true => Ok(self.host.suspend_admission(chain).await),
-            false => self.send_query(first_node, Query::SuspendAdmission(chain)).await,
-        }
-    }
-
-    /// Whether a request that is at least `min_age` old may be open on another node. That is assumed of a node that does
-    /// not answer, unless it has announced its termination, or is dead and its machine refuses connections. Once `min_age`
-    /// exceeds `DEAD_ROUTER_TIMEOUT`, the only dead node that counts is `first_node`, whose return streams await.
-    pub async fn may_have_older_request(&self, min_age: Duration, first_node: NodeId) -> bool {
-        let members = self.context.get_members();
-        let peers = members.iter().filter(|(node, member)| {
-            let is_overdue = min_age > DEAD_ROUTER_TIMEOUT && **node != first_node;
-            let is_absent = member.facts.is_terminating || member.state == MemberState::Dead && is_overdue;
-            **node != self.context.get_id() && !is_absent
-        });
-        let queries = Vec::from_iter(peers.map(|(node, member)| {
-            let is_dead = member.state == MemberState::Dead;
-            let query = self.send_query(*node, Query::HasOlderRequest(min_age));
-            query.map(move |reply| reply.unwrap_or_else(|error| !(is_dead && is_connection_refused(&error))))
-        }));
-        let replies = futures::stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERY_COUNT);
-        timeout(BROADCAST_TIMEOUT, replies.any(std::future::ready)).await.unwrap_or(true)
     }
 
     /// The first live voter, or else the first live member, so that nodes agree on it without a quorum.
@@ -184,13 +145,6 @@ impl RequestDirectory {
         match read_message(&mut connection, MAX_MESSAGE_BYTES).await? {
             Query::List => write_message(&mut connection, &self.list_collected_requests()).await,
             Query::Cancel(id) => write_message(&mut connection, &self.open_requests.cancel_request(id)).await,
-            Query::SuspendAdmission(chain) => {
-                write_message(&mut connection, &self.host.suspend_admission(chain).await).await
-            }
-            Query::HasOlderRequest(min_age) => {
-                let is_older = |summary: &RequestSummary| summary.elapsed_seconds >= min_age.as_secs_f32();
-                write_message(&mut connection, &self.open_requests.list_summaries().iter().any(is_older)).await
-            }
         }
     }
 
@@ -202,10 +156,6 @@ impl RequestDirectory {
         };
         timeout(QUERY_TIMEOUT, exchange).await?
     }
-}
-
-fn is_connection_refused(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(ConnectError::is_refusal)
 }
 
 /// Yields at least one datagram, so that the collector learns of the last request's end.

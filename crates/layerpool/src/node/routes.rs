@@ -59,7 +59,7 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
 }
 
 /// Whether the node of a stage is dead, or has given up its memory.
-pub fn has_absent_stage(chain: &Chain, members: &MemberMap) -> bool {
+fn has_absent_stage(chain: &Chain, members: &MemberMap) -> bool {
     let is_absent = |stage: &Stage| {
         members.get(&stage.node).is_none_or(|member| {
             member.state == MemberState::Dead

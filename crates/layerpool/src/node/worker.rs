@@ -51,6 +51,7 @@ impl Worker {
                     running.insert(chain.id, entry);
                 }
                 previous.keys().for_each(|id| self.context.control.set_answer_start_time(*id, None));
+                self.host.retain_leases(|id| running.contains_key(&id));
                 if !previous.is_empty() {
                     self.reports.send_modify(|reports| reports.retain(|id, _| running.contains_key(id)));
                 }

@@ -27,8 +27,8 @@ impl Executor {
             self.queue.slots[index].truncate(is_running.into());
             if !is_running && slot.cancellation == Some(Cancellation::HoldingFrame) {
                 slot.cancellation = None;
-                let outbound = self.outbound.clone();
-                let send_frame = move || outbound.send_frame(Frame::Cancelled(fence, index as u32));
+                let context = self.context.clone();
+                let send_frame = move || context.send_frame(Frame::Cancelled(fence, index as u32));
                 match &mut slot.sampler {
                     Some(sampler) => sampler.run_after_completions(send_frame),
                     None => send_frame(),

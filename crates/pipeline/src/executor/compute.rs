@@ -1,9 +1,6 @@
 //! The node's compute thread, which drives the compute pool for every stage on the node.
 
-use crate::{
-    executor::{Executor, Submission, cancellation::Cancellation, stall_detector::StallDetector},
-    ring::frame::{Audit, Fence},
-};
+use crate::executor::{Executor, ExecutorCommand, stall_detector::StallDetector};
 use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa, StageModel};
 use layerpool_platform::ComputeThrottle;
 use std::{
@@ -22,13 +19,7 @@ pub type ExecutorId = u64;
 pub enum Command {
     Add(ExecutorId, Box<Executor>),
     Remove(ExecutorId),
-    Reset(ExecutorId, Option<Fence>),
-    Submit(ExecutorId, Submission),
-    Audit(ExecutorId, Fence, Audit),
-    /// `Frame::Cancel` for a slot.
-    CancelChunks(ExecutorId, u32),
-    /// `Frame::Cancelled` for a slot.
-    ConfirmCancellation(ExecutorId, u32),
+    Execute(ExecutorId, ExecutorCommand),
     /// Copies KV pages between two steps. Dropped if the stage has stopped.
     AccessPages(ExecutorId, Box<dyn FnOnce(&mut StageModel) + Send>),
     Run(Box<dyn FnOnce(&mut ComputePool) + Send>),
@@ -101,30 +92,15 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
                 Command::Remove(id) => {
                     executors.remove(&id).into_iter().for_each(|mut e| e.reset_sessions(&mut pool, None))
                 }
-                Command::Reset(id, fence) => {
-                    executors.get_mut(&id).into_iter().for_each(|e| e.reset_sessions(&mut pool, fence))
-                }
-                Command::Submit(id, submission) => {
-                    // Work that arrived during the previous step was queueing until its end.
-                    let wake_time =
-                        idle_start.map_or(Duration::ZERO, |time| time.max(submission.received_at).elapsed());
+                Command::Execute(id, command) => {
                     if let Some(executor) = executors.get_mut(&id) {
-                        executor.accept_work(&mut pool, submission, wake_time);
+                        executor.handle_command(&mut pool, command, idle_start);
                     }
                 }
                 Command::AccessPages(id, task) => {
                     if let Some(executor) = executors.get_mut(&id) {
                         task(executor.get_model_mut());
                     }
-                }
-                Command::Audit(id, fence, audit) => {
-                    executors.get(&id).into_iter().for_each(|e| e.forward_audit(fence, audit))
-                }
-                Command::CancelChunks(id, slot) => {
-                    executors.get_mut(&id).into_iter().for_each(|e| e.cancel_chunks(slot, Cancellation::DroppingChunks))
-                }
-                Command::ConfirmCancellation(id, slot) => {
-                    executors.get_mut(&id).into_iter().for_each(|e| e.cancel_chunks(slot, Cancellation::HoldingFrame))
                 }
                 Command::Run(task) => {
                     pool.reserve_threads(usize::MAX);
@@ -150,8 +126,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
 fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>) -> Option<Command> {
     let started_at = Instant::now();
     let command = pool.spin_for_value(|| commands.try_recv().ok()).or_else(|| commands.recv().ok())?;
-    let expects_work =
-        matches!(command, Command::Submit(..) | Command::AccessPages(..)) && started_at.elapsed() < BUSY_SPIN_DURATION;
+    let expects_work = matches!(command, Command::Execute(_, ExecutorCommand::Submit(_)) | Command::AccessPages(..))
+        && started_at.elapsed() < BUSY_SPIN_DURATION;
     pool.set_spin_duration(if expects_work { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
     pool.wake_workers();
     Some(command)

@@ -1,5 +1,6 @@
 //! What travels around a chain's ring: first stage, later stages, and back to the first.
 
+use crate::stage::leases::StreamId;
 use layerpool_page_store::PageKey;
 use layerpool_types::{ChainId, SampledToken, SamplingParameters};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,8 @@ pub struct Fence {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// Makes each stage forget its sessions and adopt the fence. The chain is linked when this frame returns.
-    Begin(Fence, CacheIdentity),
+    /// It collects the later stages' leases, for a first stage that has restarted.
+    Begin(Fence, CacheIdentity, Vec<StreamId>),
     /// A link was reset or a stage lost its state. Travels on to the first stage.
     Broken {
         reason: String,
@@ -29,8 +31,14 @@ pub enum Frame {
     Cancel(Fence, u32),
     /// Follows the slot's last chunk. Each stage holds it until none of them runs, so its return frees the slot's pages.
     Cancelled(Fence, u32),
-    /// Whether the first stage has requests. Later stages keep the value through an outage of the first.
-    HasRequests(Fence, bool),
+    /// All leases of the first stage, and whether it may grant further ones.
+    Leases {
+        fence: Fence,
+        streams: Vec<StreamId>,
+        may_grant: bool,
+    },
+    /// Asks the first stage, to which it travels, to refuse new requests for a few seconds.
+    SuspendAdmission,
 }
 
 impl Frame {
@@ -42,15 +50,15 @@ impl Frame {
 
     pub fn get_fence(&self) -> Option<Fence> {
         match *self {
-            Self::Begin(fence, _)
+            Self::Begin(fence, ..)
             | Self::Pages(fence, _)
             | Self::Work(fence, ..)
             | Self::Completion(fence, _)
             | Self::Cancel(fence, _)
             | Self::Cancelled(fence, _)
-            | Self::HasRequests(fence, _)
+            | Self::Leases { fence, .. }
             | Self::Audit(fence, _) => Some(fence),
-            Self::Broken { .. } => None,
+            Self::Broken { .. } | Self::SuspendAdmission => None,
         }
     }
 
@@ -59,8 +67,8 @@ impl Frame {
         match self {
             Self::Work(_, work, _) => Some((work.slot, work.get_decode_serial()?)),
             Self::Completion(_, completion) => Some((completion.slot, completion.decode_serial?)),
-            Self::Cancel(..) | Self::Cancelled(..) => None,
-            Self::Begin(..) | Self::Pages(..) | Self::Broken { .. } | Self::Audit(..) | Self::HasRequests(..) => None,
+            Self::Cancel(..) | Self::Cancelled(..) | Self::Leases { .. } | Self::SuspendAdmission => None,
+            Self::Begin(..) | Self::Pages(..) | Self::Broken { .. } | Self::Audit(..) => None,
         }
     }
 

@@ -7,11 +7,7 @@ use crate::{
     },
     routing::retry_drafts::OutputRecorder,
     scheduler::{ChainEstimate, EarlierOutput, Reservation},
-    stage::{
-        StageCommand,
-        coordinator::{Client, ClientMessage, CoordinatorCommand},
-        host::StageHost,
-    },
+    stage::{ClientMessage, StageCommand, host::StageHost, leases::StreamId, request_table::SubmittedRequest},
 };
 use layerpool_page_store::PageKey;
 use layerpool_transport::{Connection, write_message};
@@ -26,11 +22,6 @@ use tokio::{
 
 /// A silent router only holds a slot, so it gets longer than a silent stage. This also covers a long prompt's upload.
 const ROUTER_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(2);
-
-/// A draining chain awaits a router for this long after `ROUTER_TIMEOUT`, which covers a freeze of 30 s.
-const SILENT_ROUTER_PERIOD: Duration = Duration::from_secs(30);
-/// It awaits one that has closed its connection for this long. A router closes it to cancel, and also after an outage.
-const RECONNECTION_PERIOD: Duration = Duration::from_secs(2);
 
 /// From the router to the first stage.
 #[derive(Serialize, Deserialize)]
@@ -47,7 +38,7 @@ pub enum RouterMessage<'a> {
     /// Answered by `StreamMessage`s. Closing the connection cancels the request.
     Submit {
         chain: ChainId,
-        stream_id: u64,
+        stream_number: u64,
         request: Cow<'a, GenerationRequest>,
         earlier: EarlierOutput,
     },
@@ -58,8 +49,8 @@ pub enum RouterMessage<'a> {
         scope: CacheScope,
         tokens: Cow<'a, [u32]>,
     },
-    /// The router has read `GenerationEvent::Finished`, so it will not resume the stream.
-    AcknowledgeEnd,
+    /// The stream has finished or was cancelled, so the router will not resume it.
+    ReleaseLease,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,20 +82,21 @@ fn add_stored_pages(
 }
 
 pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Result<()> {
+    let router = connection.get_peer();
     let (mut reader, mut writer) = tokio::io::split(connection);
     let send_command = |chain, command| {
         if let Some(stage) = host.find_stage(StageAddress { chain, stage_index: 0 }) {
-            _ = stage.send(StageCommand::Coordinate(command));
+            _ = stage.send(command);
         }
     };
     loop {
         match read_within(&mut reader, ROUTER_TIMEOUT).await? {
-            RouterMessage::Heartbeat | RouterMessage::AcknowledgeEnd => {}
+            RouterMessage::Heartbeat | RouterMessage::ReleaseLease => {}
             RouterMessage::EstimateRequest { chain, scope, prompt, conversation_key, is_follow_up } => {
                 let (prompt, (reply, result)) = (Arc::<[u32]>::from(prompt), oneshot::channel());
                 send_command(
                     chain,
-                    CoordinatorCommand::EstimateRequest { scope, prompt: prompt.clone(), conversation_key, reply },
+                    StageCommand::EstimateRequest { scope, prompt: prompt.clone(), conversation_key, reply },
                 );
                 let estimate = result
                     .await
@@ -113,39 +105,38 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 write_message(&mut writer, &estimate).await?;
             }
             RouterMessage::StorePrefix { chain, scope, tokens } => {
-                send_command(chain, CoordinatorCommand::StorePrefix(scope, tokens.into_owned()));
+                send_command(chain, StageCommand::StorePrefix(scope, tokens.into_owned()));
                 write_message(&mut writer, &()).await?;
             }
-            RouterMessage::Submit { chain, stream_id, request, mut earlier } => {
+            RouterMessage::Submit { chain, stream_number, request, mut earlier } => {
                 let (id, (sender, events)) = (host.allocate_id(), mpsc::unbounded_channel());
                 // A retry may arrive through another router.
                 let mut output = host.retry_drafts.start_recording(&request);
                 output.tokens.clone_from(&earlier.delivered_tokens);
                 earlier.draft_tokens = std::cmp::max_by_key(earlier.draft_tokens, output.find_draft(), Vec::len);
-                let (submission, client) =
-                    (Box::new((request.into_owned(), earlier)), Client { stream_id, events: sender });
-                send_command(chain, CoordinatorCommand::Submit(id, submission, client));
+                let stream = StreamId { router, number: stream_number };
+                let request = SubmittedRequest { id, stream, request: request.into_owned(), earlier };
+                send_command(chain, StageCommand::Submit(Box::new(request), sender));
                 // The router closes first: closing over unread heartbeats would reset the connection and discard
                 // events that are still in the socket's buffer.
-                let result = tokio::try_join!(write_events(&mut writer, events, output), read_heartbeats(&mut reader));
-                let resumption_period = match &result {
-                    Ok(_) => Duration::ZERO,
-                    Err(error) if error.kind() == io::ErrorKind::TimedOut => SILENT_ROUTER_PERIOD,
-                    Err(_) => RECONNECTION_PERIOD,
+                let result = tokio::select! {
+                    biased;
+                    result = read_heartbeats(&mut reader) => result,
+                    Err(error) = write_events(&mut writer, events, output) => Err(error),
                 };
-                send_command(chain, CoordinatorCommand::Cancel { id, resumption_period });
-                return result.map(drop);
+                send_command(chain, StageCommand::Disconnect { id, is_released: result.is_ok() });
+                return result;
             }
         }
     }
 }
 
-/// Succeeds once the router has acknowledged the end of the stream.
+/// Succeeds once the router has released the stream's lease.
 async fn read_heartbeats(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
     loop {
         match read_within(reader, ROUTER_TIMEOUT).await? {
             RouterMessage::Heartbeat => {}
-            RouterMessage::AcknowledgeEnd => return Ok(()),
+            RouterMessage::ReleaseLease => return Ok(()),
             _ => return Err(io::Error::other("a connection carries one request")),
         }
     }

@@ -6,10 +6,12 @@ use crate::{
     ring::heartbeat::{SILENCE_TIMEOUT, limit_time, read_within},
     routing::{
         chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_estimate},
+        open_streams::OpenStreams,
         request_server::RouterMessage,
         retry_drafts::RetryDrafts,
     },
     scheduler::{ChainEstimate, find_finish_reason},
+    stage::leases::ABSENCE_TIMEOUT,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport, write_message};
@@ -30,10 +32,8 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a request waits for a chain at all. Time in a chain's queue does not count. It covers a drain of 30
 /// minutes that must precede the loading.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(45 * 60);
-/// How long a request waits for a broken chain while one of its nodes is absent, or if it has no work to lose.
-pub const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long it waits otherwise. A restarted workstation needs minutes to load its layers.
-pub const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+/// How long a request waits for its broken chain while no node is absent. A restarted workstation needs minutes to load.
+const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// How long the other estimates of a round are awaited after the first.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How often a queued request looks for a free slot on other chains.
@@ -92,11 +92,19 @@ pub struct Router {
     table: watch::Receiver<RoutingTable>,
     permits: Arc<Semaphore>,
     retry_drafts: Arc<RetryDrafts>,
+    open_streams: OpenStreams,
 }
 
 impl Router {
     pub fn new(transport: Transport, table: watch::Receiver<RoutingTable>) -> Self {
-        Self { transport, table, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)), retry_drafts: Arc::default() }
+        let open_streams = OpenStreams::start_service(&transport);
+        Self {
+            transport,
+            table,
+            open_streams,
+            permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
+            retry_drafts: Arc::default(),
+        }
     }
 
     /// Runs `request` on a chain of the model whose manifest hash is `model`. Dropping the receiver cancels it.
@@ -105,9 +113,11 @@ impl Router {
         let router = self.clone();
         tokio::spawn(async move {
             tokio::select! {
-                Err(error) = router.run_request(model, &request, client.clone()) => {
+                // A connected request sees its cancellation first, and releases its lease.
+                biased;
+                result = router.run_request(model, &request, client.clone()) => if let Err(error) = result {
                     _ = client.send(GenerationEvent::Failed(error)).await;
-                }
+                },
                 () = client.closed() => {}
             }
         });
@@ -145,7 +155,8 @@ impl Router {
         client: mpsc::Sender<GenerationEvent>,
     ) -> Result<(), GenerationError> {
         let _permit = self.permits.try_acquire().map_err(|_| GenerationError::QueueFull)?;
-        let mut relay = Relay::new(request, client, self.retry_drafts.start_recording(request));
+        let mut relay =
+            Relay::new(request, client, self.retry_drafts.start_recording(request), self.open_streams.open_stream());
         let (mut tables, mut has_reported_wait) = (self.table.clone(), false);
         let arrival_time = Instant::now();
         let (mut loading_seen_at, mut outage_seen_at) = (arrival_time, arrival_time);
@@ -154,6 +165,7 @@ impl Router {
             if let Some(chain) = relay.chain.filter(|_| !relay.output.tokens.is_empty()) {
                 return self.resume_stream(chain, &mut relay, error).await;
             }
+            relay.stream.set_chain(None);
             if relay.chain.is_some() && is_outage(&error) {
                 relay.begin_outage().await;
             }

@@ -7,19 +7,21 @@ use crate::{
     },
     ring::{
         datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
-        frame::CacheIdentity,
         heartbeat::{SILENCE_TIMEOUT, read_within},
         link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
     },
-    routing::{request_server::serve_request, retry_drafts::RetryDrafts},
+    routing::{open_streams::fetch_stream_numbers, request_server::serve_request, retry_drafts::RetryDrafts},
     scheduler::SchedulerConfig,
     stage::{
-        StageChannels, StageCommand, StageDriver, StageStatus,
-        coordinator::{Coordinator, CoordinatorCommand},
+        driver::{ExecutorDriver, StageCommand, StageDriver},
+        lease_file::LeaseFile,
+        leases::LeaseTable,
+        protocol::{StageConfig, StageProtocol, StageStatus},
         stage_pages::StagePages,
         statistics::Statistics,
     },
 };
+use futures::future::join_all;
 use layerpool_page_store::{PageFormat, PageService};
 use layerpool_transport::{Connection, Service, Transport, write_message};
 use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters};
@@ -27,14 +29,15 @@ use parking_lot::Mutex;
 use std::{
     collections::HashMap,
     io,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
     time::Instant,
 };
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
 
 struct Registration {
     previous_node: NodeId,
@@ -43,15 +46,14 @@ struct Registration {
 }
 
 pub struct StageHost {
-    transport: Transport,
-    compute: ComputeThread,
+    pub(super) transport: Transport,
+    pub(super) compute: ComputeThread,
     relay: RelaySender,
     pub(crate) page_service: Arc<PageService>,
     pub(crate) retry_drafts: RetryDrafts,
-    statistics: Arc<Statistics>,
+    pub(super) statistics: Arc<Statistics>,
+    pub(super) lease_file: LeaseFile,
     stages: Mutex<HashMap<StageAddress, Registration>>,
-    /// The tasks that serve routers' connections.
-    request_tasks: TaskTracker,
     next_id: AtomicU64,
     is_speculation_enabled: bool,
 }
@@ -73,6 +75,7 @@ impl StageHost {
         transport: Transport,
         compute: ComputeThread,
         page_service: Arc<PageService>,
+        lease_path: PathBuf,
         estimate_hop: HopEstimator,
         is_speculation_enabled: bool,
     ) -> Arc<Self> {
@@ -87,14 +90,14 @@ impl StageHost {
             retry_drafts: RetryDrafts::default(),
             statistics: Arc::default(),
             stages: Mutex::default(),
-            request_tasks: TaskTracker::new(),
+            lease_file: LeaseFile::start_writer(lease_path),
             next_id: AtomicU64::new(0),
             is_speculation_enabled,
         });
         let receiver = host.clone();
         tokio::spawn(datagram_relay.relay_frames(move |sender, address, frame, acknowledgement| {
             if let Some(stage) = receiver.find_next_stage(sender, address) {
-                _ = stage.send(StageCommand::AcceptFrame(frame, Instant::now(), acknowledgement));
+                _ = stage.send(StageCommand::AcceptFrame(frame, acknowledgement));
             }
         }));
         let listener = host.clone();
@@ -104,7 +107,7 @@ impl StageHost {
                 tokio::select! {
                     Some(connection) = links.recv() => tokio::spawn(async move { host.accept_link(connection).await }),
                     Some(connection) = requests.recv() => {
-                        listener.request_tasks.spawn(async move { serve_request(&host, connection).await })
+                        tokio::spawn(async move { serve_request(&host, connection).await })
                     }
                     else => return,
                 };
@@ -126,40 +129,50 @@ impl StageHost {
     pub fn clear_cache(&self) {
         self.retry_drafts.clear_entries();
         for stage in self.stages.lock().values() {
-            _ = stage.commands.send(StageCommand::Coordinate(CoordinatorCommand::ClearCache));
+            _ = stage.commands.send(StageCommand::ClearCache);
         }
     }
 
-    /// Makes `chain`, which begins on this node, refuse new requests for a few seconds. Returns its request count, or
-    /// `None` if its first stage is not loaded or has only just started.
-    pub async fn suspend_admission(&self, chain: ChainId) -> Option<usize> {
-        let (reply, request_count) = oneshot::channel();
-        let stage = self.find_stage(StageAddress { chain, stage_index: 0 })?;
-        _ = stage.send(StageCommand::Coordinate(CoordinatorCommand::SuspendAdmission(reply)));
-        request_count.await.ok()?
+    /// Makes `chain`, which has a stage on this node, refuse new requests for a few seconds. Returns whether it
+    /// already refuses them, and no stream has a lease on it.
+    pub async fn suspend_admission(&self, chain: ChainId) -> bool {
+        let is_idle = self
+            .stages
+            .lock()
+            .iter()
+            .filter(|(address, _)| address.chain == chain)
+            .map(|(_, stage)| {
+                _ = stage.commands.send(StageCommand::SuspendAdmission);
+                stage.status.borrow().is_idle
+            })
+            .min();
+        match is_idle {
+            Some(is_idle) => is_idle,
+            None => self.count_stored_leases(chain).await == 0,
+        }
     }
 
-    /// Whether `chain` had requests when this node's stages last heard from its first stage.
-    pub fn has_requests(&self, chain: ChainId) -> bool {
-        self.stages.lock().iter().any(|(address, stage)| address.chain == chain && stage.status.borrow().has_requests)
+    /// Forgets the leases of the chains that have left the plan.
+    pub fn retain_leases(&self, is_planned: impl Fn(ChainId) -> bool) {
+        self.lease_file.retain_chains(is_planned);
     }
 
-    /// Since when none of this node's stages of `chain` has heard of the first stage's requests, if that is so.
-    pub fn find_outage_start_time(&self, chain: ChainId) -> Option<Instant> {
-        let stages = self.stages.lock();
-        let own_stages = stages.iter().filter(|(address, _)| address.chain == chain);
-        let start_times: Option<Vec<_>> =
-            own_stages.map(|(_, stage)| stage.status.borrow().outage_start_time).collect();
-        start_times?.into_iter().max()
+    /// The leases of a stage that is not loaded which have not expired, and which their routers do not deny.
+    async fn count_stored_leases(&self, chain: ChainId) -> usize {
+        let Some(stored) = self.lease_file.get_leases(chain) else { return 0 };
+        let mut leases = LeaseTable::default();
+        leases.detach_leases(stored.streams, stored.update_time);
+        let queries = leases.list_queries(Instant::now());
+        let replies =
+            join_all(queries.iter().map(|query| fetch_stream_numbers(&self.transport, query.router, chain))).await;
+        for (query, reply) in queries.into_iter().zip(replies) {
+            reply.iter().for_each(|numbers| leases.handle_reply(query, numbers));
+        }
+        leases.remove_expired_leases(Instant::now());
+        leases.count_leases()
     }
 
-    /// Returns once every router has read its last event and closed its connection.
-    pub async fn wait_for_routers(&self) {
-        self.request_tasks.close();
-        self.request_tasks.wait().await;
-    }
-
-    /// Runs stage `stage_index` of `chain`, which starts as `ChainPhase::Pending`.
+    /// Runs stage `stage_index` of `chain`. It takes no request before `RunningStage::set_phase`.
     pub fn start_stage(
         self: &Arc<Self>,
         chain: Arc<Chain>,
@@ -171,34 +184,35 @@ impl StageHost {
         let address = StageAddress { chain: chain.compute_id(), stage_index };
         let next_address = StageAddress { stage_index: (stage_index + 1) % stage_count, ..address };
         let limits = BatchLimits::from_profile(profile, chain.slot_count, self.compute.thread_count);
-        let coordinator = (stage_index == 0).then(|| {
-            let config = SchedulerConfig::new(&chain, profile, resources.model.get_vocabulary_size() as u32);
-            Coordinator::new(SchedulerConfig { is_speculation_enabled: self.is_speculation_enabled, ..config })
-        });
+        let scheduler = SchedulerConfig::new(&chain, profile, resources.model.get_vocabulary_size() as u32);
+        let config = StageConfig {
+            address,
+            stage_count,
+            scheduler: SchedulerConfig { is_speculation_enabled: self.is_speculation_enabled, ..scheduler },
+            stored_leases: self.lease_file.get_leases(address.chain).map(|stored| stored.streams).unwrap_or_default(),
+            seed: rand::random(),
+        };
+        let protocol = StageProtocol::new(config, Instant::now());
 
         let next_node = chain.stages[next_address.stage_index].node;
         let (outbound, queues) = FrameSender::create_with_queues(next_node, next_address, self.relay.clone());
         let (event_sender, outbound_events) = mpsc::unbounded_channel();
-        let (violation_sender, violations) = mpsc::unbounded_channel();
         let (command_sender, commands) = mpsc::unbounded_channel();
-        let (status_sender, status) = watch::channel(StageStatus::default());
+        let (status_sender, status) = watch::channel(protocol.get_status());
         let executor_id = self.allocate_id();
-        let statistics = self.statistics.clone();
         let pages = StagePages::start_writer(
             self.page_service.clone(),
             (self.compute.clone(), executor_id),
             (&chain, &chain.stages[stage_index]),
             &resources.model,
         );
-        let executor = Executor::new(
-            resources,
-            chain.clone(),
-            stage_index,
-            limits,
-            (outbound.clone(), pages.writer.clone()),
-            violation_sender,
-            statistics.clone(),
-        );
+        let context = ExecutorDriver {
+            outbound: outbound.clone(),
+            page_writer: pages.writer.clone(),
+            commands: command_sender.clone(),
+            statistics: self.statistics.clone(),
+        };
+        let executor = Executor::new(resources, chain.clone(), stage_index, limits, Arc::new(context));
         self.compute.send_command(Command::Add(executor_id, Box::new(executor)));
         let previous_node = chain.stages[(stage_index + stage_count - 1) % stage_count].node;
         let registration = Registration { previous_node, commands: command_sender.clone(), status: status.clone() };
@@ -214,24 +228,21 @@ impl StageHost {
             fault,
         };
         let driver = StageDriver {
-            chain,
+            protocol,
+            host: self.clone(),
             address,
+            page_format: scheduler.page_format,
             max_activation_bytes: (u64::from(limits.prompt_rows) * profile.activation_bytes_per_token) as usize,
-            compute: self.compute.clone(),
             executor_id,
             outbound,
-            coordinator,
-            statistics,
-            status: status_sender,
-            fence: None,
+            inbound: None,
             pages,
-            cache_identity: CacheIdentity { scheduler_id: rand::random(), digest: rand::random() },
-            decode_serials: Vec::new(),
-            request_state: None,
-            outage_start_time: None,
+            clients: HashMap::new(),
+            commands: command_sender.clone(),
+            status: status_sender,
         };
-        let channels = StageChannels { commands, outbound_events, violations };
-        let tasks = [tokio::spawn(link.maintain_connection()), tokio::spawn(driver.run_protocol(channels))];
+        let tasks =
+            [tokio::spawn(link.maintain_connection()), tokio::spawn(driver.run_protocol(commands, outbound_events))];
         let _tasks = tasks.map(AbortOnDropHandle::new);
         RunningStage { host: self.clone(), address, executor_id, commands: command_sender, status, hop_fault, _tasks }
     }
@@ -264,12 +275,7 @@ impl StageHost {
 
 impl RunningStage {
     pub fn set_phase(&self, phase: ChainPhase) {
-        _ = self.commands.send(StageCommand::Coordinate(CoordinatorCommand::SetPhase(phase)));
-    }
-
-    /// See `CoordinatorCommand::ExtendResumptionPeriod`. Only a first stage reacts.
-    pub fn extend_resumption_period(&self) {
-        _ = self.commands.send(StageCommand::Coordinate(CoordinatorCommand::ExtendResumptionPeriod));
+        _ = self.commands.send(StageCommand::SetPhase(phase));
     }
 
     pub fn watch_status(&self) -> watch::Receiver<StageStatus> {
@@ -284,6 +290,7 @@ impl RunningStage {
 
 impl Drop for RunningStage {
     fn drop(&mut self) {
+        self.host.lease_file.renew_leases(self.address.chain);
         self.host.stages.lock().remove(&self.address);
         self.host.compute.send_command(Command::Remove(self.executor_id));
     }

@@ -10,6 +10,7 @@ pub use writer::PageWriter;
 use crate::{
     executor::compute::{Command, ComputeThread, ExecutorId},
     ring::frame::{Fence, KeyedPage, PageAllocation, RestoreRequest, RestoreResult},
+    stage::protocol::PageOutcome,
 };
 use futures::{
     FutureExt, StreamExt,
@@ -48,11 +49,6 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const RESTORE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const RESTORE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_PAGE_TIMEOUT: Duration = Duration::from_millis(10);
-
-pub enum PageOutcome {
-    Found { slot: u32, token_count: usize },
-    Restored(RestoreResult),
-}
 
 pub struct StagePages {
     memory: Arc<PageMemory>,
@@ -107,10 +103,6 @@ impl StagePages {
         });
         let (writer, _writer_guard) = PageWriter::start_task(memory.clone(), write_buffer_count);
         Self { memory, writer, restores: HashMap::new(), outcomes: FuturesUnordered::new(), _writer_guard }
-    }
-
-    pub fn get_service(&self) -> &PageService {
-        &self.memory.service
     }
 
     /// Safe to cancel. Returns `None` if nothing is pending.

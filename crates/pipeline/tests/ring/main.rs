@@ -61,7 +61,15 @@ impl Cluster {
             let link = random.random_bool(0.5).then_some(lossy_link);
             let compute = ComputeThread::start_threads(random.random_range(1..=3), isa).unwrap();
             compute_threads.push(compute.clone());
-            StageHost::start_service(transport.clone(), compute, page_service.clone(), Arc::new(move |_| link), true)
+            let lease_path = directory.path().join(transport.get_node_id().to_string());
+            StageHost::start_service(
+                transport.clone(),
+                compute,
+                page_service.clone(),
+                lease_path,
+                Arc::new(move |_| link),
+                true,
+            )
         };
         let hosts = transports.iter().zip(&page_services).map(start_host).collect();
         let table = watch::Sender::default();

@@ -4,22 +4,15 @@ use super::{POLL_INTERVAL, PlanCommands};
 use crate::node::{
     admin::{describe_shard_loss, format_loss_warning},
     context::NodeContext,
-    routes::has_absent_stage,
 };
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use layerpool_api::AdmissionBlock;
-use layerpool_control::{ChainView, ControlError};
-use layerpool_pipeline::{ABSENCE_TIMEOUT, RELINK_TIMEOUT};
+use layerpool_control::ControlError;
 use layerpool_types::{KeyKind, KeyRecord};
-use std::{convert::Infallible, time::Duration};
-use tokio::time::{Instant, sleep, timeout};
+use std::convert::Infallible;
+use tokio::time::sleep;
 
-/// How long the first node of a chain without known requests may fail to report them. It also covers the detection of
-/// an outage, which precedes the routers' timeouts.
-const FIRST_NODE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long routers get to read the last events of their requests.
-const ROUTER_TIMEOUT: Duration = Duration::from_secs(40);
 const CANCELLATION_MESSAGE: &str = "`layerpool resume` cancelled the drain";
 
 /// Until it is dropped, this node's API refuses new requests, and its facts say that its chains do.
@@ -126,55 +119,23 @@ impl PlanCommands {
         }
         let refusal = RequestRefusal { _block: block, context: self.context.clone() };
         self.wait_for_idle_chains().await;
-        tokio::select! {
-            _ = timeout(ROUTER_TIMEOUT, self.host.wait_for_routers()) => {}
-            () = async { loop { self.wait_for_idle_chains().await } } => {}
-        }
         refusal
     }
 
-    /// Keeps the chains that have a stage on this node from admitting requests, until they have none.
+    /// Keeps the chains that have a stage on this node from admitting requests, until no stream has a lease on them.
     async fn wait_for_idle_chains(&self) {
-        let mut activity_time = Instant::now();
         loop {
             sleep(POLL_INTERVAL).await;
             self.context.membership.update_facts(|facts| facts.is_exiting = true);
             let view = self.context.get_view();
-            let suspend_admission =
-                |chain: &&ChainView| self.requests.suspend_admission(chain.id, chain.chain.stages[0].node);
-            let chains = Vec::from_iter(self.context.list_own_chains(&view).filter(|_| !self.owner.is_paused()));
-            let replies = join_all(Vec::from_iter(chains.iter().map(suspend_admission))).await;
-            if replies.iter().flatten().flatten().any(|&count| count > 0) {
-                activity_time = Instant::now();
-                continue;
-            }
-            let checks = chains.iter().zip(&replies).map(|(chain, reply)| self.is_awaited(chain, reply, activity_time));
-            if !join_all(Vec::from_iter(checks)).await.contains(&true) {
+            let chains =
+                self.context.list_own_chains(&view).filter(|chain| !chain.is_replaced && !self.owner.is_paused());
+            if !join_all(Vec::from_iter(chains.map(|chain| self.host.suspend_admission(chain.id))))
+                .await
+                .contains(&false)
+            {
                 return;
             }
         }
-    }
-
-    /// Whether the request count of `chain` is still awaited after `reply`. While the first stage cannot give it, the
-    /// requests that it last had are awaited as long as their routers await the chain.
-    async fn is_awaited(
-        &self,
-        chain: &ChainView,
-        reply: &anyhow::Result<Option<usize>>,
-        activity_time: Instant,
-    ) -> bool {
-        let outage_timeout = match reply {
-            Ok(Some(_)) => return false,
-            Err(_) if activity_time.elapsed() < FIRST_NODE_TIMEOUT => return true,
-            _ if !self.host.has_requests(chain.id) || chain.is_replaced => return false,
-            Ok(None) if !has_absent_stage(&chain.chain, &self.context.get_members()) => RELINK_TIMEOUT,
-            _ => FIRST_NODE_TIMEOUT + ABSENCE_TIMEOUT,
-        };
-        // Until this node's stage has detected the outage, the chain may admit requests of any age.
-        let Some(start_time) = self.host.find_outage_start_time(chain.id) else {
-            return activity_time.elapsed() < outage_timeout;
-        };
-        start_time.elapsed() < outage_timeout
-            && self.requests.may_have_older_request(start_time.elapsed(), chain.chain.stages[0].node).await
     }
 }

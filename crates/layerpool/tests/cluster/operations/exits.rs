@@ -238,10 +238,8 @@ async fn interrupted_stage_finishes_the_stream_of_a_frozen_node_after_a_restart_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug restarted-stage-forgets-streams")]
 async fn interrupt_after_a_restart_of_the_first_stage_finishes_the_stream_of_a_node_that_was_already_dead() {
-    let has_exited = restart_first_stage_during_client_freeze(false).await.unwrap();
-    assert!(!has_exited, "known bug restarted-stage-forgets-streams");
+    assert!(!restart_first_stage_during_client_freeze(false).await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,6 +3,7 @@
 use crate::{
     ring::heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
     routing::{
+        open_streams::OpenStream,
         request_server::{RouterMessage, StreamMessage},
         retry_drafts::OutputRecorder,
     },
@@ -25,7 +26,7 @@ pub struct Relay<'a> {
     pub request: &'a GenerationRequest,
     pub client: mpsc::Sender<GenerationEvent>,
     pub output: OutputRecorder<'a>,
-    stream_id: u64,
+    pub stream: OpenStream,
     reservation: Reservation,
     /// The time of the latest submission that had no output.
     submission_time: Instant,
@@ -45,12 +46,13 @@ impl<'a> Relay<'a> {
         request: &'a GenerationRequest,
         client: mpsc::Sender<GenerationEvent>,
         output: OutputRecorder<'a>,
+        stream: OpenStream,
     ) -> Self {
         Self {
             request,
             client,
             output,
-            stream_id: rand::random(),
+            stream,
             reservation: Reservation::default(),
             submission_time: Instant::now(),
             chain: None,
@@ -64,6 +66,7 @@ impl<'a> Relay<'a> {
     /// Submits the request, or the rest of it, and relays its events.
     pub async fn run_connection(&mut self, chain: ChainId, connection: Connection) -> Result<(), GenerationError> {
         let (mut reader, mut writer) = tokio::io::split(connection);
+        self.stream.set_chain(Some(chain));
         if self.output.tokens.is_empty() {
             self.submission_time = Instant::now();
         }
@@ -73,15 +76,21 @@ impl<'a> Relay<'a> {
             reservation: self.reservation,
             age: self.submission_time.elapsed(),
         };
-        let message =
-            RouterMessage::Submit { chain, stream_id: self.stream_id, request: Cow::Borrowed(self.request), earlier };
+        let message = RouterMessage::Submit {
+            chain,
+            stream_number: self.stream.number,
+            request: Cow::Borrowed(self.request),
+            earlier,
+        };
+        let client = self.client.clone();
         let result = tokio::select! {
+            () = client.closed() => Ok(Ok(())),
             Err(error) = write_request(&mut writer, message) => Err(error),
             result = self.relay_events(chain, &mut reader) => result,
         };
-        if self.output.is_finished {
-            // No await may follow the final event. Without the acknowledgement, a drain only lasts 2 s longer.
-            _ = write_message(&mut writer, &RouterMessage::AcknowledgeEnd).now_or_never();
+        if matches!(result, Ok(Ok(()))) {
+            // No await may follow the final event. Without this message, the first stage has to ask.
+            _ = write_message(&mut writer, &RouterMessage::ReleaseLease).now_or_never();
         }
         result.unwrap_or_else(|error| Err(GenerationError::ChainFailed(format!("its first stage was lost: {error}"))))
     }
@@ -177,7 +186,7 @@ async fn write_request(writer: &mut (impl AsyncWrite + Unpin), message: RouterMe
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::routing::retry_drafts::RetryDrafts;
+    use crate::routing::{open_streams::OpenStreams, retry_drafts::RetryDrafts};
     use layerpool_types::{ContentHash, SampledToken};
 
     #[tokio::test(start_paused = true)]
@@ -192,7 +201,8 @@ mod tests {
         for capacity in 2..8 {
             let (request, drafts) = (GenerationRequest::new(vec![0], 100), RetryDrafts::default());
             let (client, mut events) = mpsc::channel(capacity);
-            let mut relay = Relay::new(&request, client, drafts.start_recording(&request));
+            let mut relay =
+                Relay::new(&request, client, drafts.start_recording(&request), OpenStreams::default().open_stream());
             let (chain, mut reader) = (ChainId { epoch: 1, hash: ContentHash([0; 32]) }, &bytes[..]);
             assert!(tokio::time::timeout(HEARTBEAT_INTERVAL, relay.relay_events(chain, &mut reader)).await.is_err());
             let (mut delivered_ids, mut is_started) = (Vec::new(), false);

@@ -1,0 +1,257 @@
+//! Runs a `StageProtocol`: feeds it the links, timers and commands, and carries out its actions.
+
+use super::{
+    host::StageHost,
+    protocol::{Action, StageProtocol, StageStatus},
+    request_table::SubmittedRequest,
+    stage_pages::{PageWriter, StagePages},
+    statistics::Statistics,
+};
+use crate::{
+    executor::{
+        ExecutorCommand, ExecutorContext,
+        compute::{Command, ExecutorId},
+    },
+    ring::{
+        datagram_relay::Acknowledgement,
+        frame::{Fence, Frame, PageMessage, Work},
+        link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
+    },
+    routing::open_streams::fetch_stream_numbers,
+    scheduler::{ChainEstimate, Output, RequestId, Reservation},
+    stage::leases::LeaseQuery,
+};
+use layerpool_engine::StageModel;
+use layerpool_page_store::{PageFormat, PageKey};
+use layerpool_transport::Connection;
+use layerpool_types::{CacheScope, ChainPhase, GenerationEvent};
+use std::{collections::HashMap, sync::Arc, time::Instant};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+pub enum StageCommand {
+    AcceptLink(Connection),
+    /// A decode frame that arrived as datagrams.
+    AcceptFrame(Frame, Acknowledgement),
+    ReportViolation(Fence, String),
+    SetPhase(ChainPhase),
+    /// A chain that takes no requests drops the sender. The estimate omits stored pages, whose root key follows it.
+    EstimateRequest {
+        scope: CacheScope,
+        prompt: Arc<[u32]>,
+        conversation_key: u64,
+        reply: oneshot::Sender<(ChainEstimate, PageKey)>,
+    },
+    Submit(Box<SubmittedRequest>, mpsc::UnboundedSender<ClientMessage>),
+    /// Follows each `Submit`.
+    Disconnect {
+        id: RequestId,
+        is_released: bool,
+    },
+    AcceptLeaseReply(LeaseQuery, Vec<u64>),
+    StorePrefix(CacheScope, Vec<u32>),
+    ClearCache,
+    SuspendAdmission,
+}
+
+pub enum ClientMessage {
+    Event(GenerationEvent),
+    Reservation(Reservation),
+}
+
+pub struct StageDriver {
+    pub protocol: StageProtocol,
+    pub host: Arc<StageHost>,
+    pub address: StageAddress,
+    pub page_format: PageFormat,
+    pub max_activation_bytes: usize,
+    pub executor_id: ExecutorId,
+    pub outbound: FrameSender,
+    pub inbound: Option<InboundLink>,
+    pub pages: StagePages,
+    pub clients: HashMap<RequestId, mpsc::UnboundedSender<ClientMessage>>,
+    pub commands: mpsc::UnboundedSender<StageCommand>,
+    pub status: watch::Sender<StageStatus>,
+}
+
+/// Each link has its own channel, so that no frame of a replaced link is read later.
+pub struct InboundLink {
+    frames: mpsc::UnboundedReceiver<Frame>,
+    replacements: mpsc::Sender<Connection>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl StageDriver {
+    /// Runs until dropped.
+    pub async fn run_protocol(
+        mut self,
+        mut commands: mpsc::UnboundedReceiver<StageCommand>,
+        mut outbound_events: mpsc::UnboundedReceiver<OutboundEvent>,
+    ) {
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now().into()));
+        loop {
+            let deadline = self.protocol.poll_timeout().map(tokio::time::Instant::from);
+            if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                Some(frame) = async { self.inbound.as_mut()?.frames.recv().await } => {
+                    self.protocol.handle_frame(frame, Instant::now());
+                }
+                Some(command) = commands.recv() => self.handle_command(command, Instant::now()),
+                Some(OutboundEvent::Lost(error)) = outbound_events.recv() => {
+                    let reason = format!("the link out of stage {} failed: {error}", self.address.stage_index);
+                    self.protocol.handle_break(reason, Instant::now());
+                }
+                Some(outcome) = self.pages.receive_outcome() => self.protocol.handle_page_outcome(outcome, Instant::now()),
+                () = &mut timer, if deadline.is_some() => self.protocol.handle_timeout(Instant::now()),
+            }
+            let now = Instant::now();
+            while let Some(action) = self.protocol.poll_action(now) {
+                self.perform_action(action);
+            }
+            let status = self.protocol.get_status();
+            self.status.send_if_modified(|current| std::mem::replace(current, status) != status);
+        }
+    }
+
+    fn handle_command(&mut self, command: StageCommand, now: Instant) {
+        match command {
+            StageCommand::AcceptLink(connection) if connection.is_replacement() => {
+                _ = self.inbound.as_ref().map(|link| link.replacements.try_send(connection).is_ok());
+            }
+            StageCommand::AcceptLink(connection) => {
+                self.inbound = Some(self.start_inbound_link(connection));
+                self.protocol
+                    .handle_break(format!("the link into stage {} was reopened", self.address.stage_index), now);
+            }
+            StageCommand::AcceptFrame(frame, acknowledgement) => {
+                if self.protocol.handle_datagram_frame(frame, now) {
+                    acknowledgement.send_datagram();
+                }
+            }
+            StageCommand::ReportViolation(fence, reason) => self.protocol.handle_violation(fence, reason, now),
+            StageCommand::SetPhase(phase) => self.protocol.handle_phase(phase),
+            StageCommand::EstimateRequest { scope, prompt, conversation_key, reply } => {
+                if self.protocol.is_admitting()
+                    && let Some(scheduler) = self.protocol.get_scheduler_mut()
+                {
+                    let estimate = scheduler.build_estimate(scope, &prompt, conversation_key);
+                    _ = reply.send((estimate, self.page_format.derive_root_key(scope)));
+                }
+            }
+            StageCommand::Submit(request, client) => {
+                self.clients.insert(request.id, client);
+                self.protocol.handle_request(*request, now);
+            }
+            StageCommand::Disconnect { id, is_released } => {
+                self.clients.remove(&id);
+                self.protocol.handle_disconnection(id, is_released, now);
+            }
+            StageCommand::AcceptLeaseReply(query, numbers) => self.protocol.handle_lease_reply(query, &numbers),
+            StageCommand::StorePrefix(scope, tokens) => self
+                .protocol
+                .get_scheduler_mut()
+                .into_iter()
+                .for_each(|scheduler| scheduler.store_prefix(scope, &tokens)),
+            StageCommand::ClearCache => {
+                self.protocol.get_scheduler_mut().into_iter().for_each(|scheduler| scheduler.clear_cache())
+            }
+            StageCommand::SuspendAdmission => self.protocol.handle_suspension(now),
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::SendFrame(frame) => self.outbound.send_frame(frame),
+            Action::Execute(command) => {
+                match &command {
+                    ExecutorCommand::Reset(_) => self.pages.cancel_reads(),
+                    ExecutorCommand::Submit(submission) => {
+                        if self.address.stage_index == 0 {
+                            self.host.statistics.record_issued_work(&submission.work);
+                        }
+                        self.pages.prepare_pages(self.protocol.get_fence(), &submission.work.allocations);
+                    }
+                    _ => {}
+                }
+                self.host.compute.send_command(Command::Execute(self.executor_id, command));
+            }
+            Action::Output(output) => self.deliver_output(output),
+            Action::QueryRouter(query) => {
+                let (transport, chain, commands) =
+                    (self.host.transport.clone(), self.address.chain, self.commands.clone());
+                tokio::spawn(async move {
+                    if let Ok(numbers) = fetch_stream_numbers(&transport, query.router, chain).await {
+                        _ = commands.send(StageCommand::AcceptLeaseReply(query, numbers));
+                    }
+                });
+            }
+            Action::StoreLeases(streams) => self.host.lease_file.set_leases(self.address.chain, streams),
+        }
+    }
+
+    fn deliver_output(&mut self, output: Output) {
+        match output {
+            Output::Event(id, event) => self.send_to_client(id, ClientMessage::Event(event)),
+            Output::Reservation(id, reservation) => self.send_to_client(id, ClientMessage::Reservation(reservation)),
+            Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
+            Output::Pages(PageMessage::Store(request)) => self.pages.writer.store_pages(&request),
+            Output::Pages(PageMessage::Restore(request)) => self.pages.start_restore(request),
+            Output::Pages(PageMessage::Restored(result)) => self.pages.finish_restore(result),
+            Output::DecodeStep(step) => self.host.statistics.record_decode(step),
+            Output::CacheHits(hits) => self.host.page_service.record_hits(hits),
+            Output::Work(..) | Output::CancelChunks { .. } => unreachable!("the protocol turns these into commands"),
+        }
+    }
+
+    fn send_to_client(&self, id: RequestId, message: ClientMessage) {
+        if let Some(client) = self.clients.get(&id) {
+            _ = client.send(message);
+        }
+    }
+
+    fn start_inbound_link(&self, connection: Connection) -> InboundLink {
+        let (sender, frames) = mpsc::unbounded_channel();
+        let (replacements, replacement_receiver) = mpsc::channel(1);
+        let (compute, max_bytes, stage_index) =
+            (self.host.compute.clone(), self.max_activation_bytes, self.address.stage_index);
+        let task = tokio::spawn(async move {
+            let forward_frame = |frame| _ = sender.send(frame);
+            let Err(error) =
+                run_inbound_link(connection, replacement_receiver, &compute, max_bytes, forward_frame).await;
+            forward_frame(Frame::Broken { reason: format!("the link into stage {stage_index} failed: {error}") });
+        });
+        InboundLink { frames, replacements, _task: AbortOnDropHandle::new(task) }
+    }
+}
+
+/// Connects a stage's executor, which runs on the compute thread, to the real clock, link and disk.
+pub struct ExecutorDriver {
+    pub outbound: FrameSender,
+    pub page_writer: PageWriter,
+    pub commands: mpsc::UnboundedSender<StageCommand>,
+    pub statistics: Arc<Statistics>,
+}
+
+impl ExecutorContext for ExecutorDriver {
+    fn get_time(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn send_frame(&self, frame: Frame) {
+        self.outbound.send_frame(frame);
+    }
+
+    fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work) {
+        self.page_writer.store_work(model, fence, work);
+    }
+
+    fn report_violation(&self, fence: Fence, reason: String) {
+        _ = self.commands.send(StageCommand::ReportViolation(fence, reason));
+    }
+
+    fn record_busy_time(&self, duration: std::time::Duration) {
+        self.statistics.record_busy_time(duration);
+    }
+}

@@ -1,0 +1,376 @@
+//! The ring protocol of one stage. It is handed the time and a seed, and performs no I/O.
+//!
+//! Inputs are the `handle_*` methods. After each, call `poll_action` until it returns `None`, carry the actions out in
+//! that order, and then read `poll_timeout` and `get_status`.
+//!
+//! Each stage keeps a link to the next, and the last to the first. The first stage sends `Begin` with a random
+//! incarnation and serves once it returns. A stage whose inbound link ends or is replaced may have missed frames, so it
+//! forgets its sessions and sends `Broken`, which makes the first stage suspend its streams and begin again. A `Broken`
+//! can be lost only on another link that fails, whose receiver then sends its own. Should work get lost in any other
+//! way, an `Audit` of it comes back without finding it, which also ends the incarnation.
+//!
+//! Confirmed pages outlast an incarnation, unless `Begin` returns with another `CacheIdentity` than before.
+
+mod streams;
+#[cfg(test)]
+mod tests;
+
+use super::{
+    leases::{LeaseQuery, LeaseTable, StreamId},
+    request_table::RequestTable,
+};
+use crate::{
+    executor::{ExecutorCommand, Submission, WorkInput},
+    ring::{
+        frame::{Audit, CacheIdentity, Fence, Frame, PageMessage, RestoreRequest, RestoreResult, Work},
+        link::StageAddress,
+    },
+    scheduler::{Output, Scheduler, SchedulerConfig},
+};
+use layerpool_types::ChainPhase;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+/// Work that has been in flight this long is audited, and again at this interval.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(2);
+const RESUMPTION_PERIOD: Duration = Duration::from_secs(5);
+const SUSPENSION_PERIOD: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    /// The first stage looks for overdue work.
+    Audit,
+    /// Routers have had their time to resume streams whose leases a restart of the first stage has lost.
+    Resumption,
+    /// A suspension of admission ends, so that a chain recovers by itself if the node that asked is killed or resumed.
+    Suspension,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StageStatus {
+    /// At the first stage: the whole ring shares an incarnation. Elsewhere: this stage has one.
+    pub is_linked: bool,
+    /// A stream has a lease on the chain. Every stage knows this, also during an outage.
+    pub has_streams: bool,
+    /// No stream has a lease, and the first stage grants none.
+    pub is_idle: bool,
+    /// At the first stage: the chain is draining and idle.
+    pub is_drained: bool,
+    pub running_count: usize,
+    /// At the first stage: the arrival of the oldest request that has been admitted.
+    pub oldest_start_time: Option<Instant>,
+}
+
+pub enum Action {
+    /// To the next stage.
+    SendFrame(Frame),
+    Execute(ExecutorCommand),
+    /// An output of the first stage's scheduler for a client, the statistics or the page store. Any stage has `Pages`.
+    Output(Output),
+    /// Answered by `handle_lease_reply`, unless the router is silent.
+    QueryRouter(LeaseQuery),
+    /// For `StageConfig::stored_leases` of this stage's next start.
+    StoreLeases(Vec<StreamId>),
+}
+
+/// Answers `Output::FindPages` or `PageMessage::Restored`, unless an `ExecutorCommand::Reset` has followed that.
+pub enum PageOutcome {
+    Found { slot: u32, token_count: usize },
+    Restored(RestoreResult),
+}
+
+pub struct StageConfig {
+    pub address: StageAddress,
+    pub stage_count: usize,
+    /// Only the first stage runs a scheduler.
+    pub scheduler: SchedulerConfig,
+    pub stored_leases: Vec<StreamId>,
+    /// Must differ at each start.
+    pub seed: u64,
+}
+
+pub struct StageProtocol {
+    address: StageAddress,
+    is_last: bool,
+    /// Present at the first stage.
+    requests: Option<RequestTable>,
+    leases: LeaseTable,
+    /// The `may_grant` of the latest `Frame::Leases` of this incarnation that the stage has sent or received.
+    may_grant: Option<bool>,
+    /// The first stage has added the later stages' leases to its own, so its list may replace theirs.
+    has_collected_leases: bool,
+    fence: Option<Fence>,
+    /// The scheduler whose pages this stage holds, and this stage's term of the digest.
+    cache_identity: CacheIdentity,
+    /// By slot, the newest decode step of this incarnation that has arrived.
+    decode_serials: Vec<u64>,
+    /// The work that the latest audit did not find.
+    missing_work: Option<(Instant, Audit)>,
+    timers: BTreeMap<Timer, Instant>,
+    random: StdRng,
+    actions: VecDeque<Action>,
+}
+
+impl StageProtocol {
+    pub fn new(config: StageConfig, now: Instant) -> Self {
+        let (mut random, mut leases) = (StdRng::seed_from_u64(config.seed), LeaseTable::default());
+        leases.detach_leases(config.stored_leases, now);
+        let is_first = config.address.stage_index == 0;
+        let timers = [(Timer::Audit, now + AUDIT_INTERVAL), (Timer::Resumption, now + RESUMPTION_PERIOD)];
+        Self {
+            address: config.address,
+            is_last: config.address.stage_index + 1 == config.stage_count,
+            requests: is_first.then(|| RequestTable::new(config.scheduler)),
+            leases,
+            may_grant: None,
+            has_collected_leases: false,
+            fence: None,
+            cache_identity: CacheIdentity { scheduler_id: random.random(), digest: random.random() },
+            decode_serials: vec![0; config.scheduler.max_session_count as usize],
+            missing_work: None,
+            timers: timers.into_iter().filter(|_| is_first).collect(),
+            random,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn get_fence(&self) -> Option<Fence> {
+        self.fence
+    }
+
+    /// `None` at a later stage. A change counts as an input.
+    pub fn get_scheduler_mut(&mut self) -> Option<&mut Scheduler> {
+        self.requests.as_mut().map(|requests| &mut requests.scheduler)
+    }
+
+    pub fn get_status(&self) -> StageStatus {
+        let scheduler = self.requests.as_ref().map(|requests| &requests.scheduler);
+        let has_streams = self.leases.count_leases() > 0;
+        let is_idle = !has_streams && !self.may_grant_leases();
+        StageStatus {
+            is_linked: scheduler.map_or(self.fence.is_some(), Scheduler::is_linked),
+            has_streams,
+            is_idle,
+            is_drained: is_idle
+                && self.requests.as_ref().and_then(RequestTable::get_phase) == Some(ChainPhase::Draining),
+            running_count: scheduler.map_or(0, Scheduler::count_running),
+            oldest_start_time: scheduler.and_then(Scheduler::find_oldest_start_time),
+        }
+    }
+
+    pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        if self.actions.is_empty() {
+            // A lease precedes its stream's work around the ring, so every stage has it before the first token exists.
+            let output = self.requests.as_mut().and_then(|requests| requests.poll_output(&mut self.leases));
+            self.publish_leases();
+            if let Some(output) = output {
+                self.dispatch_output(output, now);
+            }
+        }
+        self.actions.pop_front()
+    }
+
+    /// When to call `handle_timeout`.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.timers.values().copied().chain(self.leases.poll_timeout()).min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.timers.get(&Timer::Audit).is_some_and(|deadline| now >= *deadline) {
+            self.timers.insert(Timer::Audit, now + AUDIT_INTERVAL);
+            let overdue_work = self.find_oldest_work().filter(|(issued_at, _)| now - *issued_at > AUDIT_INTERVAL);
+            if let Some((fence, (_, audit))) = self.fence.zip(overdue_work) {
+                self.execute_command(ExecutorCommand::Audit(fence, audit));
+            }
+        }
+        self.timers.retain(|_, deadline| now < *deadline);
+        if self.leases.poll_timeout().is_some_and(|deadline| now >= deadline) {
+            self.actions.extend(self.leases.handle_timeout(now).into_iter().map(Action::QueryRouter));
+        }
+    }
+
+    /// A frame from the inbound link.
+    pub fn handle_frame(&mut self, frame: Frame, now: Instant) {
+        let is_new_incarnation = matches!(frame, Frame::Begin(..)) && self.requests.is_none();
+        // Frames of an earlier incarnation are still on their way after every reset.
+        let is_stale = frame.get_fence().is_some_and(|fence| self.fence != Some(fence)) && !is_new_incarnation;
+        if is_stale || !self.record_decode_serial(&frame) {
+            return;
+        }
+        match (frame, self.get_scheduler_mut()) {
+            (Frame::Broken { reason }, _) => self.handle_break(reason, now),
+            (Frame::Begin(fence, identity, streams), None) => {
+                if fence.chain == self.address.chain {
+                    self.begin_incarnation(fence, identity, streams, now);
+                }
+            }
+            (Frame::Begin(_, identity, streams), Some(scheduler)) => {
+                scheduler.handle_linked(identity.digest, now);
+                if !std::mem::replace(&mut self.has_collected_leases, true) {
+                    self.leases.adopt_leases(streams, now);
+                }
+            }
+            (Frame::Work(_, work, activations), None) => {
+                self.submit_work(work, WorkInput::Activations(activations), now)
+            }
+            (Frame::Completion(fence, completion), Some(scheduler)) => {
+                if let Err(error) = scheduler.handle_completion(completion, now) {
+                    self.handle_violation(fence, error.to_string(), now);
+                }
+            }
+            (Frame::Pages(_, message), _) => self.handle_page_message(message),
+            (Frame::Cancel(_, slot), None) => self.cancel_chunks(slot),
+            (Frame::Cancelled(_, slot), None) => self.execute_command(ExecutorCommand::ConfirmCancellation(slot)),
+            (Frame::Cancelled(_, slot), Some(scheduler)) => scheduler.handle_cancelled_chunks(slot, now),
+            (Frame::Audit(fence, audit), None) => self.execute_command(ExecutorCommand::Audit(fence, audit)),
+            (Frame::Audit(_, audit), Some(_)) => self.finish_audit(audit, now),
+            (Frame::Leases { streams, may_grant, .. }, None) => {
+                self.leases.replace_leases(&streams);
+                self.forward_leases(may_grant);
+            }
+            (Frame::SuspendAdmission, _) => self.handle_suspension(now),
+            (Frame::Work(..) | Frame::Cancel(..) | Frame::Leases { .. }, Some(_)) | (Frame::Completion(..), None) => {}
+        }
+    }
+
+    /// A decode frame that arrived as datagrams. Returns whether to acknowledge it.
+    pub fn handle_datagram_frame(&mut self, frame: Frame, now: Instant) -> bool {
+        // A copy of this node's process can get the datagrams, but never has this incarnation.
+        let is_current = self.fence.is_some() && frame.get_fence() == self.fence;
+        if is_current {
+            self.handle_frame(frame, now);
+        }
+        is_current
+    }
+
+    /// A link of the ring has ended or was replaced, so frames may be lost.
+    pub fn handle_break(&mut self, reason: String, now: Instant) {
+        tracing::debug!(epoch = self.address.chain.epoch, reason, "incarnation ended");
+        if let Some(scheduler) = self.get_scheduler_mut() {
+            scheduler.handle_broken(&reason);
+            let fence = Fence { chain: self.address.chain, incarnation: self.random.random() };
+            self.begin_incarnation(fence, CacheIdentity { digest: 0, ..self.cache_identity }, Vec::new(), now);
+        } else {
+            self.set_fence(None, now);
+            self.actions.push_back(Action::SendFrame(Frame::Broken { reason }));
+        }
+    }
+
+    /// The stage has refused work or a completion of the incarnation `fence`, so its pages may be wrong.
+    pub fn handle_violation(&mut self, fence: Fence, reason: String, now: Instant) {
+        tracing::error!(?fence, reason, "a stage refused a frame");
+        if self.fence == Some(fence) {
+            self.cache_identity.digest = self.random.random();
+            self.handle_break(reason, now);
+        }
+    }
+
+    pub fn handle_page_outcome(&mut self, outcome: PageOutcome, now: Instant) {
+        match (outcome, self.get_scheduler_mut()) {
+            (PageOutcome::Found { slot, token_count }, Some(scheduler)) => {
+                scheduler.handle_found_pages(slot, token_count, now)
+            }
+            (PageOutcome::Restored(result), Some(scheduler)) => scheduler.handle_restored_pages(result, now),
+            (PageOutcome::Restored(result), None) => self.send_restore_result(result),
+            (PageOutcome::Found { .. }, None) => {}
+        }
+    }
+
+    fn dispatch_output(&mut self, output: Output, now: Instant) {
+        match output {
+            Output::Work(work, tokens) => self.submit_work(work, WorkInput::Tokens(tokens), now),
+            Output::CancelChunks { slot } => {
+                self.cancel_chunks(slot);
+                self.execute_command(ExecutorCommand::ConfirmCancellation(slot));
+            }
+            Output::Pages(message @ PageMessage::Restore(RestoreRequest { slot, .. })) => {
+                self.handle_page_message(message);
+                self.send_restore_result(RestoreResult { slot, page_count: u32::MAX, ..RestoreResult::default() });
+            }
+            Output::Pages(message) => self.handle_page_message(message),
+            output => self.actions.push_back(Action::Output(output)),
+        }
+    }
+
+    fn execute_command(&mut self, command: ExecutorCommand) {
+        self.actions.push_back(Action::Execute(command));
+    }
+
+    /// Sends a frame that ends at the last stage.
+    fn forward_frame(&mut self, build_frame: impl FnOnce(Fence) -> Frame) {
+        self.actions.extend(self.fence.filter(|_| !self.is_last).map(build_frame).map(Action::SendFrame));
+    }
+
+    fn submit_work(&mut self, work: Work, input: WorkInput, received_at: Instant) {
+        self.execute_command(ExecutorCommand::Submit(Submission { work, input, received_at }));
+    }
+
+    fn cancel_chunks(&mut self, slot: u32) {
+        // The frame is queued first, so that it precedes the executor's `Cancelled`.
+        self.forward_frame(|fence| Frame::Cancel(fence, slot));
+        self.execute_command(ExecutorCommand::CancelChunks(slot));
+    }
+
+    fn handle_page_message(&mut self, message: PageMessage) {
+        if !matches!(message, PageMessage::Restored(_)) {
+            self.forward_frame(|fence| Frame::Pages(fence, message.clone()));
+        }
+        self.actions.push_back(Action::Output(Output::Pages(message)));
+    }
+
+    fn send_restore_result(&mut self, result: RestoreResult) {
+        self.actions
+            .extend(self.fence.map(|fence| Action::SendFrame(Frame::Pages(fence, PageMessage::Restored(result)))));
+    }
+
+    fn find_oldest_work(&self) -> Option<(Instant, Audit)> {
+        self.requests.as_ref()?.scheduler.find_oldest_work()
+    }
+
+    /// An audit can overtake a datagram that is being repeated, so work is lost only if two in a row miss it.
+    fn finish_audit(&mut self, audit: Audit, now: Instant) {
+        let missing_work = self.find_oldest_work().filter(|work| work.1 == audit);
+        if std::mem::replace(&mut self.missing_work, missing_work) == missing_work && missing_work.is_some() {
+            tracing::error!(fence = ?self.fence, ?audit, "no stage holds work that is in flight");
+            self.handle_break(format!("work of slot {} was lost between two stages", audit.slot), now);
+        }
+    }
+
+    /// Returns `false` for a duplicate.
+    fn record_decode_serial(&mut self, frame: &Frame) -> bool {
+        let Some((slot, serial)) = frame.get_decode_serial() else { return true };
+        let newest = self.decode_serials.get_mut(slot as usize).filter(|newest| **newest < serial);
+        newest.map(|newest| *newest = serial).is_some()
+    }
+
+    /// `previous` has the digest of the stages before this one, and `streams` their leases.
+    fn begin_incarnation(&mut self, fence: Fence, previous: CacheIdentity, mut streams: Vec<StreamId>, now: Instant) {
+        if self.cache_identity.scheduler_id != previous.scheduler_id {
+            self.cache_identity = CacheIdentity { digest: self.random.random(), ..previous };
+        }
+        self.set_fence(Some(fence), now);
+        if self.requests.is_none() {
+            streams.extend(self.leases.list_streams());
+            streams.sort();
+            streams.dedup();
+            // The first stage would otherwise admit requests as soon as `Begin` returns.
+            if self.timers.contains_key(&Timer::Suspension) {
+                self.actions.push_back(Action::SendFrame(Frame::SuspendAdmission));
+            }
+        }
+        let digest = previous.digest.wrapping_add(self.cache_identity.digest);
+        self.actions.push_back(Action::SendFrame(Frame::Begin(fence, CacheIdentity { digest, ..previous }, streams)));
+    }
+
+    fn set_fence(&mut self, fence: Option<Fence>, now: Instant) {
+        (self.fence, self.may_grant) = (fence, None);
+        self.decode_serials.fill(0);
+        self.execute_command(ExecutorCommand::Reset(fence));
+        if self.requests.is_none() {
+            self.leases.detach_leases(self.leases.list_streams(), now);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The part of a stage's protocol that admits streams and shares their leases with the other stages.
+
+use super::{Action, SUSPENSION_PERIOD, StageProtocol, Timer};
+use crate::{
+    ring::frame::Frame,
+    scheduler::RequestId,
+    stage::{
+        leases::LeaseQuery,
+        request_table::{RequestTable, SubmittedRequest},
+    },
+};
+use layerpool_types::ChainPhase;
+use std::time::Instant;
+
+impl StageProtocol {
+    /// Whether this is a first stage that takes new requests.
+    pub fn is_admitting(&self) -> bool {
+        self.requests.as_ref().is_some_and(RequestTable::is_serving) && !self.timers.contains_key(&Timer::Suspension)
+    }
+
+    pub fn handle_phase(&mut self, phase: ChainPhase) {
+        let Some(requests) = &mut self.requests else { return };
+        // No earlier process had requests of a chain that activates only now.
+        if (requests.get_phase(), phase) == (Some(ChainPhase::Pending), ChainPhase::Active) {
+            self.timers.remove(&Timer::Resumption);
+        }
+        requests.set_phase(phase);
+    }
+
+    pub fn handle_request(&mut self, request: SubmittedRequest, now: Instant) {
+        let is_admitting = self.is_admitting();
+        if let Some(requests) = &mut self.requests {
+            requests.handle_request(request, is_admitting, &mut self.leases, now);
+        }
+    }
+
+    /// See `RequestTable::handle_disconnection`.
+    pub fn handle_disconnection(&mut self, id: RequestId, is_released: bool, now: Instant) {
+        if let Some(requests) = &mut self.requests {
+            requests.handle_disconnection(id, is_released, &mut self.leases, now);
+        }
+    }
+
+    /// Makes the chain refuse new requests for `SUSPENSION_PERIOD`.
+    pub fn handle_suspension(&mut self, now: Instant) {
+        self.timers.insert(Timer::Suspension, now + SUSPENSION_PERIOD);
+        if self.requests.is_none() {
+            self.actions.push_back(Action::SendFrame(Frame::SuspendAdmission));
+        }
+    }
+
+    /// See `LeaseTable::handle_reply`.
+    pub fn handle_lease_reply(&mut self, query: LeaseQuery, stream_numbers: &[u64]) {
+        self.leases.handle_reply(query, stream_numbers);
+    }
+
+    /// Whether a stream may get a lease of which this stage does not know yet.
+    pub(super) fn may_grant_leases(&self) -> bool {
+        match self.requests {
+            Some(_) => self.is_admitting() || self.timers.contains_key(&Timer::Resumption),
+            None => self.may_grant == Some(true),
+        }
+    }
+
+    /// Stores changed leases, and at the first stage also sends them to the others.
+    pub(super) fn publish_leases(&mut self) {
+        let (has_changed, may_grant) = (self.leases.take_change(), self.may_grant_leases());
+        if has_changed {
+            self.actions.push_back(Action::StoreLeases(self.leases.list_streams()));
+        }
+        if self.has_collected_leases && (has_changed || self.may_grant != Some(may_grant)) {
+            self.forward_leases(may_grant);
+        }
+    }
+
+    pub(super) fn forward_leases(&mut self, may_grant: bool) {
+        self.may_grant = Some(may_grant);
+        let streams = self.leases.list_streams();
+        self.forward_frame(|fence| Frame::Leases { fence, streams, may_grant });
+    }
+}

@@ -1,0 +1,112 @@
+//! The first stage's requests: which it accepts, and which stream each one serves. Performs no I/O.
+
+use super::leases::{LeaseTable, StreamId};
+use crate::scheduler::{EarlierOutput, Output, RequestId, Scheduler, SchedulerConfig};
+use layerpool_types::{ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Instant,
+};
+
+/// A request, or the rest of one, as one connection of its router delivers it.
+pub struct SubmittedRequest {
+    pub id: RequestId,
+    pub stream: StreamId,
+    pub request: GenerationRequest,
+    pub earlier: EarlierOutput,
+}
+
+struct Connection {
+    stream: StreamId,
+    /// Its lease remains, since the last events may still be lost.
+    is_finished: bool,
+}
+
+pub struct RequestTable {
+    pub scheduler: Scheduler,
+    epoch: u64,
+    /// `None` until the node has told the stage.
+    phase: Option<ChainPhase>,
+    connections: BTreeMap<RequestId, Connection>,
+    refusals: VecDeque<Output>,
+}
+
+impl RequestTable {
+    pub fn new(config: SchedulerConfig) -> Self {
+        Self {
+            scheduler: Scheduler::new(config),
+            epoch: config.epoch,
+            phase: None,
+            connections: BTreeMap::new(),
+            refusals: VecDeque::new(),
+        }
+    }
+
+    pub fn get_phase(&self) -> Option<ChainPhase> {
+        self.phase
+    }
+
+    pub fn set_phase(&mut self, phase: ChainPhase) {
+        self.phase = Some(phase);
+        if phase == ChainPhase::Draining {
+            self.scheduler.handle_drain();
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.phase == Some(ChainPhase::Active) && self.scheduler.is_linked()
+    }
+
+    /// Unless the chain `is_admitting`, only a stream that already has output is accepted.
+    pub fn handle_request(
+        &mut self,
+        SubmittedRequest { id, stream, request, earlier }: SubmittedRequest,
+        is_admitting: bool,
+        leases: &mut LeaseTable,
+        now: Instant,
+    ) {
+        // The router has given up its earlier connection, which may not have timed out here yet.
+        if let Some((&earlier_id, _)) = self.connections.iter().find(|(_, other)| other.stream == stream) {
+            self.handle_disconnection(earlier_id, false, leases, now);
+            self.refuse_request(earlier_id, "the stream has another connection".into());
+        }
+        let has_served = matches!(self.phase, Some(ChainPhase::Active | ChainPhase::Draining));
+        if is_admitting || (has_served && !earlier.delivered_tokens.is_empty()) {
+            leases.attach_lease(stream);
+            self.connections.insert(id, Connection { stream, is_finished: false });
+            self.scheduler.handle_request(id, request, earlier, now);
+        } else {
+            self.refuse_request(id, format!("the chain of epoch {} is not linked and active", self.epoch));
+        }
+    }
+
+    /// The request's connection has ended. Unless its lease `is_released`, the router may resume the stream.
+    pub fn handle_disconnection(&mut self, id: RequestId, is_released: bool, leases: &mut LeaseTable, now: Instant) {
+        let Some(Connection { stream, is_finished }) = self.connections.remove(&id) else { return };
+        match is_released {
+            true => leases.release_lease(stream),
+            false => leases.detach_leases([stream], now),
+        }
+        if !is_finished {
+            self.scheduler.handle_cancellation(id, now);
+        }
+    }
+
+    pub fn poll_output(&mut self, leases: &mut LeaseTable) -> Option<Output> {
+        let output = self.scheduler.poll_output().or_else(|| self.refusals.pop_front())?;
+        match &output {
+            Output::Event(id, GenerationEvent::Finished(_)) => {
+                self.connections.entry(*id).and_modify(|connection| connection.is_finished = true);
+            }
+            Output::Event(id, GenerationEvent::Failed(_)) => {
+                self.connections.remove(id).inspect(|connection| leases.release_lease(connection.stream));
+            }
+            _ => {}
+        }
+        Some(output)
+    }
+
+    fn refuse_request(&mut self, id: RequestId, reason: String) {
+        self.refusals.push_back(Output::Event(id, GenerationEvent::Failed(GenerationError::Unavailable(reason))));
+    }
+}

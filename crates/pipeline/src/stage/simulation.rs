@@ -1,0 +1,269 @@
+//! Runs the shipped protocol, scheduler and executors of a chain on a small model, in virtual time and on one thread.
+//!
+//! A seed decides the placement, the requests, the faults and which part advances next, so a failure replays exactly:
+//! `LAYERPOOL_SEEDS=100..2000 cargo test -p layerpool-pipeline --lib stage::simulation`. Links, disks and routers are
+//! models. The model is dense and no request has a grammar, because background layers and grammars use real threads.
+
+mod client;
+mod hop;
+mod machine;
+
+use super::protocol::Action;
+use crate::scheduler::{Output, RequestId, SchedulerConfig};
+use client::Client;
+use hop::{Hop, HopEvent};
+use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, build_profile, load_all_shards};
+use layerpool_model::{ModelFile, SyntheticSpec};
+use layerpool_types::{Chain, ContentHash, ModelProfile, NodeId, Stage, StageMemory};
+use machine::Machine;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const CONTEXT_TOKENS: u32 = 384;
+const CLIENT_COUNT: usize = 8;
+/// Requests arrive, and faults happen, during this time.
+const FAULT_PERIOD: Duration = Duration::from_secs(30);
+const HEALING_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_STEP_DURATION: Duration = Duration::from_millis(2);
+
+/// What all seeds share.
+struct Fixture {
+    model: ModelFile,
+    profile: ModelProfile,
+    shards: Vec<Arc<LoadedShard>>,
+    reference: Reference,
+    pool: ComputePool,
+}
+
+impl Fixture {
+    fn load_model() -> Self {
+        let model = SyntheticSpec::build_small("llama").open_model().unwrap();
+        let mut pool = ComputePool::new(1, Isa::detect_best()).unwrap();
+        Self {
+            profile: build_profile(model.get_header()).unwrap(),
+            shards: load_all_shards(&model, &mut pool).unwrap(),
+            reference: Reference::load_model(&model, CONTEXT_TOKENS, 1, Isa::detect_best()).unwrap(),
+            model,
+            pool,
+        }
+    }
+}
+
+/// What a run has exercised.
+#[derive(Debug, Default, PartialEq)]
+struct Coverage {
+    /// Times that the first stage became linked.
+    link_count: u64,
+    restored_token_count: u64,
+    accepted_draft_count: u32,
+    rejected_draft_count: u32,
+    lease_query_count: u64,
+    duration: Duration,
+}
+
+struct World<'a> {
+    fixture: &'a mut Fixture,
+    random: ChaCha8Rng,
+    now: Instant,
+    machines: Vec<Machine>,
+    /// Hop `index` leaves stage `index`.
+    hops: Vec<Hop>,
+    clients: Vec<Client>,
+    /// This later stage, or first stage of several, loses its lease file at each restart.
+    volatile_index: Option<usize>,
+    next_request_id: RequestId,
+    coverage: Coverage,
+}
+
+impl<'a> World<'a> {
+    fn new(fixture: &'a mut Fixture, seed: u64) -> Self {
+        let (mut random, now) = (ChaCha8Rng::seed_from_u64(seed), Instant::now());
+        let layer_count = fixture.profile.layers.len() as u32;
+        let cuts =
+            Vec::from_iter((0..=layer_count).filter(|layer| layer % layer_count == 0 || random.random_bool(0.7)));
+        let stages = cuts.windows(2).map(|cut| Stage {
+            node: NodeId([cut[0] as u8; 32]),
+            first_layer: cut[0],
+            layer_count: cut[1] - cut[0],
+            memory: StageMemory::default(),
+        });
+        let (model, slot_count) = (ContentHash([1; 32]), random.random_range(1..=3));
+        let chain =
+            Arc::new(Chain { epoch: 1, model, slot_count, context_tokens: CONTEXT_TOKENS, stages: stages.collect() });
+        let vocabulary_size = fixture.model.get_header().config.vocabulary_size as u32;
+        let config = SchedulerConfig::new(&chain, &fixture.profile, vocabulary_size);
+        let config = SchedulerConfig { is_speculation_enabled: true, ..config };
+        let stage_count = chain.stages.len();
+        let mut clients = Vec::new();
+        for _ in 0..CLIENT_COUNT {
+            clients.push(Client::new(&clients, &mut fixture.reference, &mut random, now));
+        }
+        Self {
+            machines: (0..stage_count)
+                .map(|index| Machine::new(fixture, (&chain, config), index, &mut random, now))
+                .collect(),
+            hops: (0..stage_count).map(|_| Hop::new(random.random_bool(0.5))).collect(),
+            volatile_index: (stage_count > 1).then(|| random.random_range(0..stage_count)),
+            clients,
+            fixture,
+            random,
+            now,
+            next_request_id: 0,
+            coverage: Coverage::default(),
+        }
+    }
+
+    /// Without `has_outages`, datagrams are still lost, repeated and reordered, and clients still cancel.
+    fn run_to_completion(mut self, has_outages: bool) -> Coverage {
+        let start_time = self.now;
+        while self.clients.iter().any(Client::is_open)
+            || self.machines.iter().any(|machine| machine.protocol.get_status().has_streams)
+            || self.machines[0].protocol.get_status().running_count > 0
+        {
+            self.now += self.random.random_range(Duration::ZERO..MAX_STEP_DURATION);
+            self.coverage.duration = self.now - start_time;
+            assert!(self.coverage.duration < FAULT_PERIOD + HEALING_TIMEOUT, "a stream, lease or session never ends");
+            if has_outages && self.coverage.duration < FAULT_PERIOD && self.random.random_bool(0.0005) {
+                self.inject_outage();
+                self.perform_actions();
+            }
+            let was_linked = self.machines[0].protocol.get_status().is_linked;
+            self.run_step();
+            self.perform_actions();
+            self.coverage.link_count += u64::from(!was_linked && self.machines[0].protocol.get_status().is_linked);
+            self.check_leases();
+        }
+        self.coverage
+    }
+
+    fn inject_outage(&mut self) {
+        let (index, stage_count) = (self.random.random_range(0..self.machines.len()), self.machines.len());
+        match self.random.random_range(0..4) {
+            0 => self.hops[index].reset_connection(),
+            1 => self.hops[index].lose_next_work(),
+            2 => self.clients[self.random.random_range(0..CLIENT_COUNT)].cut_off_router(&mut self.random, self.now),
+            _ => {
+                self.machines[index].stored_leases.retain(|_| self.volatile_index != Some(index));
+                self.machines[index].restart_process(self.fixture, &mut self.random, self.now);
+                self.hops[index].reset_connection();
+                self.hops[(index + stage_count - 1) % stage_count].reset_connection();
+                if index == 0 {
+                    self.clients.iter_mut().for_each(Client::reset_connection);
+                }
+            }
+        }
+    }
+
+    fn run_step(&mut self) {
+        let (index, now) = (self.random.random_range(0..self.machines.len()), self.now);
+        let next_index = (index + 1) % self.machines.len();
+        match self.random.random_range(0..5) {
+            0 => {
+                self.next_request_id += 1;
+                let client = &mut self.clients[self.random.random_range(0..CLIENT_COUNT)];
+                client.run_step(&mut self.machines[0].protocol, self.next_request_id, now);
+            }
+            1 | 2 => {
+                let frames = self.machines[index].run_step(&mut self.fixture.pool, &mut self.random, &mut self.now);
+                frames.into_iter().for_each(|frame| self.hops[index].send_frame(frame));
+            }
+            _ => match self.hops[index].poll_event(&mut self.random) {
+                Some(HopEvent::Frame(frame)) => self.machines[next_index].protocol.handle_frame(frame, now),
+                Some(HopEvent::Datagram(id, frame)) => {
+                    let is_accepted = self.machines[next_index].protocol.handle_datagram_frame(frame, now);
+                    if is_accepted {
+                        self.hops[index].send_acknowledgement(id, &mut self.random);
+                    }
+                }
+                Some(HopEvent::SenderNotified) => self.machines[index].protocol.handle_break("a reset".into(), now),
+                Some(HopEvent::ReceiverNotified) => {
+                    self.machines[next_index].protocol.handle_break("a reset".into(), now)
+                }
+                None => {}
+            },
+        }
+    }
+
+    fn perform_actions(&mut self) {
+        for (machine, hop) in self.machines.iter_mut().zip(&mut self.hops) {
+            loop {
+                match machine.protocol.poll_action(self.now) {
+                    Some(Action::SendFrame(frame)) => hop.send_frame(frame),
+                    Some(Action::StoreLeases(streams)) => machine.stored_leases = streams,
+                    Some(Action::QueryRouter(query)) => {
+                        self.coverage.lease_query_count += 1;
+                        let client = self.clients.iter().find(|client| client.stream.router == query.router).unwrap();
+                        if let Some(numbers) = client.answer_lease_query(self.now) {
+                            machine.protocol.handle_lease_reply(query, &numbers);
+                        }
+                    }
+                    Some(Action::Output(Output::Event(id, event))) => {
+                        self.clients.iter_mut().for_each(|client| client.enqueue_event(id, &event))
+                    }
+                    Some(Action::Output(Output::CacheHits(hits))) => {
+                        self.coverage.restored_token_count += hits.disk_tokens
+                    }
+                    Some(Action::Output(Output::DecodeStep(step))) => {
+                        self.coverage.accepted_draft_count += step.token_count - 1;
+                        self.coverage.rejected_draft_count += step.draft_row_count + 1 - step.token_count;
+                    }
+                    Some(action) => machine.enqueue_action(action),
+                    None if machine.protocol.poll_timeout().is_some_and(|deadline| self.now >= deadline) => {
+                        machine.protocol.handle_timeout(self.now)
+                    }
+                    None => break,
+                }
+            }
+        }
+    }
+
+    /// A stream that has output has a lease on every stage that keeps its file, and on any linked first stage.
+    fn check_leases(&self) {
+        for (index, machine) in self.machines.iter().enumerate() {
+            if self.volatile_index != Some(index) || (index == 0 && machine.protocol.get_status().is_linked) {
+                for client in self.clients.iter().filter(|client| client.needs_lease()) {
+                    assert!(machine.stored_leases.contains(&client.stream), "stage {index} lacks {:?}", client.stream);
+                }
+            }
+        }
+    }
+}
+
+/// Runs the seeds of `LAYERPOOL_SEEDS`, or else `default_seeds`.
+fn run_seeds(default_seeds: Range<u64>, has_outages: bool) -> impl Iterator<Item = Coverage> {
+    let parse_range = |text: String| {
+        let (start, end) = text.split_once("..").expect("LAYERPOOL_SEEDS is START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    };
+    let mut fixture = Fixture::load_model();
+    std::env::var("LAYERPOOL_SEEDS").map_or(default_seeds, parse_range).map(move |seed| {
+        println!("seed {seed}");
+        World::new(&mut fixture, seed).run_to_completion(has_outages)
+    })
+}
+
+#[test]
+fn lost_repeated_and_reordered_datagrams_change_no_output_and_break_no_chain() {
+    let runs = Vec::from_iter(run_seeds(0..20, false).inspect(|run| assert_eq!(run.link_count, 1)));
+    assert!(runs.iter().any(|run| run.accepted_draft_count > 0 && run.rejected_draft_count > 0), "{runs:?}");
+}
+
+#[test]
+fn resets_restarts_and_lost_work_change_no_output_and_lose_no_lease() {
+    let runs = Vec::from_iter(run_seeds(0..40, true));
+    let has_all_recoveries =
+        |run: &Coverage| run.link_count > 1 && run.restored_token_count > 0 && run.lease_query_count > 0;
+    assert!(runs.iter().any(has_all_recoveries), "{runs:?}");
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let mut fixture = Fixture::load_model();
+    let [first, second] = [(); 2].map(|()| World::new(&mut fixture, 1).run_to_completion(true));
+    assert_eq!(first, second);
+}

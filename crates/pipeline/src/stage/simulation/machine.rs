@@ -1,0 +1,207 @@
+//! One stage's process, with the shipped protocol and executor, and a model of its disk that stores whole pages.
+
+use super::Fixture;
+use crate::{
+    executor::{BatchLimits, Executor, ExecutorCommand, ExecutorContext, StageResources},
+    ring::{
+        frame::{Fence, Frame, PageMessage, RestoreRequest, RestoreResult, StoreRequest, Work},
+        link::StageAddress,
+    },
+    scheduler::{Output, SchedulerConfig, prefix_cache::PAGE_LENGTH},
+    stage::{
+        leases::StreamId,
+        protocol::{Action, PageOutcome, StageConfig, StageProtocol},
+    },
+};
+use layerpool_engine::{ComputePool, PageAccess, StageModel};
+use layerpool_page_store::PageKey;
+use layerpool_types::{Chain, ChainPhase};
+use parking_lot::Mutex;
+use rand::Rng;
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// Each reading advances the clock by this much, so that no step takes zero time.
+const CLOCK_INCREMENT: Duration = Duration::from_micros(200);
+
+pub struct Machine {
+    pub protocol: StageProtocol,
+    pub stored_leases: Vec<StreamId>,
+    chain: Arc<Chain>,
+    config: SchedulerConfig,
+    stage_index: usize,
+    executor: Executor,
+    context: Arc<Mutex<Context>>,
+    /// For the compute thread and the page store, which lag behind the protocol.
+    actions: VecDeque<Action>,
+    /// By slot, until the result of the previous stages arrives.
+    restores: HashMap<u32, RestoreResult>,
+}
+
+struct Context {
+    now: Instant,
+    frames: Vec<Frame>,
+    disk: HashMap<PageKey, Vec<u8>>,
+    page_versions: HashMap<u32, u64>,
+}
+
+impl Machine {
+    pub fn new(
+        fixture: &Fixture,
+        (chain, config): (&Arc<Chain>, SchedulerConfig),
+        stage_index: usize,
+        random: &mut impl Rng,
+        now: Instant,
+    ) -> Self {
+        let mut machine = Self::start_process(fixture, (chain, config), (stage_index, Vec::new()), random, now);
+        if stage_index == 0 {
+            machine.protocol.handle_break("the ring has connected".into(), now);
+        }
+        machine
+    }
+
+    fn start_process(
+        fixture: &Fixture,
+        (chain, config): (&Arc<Chain>, SchedulerConfig),
+        (stage_index, stored_leases): (usize, Vec<StreamId>),
+        random: &mut impl Rng,
+        now: Instant,
+    ) -> Self {
+        let stage_config = StageConfig {
+            address: StageAddress { chain: chain.compute_id(), stage_index },
+            stage_count: chain.stages.len(),
+            scheduler: SchedulerConfig { first_page_version: random.random(), ..config },
+            stored_leases: stored_leases.clone(),
+            seed: random.random(),
+        };
+        let mut protocol = StageProtocol::new(stage_config, now);
+        protocol.handle_phase(ChainPhase::Active);
+        let (header, layers) = (fixture.model.get_header(), chain.stages[stage_index].get_layers());
+        let model = StageModel::new(header, layers, fixture.shards.clone(), chain.get_page_count()).unwrap();
+        let resources = StageResources { model, reservation: Arc::new(()) };
+        let limits = BatchLimits::from_profile(&fixture.profile, chain.slot_count, 1);
+        let context = Arc::new(Mutex::new(Context {
+            now,
+            frames: Vec::new(),
+            disk: HashMap::new(),
+            page_versions: HashMap::new(),
+        }));
+        let executor = Executor::new(resources, chain.clone(), stage_index, limits, context.clone());
+        let (chain, actions, restores) = (chain.clone(), VecDeque::new(), HashMap::new());
+        Self { protocol, stored_leases, chain, config, stage_index, executor, context, actions, restores }
+    }
+
+    /// Keeps `stored_leases`, and usually the stored pages.
+    pub fn restart_process(&mut self, fixture: &Fixture, random: &mut impl Rng, now: Instant) {
+        let disk = std::mem::take(&mut self.context.lock().disk);
+        let stage = (self.stage_index, std::mem::take(&mut self.stored_leases));
+        *self = Self::start_process(fixture, (&self.chain, self.config), stage, random, now);
+        if random.random_bool(0.8) {
+            self.context.lock().disk = disk;
+        }
+    }
+
+    pub fn enqueue_action(&mut self, action: Action) {
+        if matches!(action, Action::Execute(ExecutorCommand::Reset(_))) {
+            self.actions.retain(|action| {
+                !matches!(action, Action::Output(Output::FindPages { .. } | Output::Pages(PageMessage::Restored(_))))
+            });
+        }
+        self.actions.push_back(action);
+    }
+
+    /// Performs one queued action or one step of the executor. Returns the frames for the next stage.
+    pub fn run_step(&mut self, pool: &mut ComputePool, random: &mut impl Rng, now: &mut Instant) -> Vec<Frame> {
+        self.context.lock().now = *now;
+        match self.actions.pop_front_if(|_| !self.executor.has_work() || random.random_bool(0.7)) {
+            Some(Action::Execute(command)) => {
+                if let ExecutorCommand::Submit(submission) = &command {
+                    let versions =
+                        submission.work.allocations.iter().map(|allocation| (allocation.page, allocation.version));
+                    self.context.lock().page_versions.extend(versions);
+                }
+                self.executor.handle_command(pool, command, None);
+            }
+            Some(Action::Output(output)) => {
+                if let Some(outcome) = self.access_disk(output) {
+                    self.protocol.handle_page_outcome(outcome, *now);
+                }
+            }
+            _ => self.executor.run_step(pool, Duration::ZERO),
+        }
+        let mut context = self.context.lock();
+        *now = context.now;
+        std::mem::take(&mut context.frames)
+    }
+
+    fn access_disk(&mut self, output: Output) -> Option<PageOutcome> {
+        let (mut context, model) = (self.context.lock(), self.executor.get_model_mut());
+        match output {
+            Output::FindPages { slot, parent, tokens } => {
+                return Some(PageOutcome::Found { slot, token_count: context.count_stored_tokens(parent, &tokens) });
+            }
+            Output::Pages(PageMessage::Restored(previous)) => {
+                return Some(PageOutcome::Restored(self.restores.remove(&previous.slot)?.combine_with(previous)));
+            }
+            Output::Pages(PageMessage::Restore(request)) => {
+                self.restores.insert(request.slot, context.restore_pages(model, &request));
+            }
+            Output::Pages(PageMessage::Store(request)) => context.store_pages(model, &request),
+            _ => {}
+        }
+        None
+    }
+}
+
+impl Context {
+    fn count_stored_tokens(&self, mut key: PageKey, tokens: &[u32]) -> usize {
+        let stored_pages = tokens.chunks(PAGE_LENGTH).take_while(|tokens| {
+            key = key.derive_child(tokens);
+            self.disk.contains_key(&key)
+        });
+        stored_pages.map(<[u32]>::len).sum()
+    }
+
+    fn store_pages(&mut self, model: &mut StageModel, request: &StoreRequest) {
+        for (allocation, key) in &request.pages {
+            if self.page_versions.get(&allocation.page) == Some(&allocation.version) {
+                let mut bytes = vec![0; model.get_layer_page_bytes() * model.get_layer_range().len()];
+                model.access_page(allocation.page, PageAccess::Export(&mut bytes)).unwrap();
+                self.disk.insert(*key, bytes);
+            }
+        }
+    }
+
+    fn restore_pages(&mut self, model: &mut StageModel, request: &RestoreRequest) -> RestoreResult {
+        self.page_versions.extend(request.pages.iter().map(|(allocation, _)| (allocation.page, allocation.version)));
+        let imports = request.pages.iter().map_while(|(allocation, key)| {
+            model.access_page(allocation.page, PageAccess::Import(self.disk.get(key)?)).ok()
+        });
+        RestoreResult { slot: request.slot, page_count: imports.count() as u32, ..RestoreResult::default() }
+    }
+}
+
+impl ExecutorContext for Mutex<Context> {
+    fn get_time(&self) -> Instant {
+        let mut context = self.lock();
+        context.now += CLOCK_INCREMENT;
+        context.now
+    }
+
+    fn send_frame(&self, frame: Frame) {
+        self.lock().frames.push(frame);
+    }
+
+    fn store_work(&self, model: &mut StageModel, _: Fence, work: &Work) {
+        work.store_request.iter().for_each(|request| self.lock().store_pages(model, request));
+    }
+
+    fn report_violation(&self, _: Fence, reason: String) {
+        panic!("a stage refused work: {reason}");
+    }
+
+    fn record_busy_time(&self, _: Duration) {}
+}
