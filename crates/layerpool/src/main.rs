@@ -1,6 +1,7 @@
 //! Pools the memory of machines on a LAN to serve one language model.
 
 mod commands;
+mod migration;
 mod node;
 
 use clap::Parser;

@@ -13,6 +13,7 @@ use std::{
 };
 
 const BLOCK_BYTES: usize = 4096;
+const PADDED_BYTES: usize = 2 * BLOCK_BYTES;
 
 /// Returns the content of `path`, if it exists, and reserves space for `write_reserved_file` if the disk has any.
 pub fn open_reserved_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
@@ -59,6 +60,14 @@ pub fn write_reserved_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let result = replace_file().map_err(|error| attach_path(path, error));
     _ = reserve_space(path, bytes.len());
     result
+}
+
+/// As `write_reserved_file`, with spaces after `text` up to a multiple of `PADDED_BYTES`. Btrfs moves a file that is
+/// shorter than a block into its metadata, and frees the block that was reserved for the next write.
+pub fn write_padded_text(path: &Path, text: String) -> io::Result<()> {
+    let mut bytes = text.into_bytes();
+    bytes.resize(bytes.len().next_multiple_of(PADDED_BYTES), b' ');
+    write_reserved_file(path, &bytes)
 }
 
 /// The paths of the spare, and of the previous content during a write.

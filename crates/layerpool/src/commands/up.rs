@@ -99,7 +99,7 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     let memory_bytes = parse_words(&options.node.memory, parse_budget).context("--memory")?;
     memory_bytes.map(check_memory_budget).transpose().context("--memory")?;
     let disk_bytes = parse_words(&options.node.disk, parse_budget).context("--disk")?;
-    let directory = DataDirectory::open_directory(options.node.data_directory.resolve_path()?)?;
+    let directory = DataDirectory::open_directory(options.node.data_directory.resolve_path()?, memory_bytes)?;
     ensure!(
         !directory.get_settings().has_left,
         "this machine has left its cluster; delete {} to join one again",

@@ -3,7 +3,7 @@
 use anyhow::{Context, anyhow, bail, ensure};
 use layerpool_api::WRITE_TIMEOUT;
 use layerpool_planner::ForcedStage;
-use layerpool_platform::{open_reserved_file, restrict_permissions, write_reserved_file};
+use layerpool_platform::{open_reserved_file, restrict_permissions, write_padded_text};
 use layerpool_types::{ContentHash, KeyId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -15,7 +15,7 @@ use std::{
 };
 
 /// The version of the data directory's layout.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const SETTINGS_FILE_NAME: &str = "settings.json";
 /// A restored backup may have lost the permissions of these files.
 const SECRET_FILE_NAMES: [&str; 4] = ["cluster", "identity", "control.redb", "service-environment.json"];
@@ -137,7 +137,8 @@ pub struct DataDirectory {
 }
 
 impl DataDirectory {
-    pub fn open_directory(path: PathBuf) -> anyhow::Result<Self> {
+    /// Migrates the directory first. `memory_option_bytes` is the `--memory` of this start.
+    pub fn open_directory(path: PathBuf, memory_option_bytes: Option<u64>) -> anyhow::Result<Self> {
         let describe_error = || format!("cannot use the data directory {}", path.display());
         fs::create_dir_all(&path).with_context(describe_error)?;
         let lock = File::options()
@@ -159,6 +160,8 @@ impl DataDirectory {
         for error in SECRET_FILE_NAMES.iter().filter_map(|name| restrict_permissions(&path.join(name)).err()) {
             tracing::warn!("{error}");
         }
+        crate::migration::migrate_directory(&path, memory_option_bytes)
+            .with_context(|| format!("cannot upgrade the data directory {}", path.display()))?;
         let settings = read_settings(&path.join(SETTINGS_FILE_NAME)).with_context(describe_error)?;
         Ok(Self { path, stored_settings: Some(settings.clone()).into(), settings: settings.into(), _lock: lock })
     }
@@ -195,8 +198,7 @@ impl DataDirectory {
         if stored.as_ref() != Some(&content) {
             *stored = None;
             let text = serde_json::to_string_pretty(&Versioned { format_version: FORMAT_VERSION, content: &content })?;
-            let path = self.path.join(SETTINGS_FILE_NAME);
-            write_reserved_file(&path, text.as_bytes())?;
+            write_padded_text(&self.path.join(SETTINGS_FILE_NAME), text)?;
             *stored = Some(content);
         }
         Ok(())
@@ -219,10 +221,5 @@ fn read_settings(path: &Path) -> anyhow::Result<Settings> {
         format_version == FORMAT_VERSION,
         "it has format version {format_version} and this release reads version {FORMAT_VERSION}; install a newer release"
     );
-    let is_role_unknown = content.get("is_model_copy").is_none();
-    let mut settings: Settings = serde_json::from_value(content).with_context(describe_error)?;
-    // `replaced_model` shows that `model` is from `layerpool model set`.
-    settings.may_be_model_copy |=
-        is_role_unknown && !settings.is_creator && settings.model.is_some() && settings.replaced_model.is_none();
-    Ok(settings)
+    serde_json::from_value(content).with_context(describe_error)
 }

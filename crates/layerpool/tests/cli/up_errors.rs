@@ -64,8 +64,8 @@ fn data_directory_of_another_cluster_process_or_release_is_refused() {
     let (first_half, second_half) = code.split_at(20);
     expect_error(directory.path(), &["--join", first_half, second_half], "belongs to cluster");
 
-    fs::write(data_directory.join("settings.json"), r#"{"format_version": 2, "name": 7}"#).unwrap();
-    expect_error(directory.path(), &[], "format version 2");
+    fs::write(data_directory.join("settings.json"), r#"{"format_version": 3, "name": 7}"#).unwrap();
+    expect_error(directory.path(), &[], "format version 3");
 
     let lock = fs::File::create(data_directory.join("lock")).unwrap();
     lock.lock().unwrap();

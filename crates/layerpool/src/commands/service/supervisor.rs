@@ -39,7 +39,8 @@ pub fn supervise_node(program: &Path, data_directory: &Path) {
         while has_no_cluster() {
             std::thread::sleep(RESTART_DELAY);
         }
-        if DataDirectory::open_directory(data_directory.to_owned()).is_ok_and(|each| each.get_settings().has_left) {
+        if DataDirectory::open_directory(data_directory.to_owned(), None).is_ok_and(|each| each.get_settings().has_left)
+        {
             return log_line("This machine has left its cluster, and the service ends.");
         }
         let cause = match run_node_process(program, data_directory, log_line) {

@@ -163,25 +163,21 @@ async fn backup_of_version_2_without_its_modification_time_repeats_no_epoch() {
     assert!(second_epoch > first_epoch, "known bug pre-upgrade-backup-repeats-epoch");
 }
 
-/// Returns the budget after an upgrade with `--memory 200MB`. The second release stored `stored_bytes` in the same
-/// field for `--memory` and for `layerpool memory`.
-async fn fetch_budget_after_upgrade(stored_bytes: u64) -> Result<Option<u64>> {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_with_the_first_memory_option_keeps_the_limit_of_the_memory_command() -> Result<()> {
     let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
     let path = cluster.nodes[0].data_directory.join("settings.json");
     let mut settings: Value = serde_json::from_slice(&fs::read(&path)?)?;
-    settings["memory_bytes"] = stored_bytes.into();
+    // The second release stored `layerpool memory 150MB` in this way. Each start has `--memory 200MB`.
+    settings["memory_bytes"] = 150_000_000.into();
     fs::write(path, settings.to_string())?;
-    cluster.start_remaining_nodes()?;
-    cluster.wait_until_serving(TIMEOUT).await?;
-    let status: Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
-    Ok(status["members"][0]["budget_bytes"].as_u64())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug upgrade-undoes-memory-command")]
-async fn upgrade_with_the_first_memory_option_keeps_the_limit_of_the_memory_command() {
-    let budget_bytes = fetch_budget_after_upgrade(150_000_000).await.unwrap().unwrap();
-    assert_eq!(budget_bytes, 150_000_000, "known bug upgrade-undoes-memory-command");
+    for _ in 0..2 {
+        cluster.start_remaining_nodes()?;
+        assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.members[0].budget_bytes, 150_000_000);
+        assert!(cluster.nodes[0].read_log()?.contains("`layerpool memory 200 MB` selects the other"));
+        cluster.nodes[0].kill_process();
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

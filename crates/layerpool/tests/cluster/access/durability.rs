@@ -305,6 +305,23 @@ async fn revocations_survive_a_restart_on_a_btrfs_disk_that_was_full_at_the_upgr
     .await
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn settings_keep_their_reserved_blocks_on_btrfs() -> Result<()> {
+    let test_name = "settings_keep_their_reserved_blocks_on_btrfs";
+    let has_btrfs = fs::read_to_string("/proc/filesystems")?.contains("btrfs");
+    if skip_unless_root(test_name) || skip_unless(has_btrfs, test_name, "a kernel with Btrfs") {
+        return Ok(());
+    }
+    let cluster = prepare_cluster(1, Isolation::Loopback)?;
+    let _disk = Disk::mount_new_btrfs_image(cluster.nodes[0].data_directory.parent().unwrap(), 160 << 20)?;
+    let cluster = start_nodes(cluster).await?;
+    cluster.nodes[0].run_cli(&["pause"])?;
+    let path = cluster.nodes[0].data_directory.join("settings.json");
+    let extents = layerpool_testbed::run_to_completion(std::process::Command::new("filefrag").arg("-v").arg(path))?;
+    assert!(extents.contains("eof") && !extents.contains("inline"), "{extents}");
+    Ok(())
+}
+
 #[test]
 fn restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk() -> Result<()> {
     let test_name = "restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk";

@@ -398,6 +398,7 @@ fn downgrade_settings(node: &mut Node) -> Result<()> {
     let settings_path = node.data_directory.join("settings.json");
     let mut settings: serde_json::Map<String, Value> = serde_json::from_slice(&fs::read(&settings_path)?)?;
     settings.retain(|key, _| !["is_model_copy", "may_be_model_copy", "source_models"].contains(&key.as_str()));
+    settings.insert("format_version".into(), 1.into());
     Ok(fs::write(&settings_path, serde_json::to_string(&settings)?)?)
 }
 

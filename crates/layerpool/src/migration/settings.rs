@@ -1,0 +1,75 @@
+//! Converts `settings.json` from format 1 to format 2.
+
+use layerpool_platform::{read_optional_file, write_padded_text};
+use layerpool_types::format_size;
+use serde_json::{Map, Value};
+use std::path::Path;
+
+const FILE_NAME: &str = "settings.json";
+
+pub type ReleasedSettings = Map<String, Value>;
+
+/// Returns `None` unless the file has format 1. Its reader reports a corrupt file or an unknown version.
+pub fn read_released_settings(directory: &Path) -> anyhow::Result<Option<ReleasedSettings>> {
+    let bytes = read_optional_file(&directory.join(FILE_NAME))?.unwrap_or_default();
+    let settings = serde_json::from_slice::<ReleasedSettings>(&bytes).ok();
+    Ok(settings.filter(|settings| settings.get("format_version").is_some_and(|version| version == 1)))
+}
+
+pub fn migrate_settings(
+    directory: &Path,
+    mut settings: ReleasedSettings,
+    memory_option_bytes: Option<u64>,
+) -> anyhow::Result<()> {
+    convert_memory_limit(&mut settings, memory_option_bytes);
+    convert_model_role(&mut settings);
+    settings.insert("format_version".into(), 2.into());
+    Ok(write_padded_text(&directory.join(FILE_NAME), serde_json::to_string_pretty(&settings)?)?)
+}
+
+/// The first two releases stored `--memory` and `layerpool memory` in one field, so a limit that differs from the option
+/// may be from either. The lower of the two exceeds nothing that the owner has declared.
+fn convert_memory_limit(settings: &mut ReleasedSettings, option_bytes: Option<u64>) {
+    let stored_bytes = settings.get("memory_bytes").and_then(Value::as_u64);
+    let Some((stored_bytes, option_bytes)) = stored_bytes.zip(option_bytes) else { return };
+    if settings.contains_key("is_memory_replaced") || stored_bytes == option_bytes {
+        return;
+    }
+    let [stored, option, higher] = [stored_bytes, option_bytes, stored_bytes.max(option_bytes)].map(format_size);
+    tracing::warn!(
+        "the stored memory limit is {stored} and --memory is {option}, so the lower one applies; `layerpool memory \
+         {higher}` selects the other"
+    );
+    settings.insert("memory_bytes".into(), stored_bytes.min(option_bytes).into());
+    settings.insert("is_memory_replaced".into(), true.into());
+    settings.insert("replaced_memory_bytes".into(), option_bytes.into());
+}
+
+fn convert_model_role(settings: &mut ReleasedSettings) {
+    let is_set = |name| settings.get(name).is_some_and(|value| !value.is_null() && value != false);
+    // `replaced_model` shows that `model` is from `layerpool model set`.
+    if !settings.contains_key("is_model_copy") && !is_set("is_creator") && is_set("model") && !is_set("replaced_model")
+    {
+        settings.insert("may_be_model_copy".into(), true.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[test]
+    fn ambiguous_memory_limit_becomes_the_lower_value() {
+        for (stored, option_bytes, expected) in [
+            (json!({"memory_bytes": 300}), Some(1000), 300),
+            (json!({"memory_bytes": 1000}), Some(300), 300),
+            (json!({"memory_bytes": 1000}), None, 1000),
+            (json!({"memory_bytes": 1000, "is_memory_replaced": true}), Some(300), 1000),
+        ] {
+            let mut settings = stored.as_object().unwrap().clone();
+            convert_memory_limit(&mut settings, option_bytes);
+            assert_eq!(settings["memory_bytes"], expected, "{stored}, {option_bytes:?}");
+        }
+    }
+}
