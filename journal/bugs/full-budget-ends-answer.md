@@ -14,6 +14,8 @@ A worker that runs alone gets 64 MiB with any budget. If it needs more and the b
 **Cost.** On a full budget, one worker of such a schema takes up to 40 MiB more, and so can exceed the fixed overhead. That is a known issue. All other workers are evicted first.
 There an answer of that schema still ends after about 15,000 tokens, which the release completed with memory outside its budget.
 
-**Tests.** `only_worker_gets_the_heap_of_its_replay_with_any_budget` and `long_text_gets_a_larger_heap_and_a_shortage_of_memory_is_retryable` in
-`crates/model/src/grammar/worker_table.rs`, and the expected failure
-`only_worker_of_an_expensive_grammar_stays_within_the_fixed_overhead`.
+**Later.** Plans [reserve those 64 MiB](tokenizer-memory-unbudgeted.md) for a trained vocabulary, so nothing exceeds the overhead. On a full budget, a byte-level vocabulary's worker
+has at most 29 MiB. A long answer that needs more ends with the retryable 503, and a short one with `invalid_schema`.
+
+**Tests.** `reservation_of_a_trained_vocabulary_gives_the_largest_grammar_the_heap_of_its_replay` and `long_text_gets_a_larger_heap_and_a_shortage_of_memory_is_retryable` in
+`crates/grammar/src/worker_table.rs`.

@@ -1,7 +1,7 @@
 # Grammar workers' memory was outside the budget
 
-Id: KB5, F39 (budget). Status: partly fixed. One worker can still exceed the overhead, with a [large vocabulary](tokenizer-memory-unbudgeted.md) or an
-[expensive schema](full-budget-ends-answer.md).
+Id: KB5, F39 (budget). Status: fixed. Plans now [reserve one worker](tokenizer-memory-unbudgeted.md), the last option below, and a worker that runs alone is limited like any other.
+The former expected failure is `only_worker_of_an_expensive_grammar_stays_within_the_fixed_overhead`.
 
 **Found by** the journal of constrained decoding, and again by a model-run test under load.
 
@@ -26,4 +26,4 @@ completes within 24 MiB, in 39 s where it took 27 s.
 **Limits.** A step that is running when a chain reserves memory keeps its limit until it ends. The API's buffers use the same overhead, and nothing prevents both from
 reaching their maximum together.
 
-**Tests.** `schemas::workers_of_concurrent_sessions_stay_within_the_fixed_overhead`, and those in `crates/model/src/grammar/worker_table.rs`.
+**Tests.** `schemas::workers_of_concurrent_sessions_stay_within_the_fixed_overhead`, and those in `crates/grammar/src/worker_table.rs`.

@@ -1,6 +1,6 @@
 # The tokenizer's memory is outside the plans
 
-Id: KB28, KB49. Status: partly fixed.
+Id: KB28, KB49. Status: fixed by the third attempt, below.
 
 **Found by** a model-run measurement of a source's peak memory, and a model's reading of the code.
 
@@ -23,8 +23,8 @@ of each. A worker's tries were also charged 116 bytes a token, where SmolLM3's v
 | The same for a bounded string | 59 MB | 48 MB |
 | 524,288 generated tokens, idle | 92 MB | 49 MB |
 
-**What remains.** No plan reserves memory that grows with the vocabulary, and neither a tokenizer nor the first grammar worker is ever refused. In the
-second row, that leaves about 20 MiB for a schema's heap, and less with more tokens. These options were rejected without an implementation:
+**What remained.** No plan reserved memory that grows with the vocabulary, and neither a tokenizer nor the first grammar worker was ever refused. In the
+second row, that left about 20 MiB for a schema's heap, and less with more tokens. These options were rejected without an implementation:
 
 | Option | Why not |
 | --- | --- |
@@ -33,7 +33,24 @@ second row, that leaves about 20 MiB for a schema's heap, and less with more tok
 | Dropping llguidance's slice for strings | Removes one of a worker's four large tries, and each token of a string then walks a whole trie |
 
 **Cost.** A merge is found through an index, which is one more memory access, and the metadata shard is read twice. Neither was timed. During a change of
-model, every stage keeps both vocabularies. The workers' table charges a shared tokenizer once for each user, which is too much. No format changed.
+model, every stage keeps both vocabularies.
 
-**Tests.** `source_of_a_large_vocabulary_stays_within_the_fixed_overhead` and `last_stage_shares_its_tokenizer_with_the_api` in
-crates/layerpool/tests/model_sources.rs, and the expected failure `last_stage_of_a_huge_vocabulary_stays_within_the_fixed_overhead_of_a_full_budget`.
+**Third attempt: the plan reserves both.** The first rejected option is the only one that removes the cause, and its cost is paid once. The profile has two
+further figures, which `compute_stage_memory` adds. The ledger hands that part of each reservation to the workers' table, which no longer exceeds what it is given.
+
+| Figure | Stage | Size |
+| --- | --- | --- |
+| Tokenizer | Each, since every node serves the API | Four times the metadata shard, an upper bound that `plan` can compute from a header |
+| Grammar worker | The last | Its process, its tries and 64 MiB of heap. The fixed overhead holds its stack |
+
+A fixed 67 MiB would not fit the scaled-down models, whose budgets start at 10 MB. Scaling it with the weights was rejected, because small trained models would then lose
+heap that earlier releases gave them. So it scales with the vocabulary, up to 32,000 tokens, which trained models reach. A byte-level vocabulary is charged nothing,
+and its plans are unchanged. A worker on every stage was rejected as well: a node that lacks the memory to check a request's schema leaves that to the last stage.
+
+**Cost.** A chain that was planned without these figures is undercounted. It serves until its replacement is ready, and indefinitely if none fits.
+Both were run on a directory of 574afca with SmolLM2-135M, whose assignment grew from 351 to 434 MB. With 600 MB a second plan served within 9 s. With 380 MB the first
+kept serving, schemas included, and status named the shortfall.
+A node without layers is in no plan, so nothing checks that its budget holds the tokenizer.
+
+**Tests.** In crates/layerpool/tests/cluster/model_sources.rs: `source_of_a_large_vocabulary_stays_within_the_fixed_overhead`, `last_stage_shares_its_tokenizer_with_the_api`
+and the former expected failure `last_stage_of_a_huge_vocabulary_stays_within_the_fixed_overhead_of_a_full_budget`, which now also enforces a schema.

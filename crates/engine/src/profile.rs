@@ -7,6 +7,7 @@ use crate::layer::Layer;
 use crate::layout::{ShardLayout, Storage};
 use crate::workspace::WorkspaceSize;
 use crate::{EngineError, sampler};
+use layerpool_grammar::count_grammar_worker_bytes;
 use layerpool_model::{ModelConfig, ModelHeader};
 use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, ShardKey, ShardProfile};
 
@@ -15,6 +16,9 @@ pub const MAX_CONCURRENT_LOAD_COUNT: usize = 4;
 
 /// The heap memory that describes one tensor: its name, shape and offset, and its share of a `Layer`.
 const TENSOR_DESCRIPTOR_BYTES: usize = 256;
+
+/// A merge takes at least 7 bytes of the metadata shard, and up to 28 bytes of memory with its index.
+const TOKENIZER_BYTES_PER_METADATA_BYTE: u64 = 4;
 
 /// An operation on float weights takes 2.6 times as long as one on Q8_0 weights with AVX-512, and 1.4 times with AVX2.
 const FLOAT_OPERATION_COST: usize = 2;
@@ -103,8 +107,15 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
         head_scratch_bytes: count_resident_bytes(
             head_arena_bytes + sampler::count_workspace_bytes(config.vocabulary_size),
         ),
+        tokenizer_bytes: count_budgeted_bytes(TOKENIZER_BYTES_PER_METADATA_BYTE * header.metadata_bytes),
+        grammar_worker_bytes: count_budgeted_bytes(count_grammar_worker_bytes(config.vocabulary_size)),
         context_limit: config.context_limit,
     })
+}
+
+/// The process's fixed overhead holds what a byte-level vocabulary needs.
+fn count_budgeted_bytes(vocabulary_bytes: u64) -> u64 {
+    if vocabulary_bytes < 1 << 20 { 0 } else { vocabulary_bytes }
 }
 
 fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {

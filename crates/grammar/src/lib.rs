@@ -14,10 +14,12 @@ mod protocol;
 pub mod tool_format;
 mod worker;
 mod worker_client;
+mod worker_memory;
 mod worker_table;
 
 pub use output_text::{StreamDecoder, THINK_END, THINK_START, get_hidden_text};
 pub use worker::run_grammar_worker;
+pub use worker_memory::count_grammar_worker_bytes;
 pub use worker_table::{count_grammar_budget_bytes, set_grammar_budget};
 
 use layerpool_tokenizer::Tokenizer;
@@ -49,6 +51,9 @@ pub enum GrammarError {
     /// Retrying later can help.
     #[error("a grammar worker cannot start: {0}")]
     WorkerUnavailable(String),
+    /// Retrying with a higher memory budget can help.
+    #[error("the memory budget leaves a grammar worker only {} MiB of heap", heap_bytes >> 20)]
+    InsufficientMemory { heap_bytes: usize },
 }
 
 /// Later lines of llguidance's messages quote the grammar.
@@ -86,7 +91,11 @@ impl GrammarCompiler {
         if self.has_passed_check(grammar) {
             return Ok(());
         }
-        self.compile_grammar_until(grammar, is_cancelled)?;
+        match self.compile_grammar_until(grammar, is_cancelled) {
+            // Only the last stage has a worker in its plan, and it compiles the grammar in any case.
+            Err(GrammarError::InsufficientMemory { .. }) => return Ok(()),
+            result => drop(result?),
+        }
         let mut hashes = self.valid_hashes.lock();
         if hashes.len() == MAX_VALID_HASH_COUNT {
             hashes.pop_front();

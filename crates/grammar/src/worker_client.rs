@@ -4,12 +4,13 @@
 //! replaced by one that replays the text, and a grammar fails only if that worker reaches the highest possible limit. This
 //! is also how a resumed stream starts, so neither an interruption nor an eviction changes the result.
 
-use super::parser::{STACK_BYTES, TokenList, TokenMask};
+use super::parser::{TokenList, TokenMask};
 use super::protocol::{
     CPU_LIMIT_EXIT_CODE, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
 };
-use super::worker_table::{MemoryDemand, WorkerTable};
-use super::{GrammarError, MAX_SCHEMA_BYTES, convert_error, encode_forced_text};
+use super::worker_memory::{MIN_STEP_BYTES, MemoryDemand};
+use super::worker_table::WorkerTable;
+use super::{GrammarError, convert_error, encode_forced_text};
 use layerpool_platform::{HEAP_LIMIT_EXIT_CODE, create_worker_command};
 use layerpool_tokenizer::Tokenizer;
 use std::io::{self, BufReader};
@@ -19,9 +20,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Of new workers, per mask. A grammar that crashes its worker cannot be told from a worker that something else has killed.
 const MAX_CRASH_COUNT: usize = 2;
-/// Measured: a worker without a grammar has this, plus `TRIE_BYTES_PER_TOKEN`.
-const PROCESS_BYTES: usize = 3 << 20;
-const TRIE_BYTES_PER_TOKEN: usize = 160;
 
 /// The workers of all vocabularies share the memory of this process.
 pub(super) static WORKERS: WorkerTable<Worker> = WorkerTable::new();
@@ -38,7 +36,7 @@ pub struct WorkerPool {
 impl WorkerPool {
     pub fn new(argument: &'static str, tokenizer: Arc<Tokenizer>) -> Self {
         let id = NEXT_ID.fetch_add(1, Relaxed);
-        WORKERS.insert_pool(id, tokenizer.count_heap_bytes());
+        WORKERS.insert_pool(id, Arc::as_ptr(&tokenizer).addr(), tokenizer.count_heap_bytes());
         Self { id, argument, tokenizer }
     }
 
@@ -136,15 +134,7 @@ pub struct WorkerSession {
 impl WorkerSession {
     pub fn new(pool: Arc<WorkerPool>, grammar: &str) -> Self {
         let token_count = pool.tokenizer.get_token_count();
-        let demand = MemoryDemand {
-            pool_id: pool.id,
-            session_id: NEXT_ID.fetch_add(1, Relaxed),
-            // The depth of llguidance's recursion grows with the grammar's length.
-            fixed_bytes: PROCESS_BYTES
-                + TRIE_BYTES_PER_TOKEN * token_count
-                + STACK_BYTES / MAX_SCHEMA_BYTES * grammar.len().min(MAX_SCHEMA_BYTES),
-            replay_bytes: 0,
-        };
+        let demand = MemoryDemand::new(pool.id, NEXT_ID.fetch_add(1, Relaxed), token_count, grammar.len());
         Self { pool, grammar: grammar.to_owned(), tokens: Vec::new(), demand, mask: None }
     }
 
@@ -167,6 +157,9 @@ impl WorkerSession {
         let mut crash_count = 0;
         while crash_count < MAX_CRASH_COUNT {
             let (grant, worker) = WORKERS.acquire_grant(&self.demand, is_cancelled).ok_or_else(build_cancellation)?;
+            if grant.heap_limit_bytes < MIN_STEP_BYTES {
+                return Err(GrammarError::InsufficientMemory { heap_bytes: grant.heap_limit_bytes });
+            }
             let is_new = worker.is_none();
             let mut worker = worker.map_or_else(|| self.pool.start_worker(), Ok).map_err(|error| {
                 tracing::warn!(%error, "a grammar worker cannot start");

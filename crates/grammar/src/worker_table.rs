@@ -3,22 +3,13 @@
 //! A worker is charged its heap limit during a step, and the size of its heap between steps. Between steps it is in
 //! this table, where a session that lacks memory can evict it. Its own session then replays its text in another worker.
 
-use super::GrammarError;
 use super::protocol::MAX_HEAP_BYTES;
 use super::worker_client::{WORKERS, Worker};
+use super::worker_memory::{MIN_STEP_BYTES, MemoryDemand, OVERHEAD_BYTES};
 use parking_lot::{Condvar, Mutex};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-/// The part of the process's fixed overhead that tokenizers and workers may use.
-const OVERHEAD_BYTES: usize = 32 << 20;
-/// The only worker may have this heap with any budget. It gets more, up to `MAX_HEAP_BYTES`, if a replay needs it.
-const GUARANTEED_HEAP_BYTES: usize = 24 << 20;
-/// The heap includes the parser's history, which takes about 10 bytes for each token and optional property. A long text
-/// may therefore have this for each token instead of `MAX_HEAP_BYTES`, if the budget allows.
-const MAX_HEAP_BYTES_PER_TOKEN: usize = 32 << 10;
-/// A step starts only if its worker's heap may grow by this.
-const MIN_STEP_BYTES: usize = 1 << 20;
 /// After its first mask, a session's worker is exempt from eviction for this time.
 const TIME_SLICE: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,33 +29,6 @@ pub fn count_grammar_budget_bytes() -> u64 {
     state.count_charged_bytes().saturating_sub(OVERHEAD_BYTES) as u64
 }
 
-/// What the worker of one session needs.
-pub struct MemoryDemand {
-    pub pool_id: u64,
-    pub session_id: u64,
-    /// The process, its token tries and its stack.
-    pub fixed_bytes: usize,
-    /// The lowest heap limit for a worker that has to replay the session's text.
-    pub replay_bytes: usize,
-}
-
-impl MemoryDemand {
-    /// Call this after a replay of `token_count` tokens has reached `limit_bytes`. Fails if no higher limit is possible.
-    pub fn raise_replay_bytes(&mut self, limit_bytes: usize, token_count: usize) -> Result<(), GrammarError> {
-        let max_bytes = MAX_HEAP_BYTES.max(MAX_HEAP_BYTES_PER_TOKEN * token_count);
-        let message = format!("it needs more than {} MiB of memory", limit_bytes >> 20);
-        if limit_bytes >= max_bytes {
-            return Err(GrammarError::Invalid(message));
-        }
-        // A grant is below the demand only if its worker is alone.
-        if limit_bytes < self.replay_bytes {
-            return Err(GrammarError::WorkerUnavailable(message));
-        }
-        self.replay_bytes = max_bytes.min(2 * limit_bytes);
-        Ok(())
-    }
-}
-
 /// Dropping a `W` frees its memory.
 pub struct WorkerTable<W> {
     state: Mutex<TableState<W>>,
@@ -73,8 +37,8 @@ pub struct WorkerTable<W> {
 
 struct TableState<W> {
     capacity_bytes: usize,
-    /// By pool.
-    tokenizer_bytes: BTreeMap<u64, usize>,
+    /// By pool, the address and the size of its tokenizer. The API's pool and a stage's share one.
+    tokenizers: BTreeMap<u64, (usize, usize)>,
     /// The sum of all grants.
     granted_bytes: usize,
     /// The workers that are between steps, least recently used first.
@@ -107,7 +71,8 @@ pub struct Grant<'a, W> {
 impl<W> TableState<W> {
     fn count_charged_bytes(&self) -> usize {
         let entry_bytes: usize = self.entries.iter().map(|entry| entry.fixed_bytes + entry.heap_bytes).sum();
-        self.tokenizer_bytes.values().sum::<usize>() + self.granted_bytes + entry_bytes
+        let tokenizer_bytes: usize = BTreeMap::from_iter(self.tokenizers.values().copied()).values().sum();
+        tokenizer_bytes + self.granted_bytes + entry_bytes
     }
 
     /// Prefers idle workers, and spares the one at `exempt_index`. Returns whether a worker was evicted.
@@ -125,7 +90,7 @@ impl<W> WorkerTable<W> {
     pub const fn new() -> Self {
         let state = TableState {
             capacity_bytes: usize::MAX,
-            tokenizer_bytes: BTreeMap::new(),
+            tokenizers: BTreeMap::new(),
             granted_bytes: 0,
             entries: Vec::new(),
             queue: VecDeque::new(),
@@ -141,13 +106,13 @@ impl<W> WorkerTable<W> {
         {}
     }
 
-    pub fn insert_pool(&self, pool_id: u64, tokenizer_bytes: usize) {
-        self.state.lock().tokenizer_bytes.insert(pool_id, tokenizer_bytes);
+    pub fn insert_pool(&self, pool_id: u64, tokenizer_address: usize, tokenizer_bytes: usize) {
+        self.state.lock().tokenizers.insert(pool_id, (tokenizer_address, tokenizer_bytes));
     }
 
     pub fn remove_pool(&self, pool_id: u64) {
         let mut state = self.state.lock();
-        state.tokenizer_bytes.remove(&pool_id);
+        state.tokenizers.remove(&pool_id);
         state.entries.retain(|entry| entry.pool_id != pool_id);
     }
 
@@ -185,7 +150,7 @@ impl<W> WorkerTable<W> {
             }
             let min_heap_bytes = match entry {
                 Some(entry) if entry.session_id.is_some() => entry.heap_bytes + MIN_STEP_BYTES,
-                _ => demand.replay_bytes.max(MIN_STEP_BYTES),
+                _ => demand.replay_bytes,
             };
             // The stack of an earlier grammar stays resident.
             let fixed_bytes = demand.fixed_bytes.max(entry.map_or(0, |entry| entry.fixed_bytes));
@@ -199,9 +164,6 @@ impl<W> WorkerTable<W> {
                 }
                 return None;
             }
-            let guaranteed_bytes =
-                if is_alone { demand.replay_bytes.clamp(GUARANTEED_HEAP_BYTES, MAX_HEAP_BYTES) } else { 0 };
-            let free_bytes = free_bytes.max(guaranteed_bytes);
             // The other half remains for the steps of other sessions, since this one can take seconds.
             let heap_limit_bytes = min_heap_bytes.midpoint(free_bytes).min(free_bytes).min(max_heap_bytes);
             state.granted_bytes += fixed_bytes + heap_limit_bytes;
@@ -249,9 +211,13 @@ impl<W> Drop for Grant<'_, W> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{GrammarError, MAX_GRAMMAR_BYTES, count_grammar_worker_bytes};
 
+    /// Its `fixed_bytes` are 12 MiB.
     fn create_demand(session_id: u64, replay_bytes: usize) -> MemoryDemand {
-        MemoryDemand { pool_id: 0, session_id, fixed_bytes: 12 << 20, replay_bytes }
+        let mut demand = MemoryDemand::new(0, session_id, 0, 72 << 10);
+        demand.replay_bytes = demand.replay_bytes.max(replay_bytes);
+        demand
     }
 
     /// Returns whether the session still had a worker.
@@ -274,53 +240,61 @@ mod tests {
     #[test]
     fn heap_limit_follows_the_budget_less_the_tokenizers() {
         let table = WorkerTable::<()>::new();
-        table.insert_pool(0, 20 << 20);
+        for (pool_id, tokenizer_address) in [(0, 1), (1, 1), (2, 2)] {
+            table.insert_pool(pool_id, tokenizer_address, 10 << 20);
+        }
         let limits = [0, 40, 500].map(|mebibytes| {
             table.set_budget(mebibytes << 20);
             let (grant, _) = table.acquire_grant(&create_demand(1, 2 << 20), &|| false).unwrap();
             grant.heap_limit_bytes >> 20
         });
-        assert_eq!(limits, [(2 + 24) / 2, (2 + 40) / 2, 64]);
+        assert_eq!(limits, [0, (2 + 40) / 2, 64]);
     }
 
     #[test]
-    fn only_worker_gets_the_heap_of_its_replay_with_any_budget() {
-        let table = WorkerTable::<()>::new();
-        table.set_budget(0);
-        let limits = [30, 64, 128].map(|mebibytes| {
-            let (grant, _) = table.acquire_grant(&create_demand(1, mebibytes << 20), &|| false).unwrap();
-            grant.heap_limit_bytes >> 20
-        });
-        assert_eq!(limits, [30, 64, 64]);
+    fn reservation_of_a_trained_vocabulary_gives_the_largest_grammar_the_heap_of_its_replay() {
+        for token_count in [32_000, 151_936, 262_144] {
+            let (table, mut demand) =
+                (WorkerTable::<()>::new(), MemoryDemand::new(0, 1, token_count, MAX_GRAMMAR_BYTES));
+            table.set_budget(count_grammar_worker_bytes(token_count) as usize);
+            let limits = [30, 64, 128].map(|mebibytes| {
+                demand.replay_bytes = mebibytes << 20;
+                table.acquire_grant(&demand, &|| false).unwrap().0.heap_limit_bytes >> 20
+            });
+            assert_eq!(limits, [(30 + 64) / 2, 64, 64]);
+        }
     }
 
     #[test]
-    #[should_panic(expected = "known bug grammar-memory-unbudgeted")]
     fn only_worker_of_an_expensive_grammar_stays_within_the_fixed_overhead() {
         let table = WorkerTable::<()>::new();
         table.set_budget(0);
         let _grant = table.acquire_grant(&create_demand(1, MAX_HEAP_BYTES), &|| false).unwrap();
-        let charged_bytes = table.state.lock().count_charged_bytes() as u64;
-        assert!(charged_bytes <= layerpool_platform::FIXED_OVERHEAD_BYTES, "known bug grammar-memory-unbudgeted");
+        assert_eq!(table.state.lock().count_charged_bytes() as u64, layerpool_platform::FIXED_OVERHEAD_BYTES / 2);
     }
 
-    /// Replays a text that exceeds every limit. Returns the last limit in MiB, and whether the error is retryable.
-    fn exhaust_heap_limits(budget_bytes: usize, token_count: usize) -> (usize, bool) {
-        let (table, mut demand) = (WorkerTable::<()>::new(), create_demand(1, 0));
-        table.set_budget(budget_bytes);
+    /// Replays a text that exceeds every limit, on a last stage with `free_bytes` beyond its plan. Returns the last limit
+    /// in MiB, and whether the error is retryable.
+    fn exhaust_heap_limits(vocabulary_size: usize, free_bytes: usize, token_count: usize) -> (usize, bool) {
+        let (table, mut demand) = (WorkerTable::<()>::new(), MemoryDemand::new(0, 1, vocabulary_size, 16 << 10));
+        table.set_budget(count_grammar_worker_bytes(vocabulary_size) as usize + free_bytes);
         loop {
             let limit_bytes = table.acquire_grant(&demand, &|| false).unwrap().0.heap_limit_bytes;
             if let Err(error) = demand.raise_replay_bytes(limit_bytes, token_count) {
-                return (limit_bytes >> 20, matches!(error, GrammarError::WorkerUnavailable(_)));
+                return (limit_bytes >> 20, matches!(error, GrammarError::InsufficientMemory { .. }));
             }
         }
     }
 
     #[test]
     fn long_text_gets_a_larger_heap_and_a_shortage_of_memory_is_retryable() {
-        let budgets = [0, 100 << 20, 1000 << 20];
-        assert_eq!(budgets.map(|bytes| exhaust_heap_limits(bytes, 100)), [(64, false); 3]);
-        assert_eq!(budgets.map(|bytes| exhaust_heap_limits(bytes, 16_000)), [(64, true), (120, true), (500, false)]);
+        let exhaust_budgets = |vocabulary_size, token_count| {
+            [0, 100 << 20, 1000 << 20].map(|free_bytes| exhaust_heap_limits(vocabulary_size, free_bytes, token_count))
+        };
+        assert_eq!(exhaust_budgets(151_936, 100), [(64, false); 3]);
+        assert_eq!(exhaust_budgets(151_936, 16_000), [(94, true), (194, true), (500, false)]);
+        assert_eq!(exhaust_budgets(260, 100), [(27, false), (64, false), (64, false)]);
+        assert_eq!(exhaust_budgets(260, 16_000), [(27, true), (127, true), (500, false)]);
     }
 
     #[test]

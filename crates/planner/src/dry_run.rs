@@ -2,7 +2,7 @@
 
 use crate::{
     Change, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode, Workload,
-    compute_stage_overhead_bytes, list_weight_shards, sum_model_disk_bytes,
+    compute_head_overhead_bytes, compute_stage_overhead_bytes, list_weight_shards, sum_model_disk_bytes,
 };
 use layerpool_fleet::Fleet;
 use layerpool_types::{Availability, LinkEstimate, ModelProfile, NodeId, ShardSet};
@@ -26,7 +26,7 @@ pub fn get_node_index(id: NodeId) -> usize {
 pub fn scale_fleet(fleet: &mut Fleet, profile: &ModelProfile) {
     fleet.scale_budgets(
         sum_model_disk_bytes(profile),
-        compute_stage_overhead_bytes(profile) + profile.head_scratch_bytes,
+        compute_stage_overhead_bytes(profile) + compute_head_overhead_bytes(profile),
     );
 }
 

@@ -38,18 +38,30 @@ pub fn compute_stage_memory(
     }
     if layers.end as usize == profile.layers.len() {
         memory.weight_bytes += profile.head.resident_bytes;
-        memory.scratch_bytes += profile.head_scratch_bytes;
+        memory.scratch_bytes += compute_head_overhead_bytes(profile);
     }
     memory
 }
 
-/// The memory that every stage needs whatever its layers: working memory, pipeline buffers and transfer buffers.
+/// The memory that every stage needs whatever its layers: working memory, the tokenizer, and pipeline and transfer buffers.
 pub fn compute_stage_overhead_bytes(profile: &ModelProfile) -> u64 {
     let batch_bytes = u64::from(profile.max_batch_rows) * profile.activation_bytes_per_token;
     let largest_layer_bytes = profile.layers.iter().map(|layer| layer.disk_bytes).max().unwrap_or(0);
     let transfer_bytes =
         (MAX_UPLOAD_COUNT + MAX_DOWNLOAD_COUNT) as u64 * get_transfer_buffer_bytes(largest_layer_bytes);
-    profile.scratch_bytes + 2 * u64::from(WINDOW_BATCH_COUNT) * batch_bytes + transfer_bytes
+    profile.scratch_bytes + profile.tokenizer_bytes + 2 * u64::from(WINDOW_BATCH_COUNT) * batch_bytes + transfer_bytes
+}
+
+/// What the last stage needs beyond that and its weights: the head's working memory, and one grammar worker.
+pub fn compute_head_overhead_bytes(profile: &ModelProfile) -> u64 {
+    profile.head_scratch_bytes + profile.grammar_worker_bytes
+}
+
+/// The part of the memory of `stage`, which belongs to `chain`, that is left for the tokenizer and grammar workers.
+pub fn compute_vocabulary_bytes(profile: &ModelProfile, chain: &Chain, stage: &Stage) -> u64 {
+    let profile = ModelProfile { tokenizer_bytes: 0, grammar_worker_bytes: 0, ..profile.clone() };
+    let memory = compute_stage_memory(&profile, stage.get_layers(), chain.slot_count, chain.context_tokens);
+    stage.memory.scratch_bytes.saturating_sub(memory.scratch_bytes)
 }
 
 /// The memory that `stages`, which hold different layers or belong to different models, assign to `node`.

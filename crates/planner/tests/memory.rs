@@ -23,6 +23,8 @@ fn build_profile() -> ModelProfile {
         max_batch_rows: 50,
         scratch_bytes: 600,
         head_scratch_bytes: 70,
+        tokenizer_bytes: 2,
+        grammar_worker_bytes: 4,
         ..ModelProfile::default()
     }
 }
@@ -53,7 +55,7 @@ fn required_budget_is_the_smallest_that_has_enough_usable_bytes() {
 #[test]
 fn overhead_has_the_window_in_both_directions_and_every_transfer_buffer() {
     let transfer_count = (MAX_UPLOAD_COUNT + MAX_DOWNLOAD_COUNT) as u64;
-    let expected_bytes = 600 + 4000 * u64::from(WINDOW_BATCH_COUNT) + 10_000 * transfer_count;
+    let expected_bytes = 602 + 4000 * u64::from(WINDOW_BATCH_COUNT) + 10_000 * transfer_count;
     assert_eq!(compute_stage_overhead_bytes(&build_profile()), expected_bytes);
 }
 
@@ -61,13 +63,25 @@ fn overhead_has_the_window_in_both_directions_and_every_transfer_buffer() {
 fn stage_has_whole_pages_and_the_embedding_or_head_only_at_the_ends() {
     let profile = build_profile();
     for (layers, weight_bytes, token_bytes, head_bytes) in
-        [(0..1, 11, 3, 0), (1..2, 1000, 5, 0), (1..3, 11_100, 12, 70), (0..3, 11_111, 15, 70)]
+        [(0..1, 11, 3, 0), (1..2, 1000, 5, 0), (1..3, 11_100, 12, 74), (0..3, 11_111, 15, 74)]
     {
         for (context_tokens, position_count) in [(128, 384), (129, 576)] {
             let scratch_bytes = compute_stage_overhead_bytes(&profile) + head_bytes;
             let expected = StageMemory { weight_bytes, cache_bytes: token_bytes * position_count, scratch_bytes };
             assert_eq!(compute_stage_memory(&profile, layers.clone(), 3, context_tokens), expected);
         }
+    }
+}
+
+#[test]
+fn every_stage_has_the_tokenizer_and_the_last_a_grammar_worker_unless_its_chain_assigns_less() {
+    let mut chain = build_chain(1, [(0, 0..1), (1, 1..3)]);
+    for (missing_bytes, expected) in [(0, [2, 6]), (3, [0, 3])] {
+        chain.stages.iter_mut().for_each(|stage| stage.memory.scratch_bytes -= missing_bytes);
+        assert_eq!(
+            [0, 1].map(|index| compute_vocabulary_bytes(&build_profile(), &chain, &chain.stages[index])),
+            expected
+        );
     }
 }
 

@@ -49,6 +49,10 @@ pub struct ModelProfile {
     pub scratch_bytes: u64,
     /// Further working memory of the stage that holds the head.
     pub head_scratch_bytes: u64,
+    /// The tokenizer, which every node has.
+    pub tokenizer_bytes: u64,
+    /// One grammar worker, which the stage that holds the head needs for constrained sampling.
+    pub grammar_worker_bytes: u64,
     pub context_limit: u32,
 }
 

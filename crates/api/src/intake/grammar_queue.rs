@@ -38,7 +38,7 @@ impl GrammarQueue {
                 move |is_cancelled: &dyn Fn() -> bool| model.grammar_compiler.check_grammar(&grammar, is_cancelled);
             self.run_check(user_key, is_streamed, check).await?.map_err(|error| match error {
                 GrammarError::Invalid(_) => build_schema_error(schema_parameter_name, error),
-                GrammarError::WorkerUnavailable(_) => {
+                GrammarError::WorkerUnavailable(_) | GrammarError::InsufficientMemory { .. } => {
                     ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error.to_string())
                 }
             })

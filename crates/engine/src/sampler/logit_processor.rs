@@ -34,7 +34,7 @@ impl LogitProcessor {
     }
 
     pub fn is_grammar_failure_transient(&self) -> bool {
-        matches!(self.grammar_error, Some(GrammarError::WorkerUnavailable(_)))
+        matches!(self.grammar_error, Some(GrammarError::WorkerUnavailable(_) | GrammarError::InsufficientMemory { .. }))
     }
 
     pub fn process_logits(&mut self, parameters: &SamplingParameters, logits: &mut [f32]) {

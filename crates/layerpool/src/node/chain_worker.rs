@@ -2,7 +2,7 @@
 
 use super::{
     fetch_check::find_fetch_problem,
-    ledger::{Reservation, ResidentShard},
+    ledger::{Reservation, ResidentShard, StageBytes},
     owner::Limits,
     stall::wait_for_stall_state,
     worker::Worker,
@@ -13,7 +13,7 @@ use layerpool_control::ChainView;
 use layerpool_engine::{EngineError, LoadedShard, StageModel, build_profile, load_shard};
 use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{RunningStage, StageResources};
-use layerpool_planner::{compute_node_bytes, get_shard_disk_bytes, get_usable_bytes};
+use layerpool_planner::{compute_node_bytes, compute_vocabulary_bytes, get_shard_disk_bytes, get_usable_bytes};
 use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
@@ -206,8 +206,11 @@ impl ChainWorker {
     }
 
     async fn reserve_memory(&mut self, profile: &ModelProfile) -> anyhow::Result<Reservation> {
-        let own_stages = self.worker.context.list_own_stages(&self.chain);
-        let stage_bytes = own_stages.map(|(_, stage)| stage.memory.cache_bytes + stage.memory.scratch_bytes).sum();
+        let mut stage_bytes = StageBytes::default();
+        for (_, stage) in self.worker.context.list_own_stages(&self.chain) {
+            stage_bytes.total_bytes += stage.memory.cache_bytes + stage.memory.scratch_bytes;
+            stage_bytes.vocabulary_bytes += compute_vocabulary_bytes(profile, &self.chain, stage);
+        }
         let (mut charged_bytes, mut limits) = (self.worker.ledger.watch_charged_bytes(), self.worker.limits.clone());
         let (mut views, mut reports) = (self.worker.context.control.watch_view(), self.worker.reports.subscribe());
         loop {

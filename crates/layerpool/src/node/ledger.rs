@@ -16,6 +16,8 @@ use tokio::sync::watch;
 #[derive(Default)]
 pub struct MemoryLedger {
     charged_bytes: watch::Sender<u64>,
+    /// The part of `charged_bytes` that chains have reserved for tokenizers and grammar workers.
+    vocabulary_bytes: watch::Sender<u64>,
     shards: Mutex<HashMap<(ContentHash, ShardKey), Weak<ResidentShard>>>,
     /// Held while the uncharged part of the budget is in temporary use.
     free_memory_lock: tokio::sync::Mutex<()>,
@@ -39,12 +41,29 @@ pub struct ResidentShard {
 /// All memory of this node's stages in one chain.
 pub struct Reservation {
     pub shards: Vec<Arc<ResidentShard>>,
+    /// Dropped first, so that no byte counts as both reserved and free.
+    _vocabulary_charge: Charge,
     _charge: Charge,
+}
+
+/// What this node's stages in one chain need beside their weights.
+#[derive(Clone, Copy, Default)]
+pub struct StageBytes {
+    pub total_bytes: u64,
+    /// The part that is for the tokenizer and grammar workers.
+    pub vocabulary_bytes: u64,
 }
 
 struct Charge {
     byte_count: u64,
     charged_bytes: watch::Sender<u64>,
+}
+
+impl Charge {
+    fn new(charged_bytes: &watch::Sender<u64>, byte_count: u64) -> Self {
+        charged_bytes.send_modify(|bytes| *bytes += byte_count);
+        Self { byte_count, charged_bytes: charged_bytes.clone() }
+    }
 }
 
 impl Drop for Charge {
@@ -58,17 +77,20 @@ impl MemoryLedger {
         self.charged_bytes.subscribe()
     }
 
-    /// Gives the part of the budget that no chain has to tokenizers and grammar workers. A reservation takes it back.
+    /// Gives tokenizers and grammar workers what chains have reserved for them, and the part of the budget that no chain
+    /// has. A reservation takes the latter back.
     pub async fn update_grammar_budget(self: Arc<Self>, mut limits: watch::Receiver<Limits>) -> anyhow::Result<()> {
-        let mut charged_bytes = self.watch_charged_bytes();
+        let (mut charged_bytes, mut vocabulary_bytes) = (self.watch_charged_bytes(), self.vocabulary_bytes.subscribe());
         loop {
             let budget_bytes = limits.borrow_and_update().budget_bytes;
             let usable_bytes = get_usable_bytes(budget_bytes);
             let max_bytes = usable_bytes + count_spare_headroom_bytes(budget_bytes - usable_bytes);
             let free_bytes = max_bytes.saturating_sub(*charged_bytes.borrow_and_update());
-            tokio::task::spawn_blocking(move || set_grammar_budget(free_bytes)).await?;
+            let grammar_bytes = free_bytes + *vocabulary_bytes.borrow_and_update();
+            tokio::task::spawn_blocking(move || set_grammar_budget(grammar_bytes)).await?;
             tokio::select! {
                 result = charged_bytes.changed() => result?,
+                result = vocabulary_bytes.changed() => result?,
                 result = limits.changed() => result?,
             }
         }
@@ -83,7 +105,7 @@ impl MemoryLedger {
     pub async fn lock_free_memory(&self, budget_bytes: u64) -> FreeMemoryGuard<'_> {
         let _guard = self.free_memory_lock.lock().await;
         let shards = self.shards.lock().values().filter_map(Weak::upgrade).collect();
-        let grammar_bytes = count_grammar_budget_bytes();
+        let grammar_bytes = count_grammar_budget_bytes().saturating_sub(*self.vocabulary_bytes.borrow());
         let free_bytes = get_usable_bytes(budget_bytes).saturating_sub(*self.charged_bytes.borrow() + grammar_bytes);
         FreeMemoryGuard { free_bytes, shards, _guard }
     }
@@ -94,7 +116,7 @@ impl MemoryLedger {
         budget_bytes: u64,
         (model, profile): (ContentHash, &ModelProfile),
         keys: &ShardSet,
-        stage_bytes: u64,
+        stage_bytes: StageBytes,
     ) -> Option<Reservation> {
         let _guard = self.free_memory_lock.lock().await;
         let mut index = self.shards.lock();
@@ -103,22 +125,19 @@ impl MemoryLedger {
             keys.iter().map(|&key| (key, index.get(&(model, key)).and_then(Weak::upgrade))).collect();
         let missing_keys = residents.iter().filter(|(_, shard)| shard.is_none()).map(|&(key, _)| key);
         let missing_bytes: u64 = missing_keys.map(|key| get_shard_resident_bytes(profile, key)).sum();
-        if *self.charged_bytes.borrow() + missing_bytes + stage_bytes > get_usable_bytes(budget_bytes) {
+        if *self.charged_bytes.borrow() + missing_bytes + stage_bytes.total_bytes > get_usable_bytes(budget_bytes) {
             return None;
         }
         let mut create_shard = |key| {
-            let _charge = self.charge_bytes(get_shard_resident_bytes(profile, key));
+            let _charge = Charge::new(&self.charged_bytes, get_shard_resident_bytes(profile, key));
             let shard = Arc::new(ResidentShard { key, weights: Mutex::default(), _charge });
             index.insert((model, key), Arc::downgrade(&shard));
             shard
         };
         let shards = residents.into_iter().map(|(key, shard)| shard.unwrap_or_else(|| create_shard(key))).collect();
-        Some(Reservation { shards, _charge: self.charge_bytes(stage_bytes) })
-    }
-
-    fn charge_bytes(&self, byte_count: u64) -> Charge {
-        self.charged_bytes.send_modify(|bytes| *bytes += byte_count);
-        Charge { byte_count, charged_bytes: self.charged_bytes.clone() }
+        let _charge = Charge::new(&self.charged_bytes, stage_bytes.total_bytes);
+        let _vocabulary_charge = Charge::new(&self.vocabulary_bytes, stage_bytes.vocabulary_bytes);
+        Some(Reservation { shards, _vocabulary_charge, _charge })
     }
 }
 
@@ -133,7 +152,8 @@ mod tests {
         let layer = ShardProfile { resident_bytes: 200, ..ShardProfile::default() };
         let profile = ModelProfile { layers: vec![layer; 5], ..ModelProfile::default() };
         let ledger = MemoryLedger::default();
-        let reserve_layers = |layers: std::ops::Range<u32>, stage_bytes| {
+        let reserve_layers = |layers: std::ops::Range<u32>, total_bytes| {
+            let stage_bytes = StageBytes { total_bytes, vocabulary_bytes: 20 };
             let (model, keys) = ((ContentHash([0; 32]), &profile), layers.map(ShardKey::Layer).collect());
             ledger.try_reserve(1000, model, &keys, stage_bytes).now_or_never().expect("no memory is lent")
         };
@@ -141,15 +161,22 @@ mod tests {
         assert!(reserve_layers(1..4, 71).is_none(), "971 bytes exceed 97% of the budget");
         let new = reserve_layers(1..4, 70).unwrap();
         drop(old);
-        assert_eq!(*ledger.watch_charged_bytes().borrow(), 670);
+        assert_eq!((*ledger.charged_bytes.borrow(), *ledger.vocabulary_bytes.borrow()), (670, 20));
         drop(new);
-        assert_eq!(*ledger.watch_charged_bytes().borrow(), 0);
+        assert_eq!((*ledger.charged_bytes.borrow(), *ledger.vocabulary_bytes.borrow()), (0, 0));
     }
 
     #[tokio::test]
     async fn reservation_waits_for_a_guard_and_then_succeeds() {
         let (ledger, profile, keys) = (MemoryLedger::default(), ModelProfile::default(), ShardSet::new());
-        let reserve_bytes = |byte_count| ledger.try_reserve(1000, (ContentHash([0; 32]), &profile), &keys, byte_count);
+        let reserve_bytes = |total_bytes| {
+            ledger.try_reserve(
+                1000,
+                (ContentHash([0; 32]), &profile),
+                &keys,
+                StageBytes { total_bytes, vocabulary_bytes: 20 },
+            )
+        };
         let _first = reserve_bytes(300).await;
         let guard = ledger.lock_free_memory(1000).await;
         assert_eq!(guard.free_bytes, 670);

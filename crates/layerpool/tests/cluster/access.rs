@@ -7,6 +7,8 @@ mod occupancy;
 mod schemas;
 mod sharing;
 
+pub use schemas::limit_total_memory;
+
 use anyhow::{Context, Result, ensure};
 use layerpool_api::RequestList;
 use layerpool_testbed::load::{ChatClient, RequestRecord, create_single_turn_request};

@@ -220,8 +220,9 @@ fn write_model_with_vocabulary(directory: &Path, token_count: usize) -> Result<(
     let config = json!({
         "model_type": "llama", "num_hidden_layers": 1, "hidden_size": 32, "intermediate_size": 32,
         "num_attention_heads": 1, "max_position_embeddings": 512, "rms_norm_eps": 1e-6, "rope_theta": 100,
-        "vocab_size": token_count, "tie_word_embeddings": true,
+        "vocab_size": token_count, "tie_word_embeddings": true, "eos_token_id": 25,
     });
+    fs::write(directory.join("chat_template.jinja"), "{% for message in messages %}{{ message.content }}{% endfor %}")?;
     fs::write(directory.join("config.json"), config.to_string())?;
 
     let attention = ["q", "k", "v", "o"].map(|role| (format!("layers.0.self_attn.{role}_proj"), vec![32, 32]));
@@ -249,35 +250,49 @@ async fn wait_for_tokenizer(cluster: &Cluster) -> Result<()> {
     .await
 }
 
-/// Serves a model of `token_count` tokens from one node, whose `budget` it fills. Returns that node's anonymous and peak
-/// resident bytes beyond the budget.
-async fn measure_vocabulary_overhead(token_count: usize, budget: &str) -> Result<(u64, u64)> {
-    let directory = tempfile::tempdir()?;
-    write_model_with_vocabulary(directory.path(), token_count)?;
-    let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 1, budget)?;
+/// Serves a model of `token_count` tokens from one node, whose `budget` holds all but its tokenizer and grammar worker.
+/// The shortfall in status is then the smallest budget for its only layer. The node gets that, so the plan fills it.
+async fn serve_vocabulary(directory: &Path, token_count: usize, budget: &str) -> Result<Cluster> {
+    write_model_with_vocabulary(directory, token_count)?;
+    let (_, mut cluster) = prepare_cluster(&directory.display().to_string(), 1, budget)?;
     cluster.start_creator().await?;
-    cluster.wait_until_serving(TIMEOUT).await?;
+    let is_planned = |status: &ClusterStatus| status.shortfall_bytes > 0 || !status.chains.is_empty();
+    let shortfall_bytes = cluster.wait_for_status("the model is planned", TIMEOUT, is_planned).await?.shortfall_bytes;
+    let node = &mut cluster.nodes[0];
+    node.budget_bytes = node.budget_bytes.max(shortfall_bytes);
+    node.run_cli(&["memory", &format!("{}B", node.budget_bytes)])?;
+    let status = cluster.wait_until_serving(TIMEOUT).await?;
+    assert!(status.members[0].assigned_bytes >= cluster.nodes[0].budget_bytes * 96 / 100);
     wait_for_tokenizer(&cluster).await?;
-    let (resources, budget_bytes) = (cluster.nodes[0].measure_resources()?, cluster.nodes[0].budget_bytes);
-    let count_excess_bytes = |byte_count: u64| byte_count.saturating_sub(budget_bytes);
-    Ok((count_excess_bytes(resources.anonymous_bytes), count_excess_bytes(resources.peak_resident_bytes)))
+    Ok(cluster)
 }
 
-/// The fixed overhead holds one copy of this vocabulary, but not two.
+/// The fixed overhead would hold one copy of this vocabulary, but not two.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn last_stage_shares_its_tokenizer_with_the_api() -> Result<()> {
-    let (anonymous_bytes, _) = measure_vocabulary_overhead(524_288, "110 MB").await?;
-    println!("{anonymous_bytes} anonymous bytes beyond the budget");
-    assert!(anonymous_bytes <= layerpool_platform::FIXED_OVERHEAD_BYTES);
+    let directory = tempfile::tempdir()?;
+    let mut cluster = serve_vocabulary(directory.path(), 524_288, "110 MB").await?;
+    let anonymous_bytes = cluster.nodes[0].measure_resources()?.anonymous_bytes;
+    assert!(anonymous_bytes <= 110_000_000 + layerpool_platform::FIXED_OVERHEAD_BYTES, "{anonymous_bytes} bytes");
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug tokenizer-memory-unbudgeted")]
-async fn last_stage_of_a_huge_vocabulary_stays_within_the_fixed_overhead_of_a_full_budget() {
-    let (_, peak_bytes) = measure_vocabulary_overhead(720_896, "150 MB").await.unwrap();
-    let max_bytes = layerpool_platform::FIXED_OVERHEAD_BYTES;
-    assert!(peak_bytes <= max_bytes, "known bug tokenizer-memory-unbudgeted: {peak_bytes} bytes beyond the budget");
+async fn last_stage_of_a_huge_vocabulary_stays_within_the_fixed_overhead_of_a_full_budget() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut cluster = serve_vocabulary(directory.path(), 720_896, "150 MB").await?;
+    let node = &mut cluster.nodes[0];
+    let request = json!({
+        "messages": [{"role": "user", "content": "a"}], "max_tokens": 8,
+        "response_format": {"type": "json_schema", "json_schema": {"schema": {"type": "null"}}},
+        "stream": true, "stream_options": {"include_usage": true},
+    });
+    let client = ChatClient::new(&node.endpoint, TIMEOUT);
+    assert_eq!(crate::access::limit_total_memory(node, client.complete_request(request)).await??.text, "null");
+    let peak_bytes = node.measure_resources()?.peak_resident_bytes;
+    println!("the peak is {peak_bytes} bytes; the budget is {}", node.budget_bytes);
+    assert!(peak_bytes <= node.budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

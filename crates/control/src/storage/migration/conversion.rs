@@ -103,6 +103,9 @@ fn convert_profile(profile: &released::ModelProfile) -> ModelProfile {
         max_batch_rows: profile.max_batch_rows,
         scratch_bytes: profile.scratch_bytes,
         head_scratch_bytes: profile.head_scratch_bytes,
+        // A node commits its own profile once it has the metadata.
+        tokenizer_bytes: 0,
+        grammar_worker_bytes: 0,
         context_limit: profile.context_limit,
     }
 }

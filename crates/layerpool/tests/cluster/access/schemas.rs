@@ -201,7 +201,7 @@ async fn integers_stay_within_bounds_beyond_2_to_the_53() -> Result<()> {
 }
 
 /// Runs `task`, and fails as soon as the node and its workers together exceed the budget and the fixed overhead.
-async fn limit_total_memory<T>(node: &mut Node, task: impl Future<Output = T>) -> Result<T> {
+pub async fn limit_total_memory<T>(node: &mut Node, task: impl Future<Output = T>) -> Result<T> {
     let max_bytes = node.budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES;
     let mut task = std::pin::pin!(task);
     loop {
