@@ -84,7 +84,14 @@ function mergeChildren(target, source) {
  */
 export function openDialog(...children) {
   const dialog = document.body.appendChild(createElement("dialog", "", children));
-  dialog.onclose = () => dialog.remove();
+  const opener = /** @type {HTMLElement} */ (document.activeElement);
+  dialog.onclose = () => {
+    dialog.remove();
+    // The browser restores a field's focus, but not its caret if the selection has changed meanwhile.
+    if (document.activeElement !== opener) return;
+    opener.blur();
+    opener.focus();
+  };
   dialog.showModal();
   return dialog;
 }
@@ -115,6 +122,7 @@ export function createCopyButton(className, label, getText) {
     getSelection()?.selectAllChildren(button);
     button.textContent = document.execCommand("copy") ? "Copied" : "Not copied";
     document.oncopy = null;
+    getSelection()?.removeAllRanges();
     setTimeout(() => (button.textContent = label), COPY_RESULT_MILLISECONDS);
   });
   return button;

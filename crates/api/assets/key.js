@@ -13,16 +13,24 @@ export const KEY_ERRORS = new Map([
 
 /** In `sessionStorage`: a key from a link or the dialog, until a node has accepted or refused it. */
 const CANDIDATE_ITEM = "candidateKey";
+/** In `localStorage`: the dashboard's key, where that is not the chat page's. An administrator may have both. */
+const DASHBOARD_ITEM = "dashboardKey";
+const PAGE_ITEM = location.pathname === "/chat" ? "key" : DASHBOARD_ITEM;
 
 let isDialogDismissed = false;
 /** @type {?string} This page uses it even after a refusal, and the next page load uses the stored key again. */
 let candidateKey = null;
-/** @type {?ErrorBody} */
+/** @type {?{key: ?string, error: ErrorBody}} */
 let revocation = null;
+
+/** @returns {?string} */
+function getStoredKey() {
+  return localStorage.getItem(PAGE_ITEM) ?? localStorage.getItem("key");
+}
 
 /** @returns {?string} No key has a character outside ASCII, and `fetch` throws if a header has one beyond Latin-1. */
 export function getKey() {
-  return (candidateKey ?? localStorage.getItem("key"))?.replace(/[^ -~]/g, "?") ?? null;
+  return (candidateKey ?? getStoredKey())?.replace(/[^ -~]/g, "?") ?? null;
 }
 
 /**
@@ -35,7 +43,7 @@ export function resetKeyDialog() {
 
 /** @returns {?ErrorBody} The error that ended the key for good. It explains why a shared address then closes. */
 export function getRevocation() {
-  return revocation;
+  return revocation?.key === getKey() ? revocation.error : null;
 }
 
 /**
@@ -45,7 +53,7 @@ export function getRevocation() {
 export function reportKeyError(error) {
   const reason = KEY_ERRORS.get(error.code);
   if (!reason) return;
-  if (error.code !== "invalid_api_key") revocation = error;
+  if (error.code !== "invalid_api_key") revocation = { key: getKey(), error };
   askForKey(candidateKey ? `${reason} Reload the page to use the key that it had before.` : reason);
 }
 
@@ -79,7 +87,7 @@ function askForKey(reason) {
  * @returns {void}
  */
 function offerKey(key) {
-  const storedKey = localStorage.getItem("key");
+  const storedKey = getStoredKey();
   if (storedKey === null) localStorage.setItem("key", key);
   if (storedKey === null || storedKey === key) sessionStorage.removeItem(CANDIDATE_ITEM);
   else sessionStorage.setItem(CANDIDATE_ITEM, key);
@@ -94,12 +102,34 @@ async function checkCandidateKey(key) {
   const [response, keylessResponse] = await Promise.all([fetch("/cluster/sharing", { headers }), fetch("/cluster/sharing")]);
   if (response.status >= 500) return;
   // Loopback accepts any key for chat, so there a valid key is one that has a name or may administer.
-  const isValid = response.ok && (!keylessResponse.ok || (await response.json()).key_name || (await fetch("/admin/access", { headers })).ok);
+  const isValid = response.ok && (!keylessResponse.ok || (await response.json()).key_name || (await mayAdminister(getKey())));
   if (isValid) {
-    localStorage.setItem("key", key);
+    await storeKey(key);
     candidateKey = null;
   }
   sessionStorage.removeItem(CANDIDATE_ITEM);
+}
+
+/**
+ * @param {?string} key
+ * @returns {Promise<boolean>}
+ */
+async function mayAdminister(key) {
+  return (await fetch("/admin/access", { headers: { Authorization: `Bearer ${encodeURI(key ?? "")}` } })).ok;
+}
+
+/**
+ * Both pages use the new key, unless that would replace an administration key or a personal one by the other kind.
+ * @param {string} key A valid one.
+ * @returns {Promise<void>}
+ */
+async function storeKey(key) {
+  const oldKey = localStorage.getItem("key");
+  const dashboardKey = localStorage.getItem(DASHBOARD_ITEM) ?? oldKey;
+  const headers = { Authorization: `Bearer ${encodeURI(oldKey ?? "")}` };
+  const keepsChatKey = (await mayAdminister(key)) && (await (await fetch("/cluster/sharing", { headers })).json()).key_name;
+  localStorage.setItem(DASHBOARD_ITEM, dashboardKey && (await mayAdminister(dashboardKey)) ? dashboardKey : key);
+  if (!keepsChatKey) localStorage.setItem("key", key);
 }
 
 /**

@@ -19,7 +19,7 @@ use std::time::Duration;
 use support::{Job, ScriptedBackend};
 use tokio::time::sleep;
 
-const QUEUE_POSITION: u32 = 2;
+const QUEUE_POSITION: u32 = 3;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> std::io::Result<()> {

@@ -163,6 +163,10 @@ pub struct LocalStatus {
     #[serde(default)]
     pub cache: layerpool_types::CacheStatus,
     pub pipeline: layerpool_types::PipelineCounters,
+    /// Present during a pause that ends by itself.
+    pub pause_end_unix_seconds: Option<u64>,
+    /// Why the latest handover failed, until the next pause, handover or resume.
+    pub handover_error: Option<String>,
     /// Present while this node downloads or hashes a model source.
     pub progress: Option<Progress>,
 }

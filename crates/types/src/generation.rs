@@ -154,7 +154,7 @@ impl WaitReason {
 /// any point. A stream that closes without `Finished` or `Failed` has failed. Dropping the receiver cancels the request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GenerationEvent {
-    /// The request was accepted and has `position` requests ahead of it.
+    /// The request was accepted. `position` is 1 for the first in the queue, and 0 if it does not queue.
     Queued {
         position: u32,
     },

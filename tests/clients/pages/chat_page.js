@@ -25,7 +25,8 @@ export const waitForState = (page, state) => page.locator(`.answer:last-child[da
 export async function sendMessage(page, text) {
   await getComposer(page).fill(text);
   const answerCount = await page.locator(".answer").count();
-  await getComposer(page).press("Enter");
+  const isTouchScreen = await page.evaluate(() => matchMedia("(pointer: coarse)").matches);
+  await (isTouchScreen ? clickButton(page, "Send") : getComposer(page).press("Enter"));
   await page.locator(".answer").nth(answerCount).waitFor();
 }
 

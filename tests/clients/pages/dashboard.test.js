@@ -112,6 +112,56 @@ testPage("requests through other nodes are listed, and end when cancelled or rev
   await page.getByText("0 running · 0 waiting").waitFor();
 });
 
+testPage("a new key outlasts a repeated Enter, and works beside the administration key", async (page) => {
+  await page.goto(nodes[0].dashboardLink);
+  await page.getByLabel("A key for a person").fill("Dee");
+  await page.keyboard.type("\n\n");
+  const key = await page.locator("dialog code").textContent();
+  await page.keyboard.press("Enter");
+  await page.locator("dialog").getByText("Copied").waitFor();
+  await clickButton(page, "Close");
+  await page.locator("dialog").waitFor({ state: "detached" });
+  await page.keyboard.type("Eve");
+  assert.equal(await page.getByLabel("A key for a person").inputValue(), "Eve");
+  assert.equal(await page.locator("#people-result").textContent(), "");
+
+  const readAuthorization = async (path) => {
+    await page.goto(new URL(path, nodes[0].dashboardLink).href);
+    await page.waitForFunction(() => !sessionStorage.getItem("candidateKey"));
+    const [request] = await Promise.all([page.waitForRequest("**/v1/models"), page.reload()]);
+    return request.headers().authorization;
+  };
+  assert.equal(await readAuthorization(`/chat#key=${key}`), `Bearer ${key}`);
+  await page.goto(getKeylessLink());
+  await page.locator("#keys").getByText("Dee").waitFor();
+  assert.equal(await readAuthorization("/chat"), `Bearer ${key}`);
+});
+
+testPage("a phone shows the whole table of requests", async (page) => {
+  const requests = [{ id: "1", node: "workstation-in-the-hall", user: "owner", state: "generating", elapsed_seconds: 700, output_tokens: 12520, tokens_per_second: 11.5 }];
+  const json = { running_count: 1, waiting_count: 0, tokens_per_second: 11.5, is_complete: true, requests };
+  await page.route("**/cluster/requests", (route) => route.fulfill({ json }));
+  await page.goto(nodes[0].dashboardLink);
+  await page.locator("#requests button").waitFor();
+  assert.ok(await page.locator("#request-table").evaluate((table) => table.scrollWidth <= table.clientWidth));
+}, DEVICES[1][1]);
+
+testPage("the pause dialog opens for a pending stage, and follows the requests", async (page) => {
+  const node = await findLastStageNode();
+  const status = await node.fetchState();
+  Object.assign(status, { state: "loading", chains: [], pending_chains: status.chains, indispensable_nodes: [] });
+  status.members.forEach((member) => (member.assigned_bytes = 0));
+  const list = { running_count: 0, waiting_count: 0, tokens_per_second: 0, is_complete: true, requests: [] };
+  await page.route("**/cluster/status", (route) => route.fulfill({ json: status }));
+  await page.route("**/cluster/requests", (route) => route.fulfill({ json: list }));
+  await page.route("**/admin/command", (route) => route.abort());
+  await page.goto(node.dashboardLink);
+  await clickButton(page, "Pause");
+  assert.match(await page.locator("dialog").innerText(), /Nobody is using.*nobody gets an answer/s);
+  list.requests.push({ id: "1", user: "Cy", state: "waiting", elapsed_seconds: 1, output_tokens: 0, tokens_per_second: null });
+  await page.locator("dialog").getByText("1 answer, for Cy").waitFor();
+});
+
 testPage("a link on a specific address is shown, and can be stopped", async (page) => {
   await nodes[1].runCli("share", "--listen=127.0.0.1:0");
   await page.goto(nodes[0].dashboardLink);
@@ -162,6 +212,8 @@ testPage("a pause names whom it interrupts, and is shown as a pause", async (pag
 
   const row = page.locator("#machines li", { hasText: "this machine" });
   await row.getByText("not in the pool").waitFor();
+  await page.reload();
+  await page.locator("#local-state").getByText(/free until .*\d:\d\d/).waitFor();
   assert.doesNotMatch(await row.innerText(), /holds/);
   await page.locator("#facts div", { hasText: "Pooled memory300 MB" }).waitFor();
   await page.locator("#plans li:first-child").filter({ hasText: node.name }).getByText("paused").waitFor();
@@ -192,6 +244,7 @@ testPage("a handover pauses without an outage, and is not offered where it canno
   await page.locator("#machines li", { hasText: "this machine" }).getByText("indispensable").waitFor();
   await assert.rejects(neededNode.runCli("pause", "--handover"), /was not paused/);
   await page.locator("#local-state").getByText("available").waitFor();
+  await page.getByText("The handover failed, so this machine was not paused:").waitFor();
   await page.locator("#notices:empty").waitFor({ state: "attached" });
   await clickButton(page, "Pause");
   await page.getByText("nobody gets an answer until it resumes").waitFor();
@@ -210,6 +263,12 @@ testPage("a dead stage is marked, and its own dashboard does not look live", asy
   await page.goto(nodes.find((other) => other !== node).dashboardLink);
   await page.locator(".stage.dead").getByText(node.name).first().waitFor();
   assert.equal(await page.locator(".stage.serving").count(), 0);
+
+  await page.getByRole("link", { name: "Chat" }).click();
+  // The request gets no reply, as while the node waits for the stage.
+  await page.route("**/chat/completions", () => {});
+  await sendMessage(page, "Hello");
+  await page.locator(".answer").getByText("a machine that it needs is off").waitFor();
 });
 
 test("reading a model and reloading it are called loading on every node", async () => {

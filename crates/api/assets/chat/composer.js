@@ -38,7 +38,11 @@ export function renderComposer(conversation) {
  */
 function replaceEditor(conversationId) {
   const sendButton = Object.assign(createElement("button", "primary", "Send"), { id: "send" });
-  sendButton.onclick = () => (sendClickTime = performance.now());
+  sendButton.onclick = (event) => {
+    // The second click of a double click on Stop.
+    if (event.detail > 1) event.preventDefault();
+    else sendClickTime = performance.now();
+  };
   const handleStop = () => performance.now() - sendClickTime > DOUBLE_CLICK_MILLISECONDS && stopAnswer(conversationId);
   const stopButton = Object.assign(createButton("", "Stop", handleStop), { id: "stop" });
   const editor = new Editor(conversationId, "Message", [thinkingLabel, sendButton, stopButton], (draft) =>

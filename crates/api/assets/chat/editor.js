@@ -38,7 +38,8 @@ export class Editor {
     Object.assign(field, { ariaLabel: label, value: this.#draft.content });
     field.oninput = () => this.#changeDraft({ content: field.value });
     field.onkeydown = (event) => {
-      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      // A touch keyboard has no Shift+Enter, so there Enter breaks the line.
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing || matchMedia("(pointer: coarse)").matches) return;
       event.preventDefault();
       this.#submitDraft();
     };

@@ -2,7 +2,7 @@
 //
 // An attempt repeats the text of the earlier ones, since it has the same seed. The stored text is only ever extended.
 
-import { ApiError, describeError, waitMilliseconds } from "../api.js";
+import { ApiError, describeError, sendRequest, waitMilliseconds } from "../api.js";
 import { selectServer } from "../failover.js";
 import { buildRequestMessages, extendsText, findActiveAnswer, generateId, listPath } from "./conversation.js";
 import { explainOverflow } from "./overflow.js";
@@ -16,6 +16,8 @@ const FIRST_RETRY_DELAY_MILLISECONDS = 500;
 const MAX_RETRY_DELAY_MILLISECONDS = 8000;
 /** After this many attempts in a row that fail within the stored text, a further one would only waste the cluster's time. */
 const MAX_REPEATED_FAILURE_COUNT = 4;
+/** A node sends no header while it waits for a machine, so after this time the page asks whether the model serves. */
+const HEALTH_CHECK_DELAY_MILLISECONDS = 2000;
 
 export class Generation {
   #controller = new AbortController();
@@ -70,8 +72,11 @@ export class Generation {
     const tracker = new ProgressTracker();
     let finishReason = "";
     this.#hasReceivedChunk = false;
+    const silence = new AbortController();
+    this.#explainSilence(silence.signal);
     try {
       for await (const events of streamChat(body, this.#controller.signal)) {
+        if (events.length) silence.abort();
         /** @type {Partial<Answer>} */
         let fields = {};
         for (const event of events.filter(({ name }) => name !== "error")) {
@@ -91,9 +96,23 @@ export class Generation {
     } catch (error) {
       if (error instanceof ApiError && ["context_length_exceeded", "body_too_large"].includes(error.body.code)) return "refused";
       throw error;
+    } finally {
+      silence.abort();
     }
     // The request sets no token limit, so only the context can have ended it.
     return finishReason === "length" ? "truncated" : "complete";
+  }
+
+  /**
+   * @param {AbortSignal} signal Aborted at the stream's first event.
+   * @returns {Promise<void>}
+   */
+  async #explainSilence(signal) {
+    await waitMilliseconds(HEALTH_CHECK_DELAY_MILLISECONDS);
+    if (signal.aborted) return;
+    const error = await sendRequest("/health").then(() => null, (error) => error);
+    if (!(error instanceof ApiError)) return this.#explainSilence(signal);
+    if (!signal.aborted) await this.#storeFields({ notice: `${describeOutage(error)} Trying again automatically…` });
   }
 
   /**

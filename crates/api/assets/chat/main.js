@@ -8,7 +8,7 @@ import { createConversation, listPath } from "./conversation.js";
 import { hasPendingDraft, hasUnsavedDraft, loadDraft, loadDrafts, moveDraftToNewChat, retryFailedDrafts } from "./drafts.js";
 import { fetchModel, getModel } from "./model.js";
 import { NEW_CHAT_ID, getOpenId, openConversation } from "./navigation.js";
-import { renderSidebar } from "./sidebar.js";
+import { renderSidebar, setUpSidebar } from "./sidebar.js";
 import {
   getConversation,
   hasUnsavedConversation,
@@ -72,6 +72,7 @@ async function refreshModel() {
 
 setUpThemeButton();
 setUpScrolling();
+setUpSidebar();
 await Promise.all([loadConversations(), loadDrafts()]);
 watchConversations(renderPage);
 addEventListener("conversationopen", renderPage);

@@ -23,7 +23,7 @@ export class ProgressTracker {
   describeEvent({ name, value }) {
     if (name === "queue-position") {
       if (value === 0) return { notice: "Starting…", progress: null };
-      const text = value > 1 ? `Waiting in the queue, with ${value} ahead of you.` : "You are next, once another answer ends.";
+      const text = value > 1 ? `Waiting in the queue, with ${value - 1} ahead of you.` : "You are next, once another answer ends.";
       return { notice: text + describeRemainder(this.#estimateQueueSeconds(value)), progress: null };
     }
     if (name === "prefill") {

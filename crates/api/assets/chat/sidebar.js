@@ -1,6 +1,6 @@
 // The list of conversations.
 
-import { createButton, createElement, updateChildren } from "../dom.js";
+import { createButton, createElement, getElement, updateChildren } from "../dom.js";
 import { findActiveAnswer } from "./conversation.js";
 import { deleteAllDrafts } from "./drafts.js";
 import { NEW_CHAT_ID, getOpenId, openConversation } from "./navigation.js";
@@ -14,6 +14,16 @@ import { deleteConversation, getConversation, listConversations } from "./storag
 const MAX_TITLE_LENGTH = 80;
 
 let renderedJson = "";
+
+/**
+ * A narrow window shows the list only on request.
+ * @returns {void}
+ */
+export function setUpSidebar() {
+  const toggle = getElement("list-toggle");
+  toggle.onclick = () => (toggle.ariaExpanded = String(toggle.ariaExpanded === "false"));
+  addEventListener("conversationopen", () => (toggle.ariaExpanded = "false"));
+}
 
 /** @returns {void} */
 export function renderSidebar() {

@@ -13,6 +13,7 @@ const FOLLOW_DISTANCE_PIXELS = 40;
 /** @type {{messageId: string, view: QuestionView | AnswerView, renderedJson: string}[]} */
 const entries = [];
 let isFollowing = true;
+let shown = { id: "", messageCount: 0 };
 
 /**
  * @param {Conversation} conversation
@@ -22,7 +23,9 @@ export function renderTranscript(conversation) {
   const path = listPath(conversation);
   const firstChangedIndex = entries.findIndex(({ messageId }, index) => messageId !== path[index]?.id);
   if (firstChangedIndex >= 0) entries.splice(firstChangedIndex).forEach(({ view }) => view.element.remove());
-  if (entries.length < path.length) isFollowing = true;
+  // A path that changes without a new message shows another version, which the user reads where it begins.
+  if (entries.length < path.length) isFollowing = conversation.id !== shown.id || conversation.messages.length > shown.messageCount;
+  shown = { id: conversation.id, messageCount: conversation.messages.length };
   getElement("welcome").hidden = path.length > 0;
 
   const versions = Map.groupBy(conversation.messages, (message) => message.parentId);

@@ -1,7 +1,7 @@
 // The owner's controls: pause, resume, the memory limit and pairing approval.
 
 import { getElement, getField } from "../dom.js";
-import { formatQuantity } from "../format.js";
+import { formatQuantity, formatSentence, formatTime } from "../format.js";
 import { bindForm, sendCommand, showResult } from "./commands.js";
 import { confirmPause } from "./pause.js";
 import { describeState } from "./status.js";
@@ -32,12 +32,15 @@ export function showLocalState(status) {
   const member = status.members.find(({ name }) => name === status.local.name);
   if (!member) return;
   const [state, limit] = [describeState(member), formatQuantity(member.budget_bytes, "B")];
+  const { pause_end_unix_seconds: pauseEnd, handover_error: handoverError } = status.local;
   const details = {
-    paused: "its memory is free",
+    paused: `its memory is free until ${pauseEnd ? formatTime(pauseEnd) : "it is resumed"}`,
     memory_pressure: "its memory is free",
     draining: member.assigned_bytes ? "serves until others have its layers" : "its memory is free",
   };
   getElement("local-state").textContent = `${member.name} · ${state.replaceAll("_", " ")} · ${Reflect.get(details, state) ?? `gives up to ${limit}`}`;
+  const textContent = handoverError && formatSentence(`the handover failed, so this machine was not paused: ${handoverError}`);
+  Object.assign(getElement("handover-error"), { hidden: !handoverError, textContent });
   getElement("resume").hidden = !["paused", "draining"].includes(state);
   getField("memory-limit").placeholder = limit;
 }

@@ -7,6 +7,7 @@ import { getKey } from "../key.js";
 import { showChains } from "./chains.js";
 import { setUpControls, showLocalState } from "./controls.js";
 import { showMachines } from "./machines.js";
+import { refreshPauseDialog } from "./pause.js";
 import { setUpPeople, showPeople } from "./people.js";
 import { showPlots } from "./plots.js";
 import { showRequests } from "./requests.js";
@@ -54,6 +55,7 @@ async function showCluster() {
   showRequests(requests, keys !== null);
   showMachines(status);
   showLocalState(status);
+  refreshPauseDialog(status, requests);
   showPlans(plans);
   showPlots(samples);
   if (keys) showPeople(keys, sharing);

@@ -1,19 +1,45 @@
 // Tells an owner what a pause would do to others, and offers a handover instead.
 
 import { fetchJson } from "../api.js";
-import { createButton, createElement, openDialog } from "../dom.js";
+import { createButton, createElement, openDialog, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
 import { describeState } from "./status.js";
 
 /** @import {RequestList, Status} from "./status.js" */
 
-/** @returns {Promise<?{handover: boolean}>} Null if the owner cancels. */
+/** @typedef {?{handover: boolean}} Choice Null if the owner cancels. */
+
+/** @type {?{dialog: HTMLDialogElement, resolve: (choice: Choice) => void}} */
+let openPrompt = null;
+
+/** @returns {Promise<Choice>} */
 export async function confirmPause() {
   /** @type {[Status, RequestList]} */
   const [status, requestList] = await Promise.all([fetchJson("/cluster/status"), fetchJson("/cluster/requests")]);
-  const { name } = status.local;
-  if (!status.members.some((member) => member.name === name && member.assigned_bytes)) return { handover: false };
+  const stages = [...status.chains, ...status.pending_chains].flatMap((chain) => chain.stages);
+  if (!stages.some((stage) => stage.node === status.local.name)) return { handover: false };
+  return new Promise((resolve) => {
+    openPrompt = { dialog: openDialog(...createContent(status, requestList)), resolve };
+    openPrompt.dialog.addEventListener("close", () => resolve(null));
+  });
+}
 
+/**
+ * @param {Status} status
+ * @param {RequestList} requestList
+ * @returns {void}
+ */
+export function refreshPauseDialog(status, requestList) {
+  if (openPrompt?.dialog.open) updateChildren(openPrompt.dialog, createContent(status, requestList));
+}
+
+/**
+ * @param {Status} status
+ * @param {RequestList} requestList
+ * @returns {HTMLElement[]}
+ */
+function createContent(status, requestList) {
+  const { name } = status.local;
   const { requests } = requestList;
   const isInEveryChain = status.chains.every((chain) => chain.stages.some((stage) => stage.node === name));
   const verb = isInEveryChain ? "interrupts" : "may interrupt";
@@ -26,26 +52,23 @@ export async function confirmPause() {
     : "The other machines cannot hold the model without this one, so nobody gets an answer until it resumes.";
   const uncertainty = "Whether the other machines can hold the model is not known right now. If not, nobody gets an answer until this one resumes.";
 
-  return new Promise((resolve) => {
-    /** @type {(className: string, label: string, choice: ?{handover: boolean}) => HTMLElement} */
-    const createChoice = (className, label, choice) =>
-      createButton(className, label, () => {
-        resolve(choice);
-        dialog.close();
-      });
-    const dialog = openDialog(
-      createElement("h2", "", `Pause ${name}?`),
-      createElement("p", requests.length ? "notice" : "", interruption),
-      canHandOver && !isPlanStable(status) && createElement("p", "notice", uncertainty),
-      createElement("p", "", advice),
-      createElement("footer", "", [
-        createChoice("quiet", "Cancel", null),
-        createChoice("", "Pause now", { handover: false }),
-        canHandOver && createChoice("primary", "Hand over first", { handover: true }),
-      ]),
-    );
-    dialog.addEventListener("close", () => resolve(null));
-  });
+  /** @type {(className: string, label: string, choice: Choice) => HTMLElement} */
+  const createChoice = (className, label, choice) =>
+    createButton(className, label, () => {
+      openPrompt?.resolve(choice);
+      openPrompt?.dialog.close();
+    });
+  return [
+    createElement("h2", "", `Pause ${name}?`),
+    createElement("p", requests.length ? "notice" : "", interruption),
+    Object.assign(createElement("p", "notice", uncertainty), { hidden: !canHandOver || isPlanStable(status) }),
+    createElement("p", "", advice),
+    createElement("footer", "", [
+      createChoice("quiet", "Cancel", null),
+      createChoice("", "Pause now", { handover: false }),
+      canHandOver && createChoice("primary", "Hand over first", { handover: true }),
+    ]),
+  ];
 }
 
 /**

@@ -16,7 +16,7 @@ const SHARE_ADDRESS = "0.0.0.0:7182";
 
 /** @returns {void} */
 export function setUpPeople() {
-  bindForm("key-form", () => showResult(RESULT_ID, createKey()));
+  bindForm("key-form", () => getField("key-name").readOnly || showResult(RESULT_ID, createKey()));
   getElement("start-sharing").onclick = () => showResult(RESULT_ID, startSharing());
   getElement("stop-sharing").onclick = () => {
     if (!confirm("Stop sharing? Only the cluster’s own machines can chat then.")) return;
@@ -66,8 +66,9 @@ function createRow({ id, name, created_unix_seconds }) {
 
 /** @returns {Promise<string>} */
 async function createKey() {
-  const { name, key, sharing } = await fetchJson("/admin/keys", { name: getField("key-name").value }, null);
-  getField("key-name").value = "";
+  const field = Object.assign(getField("key-name"), { readOnly: true });
+  const { name, key, sharing } = await fetchJson("/admin/keys", { name: field.value }, null).finally(() => (field.readOnly = false));
+  field.value = "";
   showKey(`The key of ${name}`, "Copy it now: it is shown only once.", key, sharing);
   return "";
 }
@@ -103,7 +104,8 @@ function showKey(title, note, key, sharing) {
     createElement("p", "muted", note, !link && " It works from other computers once sharing is on."),
     createElement("footer", "", [
       createButton("quiet", "Close", () => dialog.close()),
-      createCopyButton("", "Copy key", () => key),
+      // A repeated Enter must not reach Close.
+      Object.assign(createCopyButton("", "Copy key", () => key), { autofocus: true }),
       link && createCopyButton("primary", "Copy link", () => link),
     ]),
   );

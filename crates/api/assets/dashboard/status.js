@@ -38,7 +38,7 @@ import { formatQuantity } from "../format.js";
  * @property {string[]} foreign_clusters
  * @property {string[]} pairing_requests
  * @property {string[]} warnings
- * @property {{name: string, progress: ?Progress}} local
+ * @property {{name: string, progress: ?Progress, pause_end_unix_seconds: ?number, handover_error: ?string}} local
  *
  * @typedef {object} Request
  * @property {string} id

@@ -226,7 +226,7 @@ async fn stream_answer(
     let mut is_truncated = false;
     let stream = client.stream_chat(body, |event| match event {
         ChatEvent::Queued { position: 0 } => {}
-        ChatEvent::Queued { position } => print_notice(&format!("(waiting behind {position} in the queue)\n")),
+        ChatEvent::Queued { position } => print_notice(&format!("(waiting at position {position} in the queue)\n")),
         ChatEvent::Waiting => print_notice("(waiting for the cluster)\n"),
         ChatEvent::Chunk(chunk) => {
             let choice = &chunk["choices"][0];

@@ -61,7 +61,7 @@ impl Backend for Node {
     }
 
     fn get_status(&self) -> ClusterStatus {
-        self.status.build_status()
+        self.status.build_status(&self.owner)
     }
 
     fn list_plans(&self) -> Vec<PlanRecord> {

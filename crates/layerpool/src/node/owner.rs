@@ -28,6 +28,7 @@ struct Conditions {
     /// The running handover, which any later pause, handover or resume cancels.
     handover_id: Option<u64>,
     handover_count: u64,
+    handover_error: Option<String>,
     resume_count: u64,
     /// The node's removal is being committed, or its process is exiting, which no resume can undo.
     is_leaving: bool,
@@ -92,6 +93,7 @@ impl OwnerControls {
     pub fn start_handover(&self) -> u64 {
         self.update_conditions(|conditions| {
             conditions.handover_count += 1;
+            conditions.handover_error = None;
             *conditions.handover_id.insert(conditions.handover_count)
         })
     }
@@ -100,8 +102,21 @@ impl OwnerControls {
         self.conditions.lock().handover_id != Some(id)
     }
 
-    pub fn cancel_handover(&self, id: u64) {
-        self.update_conditions(|conditions| conditions.handover_id.take_if(|current| *current == id));
+    pub fn fail_handover(&self, id: u64, error: String) {
+        self.update_conditions(|conditions| {
+            if conditions.handover_id == Some(id) {
+                (conditions.handover_id, conditions.handover_error) = (None, Some(error));
+            }
+        });
+    }
+
+    pub fn get_handover_error(&self) -> Option<String> {
+        self.conditions.lock().handover_error.clone()
+    }
+
+    /// In Unix seconds. `None` without a pause, and for one that lasts until a resume.
+    pub fn get_pause_end(&self) -> Option<u64> {
+        self.context.data_directory.get_settings().pause_end_unix_seconds.filter(|&end| end != u64::MAX)
     }
 
     /// Pauses, unless a later command has cancelled the handover `id`.
@@ -203,7 +218,7 @@ impl OwnerControls {
                 handover_id.is_none() || conditions.handover_id == handover_id,
                 "a later `layerpool pause` or `layerpool resume` cancelled the handover"
             );
-            conditions.handover_id = None;
+            (conditions.handover_id, conditions.handover_error) = (None, None);
             self.context.data_directory.apply_settings(|settings| settings.pause_end_unix_seconds = Some(end));
             Ok(())
         })?;
@@ -219,7 +234,7 @@ impl OwnerControls {
     pub async fn resume_node(&self) -> anyhow::Result<String> {
         self.update_conditions(|conditions| {
             ensure!(!conditions.is_leaving, "it is too late to resume: this machine is leaving the cluster or exiting");
-            (conditions.is_draining, conditions.handover_id) = (false, None);
+            (conditions.is_draining, conditions.handover_id, conditions.handover_error) = (false, None, None);
             conditions.resume_count += 1;
             self.context.data_directory.apply_settings(|settings| settings.pause_end_unix_seconds = None);
             Ok(())

@@ -93,7 +93,7 @@ impl PlanCommands {
     pub(super) async fn hand_over_and_pause(&self, duration_seconds: Option<u64>) -> anyhow::Result<String> {
         let id = self.owner.start_handover();
         if let Err(error) = self.wait_until_drained(|| self.owner.is_handover_cancelled(id)).await {
-            self.owner.cancel_handover(id);
+            self.owner.fail_handover(id, format!("{error:#}"));
             return Err(error.context("this machine was not paused"));
         }
         self.owner.finish_handover(id, duration_seconds).await

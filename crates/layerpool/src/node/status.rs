@@ -4,6 +4,7 @@ use super::{
     context::NodeContext,
     doctor::{describe_cpu_shortages, describe_full_disks, describe_lost_sources, list_network_warnings},
     names::{DisplayNames, is_removed},
+    owner::OwnerControls,
     page_cache::PageCache,
     progress::LoadProgress,
     source::ShardSupply,
@@ -27,7 +28,7 @@ pub struct StatusBuilder {
 }
 
 impl StatusBuilder {
-    pub fn build_status(&self) -> api::ClusterStatus {
+    pub fn build_status(&self, owner: &OwnerControls) -> api::ClusterStatus {
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let names = DisplayNames::new(&view, &members);
         self.progress.request_progress(&view, &members);
@@ -92,6 +93,8 @@ impl StatusBuilder {
                 progress: self.shards.get_source_progress(),
                 cache: self.page_cache.pages.get_status(),
                 pipeline: self.host.get_counters(),
+                pause_end_unix_seconds: owner.get_pause_end(),
+                handover_error: owner.get_handover_error(),
             },
         }
     }
