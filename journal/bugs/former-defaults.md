@@ -1,6 +1,7 @@
 # The first release's wrong defaults survive where the model file is gone
 
-Id: KB25. Status: partly fixed.
+Id: KB25. Status: a documented limit. The corrections below were guesses, and [such a shard is now refused](../metadata-format.md). For the rest, the changelog tells users of
+the first release to select their model again.
 
 **Found by** a model-run reading of the journal.
 

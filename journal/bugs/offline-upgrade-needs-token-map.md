@@ -1,6 +1,6 @@
 # After an upgrade without the hub, a cached model did not open
 
-Id: s3-break-api-1 (a regression). Status: fixed.
+Id: s3-break-api-1 (a regression). Status: the fix below was removed, since it let a hub's reply change the metadata. Such a file now opens once the hub has supplied the map.
 
 **Found by** a model-run test of recent changes to the API and the model reader.
 
