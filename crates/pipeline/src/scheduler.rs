@@ -6,6 +6,7 @@ mod admission;
 pub mod batch_sizing;
 mod cancellation;
 mod chunking;
+mod drafting;
 pub mod fair_queue;
 mod issue;
 pub mod prefix_cache;
@@ -13,15 +14,13 @@ mod progress;
 pub mod prompt_priority;
 mod reuse;
 mod session;
-mod speculation;
 mod storage;
-mod verification;
 
 pub use progress::PromptCost;
 pub use session::{EarlierOutput, Reservation, find_finish_reason};
 
 use crate::{
-    ring::frame::{Audit, Completion, PageMessage, SessionSetup, Timing, Work, WorkKind},
+    ring::frame::{Audit, Completion, PageMessage, Work},
     scheduler::{
         batch_sizing::{DecodeCost, RingTimes},
         fair_queue::FairQueue,
@@ -30,6 +29,7 @@ use crate::{
     stage::statistics::DecodeStep,
 };
 use chunking::ChunkCost;
+use drafting::Calibration;
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
     CacheHits, CacheScope, Chain, GenerationEvent, GenerationRequest, ModelProfile, WINDOW_BATCH_COUNT, count_pages,
@@ -38,7 +38,6 @@ use progress::PrefillRate;
 use reuse::RecentConversations;
 use serde::{Deserialize, Serialize};
 use session::{Session, WaitingRequest, WorkInFlight};
-use speculation::AcceptanceRates;
 use std::{collections::VecDeque, time::Instant};
 
 /// Requests that may wait for a slot of one chain.
@@ -153,7 +152,7 @@ pub struct Scheduler {
     window_row_count: u32,
     decode_step_count: u64,
     ring_times: RingTimes,
-    acceptance_rates: AcceptanceRates,
+    calibration: Calibration,
     outputs: VecDeque<Output>,
 }
 
@@ -174,7 +173,7 @@ impl Scheduler {
             window_row_count: 0,
             decode_step_count: 0,
             ring_times: RingTimes::default(),
-            acceptance_rates: AcceptanceRates::default(),
+            calibration: Calibration::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -233,37 +232,32 @@ impl Scheduler {
         if work.end_position != end_position as usize || !token_counts.contains(&tokens.len()) {
             return Err(error());
         }
+        self.window_row_count -= work.window_row_count;
         if work.is_decode {
-            self.window_row_count -= draft_row_count;
             let round_trip_nanoseconds = (now - work.issued_at).as_nanos() as u64;
             let step = DecodeStep { round_trip_nanoseconds, timing, draft_row_count, token_count: tokens.len() as u32 };
             self.ring_times.record_step(&step);
             self.outputs.push_back(Output::DecodeStep(step));
-        } else {
-            self.window_row_count -= work.row_count;
         }
         for token in tokens {
             if !session.accepts_tokens() {
                 break;
             }
-            session.deliver_token(token, self.config.epoch, &mut self.outputs);
-            // The KV of every row before the newest token is valid.
-            session.issued_count = session.request.prompt.len() - 1;
-            if let Some(drafter) = &mut session.drafter {
-                drafter.record_token(&session.request.prompt, &mut self.acceptance_rates);
-            }
+            session.deliver_token(token, self.config.epoch, &mut self.calibration, &mut self.outputs);
         }
         let GenerationRequest { prompt, conversation_key, .. } = &session.request;
-        self.cache.confirm_tokens(
-            &mut session.table,
-            &prompt[..work.end_position.min(session.issued_count)],
-            *conversation_key,
-        );
+        let confirmed_tokens = &prompt[..work.end_position.min(session.count_valid_rows())];
+        self.cache.confirm_tokens(&mut session.table, confirmed_tokens, *conversation_key);
         if work.end_position <= session.prompt_length {
             self.report_progress(slot as usize, now);
         }
         self.advance_sessions(now);
         Ok(())
+    }
+
+    /// With their slots.
+    fn list_sessions(&self) -> impl Iterator<Item = (usize, &Session)> + Clone {
+        self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)))
     }
 
     fn emit_event(&mut self, id: RequestId, event: GenerationEvent) {
@@ -275,63 +269,7 @@ impl Scheduler {
             self.admit_requests(now);
         }
         self.wake_prefix_waiters(now);
-        self.issue_verification_chunks(now);
         self.issue_rows(now);
-    }
-
-    /// Issues the next `token_count` tokens of the session, followed by `draft_tokens`.
-    fn issue_work(&mut self, slot: usize, token_count: u32, kind: WorkKind, draft_tokens: Vec<u32>, now: Instant) {
-        let session = self.slots[slot].as_mut().expect("work is issued for occupied slots only");
-        let start_position = session.issued_count;
-        session.issued_count += token_count as usize;
-        let tokens = [&session.request.prompt[start_position..session.issued_count], &draft_tokens].concat();
-        self.issue_tokens(slot, start_position, tokens, kind, draft_tokens, now);
-    }
-
-    /// `tokens` ends with `draft_tokens`.
-    fn issue_tokens(
-        &mut self,
-        slot: usize,
-        start_position: usize,
-        tokens: Vec<u32>,
-        kind: WorkKind,
-        draft_tokens: Vec<u32>,
-        now: Instant,
-    ) {
-        let session = self.slots[slot].as_mut().expect("work is issued for occupied slots only");
-        let (end_position, row_count) = (start_position + tokens.len(), tokens.len() as u32);
-        self.cache.extend_table(&mut session.table, end_position);
-        let session_setup = (session.announced_page_count == 0).then(|| {
-            Box::new(SessionSetup {
-                sampling: session.restore_sampling(),
-                generated_tokens: session.request.prompt[session.stream.output_start..].to_vec(),
-                page_copy: session.table.page_copy,
-            })
-        });
-        let work = Work {
-            slot: slot as u32,
-            start_position: start_position as u32,
-            row_count,
-            kind,
-            draft_tokens,
-            session_setup,
-            new_pages: session.table.pages[session.announced_page_count..].to_vec(),
-            allocations: std::mem::take(&mut session.table.allocations),
-            store_request: session.build_work_store_request(&self.cache, &self.prefill_rate, now).map(Box::new),
-            next_layer: 0,
-            timing: Timing::default(),
-        };
-        session.announced_page_count = session.table.pages.len();
-        session.overtaking_row_count = 0;
-        let (draft_row_count, is_decode) = (work.draft_tokens.len() as u32, work.is_decode());
-        session.in_flight.push_back(WorkInFlight {
-            end_position,
-            row_count,
-            draft_row_count,
-            is_decode,
-            issued_at: now,
-        });
-        self.outputs.push_back(Output::Work(work, tokens));
     }
 }
 

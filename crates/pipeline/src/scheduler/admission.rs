@@ -8,8 +8,8 @@
 
 use super::{
     Output, QUEUE_CAPACITY, RequestId, Scheduler, SchedulerConfig,
+    drafting::NgramDrafter,
     session::{EarlierOutput, ExitReason, Reservation, Session, WaitingRequest, count_reserved_pages, get_owner},
-    speculation::Drafter,
 };
 use crate::ring::frame::PageMessage;
 use layerpool_types::{
@@ -33,7 +33,10 @@ impl Scheduler {
             earlier.draft_tokens.clear();
         }
         let reservation = earlier.reservation;
-        let mut waiting = WaitingRequest::new(id, request, earlier, now);
+        let mut waiting = WaitingRequest::new(id, request, earlier, &self.calibration, now);
+        if self.config.is_speculation_enabled {
+            waiting.stream.drafts.add_drafter(Box::<NgramDrafter>::default(), &self.calibration);
+        }
         if let Err(error) = self.check_request(&waiting) {
             return self.emit_event(id, GenerationEvent::Failed(error));
         }
@@ -177,8 +180,7 @@ impl Scheduler {
             self.outputs.push_back(Output::Reservation(waiting.stream.id, waiting.get_reservation()));
             self.emit_event(waiting.stream.id, event);
             let slot = self.slots.iter().position(Option::is_none).expect("a request that fits has a free slot");
-            let drafter = self.config.is_speculation_enabled.then(|| Drafter::new(self.acceptance_rates));
-            self.slots[slot] = Some(Session::new(waiting, &self.config, drafter, now));
+            self.slots[slot] = Some(Session::new(waiting, &self.config, now));
             self.search_prefix(slot, now);
         }
         let unstarted = self.urgent_requests.iter().filter(|waiting| !waiting.has_output());
@@ -307,7 +309,7 @@ impl Scheduler {
                 true => scope_count >= own_scope_count + 2,
                 false => user_count >= own_user_count + 2,
             };
-            let row_count: u32 = session.in_flight.iter().map(|work| work.row_count).sum();
+            let row_count: u32 = session.in_flight.iter().map(|work| work.window_row_count).sum();
             let page_count = session.reserved_page_count.min(missing_count);
             has_excess.then_some((
                 user_count,

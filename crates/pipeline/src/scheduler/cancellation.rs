@@ -21,7 +21,7 @@ impl Scheduler {
         let Some(session) = session.filter(|session| session.is_cancelling_chunks) else { return };
         session.is_cancelling_chunks = false;
         if !session.in_flight.is_empty() {
-            self.window_row_count -= session.in_flight.drain(..).map(|work| work.row_count).sum::<u32>();
+            self.window_row_count -= session.in_flight.drain(..).map(|work| work.window_row_count).sum::<u32>();
             self.cache.seal_unconfirmed_page(&session.table);
             session.stream.segments.append(&mut session.deleted_segments);
         }

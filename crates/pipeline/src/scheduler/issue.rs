@@ -1,100 +1,194 @@
-//! Which rows of the admitted sessions enter the chain next.
+//! Which rows enter the chain next. There is one rule: a session's issued rows catch up with its known tokens, and then
+//! with its drafts.
+//!
+//! A prompt's rows go in pipelined chunks, and so do long runs of certain drafts. Other rows go in decode steps, which
+//! overtake chunks on every link and stage.
 
 use super::{
-    Scheduler, Session,
+    Output, Scheduler,
     chunking::{choose_chunk_limit, choose_chunk_rows},
-    speculation::MAX_DRAFT_ROWS,
+    drafting::{Draft, select_profitable_drafts},
+    prompt_priority::PromptPriority,
+    session::{Session, WorkInFlight},
 };
-use crate::{
-    ring::frame::{BatchPolicy, WorkKind},
-    scheduler::prompt_priority::PromptPriority,
-};
-use layerpool_types::{ChainLoad, GenerationRequest};
+use crate::ring::frame::{BatchPolicy, SessionSetup, Timing, Work, WorkKind};
+use layerpool_types::ChainLoad;
 use std::time::Instant;
 
+/// With the known token, the drafts of a decode step fill one pass over the output head.
+pub const MAX_DRAFT_ROWS: u32 = 11;
+/// Fewer certain drafts are left to decode steps.
+const MIN_CHUNK_DRAFT_ROWS: usize = 8;
+/// The last stage samples every row of a chunk of drafts in one step, for which other sessions' decode rows wait.
+const MAX_CHUNK_DRAFT_ROWS: u32 = 96;
+
+/// The next rows of a session: `known_row_count` of its known tokens, and then `drafts`.
+struct WorkPlan {
+    kind: WorkKind,
+    known_row_count: u32,
+    drafts: Vec<Draft>,
+}
+
 impl Scheduler {
+    /// Sessions that generate go first. Prompts follow by `PromptPriority`, until the window has no room for the next.
     pub(super) fn issue_rows(&mut self, now: Instant) {
         for slot in 0..self.slots.len() {
-            if let Some(session) = self.slots[slot].as_ref().filter(|session| session.can_decode()) {
-                let (policy, draft_row_cost) = self.plan_decode_step();
-                let draft_tokens = self.select_draft(session, draft_row_cost);
-                self.window_row_count += draft_tokens.len() as u32;
-                self.decode_step_count += 1;
-                self.issue_work(
-                    slot,
-                    1,
-                    WorkKind::Decode { serial: self.decode_step_count, policy },
-                    draft_tokens,
-                    now,
-                );
+            while self.slots[slot].as_ref().is_some_and(|session| self.can_issue(session) && session.is_generating())
+                && let Some(plan) = self.plan_work(slot)
+            {
+                self.issue_work(slot, plan, now);
             }
         }
-        while let Some((slot, row_count, remaining_rows)) = self.select_prompt_chunk() {
-            self.window_row_count += row_count;
-            self.slots.iter_mut().flatten().for_each(|session| {
-                session.overtaking_row_count = session.overtaking_row_count.saturating_add(row_count)
-            });
-            self.issue_work(slot, row_count, WorkKind::Prompt { remaining_rows }, Vec::new(), now);
+        while let Some(slot) = self.select_prompt()
+            && let Some(plan) = self.plan_work(slot)
+        {
+            for session in self.slots.iter_mut().flatten() {
+                session.overtaking_row_count = session.overtaking_row_count.saturating_add(plan.known_row_count);
+            }
+            self.issue_work(slot, plan, now);
         }
     }
 
-    /// Picks a session by `PromptPriority`. Returns the slot, the rows of its next chunk and the rows after it.
-    fn select_prompt_chunk(&self) -> Option<(usize, u32, u32)> {
-        let sessions = self.slots.iter().enumerate().filter_map(|(slot, session)| Some((slot, session.as_ref()?)));
-        let (_, remaining_rows, slot) = sessions
-            .filter(|(_, session)| session.can_issue() && session.in_flight.len() < self.config.session_chunk_count)
-            .filter(|(_, session)| session.issued_count < session.prompt_length)
-            .map(|(slot, session)| {
-                let remaining_rows = (session.prompt_length - session.issued_count) as u32;
-                (
-                    PromptPriority::new(remaining_rows, session.overtaking_row_count, self.config.chunk_rows),
-                    remaining_rows,
-                    slot,
-                )
-            })
-            .min()?;
+    fn can_issue(&self, session: &Session) -> bool {
+        session.is_running() && session.in_flight.len() < self.config.session_chunk_count
+    }
+
+    fn select_prompt(&self) -> Option<usize> {
+        let prompts = self
+            .list_sessions()
+            .filter(|(_, session)| self.can_issue(session) && session.issued_count < session.prompt_length);
+        let (slot, _) = prompts.min_by_key(|(_, session)| {
+            let row_count = session.count_unissued_rows();
+            (PromptPriority::new(row_count, session.overtaking_row_count, self.config.chunk_rows), row_count)
+        })?;
+        Some(slot)
+    }
+
+    fn plan_work(&self, slot: usize) -> Option<WorkPlan> {
         let session = self.slots[slot].as_ref()?;
-        let positions = session.cached_tokens..session.prompt_length;
+        let plan = if !session.is_generating() {
+            self.plan_prompt_chunk(session)
+        } else if session.stream.drafts.has_certain_drafts(&session.request.prompt, MIN_CHUNK_DRAFT_ROWS) {
+            self.plan_draft_chunk(session)
+        } else {
+            self.plan_decode_step(session)
+        };
+        plan.filter(|plan| plan.known_row_count > 0 || !plan.drafts.is_empty())
+    }
+
+    fn plan_prompt_chunk(&self, session: &Session) -> Option<WorkPlan> {
+        let (positions, unissued_rows) = (session.cached_tokens..session.prompt_length, session.count_unissued_rows());
         let row_limit = choose_chunk_limit(&self.config, positions, self.measure_load(session));
-        let row_count = choose_chunk_rows(remaining_rows, row_limit);
-        (row_count <= self.count_free_window_rows(session, remaining_rows)).then_some((
-            slot,
-            row_count,
-            remaining_rows - row_count,
-        ))
+        let known_row_count = choose_chunk_rows(unissued_rows, row_limit);
+        let kind = WorkKind::Prompt { remaining_rows: unissued_rows - known_row_count };
+        (known_row_count <= self.count_free_window_rows(session, unissued_rows)).then_some(WorkPlan {
+            kind,
+            known_row_count,
+            drafts: Vec::new(),
+        })
+    }
+
+    fn plan_draft_chunk(&self, session: &Session) -> Option<WorkPlan> {
+        let known_row_count = session.count_unissued_rows();
+        let end_position = session.issued_count + known_row_count as usize + self.list_drafts(session).count();
+        let row_limit =
+            choose_chunk_limit(&self.config, session.prompt_length - 1..end_position, self.measure_load(session))
+                .min(MAX_CHUNK_DRAFT_ROWS);
+        let free_rows = self.count_free_window_rows(session, u32::MAX);
+        if !session.in_flight.is_empty() && free_rows < row_limit {
+            return None;
+        }
+        let draft_count = row_limit.min(free_rows).checked_sub(known_row_count)?;
+        let drafts = self.list_drafts(session).take(draft_count as usize).collect();
+        Some(WorkPlan { kind: WorkKind::Prompt { remaining_rows: 0 }, known_row_count, drafts })
+    }
+
+    fn plan_decode_step(&self, session: &Session) -> Option<WorkPlan> {
+        if !session.in_flight.is_empty() {
+            return None;
+        }
+        let (policy, draft_row_cost) = self.select_batch_policy();
+        // Drafts leave room for a chunk, so that they cannot starve prompts.
+        let free_rows = self.config.window_rows.saturating_sub(self.window_row_count + self.config.chunk_rows);
+        let drafts = self.list_drafts(session).take(MAX_DRAFT_ROWS.min(free_rows) as usize);
+        Some(WorkPlan {
+            kind: WorkKind::Decode { serial: self.decode_step_count + 1, policy },
+            known_row_count: session.count_unissued_rows(),
+            drafts: select_profitable_drafts(drafts, draft_row_cost),
+        })
+    }
+
+    /// The drafts that the session may issue after its known tokens.
+    fn list_drafts(&self, session: &Session) -> impl Iterator<Item = Draft> {
+        let tokens = &session.request.prompt;
+        // The last token needs no row.
+        let end_position = session.get_final_length() - 1;
+        session
+            .stream
+            .drafts
+            .list_drafts(tokens)
+            .take(end_position.saturating_sub(session.issued_count.max(tokens.len())))
+    }
+
+    fn issue_work(&mut self, slot: usize, WorkPlan { kind, known_row_count, drafts }: WorkPlan, now: Instant) {
+        let session = self.slots[slot].as_mut().expect("work is planned for occupied slots only");
+        let (start_position, draft_tokens) =
+            (session.issued_count, Vec::from_iter(drafts.iter().map(|draft| draft.token)));
+        let known_tokens = session.request.prompt.iter().skip(start_position).take(known_row_count as usize);
+        let tokens = Vec::from_iter(known_tokens.chain(&draft_tokens).copied());
+        session.issued_count += tokens.len();
+        session.stream.drafts.record_issued_drafts(&drafts);
+        self.cache.extend_table(&mut session.table, session.issued_count);
+        let session_setup = (session.announced_page_count == 0).then(|| {
+            Box::new(SessionSetup {
+                sampling: session.restore_sampling(),
+                generated_tokens: session.request.prompt[session.stream.output_start..].to_vec(),
+                page_copy: session.table.page_copy,
+            })
+        });
+        let work = Work {
+            slot: slot as u32,
+            start_position: start_position as u32,
+            row_count: tokens.len() as u32,
+            kind,
+            // This scheduler compares the first row with the previous work's last sample.
+            draft_tokens: draft_tokens[usize::from(known_row_count == 0)..].to_vec(),
+            session_setup,
+            new_pages: session.table.pages[session.announced_page_count..].to_vec(),
+            allocations: std::mem::take(&mut session.table.allocations),
+            store_request: session.build_work_store_request(&self.cache, &self.prefill_rate, now).map(Box::new),
+            next_layer: 0,
+            timing: Timing::default(),
+        };
+        session.announced_page_count = session.table.pages.len();
+        session.overtaking_row_count = 0;
+        let in_flight = WorkInFlight::new(&work, now);
+        self.window_row_count += in_flight.window_row_count;
+        self.decode_step_count += u64::from(work.is_decode());
+        session.in_flight.push_back(in_flight);
+        self.outputs.push_back(Output::Work(work, tokens));
     }
 
     /// Room in a full window returns only after a whole trip, so a session with chunks in flight leaves one chunk's,
     /// unless that holds all of its `remaining_rows`.
-    pub(super) fn count_free_window_rows(&self, session: &Session, remaining_rows: u32) -> u32 {
+    fn count_free_window_rows(&self, session: &Session, remaining_rows: u32) -> u32 {
         let may_fill_window = session.in_flight.is_empty() || remaining_rows <= self.config.chunk_rows;
         let reserved_rows = if may_fill_window { 0 } else { self.config.chunk_rows };
         self.config.window_rows.saturating_sub(self.window_row_count + reserved_rows)
     }
 
-    pub(super) fn measure_load(&self, session: &Session) -> ChainLoad {
+    fn measure_load(&self, session: &Session) -> ChainLoad {
         let others = self.slots.iter().flatten().filter(|&other| !std::ptr::eq(other, session));
-        let prompts = others.clone().filter(|other| other.request.prompt.len() == other.prompt_length);
+        let prompts = others.clone().filter(|other| !other.is_generating());
         ChainLoad { session_count: others.count(), prompt_count: prompts.count() }
     }
 
     /// Returns the batch policy, and the fraction that one draft row adds to a step's time under it.
-    fn plan_decode_step(&self) -> (BatchPolicy, f32) {
-        let decoding =
-            self.slots.iter().flatten().filter(|session| session.request.prompt.len() > session.prompt_length);
+    fn select_batch_policy(&self) -> (BatchPolicy, f32) {
+        let decoding = self.slots.iter().flatten().filter(|session| session.is_generating());
         let (count, position_sum) =
             decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));
         let policy = self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count as f32);
         (policy, self.ring_times.estimate_draft_row_cost(policy, count))
-    }
-
-    fn select_draft(&self, session: &Session, row_cost: f32) -> Vec<u32> {
-        let Some(drafter) = &session.drafter else { return Vec::new() };
-        let GenerationRequest { prompt, max_tokens, .. } = &session.request;
-        // No row exceeds `max_tokens`, and so none the slot's reservation of pages.
-        let later_token_count = max_tokens - (prompt.len() - session.prompt_length) as u32 - 1;
-        // Drafts leave room for a chunk, so that they cannot starve prompts.
-        let free_row_count = self.config.window_rows.saturating_sub(self.window_row_count + self.config.chunk_rows);
-        drafter.create_draft(prompt, MAX_DRAFT_ROWS.min(later_token_count).min(free_row_count), row_cost)
     }
 }

@@ -1,7 +1,11 @@
 //! A request while it waits for a slot, and while it holds one.
 
-use super::{Output, RequestId, SchedulerConfig, speculation::Drafter, storage::StoredPrefix};
-use crate::scheduler::prefix_cache::PageTable;
+use super::{
+    Output, RequestId, SchedulerConfig,
+    drafting::{Calibration, RetryDrafter, StreamDrafts},
+    storage::StoredPrefix,
+};
+use crate::{ring::frame::Work, scheduler::prefix_cache::PageTable};
 use layerpool_page_store::PageKey;
 use layerpool_types::{
     CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, count_pages,
@@ -48,8 +52,9 @@ pub(super) struct Stream {
     penalized_token_count: usize,
     /// The part of the client's `max_tokens` for which no pages are reserved. It is added back at a preemption.
     deferred_token_count: u32,
-    /// The expected next tokens.
-    pub draft_tokens: VecDeque<u32>,
+    pub drafts: StreamDrafts,
+    /// Of `EarlierOutput::draft_tokens`.
+    draft_token_count: usize,
     pub start_time: Instant,
     /// Counts the requests that have left the queues. `None` if the stream has its reservation from an earlier connection.
     pub admission_index: Option<u64>,
@@ -64,23 +69,30 @@ pub(super) struct WaitingRequest {
 }
 
 impl WaitingRequest {
-    pub fn new(id: RequestId, mut request: GenerationRequest, earlier: EarlierOutput, now: Instant) -> Self {
+    pub fn new(
+        id: RequestId,
+        mut request: GenerationRequest,
+        earlier: EarlierOutput,
+        calibration: &Calibration,
+        now: Instant,
+    ) -> Self {
         let (output_start, delivered_count) = (request.prompt.len(), earlier.delivered_tokens.len());
-        // The last token needs no row of its own.
-        let draft_tokens = earlier.draft_tokens.into_iter().take(request.max_tokens.saturating_sub(1) as usize);
+        let (mut drafts, draft_token_count) = (StreamDrafts::default(), earlier.draft_tokens.len());
+        let remaining_tokens = earlier.draft_tokens.into_iter().skip(delivered_count).collect();
+        drafts.add_drafter(Box::new(RetryDrafter::new(remaining_tokens)), calibration);
         let penalty = request.sampling.repetition_penalty.as_mut();
         let penalized_token_count = (penalty.filter(|penalty| request.prompt.ends_with(&penalty.prompt_tokens)))
             .map_or(0, |penalty| std::mem::take(&mut penalty.prompt_tokens).len());
         request.prompt.extend(earlier.delivered_tokens);
         request.max_tokens = request.max_tokens.saturating_sub(delivered_count as u32);
-        let draft_tokens = draft_tokens.skip(delivered_count).collect();
         Self {
             stream: Stream {
                 id,
                 output_start,
                 penalized_token_count,
                 deferred_token_count: 0,
-                draft_tokens,
+                drafts,
+                draft_token_count,
                 start_time: now.checked_sub(earlier.age).unwrap_or(now),
                 admission_index: None,
                 segments: Vec::new(),
@@ -92,7 +104,6 @@ impl WaitingRequest {
     /// Defers the output beyond `max_tokens` to a later session.
     pub fn limit_output(&mut self, max_tokens: u32) {
         self.stream.deferred_token_count += std::mem::replace(&mut self.request.max_tokens, max_tokens) - max_tokens;
-        self.stream.draft_tokens.truncate(max_tokens as usize - 1);
     }
 
     /// Reverses `limit_output`.
@@ -107,7 +118,7 @@ impl WaitingRequest {
     /// The memory whose size the client controls.
     pub fn count_bytes(&self) -> usize {
         let GenerationRequest { prompt, sampling, .. } = &self.request;
-        (prompt.len() + self.stream.draft_tokens.len()) * size_of::<u32>()
+        (prompt.len() + self.stream.draft_token_count) * size_of::<u32>()
             + sampling.grammar.as_ref().map_or(0, String::len)
             + size_of_val(&sampling.logit_bias[..])
     }
@@ -128,10 +139,19 @@ pub(super) fn count_reserved_pages(request: &GenerationRequest, config: &Schedul
 
 pub(super) struct WorkInFlight {
     pub end_position: usize,
-    pub row_count: u32,
+    /// Each slot has room for one decode row outside the window.
+    pub window_row_count: u32,
     pub draft_row_count: u32,
     pub is_decode: bool,
     pub issued_at: Instant,
+}
+
+impl WorkInFlight {
+    pub fn new(work: &Work, issued_at: Instant) -> Self {
+        let (draft_row_count, is_decode) = (work.draft_tokens.len() as u32, work.is_decode());
+        let window_row_count = if is_decode { draft_row_count } else { work.row_count };
+        Self { end_position: work.get_end_position() as usize, window_row_count, draft_row_count, is_decode, issued_at }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -172,7 +192,7 @@ pub(super) struct Session {
     /// Of `cached_tokens`, those read from the stages' own disks and those read from other nodes.
     pub restored_tokens: (usize, usize),
     pub table: PageTable,
-    /// Positions that were cached or sent into the chain, without drafts that are in flight or were rejected.
+    /// Positions that were cached or sent into the chain, without those from a rejected draft on.
     pub issued_count: usize,
     /// Entries of `table` that were sent into the chain.
     pub announced_page_count: usize,
@@ -182,13 +202,12 @@ pub(super) struct Session {
     /// Prompt rows that other sessions have issued since this one's admission or latest work.
     pub overtaking_row_count: u32,
     pub in_flight: VecDeque<WorkInFlight>,
-    pub drafter: Option<Drafter>,
     pub running_since: Instant,
     pub progress_reported_at: Instant,
 }
 
 impl Session {
-    pub fn new(waiting: WaitingRequest, config: &SchedulerConfig, drafter: Option<Drafter>, now: Instant) -> Self {
+    pub fn new(waiting: WaitingRequest, config: &SchedulerConfig, now: Instant) -> Self {
         let root_key = config.page_format.derive_root_key(waiting.request.cache_scope);
         Self {
             stream: waiting.stream,
@@ -207,7 +226,6 @@ impl Session {
             deleted_segments: Vec::new(),
             overtaking_row_count: 0,
             in_flight: VecDeque::new(),
-            drafter,
             running_since: now,
             progress_reported_at: now,
         }
@@ -224,12 +242,28 @@ impl Session {
         sampling
     }
 
-    pub fn can_issue(&self) -> bool {
+    pub fn is_running(&self) -> bool {
         self.state == SessionState::Running && self.exit_reason.is_none()
     }
 
-    pub fn can_decode(&self) -> bool {
-        self.can_issue() && self.issued_count >= self.prompt_length && self.in_flight.is_empty() && !self.is_verifying()
+    /// Whether this session has sampled a token.
+    pub fn is_generating(&self) -> bool {
+        self.request.prompt.len() > self.prompt_length
+    }
+
+    /// The length of `request.prompt` once `max_tokens` are generated.
+    pub fn get_final_length(&self) -> usize {
+        self.prompt_length + self.request.max_tokens as usize
+    }
+
+    /// The known tokens that have no row yet.
+    pub fn count_unissued_rows(&self) -> u32 {
+        self.request.prompt.len().saturating_sub(self.issued_count) as u32
+    }
+
+    /// The issued positions whose tokens are known, so that no later row replaces their KV.
+    pub fn count_valid_rows(&self) -> usize {
+        self.issued_count.min(self.request.prompt.len())
     }
 
     pub fn can_release(&self) -> bool {
@@ -250,18 +284,18 @@ impl Session {
         &self.request.prompt[..self.prompt_length - 1]
     }
 
-    pub fn deliver_token(&mut self, token: SampledToken, epoch: u64, outputs: &mut VecDeque<Output>) {
+    pub fn deliver_token(
+        &mut self,
+        token: SampledToken,
+        epoch: u64,
+        calibration: &mut Calibration,
+        outputs: &mut VecDeque<Output>,
+    ) {
         let mut emit_event = |event| outputs.push_back(Output::Event(self.stream.id, event));
         if !self.has_output() {
             emit_event(GenerationEvent::Started { epoch, cached_tokens: self.cached_tokens as u32 });
         }
         self.request.prompt.push(token.id);
-        if self.stream.draft_tokens.pop_front().is_some_and(|draft| draft != token.id) {
-            self.stream.draft_tokens.clear();
-            if !self.in_flight.is_empty() {
-                self.exit_reason = Some(ExitReason::Diverged);
-            }
-        }
         emit_event(GenerationEvent::Token(token));
         match find_finish_reason(&self.request, &self.request.prompt[self.prompt_length..]) {
             Some(FinishReason::Length) if self.stream.deferred_token_count > 0 => {
@@ -273,11 +307,19 @@ impl Session {
             }
             None => {}
         }
+        if !self.stream.drafts.record_token(&self.request.prompt, calibration) || !self.accepts_tokens() {
+            self.issued_count = self.request.prompt.len() - 1;
+            self.stream.drafts.clear_issued_drafts();
+            if !self.in_flight.is_empty() && self.accepts_tokens() {
+                self.exit_reason = Some(ExitReason::Diverged);
+            }
+        }
     }
 
     pub fn into_waiting(mut self) -> WaitingRequest {
         self.request.max_tokens -= (self.request.prompt.len() - self.prompt_length) as u32;
         self.stream.segments.extend(self.deleted_segments);
+        self.stream.drafts.clear_issued_drafts();
         let mut waiting = WaitingRequest { stream: self.stream, request: self.request };
         // After an outage, the interrupted streams must fit together as they did before.
         if self.exit_reason == Some(ExitReason::Preempted) {

@@ -64,7 +64,8 @@ impl Session {
         rate: &PrefillRate,
         now: Instant,
     ) -> Option<StoreRequest> {
-        let (end, page_start) = (self.issued_count, self.issued_count - self.issued_count % PAGE_LENGTH);
+        let end = self.count_valid_rows();
+        let page_start = end - end % PAGE_LENGTH;
         let mut request = self.list_new_pages(cache, page_start, now);
         // A repeated prompt, or a follow-up with another answer, lacks the tokens that name the page at the release.
         if end == self.prompt_length && !self.has_output() {

@@ -8,7 +8,7 @@ mod reuse;
 
 use super::*;
 use crate::{
-    ring::frame::{RestoreRequest, RestoreResult, StoreRequest},
+    ring::frame::{RestoreRequest, RestoreResult, StoreRequest, Timing, WorkKind},
     scheduler::prefix_cache::PAGE_LENGTH,
 };
 use layerpool_types::{ContentHash, FinishReason, GenerationError, PAGE_TOKENS, SampledToken};
@@ -272,7 +272,12 @@ impl MockChain {
             hash = extend_hash(hash, cell.0);
             assert_eq!(cell.1, hash, "position {position} of slot {} holds KV of another prefix", work.slot);
             let is_sampled = position + work.count_sampled_rows() >= work.get_end_position() as usize;
-            if is_sampled && samples.iter().zip(&work.draft_tokens).all(|(sample, &draft)| sample.id == draft) {
+            if is_sampled
+                && samples
+                    .iter()
+                    .zip(&tokens[tokens.len() + 1 - work.count_sampled_rows()..])
+                    .all(|(sample, &draft)| sample.id == draft)
+            {
                 samples.push(SampledToken { id: select_token(hash, cell.0), ..SampledToken::default() });
             }
         }
@@ -481,9 +486,9 @@ fn waiting_request_keeps_no_second_copy_of_its_prompt() {
     request.sampling.repetition_penalty =
         Some(layerpool_types::RepetitionPenalty { factor: 2.0, window_tokens: 3, prompt_tokens: vec![1, 2, 3] });
     let (earlier, now) = (EarlierOutput { delivered_tokens: vec![0], ..Default::default() }, Instant::now());
-    let waiting = WaitingRequest::new(0, request.clone(), earlier, now);
+    let waiting = WaitingRequest::new(0, request.clone(), earlier, &Calibration::default(), now);
     assert_eq!(waiting.request.sampling.repetition_penalty.as_ref().unwrap().prompt_tokens.capacity(), 0);
-    assert_eq!(Session::new(waiting, &CONFIG, None, now).restore_sampling(), request.sampling);
+    assert_eq!(Session::new(waiting, &CONFIG, now).restore_sampling(), request.sampling);
 }
 
 #[test]

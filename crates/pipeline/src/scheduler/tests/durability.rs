@@ -181,10 +181,7 @@ fn page_that_accepted_drafts_have_filled_is_restored_from_its_segments() {
         let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 220);
         chain.interrupt_request(&request, token_count, Outage::LaterStage);
         let computed_count = chain.hits.last().unwrap().computed_tokens;
-        assert!(
-            computed_count <= 1 + u64::from(speculation::MAX_DRAFT_ROWS),
-            "{computed_count} at token {token_count}"
-        );
+        assert!(computed_count <= 1 + u64::from(issue::MAX_DRAFT_ROWS), "{computed_count} at token {token_count}");
     }
 }
 

@@ -1,0 +1,162 @@
+//! Predicts the next tokens of a stream, and how likely each is to be accepted. See `journal/speculation.md`.
+//!
+//! Every generated token is compared with each drafter's prediction, whether or not that was issued. Acceptance rates
+//! are therefore known without spending rows on them, and a drafter that is mostly wrong gets none.
+
+mod ngram;
+mod retry;
+
+pub use ngram::NgramDrafter;
+pub use retry::RetryDrafter;
+
+use std::collections::{BTreeMap, VecDeque};
+
+/// Confidences are calibrated in steps of one tenth, from 0 to 1.
+const CLASS_COUNT: usize = 11;
+
+/// The weight of one token in the moving averages of a stream, and in those of the chain.
+const STREAM_SAMPLE_WEIGHT: f32 = 0.05;
+const CHAIN_SAMPLE_WEIGHT: f32 = 0.02;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Draft {
+    pub token: u32,
+    /// The probability that `token` is sampled, given that all drafts before it are.
+    pub confidence: f32,
+}
+
+/// Predicts the continuation of one stream. `tokens` is always its prompt followed by its output.
+///
+/// No method may block. A drafter that computes elsewhere returns the drafts that have arrived, and is asked again
+/// after each input of the scheduler.
+pub trait Drafter: Send {
+    /// Drafters with equal names share the chain's calibration.
+    fn get_name(&self) -> &'static str;
+
+    /// The prediction for position `tokens.len() + index`, which continues those for all lower indexes.
+    fn get_draft(&self, tokens: &[u32], index: usize) -> Option<Draft>;
+
+    /// Called after each token that is appended to `tokens`.
+    fn record_token(&mut self, tokens: &[u32]);
+}
+
+/// By class of confidence, the share of a drafter's predictions that equalled the sampled token.
+#[derive(Clone, Copy)]
+struct AcceptanceRates([f32; CLASS_COUNT]);
+
+impl Default for AcceptanceRates {
+    fn default() -> Self {
+        Self(std::array::from_fn(|class| class as f32 / (CLASS_COUNT - 1) as f32))
+    }
+}
+
+impl AcceptanceRates {
+    fn get_class(draft: Draft) -> usize {
+        (draft.confidence.min(1.0) * (CLASS_COUNT - 1) as f32).round() as usize
+    }
+
+    fn calibrate_draft(&self, draft: Draft) -> Draft {
+        Draft { confidence: self.0[Self::get_class(draft)], ..draft }
+    }
+
+    fn record_outcome(&mut self, draft: Draft, sampled_token: u32, weight: f32) {
+        let rate = &mut self.0[Self::get_class(draft)];
+        *rate += weight * (f32::from(draft.token == sampled_token) - *rate);
+    }
+}
+
+/// By `Drafter::get_name`, the acceptance rates over all streams of the chain, with which a new stream starts.
+#[derive(Default)]
+pub struct Calibration(BTreeMap<&'static str, AcceptanceRates>);
+
+/// The drafters of one stream, and those of their drafts that are in the chain.
+#[derive(Default)]
+pub struct StreamDrafts {
+    drafters: Vec<(Box<dyn Drafter>, AcceptanceRates)>,
+    /// For the positions that follow the known tokens.
+    issued_drafts: VecDeque<Draft>,
+}
+
+impl StreamDrafts {
+    pub fn add_drafter(&mut self, drafter: Box<dyn Drafter>, calibration: &Calibration) {
+        let rates = calibration.0.get(drafter.get_name()).copied().unwrap_or_default();
+        self.drafters.push((drafter, rates));
+    }
+
+    /// Whether a drafter is certain of the `token_count` tokens that follow `tokens`.
+    pub fn has_certain_drafts(&self, tokens: &[u32], token_count: usize) -> bool {
+        self.drafters.iter().any(|(drafter, _)| {
+            (0..token_count).all(|index| drafter.get_draft(tokens, index).is_some_and(|draft| draft.confidence >= 1.0))
+        })
+    }
+
+    /// The calibrated drafts that follow the issued ones, from the most confident drafter that agrees with those.
+    pub fn list_drafts(&self, tokens: &[u32]) -> impl Iterator<Item = Draft> {
+        let start_index = self.issued_drafts.len();
+        let candidates = self.drafters.iter().filter_map(|(drafter, rates)| {
+            let draft = drafter.get_draft(tokens, start_index)?;
+            let predictions = (0..start_index).filter_map(|index| Some(drafter.get_draft(tokens, index)?.token));
+            // The bits of non-negative floats order like the floats.
+            let priority = (draft.confidence >= 1.0, rates.calibrate_draft(draft).confidence.to_bits());
+            predictions.eq(self.issued_drafts.iter().map(|draft| draft.token)).then_some((priority, drafter, rates))
+        });
+        candidates.max_by_key(|&(priority, ..)| priority).into_iter().flat_map(move |(_, drafter, rates)| {
+            (start_index..).map_while(|index| Some(rates.calibrate_draft(drafter.get_draft(tokens, index)?)))
+        })
+    }
+
+    pub fn record_issued_drafts(&mut self, drafts: &[Draft]) {
+        self.issued_drafts.extend(drafts);
+    }
+
+    pub fn clear_issued_drafts(&mut self) {
+        self.issued_drafts.clear();
+    }
+
+    /// Call this after each token that is appended to `tokens`. Returns whether it was issued as a draft.
+    pub fn record_token(&mut self, tokens: &[u32], calibration: &mut Calibration) -> bool {
+        let (&token, earlier_tokens) = tokens.split_last().expect("a token was appended");
+        for (drafter, rates) in &mut self.drafters {
+            if let Some(draft) = drafter.get_draft(earlier_tokens, 0) {
+                rates.record_outcome(draft, token, STREAM_SAMPLE_WEIGHT);
+                calibration.0.entry(drafter.get_name()).or_default().record_outcome(draft, token, CHAIN_SAMPLE_WEIGHT);
+            }
+            drafter.record_token(tokens);
+        }
+        self.issued_drafts.pop_front().is_some_and(|draft| draft.token == token)
+    }
+}
+
+/// The first of `drafts` that together maximize the expected tokens per time of a step, if each adds the fraction
+/// `row_cost` to its time.
+pub fn select_profitable_drafts(drafts: impl Iterator<Item = Draft>, row_cost: f32) -> Vec<Draft> {
+    let (mut probability, mut expected_token_count, mut step_time) = (1.0, 1.0, 1.0);
+    let is_profitable = |draft: &Draft| {
+        probability *= draft.confidence;
+        expected_token_count += probability;
+        step_time += row_cost;
+        probability * step_time > row_cost * expected_token_count
+    };
+    drafts.take_while(is_profitable).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drafts_come_from_the_most_confident_drafter_that_agrees_with_the_issued_ones() {
+        let (mut drafts, mut calibration) = (StreamDrafts::default(), Calibration::default());
+        drafts.add_drafter(Box::new(RetryDrafter::new([1, 2, 9].into())), &calibration);
+        drafts.add_drafter(Box::<NgramDrafter>::default(), &calibration);
+        let tokens = [1, 2, 3, 4, 5, 1, 2, 3];
+        let list_drafts = |drafts: &StreamDrafts, length| Vec::from_iter(drafts.list_drafts(&tokens[..length]).take(2));
+        assert!(!drafts.record_token(&tokens[..6], &mut calibration));
+        let issued_drafts = list_drafts(&drafts, 6);
+        assert_eq!(issued_drafts, [2, 9].map(|token| Draft { token, confidence: 1.0 }));
+        drafts.record_issued_drafts(&issued_drafts);
+        assert_eq!(list_drafts(&drafts, 6), []);
+        assert_eq!([7, 8].map(|length| drafts.record_token(&tokens[..length], &mut calibration)), [true, false]);
+        assert_eq!(Vec::from_iter(list_drafts(&drafts, 8).iter().map(|draft| draft.token)), [4, 5]);
+    }
+}
