@@ -86,6 +86,21 @@ impl StreamingReference<'_> {
     pub fn resample_answers(
         &mut self,
         answers: &[&RecordedAnswer],
+        report_progress: impl FnMut(f64),
+    ) -> Result<Vec<Vec<SampledToken>>, EngineError> {
+        let mut all_samples = self.sample_all_positions(answers, report_progress)?;
+        for (samples, answer) in all_samples.iter_mut().zip(answers) {
+            let equal_count = samples.iter().zip(&answer.tokens).take_while(|(sample, id)| sample.id == **id).count();
+            samples.truncate(equal_count + 1);
+        }
+        Ok(all_samples)
+    }
+
+    /// For each position of each answer, returns the token that its request samples after the recorded ones. Penalties
+    /// count the earlier samples.
+    pub fn sample_all_positions(
+        &mut self,
+        answers: &[&RecordedAnswer],
         mut report_progress: impl FnMut(f64),
     ) -> Result<Vec<Vec<SampledToken>>, EngineError> {
         ensure_argument!(answers.iter().all(|answer| !answer.request.prompt.is_empty()), "a prompt has no token");
@@ -150,13 +165,9 @@ impl StreamingReference<'_> {
     ) -> Result<Vec<SampledToken>, EngineError> {
         let rows: Vec<&[f32]> = rows.chunks_exact(head.get_hidden_size()).collect();
         let mut sampler = head.create_sampler(answer.request.sampling.clone());
-        let (mut samples, mut is_equal) = (Vec::new(), true);
+        let mut samples = Vec::new();
         head.compute_logits(&mut self.pool, &rows, |index, logits| {
-            if is_equal {
-                let token = sampler.sample_token(logits, (answer.request.prompt.len() + index) as u32);
-                is_equal = answer.tokens.get(index) == Some(&token.id);
-                samples.push(token);
-            }
+            samples.push(sampler.sample_token(logits, (answer.request.prompt.len() + index) as u32));
         })?;
         Ok(samples)
     }

@@ -30,7 +30,7 @@ pub use cores::{CoreList, divide_cores};
 pub use endpoint::Endpoint;
 pub use network::{Namespace, Network};
 pub use node::{Node, ResourceUsage};
-pub use reference::{Reference, synthesize_model};
+pub use reference::{Reference, check_recorded_answers, synthesize_model};
 pub use sandbox::Process;
 pub use testbed::{Isolation, Testbed, TestbedOptions, skip_unless, skip_unless_root};
 pub use wait::wait_until;

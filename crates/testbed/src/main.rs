@@ -19,6 +19,8 @@ enum Command {
     Load(commands::load::LoadCommandOptions),
     /// Measure layerpool and llama.cpp in turn, and compare them with the roofline
     Bench(Box<commands::bench::BenchOptions>),
+    /// Measure chat with real text on a widened real model, with two executables in turn
+    Chat(Box<commands::chat::ChatOptions>),
     /// Run the scenarios of `bench` against a server that is already running
     Measure(commands::measure::MeasureOptions),
     /// Measure speculative decoding on real text, off and on in turn
@@ -58,6 +60,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Up(options) => commands::up::run_up(options).await,
         Command::Load(options) => commands::load::run_load(options).await,
         Command::Bench(options) => commands::bench::run_bench(*options).await,
+        Command::Chat(options) => commands::chat::run_chat(*options).await,
         Command::Measure(options) => commands::measure::run_measure(options).await,
         Command::Speculation(options) => commands::speculation::run_speculation(options).await,
         Command::Failover(options) => commands::failover::run_failover(options).await,

@@ -98,6 +98,16 @@ impl Node {
         Ok(())
     }
 
+    /// Waits until the node answers HTTP. Fails at once, with the end of its log, if its process exits.
+    pub async fn wait_for_api(&mut self, timeout: Duration) -> Result<()> {
+        let description = format!("{} answers", self.name);
+        let check = async || {
+            self.get_process()?.check_running()?;
+            self.endpoint.fetch_status().await.map(drop)
+        };
+        wait_until(&description, timeout, check).await
+    }
+
     /// Sends SIGKILL and waits for the exit.
     pub fn kill_process(&mut self) {
         self.process = None;

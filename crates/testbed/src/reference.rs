@@ -17,6 +17,17 @@ pub fn synthesize_model(binary: &Path, preset: &str, directory: &Path) -> Result
     Ok(path)
 }
 
+/// Fails unless `layerpool reference --check` accepts every answer in `record_path`.
+pub fn check_recorded_answers(binary: &Path, model: &Path, context_tokens: u32, record_path: &Path) -> Result<()> {
+    let mut command = Command::new(binary);
+    command.args(["reference", &format!("--context={context_tokens}"), "--model"]).arg(model);
+    command.arg(format!("--threads={}", std::thread::available_parallelism()?));
+    let output = command.arg("--check").arg(record_path).output()?;
+    let [differences, notices] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    ensure!(output.status.success(), "{differences}{}", notices.lines().last().unwrap_or_default());
+    Ok(())
+}
+
 /// One or more reference processes on loopback. Each answers one request at a time.
 pub struct Reference {
     servers: Vec<(Endpoint, Process)>,

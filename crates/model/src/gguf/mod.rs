@@ -7,7 +7,8 @@ mod vocabulary;
 mod writer;
 
 pub use defaults::KIMI_K2_EXPERT_COUNT;
-pub use writer::build_file;
+pub use reader::read_file;
+pub use writer::{build_compact_file, build_file};
 
 use crate::architecture::find_architecture;
 use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel};
@@ -16,7 +17,6 @@ use crate::file_set::FileOpener;
 use crate::properties::Properties;
 use crate::{ModelError, Result, SamplingDefaults};
 use layerpool_tokenizer::Vocabulary;
-use reader::read_file;
 use std::collections::BTreeMap;
 
 /// Jinja drops the line feed after a comment, and the template still starts on a line of its own.

@@ -7,6 +7,16 @@ use crate::properties::{Properties, Property};
 
 /// The bytes of a file, without copying the tensors. Numbers have the 32-bit types that llama.cpp requires.
 pub fn build_file(properties: &Properties, tensors: &[(String, StoredTensor)]) -> Extent {
+    build_compact_file(properties, tensors, |index| index)
+}
+
+/// Like [`build_file`], but the tensor at `index` refers to the data of the equal tensor at `find_data_index(index)`,
+/// which is at most `index`. llama.cpp refuses a file in which tensors share data.
+pub fn build_compact_file(
+    properties: &Properties,
+    tensors: &[(String, StoredTensor)],
+    find_data_index: impl Fn(usize) -> usize,
+) -> Extent {
     let mut header = HeaderWriter(MAGIC.to_vec());
     header.write_u32(3);
     header.write_count(tensors.len());
@@ -15,13 +25,17 @@ pub fn build_file(properties: &Properties, tensors: &[(String, StoredTensor)]) -
         header.write_string(key);
         header.write_property(property);
     }
-    let (mut parts, mut offset) = (Vec::new(), 0);
-    for (name, tensor) in tensors {
+    let (mut parts, mut offsets, mut offset) = (Vec::new(), Vec::new(), 0);
+    for (index, (name, tensor)) in tensors.iter().enumerate() {
         header.write_string(name);
         header.write_u32(tensor.shape.len() as u32);
         tensor.shape.iter().for_each(|&size| header.write_count(size));
         header.write_u32(tensor.tensor_type.get_ggml_id());
-        header.write_count(offset);
+        offsets.push(offset);
+        header.write_count(offsets[find_data_index(index)]);
+        if find_data_index(index) < index {
+            continue;
+        }
         let byte_count = tensor.data.get_length() as usize;
         let padded_bytes = byte_count.next_multiple_of(DEFAULT_ALIGNMENT);
         parts.extend([tensor.data.clone(), Extent::from_bytes(vec![0; padded_bytes - byte_count])]);

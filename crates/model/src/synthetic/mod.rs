@@ -94,25 +94,9 @@ impl SyntheticSpec {
         }
     }
 
-    /// Writes a GGUF file, atomically. An interrupted process leaves `PATH.partial`, which the next attempt replaces.
+    /// Writes a GGUF file.
     pub fn write_file(&self, path: &Path, progress: ProgressCallback) -> Result<()> {
-        let content = self.build_file()?;
-        let counter = ProgressCounter::new(Activity::Synthesizing, content.get_length(), progress);
-        let attach_path = ModelError::attach_path(path);
-        let (file, temporary_path) = create_partial_file(path, content.get_length()).map_err(&attach_path)?;
-        let writer = file.try_clone().and_then(positioned_io::RandomAccessFile::try_new).map_err(&attach_path)?;
-        let offsets: Vec<u64> = (0..content.get_length()).step_by(WRITE_CHUNK_BYTES).collect();
-        map_in_parallel(&offsets, |&offset| {
-            let end = content.get_length().min(offset + WRITE_CHUNK_BYTES as u64);
-            let mut cursor = positioned_io::Cursor::new_pos(&writer, offset);
-            content.visit_range(offset..end, &mut |piece| cursor.write_all(piece)).map_err(&attach_path)?;
-            counter.add_bytes(end - offset);
-            Ok(())
-        })?;
-        file.sync_all().map_err(&attach_path)?;
-        drop((file, writer));
-        temporary_path.persist(path).map_err(|error| attach_path(error.error))?;
-        layerpool_platform::sync_parent_directory(path).map_err(attach_path)
+        write_generated_file(&self.build_file()?, path, progress)
     }
 
     /// The same model without a file: bytes are generated when they are read.
@@ -259,6 +243,26 @@ fn build_tokenizer_properties(vocabulary_size: usize) -> Properties {
     properties.set_value("tokenizer.ggml.add_bos_token", false);
     properties.set_value("tokenizer.chat_template", include_str!("chat_template.jinja").to_owned());
     properties
+}
+
+/// Writes `content` atomically. An interrupted process leaves `PATH.partial`, which the next attempt replaces.
+pub fn write_generated_file(content: &Extent, path: &Path, progress: ProgressCallback) -> Result<()> {
+    let counter = ProgressCounter::new(Activity::Synthesizing, content.get_length(), progress);
+    let attach_path = ModelError::attach_path(path);
+    let (file, temporary_path) = create_partial_file(path, content.get_length()).map_err(&attach_path)?;
+    let writer = file.try_clone().and_then(positioned_io::RandomAccessFile::try_new).map_err(&attach_path)?;
+    let offsets: Vec<u64> = (0..content.get_length()).step_by(WRITE_CHUNK_BYTES).collect();
+    map_in_parallel(&offsets, |&offset| {
+        let end = content.get_length().min(offset + WRITE_CHUNK_BYTES as u64);
+        let mut cursor = positioned_io::Cursor::new_pos(&writer, offset);
+        content.visit_range(offset..end, &mut |piece| cursor.write_all(piece)).map_err(&attach_path)?;
+        counter.add_bytes(end - offset);
+        Ok(())
+    })?;
+    file.sync_all().map_err(&attach_path)?;
+    drop((file, writer));
+    temporary_path.persist(path).map_err(|error| attach_path(error.error))?;
+    layerpool_platform::sync_parent_directory(path).map_err(attach_path)
 }
 
 /// Fails at once if `path` cannot be replaced by a file of `byte_count` bytes.

@@ -1,7 +1,7 @@
 //! The time that recorded requests would take if all of a chain's machines read and multiplied without a pause.
 
 use crate::load::{RequestRecord, Usage};
-use crate::status::ClusterStatus;
+use crate::status::MemberStatus;
 use layerpool_types::{ComputeSpeed, ModelProfile, ShardProfile};
 use std::fmt;
 
@@ -18,10 +18,13 @@ pub struct PooledRoofline {
 }
 
 impl PooledRoofline {
-    /// `records` ran with `user_count` requests in flight on the serving chains of `status`.
-    pub fn new(profile: &ModelProfile, status: &ClusterStatus, records: &[RequestRecord], user_count: usize) -> Self {
-        let stages: Vec<_> = status.list_serving_chains().flat_map(|chain| &chain.stages).collect();
-        let members = status.members.iter().filter(|member| stages.iter().any(|stage| stage.node == member.name));
+    /// `records` ran with `user_count` requests in flight, and `members` are the machines that count.
+    pub fn new<'a>(
+        profile: &ModelProfile,
+        members: impl Iterator<Item = &'a MemberStatus> + Clone,
+        records: &[RequestRecord],
+        user_count: usize,
+    ) -> Self {
         let sum_rates = |get_rate: fn(ComputeSpeed) -> u64| {
             members.clone().filter_map(|member| member.compute_speed).map(get_rate).sum::<u64>() as f64
         };
@@ -40,6 +43,10 @@ impl PooledRoofline {
             arithmetic_seconds: matrix_seconds + attention_seconds,
             measured_seconds: request_seconds / user_count as f64,
         }
+    }
+
+    pub fn compute_percent(&self) -> f64 {
+        100.0 * self.read_seconds.max(self.arithmetic_seconds) / self.measured_seconds
     }
 }
 
@@ -73,7 +80,7 @@ impl fmt::Display for PooledRoofline {
             "{:.1}% of the pooled roofline: {measured_seconds:.1} s, against reading for {read_seconds:.1} s at \
              {read_rate:.0} GB/s and arithmetic for {arithmetic_seconds:.1} s at {matrix_rate:.0} GOP/s in matrices and \
              {attention_rate:.0} in attention",
-            100.0 * read_seconds.max(arithmetic_seconds) / measured_seconds
+            self.compute_percent()
         )
     }
 }

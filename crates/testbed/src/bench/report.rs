@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 #[serde(rename_all = "snake_case")]
 pub enum Measure {
     ChatRate,
+    ChatDecodeRate,
     ChatMedianGap,
     ChatP99Gap,
     ChatFollowUpFirstToken,
@@ -19,6 +20,8 @@ pub enum Measure {
     ChatNewTextRatio,
     ChatPromptLength,
     ChatContextLength,
+    ChatAnswerLength,
+    ChatStopShare,
     DecodeOneRate,
     DecodeAllRate,
     PrefillRate,
@@ -30,6 +33,12 @@ pub enum Measure {
     FollowUpShare,
     LongFirstToken,
     LongDecodeRate,
+    StrongAcceptance,
+    WeakAcceptance,
+    ServerAcceptance,
+    DraftedShare,
+    MeanUtilization,
+    RooflineShare,
     StartTime,
 }
 
@@ -59,6 +68,15 @@ impl Measure {
             Self::FollowUpShare => "full context: follow-up TTFT, % of cold",
             Self::LongFirstToken => "long context: TTFT, s",
             Self::LongDecodeRate => "long context: decode, tokens/s",
+            Self::ChatDecodeRate => "chat: tokens/s after the first token",
+            Self::ChatAnswerLength => "chat: mean answer, tokens",
+            Self::ChatStopShare => "chat: answers that end at the stop token, %",
+            Self::StrongAcceptance => "acceptance of the strong drafter",
+            Self::WeakAcceptance => "acceptance of the weak drafter",
+            Self::ServerAcceptance => "acceptance of the server's drafts",
+            Self::DraftedShare => "output tokens from the server's drafts, %",
+            Self::MeanUtilization => "mean stage utilization, %",
+            Self::RooflineShare => "share of all machines' pooled roofline, %",
             Self::StartTime => "start until serving, s",
         }
     }
@@ -80,6 +98,12 @@ pub struct Report {
 }
 
 impl Report {
+    /// Also prints the sample, since a benchmark takes long.
+    pub fn add_sample(&mut self, server: &str, round: u64, measure: Measure, value: f64) {
+        eprintln!("  {}: {value:.4}", measure.get_label());
+        self.samples.push(Sample { server: server.to_owned(), round, measure, value });
+    }
+
     /// The value of each round.
     pub fn list_values(&self, server: &str, measure: Measure) -> Vec<f64> {
         let is_selected = |sample: &&Sample| sample.server == server && sample.measure == measure;

@@ -34,13 +34,8 @@ impl Work {
 }
 
 impl<'a> Roofline<'a> {
-    pub fn from_plan_output(
-        fleet: &'a Fleet,
-        limits: HardwareLimits,
-        options: &ClusterOptions,
-        directory: &std::path::Path,
-    ) -> Result<Self> {
-        let profile = read_model_profile(options, directory)?;
+    pub fn from_plan_output(fleet: &'a Fleet, limits: HardwareLimits, options: &ClusterOptions) -> Result<Self> {
+        let profile = read_model_profile(options)?;
         let cached_tokens = f64::from(options.session_count) * f64::from(options.context_tokens);
         let layer_bytes =
             average_layers(&profile, |layer| layer.disk_bytes as f64 + layer.kv_bytes_per_token as f64 * cached_tokens);
@@ -161,8 +156,9 @@ impl<'a> Roofline<'a> {
 }
 
 /// Takes the model's sizes from `layerpool plan --json`. Writes a fleet file into `directory`.
-pub fn read_model_profile(options: &ClusterOptions, directory: &std::path::Path) -> Result<ModelProfile> {
-    let fleet_path = directory.join("studio.toml");
+pub fn read_model_profile(options: &ClusterOptions) -> Result<ModelProfile> {
+    let directory = tempfile::tempdir()?;
+    let fleet_path = directory.path().join("studio.toml");
     std::fs::write(&fleet_path, layerpool_fleet::STUDIO_TOML)?;
     let mut command = Command::new(&options.binary);
     let plan =

@@ -3,8 +3,8 @@
 use super::{FAST_LINK_BITS_PER_SECOND, Measure, StageTimes};
 use crate::Endpoint;
 use crate::load::{
-    ChatClient, ChatScript, ConversationLoad, Distribution, LoadSummary, RequestRecord, ScheduleOptions, TurnSchedule,
-    create_message, create_single_turn_request,
+    ChatClient, ChatScript, ConversationLoad, Distribution, LoadSummary, Prose, RequestRecord, ScheduleOptions,
+    TurnSchedule, create_message, create_single_turn_request,
 };
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
@@ -12,6 +12,7 @@ use futures::future::join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
@@ -79,6 +80,12 @@ pub struct ScenarioOptions {
     /// Start timing at once, while a new cluster still makes its backup copies of shards
     #[arg(long = "during-backups")]
     pub overlaps_backups: bool,
+    /// For a real model: real-chat sends English with excerpts of these files, and answers end at the stop token
+    #[arg(long = "documents", value_name = "FILE", num_args = 1..)]
+    pub document_paths: Vec<PathBuf>,
+    /// The temperature of those answers
+    #[arg(long, default_value_t = 0.6, requires = "document_paths")]
+    pub temperature: f64,
     #[command(flatten)]
     pub schedule: ScheduleOptions,
 }
@@ -141,6 +148,9 @@ impl ScenarioTarget<'_> {
             let busy_seconds = end_times.find_longest_busy_seconds(&runner.start_times);
             values.extend(busy_seconds.map(|busy_seconds| (Measure::PrefillBusyShare, 100.0 * busy_seconds / seconds)));
         }
+        if matches!(scenario, Scenario::RealChat | Scenario::DecodeAll) {
+            values.extend(end_times.summarize_interval(&runner.start_times));
+        }
         Ok(ScenarioResult { values, records, stage_description: end_times.describe_interval(&runner.start_times) })
     }
 
@@ -177,6 +187,9 @@ impl ScenarioRunner<'_> {
         let (random, event_timeout) = (&mut self.random, self.target.get_event_timeout());
         let schedule = TurnSchedule::draw_schedule(random, &options.schedule, options.user_count, context_tokens);
         let mut load = ConversationLoad::new(random, schedule, &options.schedule, endpoints, event_timeout);
+        if !options.document_paths.is_empty() {
+            load.set_prose(Prose::read_documents(&options.document_paths)?, options.temperature);
+        }
         let start = Instant::now();
         load.send_histories().await?;
         eprintln!("  the histories took {:.1} s", start.elapsed().as_secs_f64());
@@ -303,8 +316,14 @@ fn summarize_chat(records: &[RequestRecord]) -> Vec<(Measure, f64)> {
     let contexts = requests
         .clone()
         .map(|(usage, _)| usage.completion_tokens * (usage.prompt_tokens + usage.completion_tokens / 2));
+    let (output_tokens, answer_count) = (summary.output_tokens as f64, records.len() as f64);
+    let decode_seconds = records.iter().filter_map(|record| Some(record.end_time - record.chunk_times.first()?));
+    let stop_count = records.iter().filter(|record| record.finish_reason.as_deref() == Some("stop")).count();
     vec![
         (Measure::ChatRate, summary.tokens_per_session_second),
+        (Measure::ChatDecodeRate, (output_tokens - answer_count) / decode_seconds.sum::<f64>()),
+        (Measure::ChatAnswerLength, output_tokens / answer_count),
+        (Measure::ChatStopShare, 100.0 * stop_count as f64 / answer_count),
         (Measure::ChatMedianGap, summary.gap_seconds.p50),
         (Measure::ChatP99Gap, summary.gap_seconds.p99),
         (Measure::ChatFollowUpFirstToken, summary.follow_up_first_token_seconds.p50),

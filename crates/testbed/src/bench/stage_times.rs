@@ -1,5 +1,6 @@
 //! Where a chain spends its time, from the counters in each node's status.
 
+use super::Measure;
 use crate::Endpoint;
 use crate::status::{LocalStatus, PipelineCounters};
 use anyhow::Result;
@@ -20,6 +21,22 @@ impl StageTimes {
     /// The computation time of the busiest node since `earlier`.
     pub fn find_longest_busy_seconds(&self, earlier: &Self) -> Option<f64> {
         Some(self.list_increases(earlier, |counters| counters.busy_nanoseconds).reduce(f64::max)? / 1e9)
+    }
+
+    /// The utilization of the nodes that computed since `earlier`, and the results of their drafts.
+    pub fn summarize_interval(&self, earlier: &Self) -> Vec<(Measure, f64)> {
+        let sum_increases = |get_counter| self.list_increases(earlier, get_counter).sum::<f64>();
+        let busy_times = self.list_increases(earlier, |counters| counters.busy_nanoseconds);
+        let stage_count = busy_times.filter(|&nanoseconds| nanoseconds > 0.0).count();
+        let stage_nanoseconds = stage_count as f64 * (self.time - earlier.time).as_nanos() as f64;
+        let accepted_count = sum_increases(|counters| counters.accepted_draft_token_count);
+        let output_count = accepted_count + sum_increases(|counters| counters.traffic.output_tokens);
+        let values = [
+            (Measure::MeanUtilization, 100.0 * sum_increases(|counters| counters.busy_nanoseconds) / stage_nanoseconds),
+            (Measure::ServerAcceptance, accepted_count / sum_increases(|counters| counters.draft_token_count)),
+            (Measure::DraftedShare, 100.0 * accepted_count / output_count),
+        ];
+        values.into_iter().filter(|(_, value)| value.is_finite()).collect()
     }
 
     /// The share of the time since `earlier` that each node was busy, and the parts of a decoded token's time.

@@ -5,8 +5,7 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use layerpool_roofline::ColdMemory;
 use layerpool_testbed::bench::{
-    HardwareLimits, Measure, PeerOptions, PeerServer, Report, Roofline, Sample, Scenario, ScenarioOptions,
-    ScenarioTarget,
+    HardwareLimits, Measure, PeerOptions, PeerServer, Report, Roofline, Scenario, ScenarioOptions, ScenarioTarget,
 };
 use layerpool_testbed::load::RequestRecord;
 use layerpool_testbed::{Cluster, ClusterOptions, Endpoint, Reference, Testbed};
@@ -78,8 +77,7 @@ pub async fn run_bench(mut options: BenchOptions) -> Result<()> {
     let mut report = Report::default();
     let memory = ColdMemory::allocate_memory()?;
     let limits = HardwareLimits::measure_hosts(&testbed, &memory)?;
-    let roofline =
-        Roofline::from_plan_output(&testbed.fleet, limits, &options.deployment.cluster, testbed.get_directory())?;
+    let roofline = Roofline::from_plan_output(&testbed.fleet, limits, &options.deployment.cluster)?;
     let mut benchmark =
         Benchmark { options: &options, testbed: &testbed, memory, roofline, round: 0, report: &mut report };
     for round in 0..options.round_count {
@@ -183,9 +181,10 @@ impl Benchmark<'_> {
     }
 
     fn add_sample(&mut self, column: &str, measure: Measure, value: f64) {
-        let prefix = if column == ROOFLINE_COLUMN { "roofline of " } else { "" };
-        eprintln!("  {prefix}{}: {value:.4}", measure.get_label());
-        self.report.samples.push(Sample { server: column.to_owned(), round: self.round, measure, value });
+        if column == ROOFLINE_COLUMN {
+            eprint!("  roofline of");
+        }
+        self.report.add_sample(column, self.round, measure, value);
     }
 
     fn measure_limits(&self) -> Result<HardwareLimits> {

@@ -47,9 +47,12 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
         all_records.extend_from_slice(&result.records);
         options.record_path.iter().try_for_each(|path| write_json_lines(path, &all_records))?;
         if scenario == Scenario::RealChat && !options.is_peer {
-            let profile = read_model_profile(&options.cluster, tempfile::tempdir()?.path())?;
+            let profile = read_model_profile(&options.cluster)?;
             let status = target.endpoints[0].fetch_status().await?;
-            println!("    {}", PooledRoofline::new(&profile, &status, &result.records, options.workload.user_count));
+            let stages = status.list_serving_chains().flat_map(|chain| &chain.stages);
+            let names = Vec::from_iter(stages.map(|stage| &stage.node));
+            let members = status.members.iter().filter(|member| names.contains(&&member.name));
+            println!("    {}", PooledRoofline::new(&profile, members, &result.records, options.workload.user_count));
             println!("    {}", status.describe_state());
         }
     }

@@ -1,6 +1,7 @@
 //! One module for each subcommand, and the options that they share.
 
 pub mod bench;
+pub mod chat;
 pub mod durability;
 pub mod exec;
 pub mod failover;

@@ -3,6 +3,7 @@
 //! All users draw from one queue, so a server that delays a long prompt gets no more short ones in exchange. The queue
 //! continues, untimed, until the last timed request has ended, so that each of them runs under the full load.
 
+use super::prose::{Prose, estimate_tokens};
 use super::schedule::{ScheduleOptions, Turn, TurnSchedule};
 use super::{ChatClient, RequestRecord, create_chat_request, create_message, generate_text};
 use crate::Endpoint;
@@ -16,6 +17,10 @@ use std::time::Duration;
 
 /// Two unrelated texts may begin with this many equal bytes.
 const MAX_COMMON_PREFIX_BYTES: usize = 64;
+/// Replaces the cut-off answer to a history, which a real model would imitate.
+const HISTORY_ANSWER: &str = "I have read the notes, and will keep them in mind. What would you like to know?";
+/// `estimate_tokens` of a whole conversation can be this much too low.
+const ESTIMATE_MARGIN_PERCENT: usize = 8;
 
 /// Hands out a schedule's turns, at most one at a time for each conversation.
 pub struct TurnQueue {
@@ -56,6 +61,8 @@ pub struct ConversationLoad {
     seed: u64,
     clients: Vec<ChatClient>,
     messages: BTreeMap<usize, Vec<Value>>,
+    /// With the temperature. Without it, prompts are random words and answers have their scheduled length.
+    prose: Option<(Prose, f64)>,
 }
 
 impl ConversationLoad {
@@ -73,7 +80,13 @@ impl ConversationLoad {
             seed: random.random(),
             clients: endpoints.iter().map(|endpoint| ChatClient::new(endpoint, event_timeout)).collect(),
             messages: BTreeMap::new(),
+            prose: None,
         }
+    }
+
+    /// Makes the prompts English, and lets the answers end at the stop token.
+    pub fn set_prose(&mut self, prose: Prose, temperature: f64) {
+        self.prose = Some((prose, temperature));
     }
 
     /// Brings the conversations that are open at the start into the server's cache.
@@ -82,7 +95,7 @@ impl ConversationLoad {
         let requests: Vec<_> =
             (0..).zip(&turns).map(|(index, &turn)| self.start_turn(self.seed, index, turn)).collect();
         for (turn, record) in turns.iter().zip(try_join_all(requests).await?) {
-            self.finish_turn(turn, &record);
+            self.finish_turn(turn, if self.prose.is_some() { HISTORY_ANSWER } else { &record.text });
         }
         Ok(())
     }
@@ -99,7 +112,7 @@ impl ConversationLoad {
                 in_flight.push(async move { anyhow::Ok((index, turn, request.await?)) });
             }
             let (index, turn, record) = in_flight.next().await.context("no request is in flight")??;
-            self.finish_turn(&turn, &record);
+            self.finish_turn(&turn, &record.text);
             if index < request_count.into() {
                 check_new_text_was_uncached(&turn, &record)?;
                 records.insert(index, record);
@@ -118,21 +131,63 @@ impl ConversationLoad {
         let mut random = ChaCha8Rng::seed_from_u64(text_seed);
         random.set_stream(index);
         let messages = self.messages.entry(turn.conversation_index).or_default();
-        if turn.system_tokens > 0 {
-            messages.push(create_message("system", &generate_text(&mut random, turn.system_tokens)));
-        }
-        messages.push(create_message("user", &generate_text(&mut random, turn.message_tokens)));
-        let mut request = create_chat_request(messages, turn.answer_tokens, random.random::<u32>() >> 1);
+        let mut request = match &self.prose {
+            Some((prose, temperature)) => {
+                let mut request = create_prose_request(prose, &mut random, &self.turns.schedule, &turn, messages);
+                request["temperature"] = (*temperature).into();
+                request
+            }
+            None => create_random_request(&mut random, &turn, messages),
+        };
         request["user"] = format!("user-{}", turn.conversation_index).into();
         request["logprobs"] = true.into();
         let client = self.clients[turn.conversation_index % self.clients.len()].clone();
         async move { Ok(RequestRecord { kind: turn.kind, ..client.complete_request(request).await? }) }
     }
 
-    fn finish_turn(&mut self, turn: &Turn, record: &RequestRecord) {
+    fn finish_turn(&mut self, turn: &Turn, answer: &str) {
         self.turns.finish_turn(turn);
-        self.messages.entry(turn.conversation_index).or_default().push(create_message("assistant", &record.text));
+        self.messages.entry(turn.conversation_index).or_default().push(create_message("assistant", answer));
     }
+}
+
+/// Appends the messages of `turn` to `messages`.
+fn create_random_request(random: &mut impl Rng, turn: &Turn, messages: &mut Vec<Value>) -> Value {
+    if turn.system_tokens > 0 {
+        messages.push(create_message("system", &generate_text(random, turn.system_tokens)));
+    }
+    messages.push(create_message("user", &generate_text(random, turn.message_tokens)));
+    create_chat_request(messages, turn.answer_tokens, random.random::<u32>() >> 1)
+}
+
+/// Appends the messages of `turn` to `messages`.
+fn create_prose_request(
+    prose: &Prose,
+    random: &mut impl Rng,
+    schedule: &TurnSchedule,
+    turn: &Turn,
+    messages: &mut Vec<Value>,
+) -> Value {
+    let follows_answer = messages.last().is_some_and(|message| message["content"] != HISTORY_ANSWER);
+    if turn.system_tokens > 0 {
+        messages.push(create_message("system", &prose.compose_system_prompt(random, turn.system_tokens)));
+    }
+    if schedule.history_turns.contains(turn) {
+        messages.push(create_message("user", &prose.compose_history(random, turn.message_tokens)));
+        return create_chat_request(messages, turn.answer_tokens, 0);
+    }
+    messages.push(create_message("user", &prose.compose_message(random, turn, follows_answer)));
+    // The limit only ends an answer that runs on.
+    let max_tokens = 2 * schedule.get_max_answer_tokens();
+    let max_estimate = (schedule.context_tokens - max_tokens) * (100 - ESTIMATE_MARGIN_PERCENT) / 100;
+    let estimate_message = |message: &Value| estimate_tokens(message["content"].as_str().unwrap_or_default());
+    // Real answers can be longer than scheduled. Like a chat client, this then drops the oldest turns.
+    while messages.len() > 2 && messages.iter().map(estimate_message).sum::<usize>() > max_estimate {
+        messages.drain(1..3);
+    }
+    let mut request = create_chat_request(messages, max_tokens, random.random::<u32>() >> 1);
+    request["ignore_eos"] = false.into();
+    request
 }
 
 /// Fails if the server computed less than half of the turn's new text, which an earlier run must then have cached.

@@ -1,6 +1,7 @@
 //! The load generator: closed-loop users whose every request is recorded.
 
 mod conversations;
+mod prose;
 mod record;
 mod schedule;
 mod script;
@@ -21,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 pub use conversations::{ConversationLoad, TurnQueue};
+pub use prose::Prose;
 pub use record::{ChatClient, Outcome, RequestRecord, TurnKind, Usage, get_unix_time};
 pub use schedule::{ScheduleOptions, Turn, TurnSchedule};
 pub use script::ChatScript;

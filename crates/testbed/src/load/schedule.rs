@@ -63,7 +63,7 @@ pub struct TurnSchedule {
     /// One untimed turn for each conversation that is open at the start, whose message stands for its history.
     pub history_turns: Vec<Turn>,
     random: ChaCha8Rng,
-    context_tokens: usize,
+    pub context_tokens: usize,
     remaining_kinds: Vec<TurnKind>,
     /// (conversation index, an upper bound on its tokens), least recently used first.
     open_conversations: VecDeque<(usize, usize)>,
@@ -141,6 +141,10 @@ impl TurnSchedule {
         });
         self.open_conversations.push_back((conversation_index, tokens + turn.count_added_tokens()));
         Turn { conversation_index, ..turn }
+    }
+
+    pub fn get_max_answer_tokens(&self) -> usize {
+        self.scale_length(ANSWER_LENGTH.2)
     }
 
     /// Returns the new conversation's index. It replaces the shorter of two others, so most conversations are short and
